@@ -1,0 +1,91 @@
+"""What a user's problem sees, and how a structure gets its id."""
+
+import hashlib
+import math
+from collections.abc import Sequence
+from random import Random
+from typing import Any, Protocol, TypeAlias
+
+import msgspec
+
+from evoring.model import limits
+from evoring.model.errors import InvalidInput
+
+Structure: TypeAlias = Any
+"""A JSON value."""
+
+ID_BYTES = 16
+
+
+class Result(msgspec.Struct, frozen=True):
+    """What one evaluation found."""
+
+    fitness: float
+    weights: bytes = b""
+    metrics: dict[str, float] = {}
+
+
+class Candidate(msgspec.Struct, frozen=True):
+    """An evaluated structure. `parents` are the ids that it was bred from."""
+
+    id: str
+    structure: Structure
+    fitness: float
+    weights: bytes = b""
+    metrics: dict[str, float] = {}
+    parents: tuple[str, ...] = ()
+
+
+class Problem(Protocol):
+    """A search problem.
+
+    It may also have `identity`, a dict of strings such as its version or a hash of each data file.
+    A peer whose problem has another identity than the run's is refused.
+    """
+
+    def random(self, rng: Random) -> Structure: ...
+
+    def breed(self, parents: Sequence[Candidate], rng: Random) -> Structure: ...
+
+    def evaluate(self, structure: Structure, parents: Sequence[Candidate]) -> Result: ...
+
+
+def canonical(structure: Structure) -> bytes:
+    """Encode a structure as JSON in which neither key order nor 1 against 1.0 shows."""
+    encoded = msgspec.json.encode(_normal(structure, limits.STRUCTURE_DEPTH), order="sorted")
+    if len(encoded) > limits.STRUCTURE_BYTES:
+        raise InvalidInput(f"the structure takes {len(encoded)} bytes; the limit is {limits.STRUCTURE_BYTES}")
+    return encoded
+
+
+def structure_id(structure: Structure) -> bytes:
+    """The id of a structure. Users see it as hex."""
+    return hashlib.blake2b(canonical(structure), digest_size=ID_BYTES).digest()
+
+
+def parse_id(text: str) -> bytes:
+    try:
+        parsed = bytes.fromhex(text)
+    except ValueError:
+        parsed = b""
+    if len(parsed) != ID_BYTES:
+        raise InvalidInput(f"a candidate's id is {2 * ID_BYTES} hex digits, not {text[:80]!r}")
+    return parsed
+
+
+def _normal(value: object, depth_left: int) -> object:
+    if value is None or isinstance(value, str | int):
+        return value
+    if isinstance(value, float):
+        if not math.isfinite(value):
+            raise InvalidInput(f"a structure is JSON, which has no {value}")
+        return int(value) if value.is_integer() else float(value)
+    if depth_left == 0:
+        raise InvalidInput(f"the structure is nested more than {limits.STRUCTURE_DEPTH} deep")
+    if isinstance(value, list | tuple):
+        return [_normal(item, depth_left - 1) for item in value]
+    if isinstance(value, dict):
+        if not all(isinstance(key, str) for key in value):
+            raise InvalidInput("a structure is JSON, whose keys are strings")
+        return {key: _normal(item, depth_left - 1) for key, item in value.items()}
+    raise InvalidInput(f"a structure is JSON, which has no {type(value).__name__}")

@@ -1,0 +1,29 @@
+"""Errors that a person can act on. Each is shown as one message, never as a traceback."""
+
+
+class EvoringError(Exception):
+    """Something the user can put right; the message says what."""
+
+
+class InvalidInput(EvoringError):
+    """A file, an argument or a request is wrong (HTTP 400)."""
+
+
+class NotFound(EvoringError):
+    """The ring does not hold what was asked for, unless an `unreachable` peer does (HTTP 404)."""
+
+    def __init__(self, message: str, unreachable: tuple[int, ...] = ()) -> None:
+        super().__init__(message)
+        self.unreachable = unreachable
+
+
+class Conflict(EvoringError):
+    """The request does not fit the state of the run (HTTP 409)."""
+
+
+class EvaluationFailed(EvoringError):
+    """A submitted structure could not be evaluated (HTTP 422)."""
+
+
+class Unsure(EvoringError):
+    """This peer cannot be sure of the answer now; another peer, or a later try, may be (HTTP 503)."""

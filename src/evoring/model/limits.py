@@ -1,0 +1,11 @@
+"""Bounds on what users and clients hand to a ring. All lie well above real use."""
+
+STRUCTURE_BYTES = 64 * 1024
+STRUCTURE_DEPTH = 32
+WEIGHTS_BYTES = 16 * 1024 * 1024
+METRICS_BYTES = 16 * 1024
+MESSAGE_BYTES = 64 * 1024 * 1024
+PEERS = 4096
+MEMBERS_PER_PEER = 200_000
+TOP_K = 10_000
+SUBMITS_IN_FLIGHT = 64

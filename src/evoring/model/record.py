@@ -1,0 +1,58 @@
+"""A candidate as the ring stores and moves it.
+
+The evaluator encodes a candidate once. From then on its body is opaque bytes under one checksum, so the
+ring process copies weights but never parses them, and damage shows wherever the record turns up.
+"""
+
+import struct
+import zlib
+
+import msgspec
+
+from evoring.model.candidate import ID_BYTES, Candidate, Result
+
+REF_BYTES = ID_BYTES + 4
+
+
+class Body(msgspec.Struct, array_like=True, frozen=True):
+    structure: bytes  # JSON
+    metrics: dict[str, float]
+    parents: tuple[bytes, ...]
+    weights: bytes
+
+
+class Record(msgspec.Struct, array_like=True, frozen=True, gc=False):
+    id: bytes
+    fitness: float
+    checksum: int
+    body: bytes
+
+    @property
+    def ref(self) -> bytes:
+        """Names this very content, which the id alone does not: two evaluations of one id may differ."""
+        return self.id + self.checksum.to_bytes(4)
+
+    def is_intact(self) -> bool:
+        return self.checksum == _checksum(self.id, self.fitness, self.body)
+
+    def open(self) -> Body:
+        return _decode_body(self.body)
+
+    def candidate(self) -> Candidate:
+        body = self.open()
+        structure = msgspec.json.decode(body.structure)
+        parents = tuple(parent.hex() for parent in body.parents)
+        return Candidate(self.id.hex(), structure, self.fitness, body.weights, body.metrics, parents)
+
+
+def seal(id: bytes, structure: bytes, parents: tuple[bytes, ...], result: Result) -> Record:
+    body = msgspec.msgpack.encode(Body(structure, result.metrics, parents, result.weights))
+    fitness = float(result.fitness) + 0.0  # SQLite would turn -0.0 into 0.0 and so break the checksum
+    return Record(id, fitness, _checksum(id, fitness, body), body)
+
+
+def _checksum(id: bytes, fitness: float, body: bytes) -> int:
+    return zlib.crc32(body, zlib.crc32(id + struct.pack("<d", fitness)))
+
+
+_decode_body = msgspec.msgpack.Decoder(Body).decode

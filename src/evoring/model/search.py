@@ -1,0 +1,70 @@
+"""The settings of a search and of a run, as the TOML files hold them."""
+
+from typing import Annotated, Any, Literal
+
+import msgspec
+from msgspec import Meta, field
+
+from evoring.model import limits
+
+Count = Annotated[int, Meta(ge=1, le=2**53)]
+Seconds = Annotated[float, Meta(gt=0, le=1e12)]
+
+
+class Section(msgspec.Struct, frozen=True, forbid_unknown_fields=True, kw_only=True):
+    pass
+
+
+class ProblemSettings(Section, frozen=True):
+    factory: str = "evoring.pitch:PitchProblem"
+    direction: Literal["maximize", "minimize"] = "maximize"
+    timeout_s: Seconds = 600.0
+    options: dict[str, Any] = {}
+
+    @property
+    def sign(self) -> float:
+        """A fitness times this is a score, which is always better when higher."""
+        return 1.0 if self.direction == "maximize" else -1.0
+
+
+class IslandSettings(Section, frozen=True):
+    count: Count = 4
+    population: Count = 200
+    tournament: Annotated[int, Meta(ge=1, le=1000)] = 3
+    exchange_every: Annotated[int, Meta(ge=0)] = (
+        50  # evaluations between moves among a peer's islands; 0: never
+    )
+    draw_every: Annotated[int, Meta(ge=0)] = 50  # evaluations between draws from the archive; 0: never
+
+
+class ArchiveSettings(Section, frozen=True):
+    copies: Annotated[int, Meta(ge=1, le=9)] = 3
+    size: Count = 1000
+    disk_mb: Annotated[float, Meta(gt=0, le=1e9)] = (
+        200.0  # a peer's share; spare copies may take as much again
+    )
+
+
+class StopRules(Section, frozen=True, omit_defaults=True):
+    evaluations: Count | None = None
+    evaluations_per_peer: Count | None = None
+    duration_s: Seconds | None = None
+    target_fitness: Annotated[float, Meta(ge=-1e308, le=1e308)] | None = None
+
+
+class Search(Section, frozen=True):
+    problem: ProblemSettings = field(default_factory=ProblemSettings)
+    islands: IslandSettings = field(default_factory=IslandSettings)
+    archive: ArchiveSettings = field(default_factory=ArchiveSettings)
+    stop: StopRules = field(default_factory=StopRules)
+
+
+class Run(Search, frozen=True, kw_only=True):
+    """A search bound to one roster. A client's copy has no `secret`."""
+
+    run_id: str
+    peers: Annotated[int, Meta(ge=1, le=limits.PEERS)]
+    api_token: str
+    secret: str = ""
+    certificate: str = ""  # PEM; what clients trust when a peer serves TLS
+    identity: dict[str, str] = {}  # the problem's, when the run was created

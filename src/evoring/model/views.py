@@ -1,0 +1,143 @@
+"""What a peer tells its clients. Each struct is the JSON of one HTTP answer or event."""
+
+from typing import Literal
+
+import msgspec
+
+from evoring.model.candidate import Structure
+from evoring.model.search import StopRules
+
+Outcome = Literal["new", "resumed", "recovered", "lost"]
+
+
+class View(msgspec.Struct, frozen=True):
+    pass
+
+
+class Ranked(View, frozen=True):
+    id: str
+    fitness: float
+
+
+class Best(Ranked, frozen=True):
+    structure: Structure
+
+
+class Acknowledged(Ranked, frozen=True):
+    holders: list[int]
+
+
+class Entry(Ranked, frozen=True):
+    structure: Structure
+    metrics: dict[str, float]
+    parents: list[str]
+    holders: list[int]
+
+
+class Top(View, frozen=True):
+    candidates: list[Ranked]
+    unreachable: int
+
+
+class Page(Top, frozen=True):
+    next: str | None
+
+
+class Islands(View, frozen=True):
+    islands: list[list[Ranked]]
+
+
+class RestartReport(View, frozen=True):
+    outcome: Outcome
+    state_time: float | None  # None if no state was restored
+    evaluations: int
+    message: str
+    life: int  # names this process in `lives` of later reports
+    lives: dict[int, int]  # for each recent earlier process, how many of its evaluations the state holds
+    source: Literal["disk", "copy"] | None
+
+
+class ThisPeer(View, frozen=True):
+    id: int
+    boot: int
+    voting: bool
+    holds_token: bool
+    evaluations: int
+    failures: int
+    done: bool
+    successors: list[int]
+    restart: RestartReport | None  # None until the peer knows its outcome
+    outbox: int
+    archive_entries: int
+    archive_bytes: int
+    missing_copies: int  # entries here that are not confirmed on all the peers that should hold them
+    state_copies: int  # other peers that hold a fresh copy of this peer's islands
+    sent_bytes: dict[str, int]  # since this boot, by kind: deltas, repair, archive, control
+    sent_messages: int
+
+
+class TokenSighting(View, frozen=True):
+    generation: int
+    hops: int
+    last_holder: int | None
+    last_seen: float | None
+
+
+class Obstacle(View, frozen=True):
+    """Something that harms the run or keeps it from finishing, and what would help."""
+
+    kind: Literal["not_started", "no_majority", "down", "few_copies", "disk", "no_token", "not_done"]
+    message: str
+    peers: list[int]
+    remedy: str
+
+
+class Status(View, frozen=True):
+    state: Literal["waiting", "running", "finished"]
+    peer: int  # who answered
+    peers: int
+    up: int
+    down: list[int]
+    not_done: list[int]
+    retired: list[int]
+    evaluations: int
+    failures: int
+    evaluations_per_minute: float
+    elapsed_s: float
+    remaining_s: float | None  # by the stop rule that will be met first, if one can be foreseen
+    direction: Literal["maximize", "minimize"]
+    stop: StopRules
+    stop_reason: str | None
+    copies: int  # how many the ring keeps of each archive entry
+    missing_copies: int
+    bar: float | None
+    token: TokenSighting
+    best: Ranked | None  # read through the register; None if the archive is empty or no majority answered
+    obstacles: list[Obstacle]
+
+
+class Member(View, frozen=True):
+    """One row of the ledger."""
+
+    id: int
+    address: str | None
+    up: bool
+    done: bool
+    retired: bool
+    evaluations: int
+    missing_copies: int
+    outcome: Outcome | None  # of its last start
+    started: float | None  # Unix time of its last start
+
+
+class Sample(View, frozen=True):
+    elapsed_s: float
+    evaluations: int
+    best: float | None
+
+
+class Ring(View, frozen=True):
+    members: list[Member]  # in ring order
+    history: list[
+        Sample
+    ]  # the whole run, thinned to a few hundred samples; only bests that were safe to read

@@ -1,0 +1,153 @@
+"""Everything that a peer needs from the world. `evoring.host` has the real ones; the simulator has its own.
+
+The running event loop is the clock: protocol code waits and measures with asyncio alone. The wall clock is
+only ever used to tell people when something happened.
+"""
+
+import asyncio
+import sqlite3
+from collections.abc import Callable, Sequence
+from dataclasses import dataclass
+from random import Random
+from typing import Protocol, TypeVar
+
+import msgspec
+
+from evoring.model.errors import EvoringError
+from evoring.model.record import Record
+
+T = TypeVar("T")
+
+DATAGRAM_PAYLOAD_BYTES = 1100
+
+
+class Network(Protocol):
+    """Best-effort messages between the peers of one run: any may be lost, late, repeated or reordered.
+
+    A payload of up to DATAGRAM_PAYLOAD_BYTES goes as a datagram and never waits behind a larger one. What is
+    delivered is whole and comes from a peer of this run.
+    """
+
+    address: str  # HOST:PORT at which others reach this peer
+    host: str  # peers with the same host can fail together
+
+    def attach(self, receive: Callable[[bytes], None], hung_up: Callable[[str], None]) -> None:
+        """Set who gets payloads, and who hears that an address closed or refused a connection."""
+
+    def send(self, address: str, payload: bytes) -> None:
+        """Never blocks and never raises."""
+
+
+class DiskError(Exception):
+    """The disk is full or failing. Nothing of the transaction was written; a later one may succeed."""
+
+
+class DiskDamaged(Exception):
+    """SQLite found the file itself to be malformed. Only `Disk.rebuild` helps."""
+
+
+class Disk(Protocol):
+    """One SQLite connection, used off the event loop.
+
+    Work runs in the order of the calls, whether or not the returned future is awaited or cancelled.
+    Futures fail with DiskError or DiskDamaged; `storage.errors.translate` tells which.
+    """
+
+    def read(self, work: Callable[[sqlite3.Connection], T]) -> asyncio.Future[T]: ...
+
+    def write(self, work: Callable[[sqlite3.Connection], T], *, patience_s: float = 0.0) -> asyncio.Future[T]:
+        """Run `work` inside a transaction, perhaps with other work. The future ends once that is synced.
+
+        The disk may hold it back for up to `patience_s`, to share the sync of a later write.
+        """
+
+    async def rebuild(self, salvage: Callable[[sqlite3.Connection, sqlite3.Connection], None]) -> None:
+        """Replace the database, atomically, by a new one that `salvage(old, new)` fills in one transaction."""
+
+
+class Breed(msgspec.Struct, array_like=True, tag=0, frozen=True):
+    """Call the problem's `breed`, or its `random` if there are no parents, with `Random(seed)`."""
+
+    job: int
+    seed: int
+    parents: tuple[Record, ...]
+
+
+class Evaluate(msgspec.Struct, array_like=True, tag=1, frozen=True):
+    job: int
+    id: bytes
+    structure: bytes
+    parents: tuple[Record, ...]
+    urgent: bool = False  # a client is waiting
+
+
+class Bred(msgspec.Struct, array_like=True, tag=2, frozen=True):
+    job: int
+    id: bytes
+    structure: bytes  # JSON as the problem made it; the id is that of its canonical form
+
+
+class Evaluated(msgspec.Struct, array_like=True, tag=3, frozen=True):
+    job: int
+    record: Record
+    seconds: float
+
+
+class Failed(msgspec.Struct, array_like=True, tag=4, frozen=True):
+    """A job raised, crashed its process, timed out or gave something unusable."""
+
+    job: int
+    error: str  # one line
+    traceback: str
+    seconds: float
+
+
+Job = Breed | Evaluate
+Output = Bred | Evaluated | Failed
+
+
+class Evaluator(Protocol):
+    """Runs the user's code. Every job gives exactly one output, unless it is withdrawn.
+
+    Between jobs it takes urgent evaluations first, then breeding, then evaluations in the order given.
+    """
+
+    slots: int  # how many jobs run at once
+
+    def submit(self, jobs: Sequence[Job]) -> None:
+        """Never blocks."""
+
+    async def outputs(self) -> list[Output]:
+        """Wait for at least one output.
+
+        Outputs come in batches, each at most a quarter of a second late. They come at once when one is
+        urgent or a slot is about to run out of work.
+        """
+
+    def withdraw(self) -> None:
+        """Drop the jobs that have not begun and are not urgent. Each gives `Failed` with error WITHDRAWN."""
+
+    def salvage(self) -> list[Record]:
+        """The last results of the previous process on this disk, oldest first; some may be committed already."""
+
+
+WITHDRAWN = "withdrawn"
+
+
+class EventLog(Protocol):
+    def __call__(self, event: str, /, **fields: object) -> None:
+        """Append one event, with the time. Never raises."""
+
+
+class PeerStopped(EvoringError):
+    """The peer cannot go on: a twin outranks it, or every evaluation fails."""
+
+
+@dataclass(frozen=True)
+class Ports:
+    network: Network
+    disk: Disk
+    evaluator: Evaluator
+    rng: Random  # differs in every boot
+    wall_clock: Callable[[], float]
+    log: EventLog

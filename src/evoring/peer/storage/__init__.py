@@ -1,0 +1,1 @@
+"""What a peer keeps on disk: the schema, and the queries of each part."""
