@@ -31,18 +31,14 @@ class IslandSettings(Section, frozen=True):
     count: Count = 4
     population: Count = 200
     tournament: Annotated[int, Meta(ge=1, le=1000)] = 3
-    exchange_every: Annotated[int, Meta(ge=0)] = (
-        50  # evaluations between moves among a peer's islands; 0: never
-    )
+    exchange_every: Annotated[int, Meta(ge=0)] = 50  # evaluations between moves among a peer's islands; 0: never
     draw_every: Annotated[int, Meta(ge=0)] = 50  # evaluations between draws from the archive; 0: never
 
 
 class ArchiveSettings(Section, frozen=True):
     copies: Annotated[int, Meta(ge=1, le=9)] = 3
     size: Count = 1000
-    disk_mb: Annotated[float, Meta(gt=0, le=1e9)] = (
-        200.0  # a peer's share; spare copies may take as much again
-    )
+    disk_mb: Annotated[float, Meta(gt=0, le=1e9)] = 200.0  # a peer's share; spare copies may take as much again
 
 
 class StopRules(Section, frozen=True, omit_defaults=True):

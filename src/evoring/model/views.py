@@ -138,6 +138,4 @@ class Sample(View, frozen=True):
 
 class Ring(View, frozen=True):
     members: list[Member]  # in ring order
-    history: list[
-        Sample
-    ]  # the whole run, thinned to a few hundred samples; only bests that were safe to read
+    history: list[Sample]  # the whole run, thinned to a few hundred samples; only bests that were safe to read
