@@ -7,6 +7,8 @@ from msgspec import Meta, field
 
 from evoring.model import limits
 
+RUN_FORMAT = 1
+
 Count = Annotated[int, Meta(ge=1, le=2**53)]
 Seconds = Annotated[float, Meta(gt=0, le=1e12)]
 
@@ -20,6 +22,8 @@ class ProblemSettings(Section, frozen=True):
     direction: Literal["maximize", "minimize"] = "maximize"
     timeout_s: Seconds = 600.0
     options: dict[str, Any] = {}
+    # The problem's code runs in this folder and imports from it. It may differ between machines; empty: no folder.
+    directory: str = ""
 
     @property
     def sign(self) -> float:
@@ -58,6 +62,7 @@ class Search(Section, frozen=True):
 class Run(Search, frozen=True, kw_only=True):
     """A search bound to one roster. A client's copy has no `secret`."""
 
+    format: int = RUN_FORMAT
     run_id: str
     peers: Annotated[int, Meta(ge=1, le=limits.PEERS)]
     api_token: str

@@ -1,0 +1,3 @@
+from evoring.cli.app import main
+
+main()

@@ -1,0 +1,1 @@
+"""The `evoring` command: one module for each command or family of commands."""

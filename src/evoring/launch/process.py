@@ -1,0 +1,41 @@
+"""One peer as a process of this machine."""
+
+import subprocess
+import sys
+from collections.abc import Mapping
+from dataclasses import dataclass
+from pathlib import Path
+
+
+@dataclass(frozen=True)
+class PeerCommand:
+    """The arguments of `evoring peer`."""
+
+    run_file: Path
+    id: int
+    data: Path
+    listen: str
+    http: str
+    join: tuple[str, ...] = ()
+    options: tuple[str, ...] = ()  # further arguments, such as "--exit-when-finished"
+
+    def argv(self) -> list[str]:
+        return [
+            *(sys.executable, "-P", "-m", "evoring", "peer", str(self.run_file.absolute())),
+            *("--id", str(self.id), "--data", str(self.data.absolute())),
+            *("--listen", self.listen, "--http", self.http),
+            *(word for address in self.join for word in ("--join", address)),
+            *self.options,
+        ]
+
+
+def spawn(command: PeerCommand, log: Path, env: Mapping[str, str] | None = None) -> subprocess.Popen[bytes]:
+    """Start a peer that appends its output to `log`.
+
+    It gets a session of its own and no pipe, so it outlives whoever started it, and Ctrl-C does not reach it.
+    """
+    log.parent.mkdir(parents=True, exist_ok=True)
+    with log.open("ab") as output:
+        return subprocess.Popen(
+            command.argv(), stdin=subprocess.DEVNULL, stdout=output, stderr=output, env=env, start_new_session=True
+        )

@@ -1,0 +1,166 @@
+"""Reading and writing the TOML files: a search, and the run that is made from it."""
+
+import codecs
+import os
+import secrets
+import tempfile
+import tomllib
+from pathlib import Path
+from typing import Any, TypeVar
+
+import msgspec
+from msgspec.structs import replace
+
+from evoring.model import limits
+from evoring.model.errors import InvalidInput
+from evoring.model.search import RUN_FORMAT, Run, Search
+
+T = TypeVar("T")
+S = TypeVar("S", bound=Search)
+
+FILE_BYTES = 4 * 1024 * 1024
+
+
+def load_toml(path: Path, schema: type[T]) -> T:
+    """Read a file into a msgspec struct, or say which key is wrong and what would be right."""
+    return convert(_read(path), schema, str(path))
+
+
+def convert(document: dict[str, Any], schema: type[T], source: str) -> T:
+    try:
+        return msgspec.convert(document, schema)
+    except msgspec.ValidationError as error:
+        from evoring.model.mistakes import explain  # only a wrong file pays for it
+
+        raise InvalidInput(f"{source}: {explain(error, document, schema)}") from None
+
+
+def load_search(path: Path) -> Search:
+    """Read a search file. The problem's module and relative paths are looked for beside it."""
+    document = _read(path)
+    if "run_id" in document:
+        raise InvalidInput(f"{path} is a run file; give the search file that it was made from")
+    search = _checked(convert(document, Search, str(path)), path)
+    folder = path.absolute().parent / search.problem.directory
+    if not folder.is_dir():
+        raise InvalidInput(f"{path}: problem.directory is {folder}, which is not a folder")
+    return with_directory(search, os.path.abspath(folder))
+
+
+def load_run(path: Path) -> Run:
+    """Read a run file. On a machine without the problem's folder, the file's own folder takes its place."""
+    document = _read(path)
+    if "run_id" not in document:
+        raise InvalidInput(f"{path} is not a run file; `evoring init {path} --peers N --out RUN.toml` makes one")
+    if document.get("format", RUN_FORMAT) != RUN_FORMAT:
+        raise InvalidInput(
+            f"{path} has format {document['format']!r}, and this evoring reads format {RUN_FORMAT}; "
+            "install the version that wrote it"
+        )
+    run = _checked(convert(document, Run, str(path)), path)
+    if not run.api_token:
+        raise InvalidInput(f"{path}: api_token is empty")
+    if not run.problem.directory:
+        return run
+    beside = path.absolute().parent
+    folder = beside / run.problem.directory
+    return with_directory(run, os.path.abspath(folder if os.path.isdir(folder) else beside))
+
+
+def create_run(search: Search, peers: int, identity: dict[str, str]) -> Run:
+    """Bind a search to a roster, with a fresh id and fresh keys."""
+    from evoring.web.tls import certificate_for  # cryptography is slow to import, and clients never need it
+
+    if not 1 <= peers <= limits.PEERS:
+        raise InvalidInput(f"a ring has 1 to {limits.PEERS} peers, not {peers}")
+    run_id, secret = secrets.token_hex(16), secrets.token_hex(32)
+    return Run(
+        problem=search.problem,
+        islands=search.islands,
+        archive=search.archive,
+        stop=search.stop,
+        run_id=run_id,
+        peers=peers,
+        secret=secret,
+        api_token=secrets.token_hex(32),
+        certificate=certificate_for(secret, run_id),
+        identity=identity,
+    )
+
+
+def write_run(run: Run, path: Path) -> None:
+    """Write a run file that only its owner can read. It never replaces one: the old keys could not be made again."""
+    import tomli_w
+
+    beside = path.absolute().parent
+    if run.problem.directory and Path(run.problem.directory).is_relative_to(beside):
+        run = with_directory(run, str(Path(run.problem.directory).relative_to(beside)))  # the folder may be moved
+    holds = "the peers' secret: give clients a file without it" if run.secret else "the clients' token"
+    text = f"# Written by evoring. Keep it private, as it holds {holds}.\n" + tomli_w.dumps(
+        msgspec.to_builtins(run), multiline_strings=True
+    )
+    try:
+        write_private(path, text.encode(), overwrite=False)
+    except FileExistsError:
+        raise InvalidInput(f"{path} exists, and a run file is never overwritten; choose another name") from None
+    except OSError as error:
+        raise InvalidInput(f"cannot write {path}: {error.strerror}") from None
+
+
+def write_private(path: Path, content: bytes, *, overwrite: bool) -> None:
+    """Write a file with mode 0600, so that a crash or a power cut leaves all of it or none."""
+    with tempfile.TemporaryDirectory(dir=path.parent, prefix=".evoring-") as scratch:
+        draft = Path(scratch, path.name)
+        draft.touch(0o600)
+        with draft.open("wb") as file:
+            file.write(content)
+            file.flush()
+            os.fsync(file.fileno())
+        (os.replace if overwrite else os.link)(draft, path)
+    folder = os.open(path.parent, os.O_RDONLY)
+    try:
+        os.fsync(folder)
+    finally:
+        os.close(folder)
+
+
+def with_directory(search: S, directory: str) -> S:
+    return replace(search, problem=replace(search.problem, directory=directory))
+
+
+def read_text(path: Path) -> str:
+    """The text of a small file, as editors save it: UTF-8 or UTF-16, with or without a byte-order mark."""
+    try:
+        with path.open("rb") as file:
+            content = file.read(FILE_BYTES + 1)
+    except OSError as error:
+        raise InvalidInput(f"cannot read {path}: {error.strerror}") from None
+    if len(content) > FILE_BYTES:
+        raise InvalidInput(f"{path} is larger than the limit of {FILE_BYTES} bytes")
+    try:
+        text = content.decode("utf-16" if content[:2] in (codecs.BOM_UTF16_LE, codecs.BOM_UTF16_BE) else "utf-8-sig")
+    except UnicodeDecodeError as error:
+        line = content.count(b"\n", 0, error.start) + 1
+        raise InvalidInput(f"{path} is not UTF-8 text (line {line}); save it as UTF-8") from None
+    return text.replace("\r\n", "\n").replace("\r", "\n")
+
+
+def _read(path: Path) -> dict[str, Any]:
+    try:
+        return tomllib.loads(read_text(path))
+    except ValueError as error:
+        raise InvalidInput(f"{path} is not valid TOML: {error}") from None
+    except RecursionError:
+        raise InvalidInput(f"{path} is nested too deeply") from None
+
+
+def _checked(search: S, path: Path) -> S:
+    module, _, name = search.problem.factory.partition(":")
+    if not (module and name):
+        raise InvalidInput(f'{path}: problem.factory is "module:Name", not {search.problem.factory!r}')
+    members = search.islands.count * search.islands.population
+    if members > limits.MEMBERS_PER_PEER:
+        raise InvalidInput(
+            f"{path}: islands.count times islands.population is {members}; the limit is {limits.MEMBERS_PER_PEER}"
+        )
+    return search
