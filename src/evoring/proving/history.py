@@ -1,0 +1,342 @@
+"""The record of one run, the same for a simulation and a drill. The checker reads nothing else.
+
+A history is a bag of items in no particular order. On disk it is a folder, with any subfolders, of
+`*.history.jsonl` files with one item a line, so each machine and each evaluator appends to its own.
+
+Every time is in true seconds: virtual ones, or Unix time on clocks that agree within `Setup.skew_s`. A clock
+jump that a scenario inflicts on a peer never shows in them. `(peer, pid)` names one process of one peer.
+"""
+
+import os
+import zlib
+from collections import defaultdict
+from collections.abc import Iterable, Iterator
+from pathlib import Path
+from typing import Any, Literal, TypeVar, cast
+
+import msgspec
+
+from evoring.model import errors, views
+from evoring.model.candidate import structure_id
+
+VERSION = 1
+SUFFIX = ".history.jsonl"
+
+Cost = Literal["slept", "burnt", "simulated"]
+DiskState = Literal["intact", "empty", "old", "damaged"]
+Ending = Literal["kill", "power_loss", "term", "exited"]
+FaultKind = Literal["partition", "network", "pause", "slow_peer", "slow_disk", "full_disk", "clock_jump"]
+Operation = Literal[
+    "start", "stop", "retire", "stop_rules", "submit",
+    "best", "top", "page", "get", "weights", "status", "peer", "islands",
+]  # fmt: skip
+Scored = tuple[str, float]  # a candidate's id and fitness
+
+OK, NO_ANSWER = 200, 0
+
+
+class Item(msgspec.Struct, array_like=True, frozen=True, gc=False, tag=str.lower):
+    pass
+
+
+class Setup(Item, frozen=True, kw_only=True):
+    """What was run. Several machines may each write the same one."""
+
+    version: int = VERSION
+    name: str = ""  # the scenario's; `kestrel`, `kestrel-fast` and `kestrel-aged` have targets
+    peers: int
+    cost: Cost
+    weights_bytes: int
+    copies: int = 3
+    direction: Literal["maximize", "minimize"] = "maximize"
+    population: int = 200
+    slots: int = 1  # evaluators a peer
+    skew_s: float = 0.0  # the most by which two machines' clocks differ
+    aged: bool = False  # the disks began with candidates that the fitness log does not show
+    must_finish: bool = True  # a stop rule or a `stop` is met, and whoever never returns is retired
+
+
+class Mark(Item, frozen=True):
+    """A phase of the run. Of several marks with one name the latest counts, but of `measure_until` the earliest.
+
+    measure_from, measure_until: the span of the measures (by default from full islands to the first `done`)
+    mass_rejoin: many peers are launched at once
+    calm: every fault is lifted, and every peer that will return has been launched
+    audit: the ring has had its time to finish and repair, and the audit begins
+    """
+
+    time: float
+    name: Literal["measure_from", "measure_until", "mass_rejoin", "calm", "audit"]
+
+
+class Launch(Item, frozen=True):
+    """A process starts; `time` is taken just before. A peer's first disk is `empty`, unless the run is aged."""
+
+    time: float
+    peer: int
+    pid: int
+    disk: DiskState = "intact"
+    copied_at: float | None = None  # when an old disk was copied
+    host: str = ""
+    events: str = ""  # this process's own event log, relative to the file that holds this item; `load` reads it
+
+
+class Exit(Item, frozen=True):
+    """A process is gone. `exited`: by itself. One that outlives the audit needs no Exit."""
+
+    time: float
+    peer: int
+    pid: int
+    how: Ending
+    error: str = ""  # why it failed, if it did; empty after a clean exit and after a kill
+
+
+class Fault(Item, frozen=True):
+    """A condition that lasts until the `Lifted` with its key, or for ever. Crashes are `Exit` items.
+
+    Several machines may each record their part under one key. In a partition, peers on different `sides` cannot
+    reach each other, or if it is `one_way` cannot send to later sides; a peer on no side reaches everyone.
+    """
+
+    time: float
+    key: str
+    kind: FaultKind
+    peers: tuple[int, ...] = ()  # who suffers it; empty: everyone
+    sides: tuple[tuple[int, ...], ...] = ()
+    one_way: bool = False
+    loss: float = 0.0  # network: the share of messages lost
+    delay_s: float = 0.0  # the most that is added to one message, one disk operation or one step of a slow peer
+
+
+class Lifted(Item, frozen=True):
+    time: float
+    key: str
+
+
+class NotApplied(Item, frozen=True):
+    """A fault of the scenario that could not be inflicted. A run with one has not passed."""
+
+    time: float
+    what: str
+    why: str
+
+
+class Event(Item, frozen=True):
+    """One line of a peer's event log. `fields` holds JSON values only."""
+
+    time: float
+    peer: int
+    pid: int
+    event: str
+    fields: dict[str, Any] = {}
+
+
+class Child(Item, frozen=True):
+    """The fitness log: `breed` made this structure."""
+
+    time: float
+    peer: int
+    pid: int
+    id: str
+
+
+class Evaluation(Item, frozen=True):
+    """The fitness log: an evaluation ran to its end. It is written before the ring hears of the result."""
+
+    begin: float
+    end: float
+    peer: int
+    pid: int
+    id: str
+    kind: Literal["fill", "new", "pool", "submitted"]
+    fitness: float | None  # None if it failed
+    work_s: float  # the cost alone, without any time spent waiting for a core
+
+
+class Call(Item, frozen=True):
+    """One request to one peer, with no retry inside, and its answer. Make it with `call`."""
+
+    begin: float
+    end: float
+    peer: int
+    operation: Operation
+    argument: str  # get, weights, submit: the candidate's id; retire: the peer; top: k; page: after
+    status: int  # as in HTTP, or NO_ANSWER
+    candidates: tuple[Scored, ...] = ()  # all that the answer names; for status, its best
+    holders: tuple[int, ...] = ()
+    unreachable: int = 0
+    proof: str = ""  # best, get: the id that the structure hashes to; weights: their `digest`
+    state: str = ""  # status: the run's
+    islands: tuple[tuple[Scored, ...], ...] = ()
+    holds_token: bool = False
+    message: str = ""  # of a refusal
+
+
+class Listing(Item, frozen=True):
+    """The audit: every page of the archive in order, as read through one peer.
+
+    The audit also makes a `weights` call for each listed candidate (or a sample, if they are very many), and a
+    `best`, `status` and `islands` call at every live peer.
+    """
+
+    time: float
+    peer: int
+    candidates: tuple[Scored, ...]
+    unreachable: int
+
+
+class Holdings(Item, frozen=True):
+    """The audit: the intact archive entries on the disk of one peer that was up at the end."""
+
+    time: float
+    peer: int
+    ids: tuple[str, ...]
+
+
+class Usage(Item, frozen=True):
+    """A sample of one process with its evaluators. Counters run from its launch; None: not sampled this time."""
+
+    time: float
+    peer: int
+    pid: int
+    cpu_s: float | None = None
+    memory_bytes: int | None = None
+    disk_bytes: int | None = None
+    sent_bytes: dict[str, int] | None = None  # by kind
+    sent_messages: int | None = None
+
+
+AnyItem = (
+    Setup | Mark | Launch | Exit | Fault | Lifted | NotApplied | Event
+    | Child | Evaluation | Call | Listing | Holdings | Usage
+)  # fmt: skip
+ItemT = TypeVar("ItemT", bound=Item)
+
+_STATUSES: dict[type[BaseException], int] = {
+    errors.InvalidInput: 400,
+    errors.NotFound: 404,
+    errors.Conflict: 409,
+    errors.EvaluationFailed: 422,
+    errors.Unsure: 503,
+}
+
+
+def call(begin: float, end: float, peer: int, operation: Operation, argument: str, answer: object) -> Call:
+    """Record a call from what it gave: a view, weights, None, or the exception that it raised.
+
+    Any exception but the five refusals of `model.errors` means that no answer came.
+    """
+    status = _STATUSES.get(type(answer), NO_ANSWER) if isinstance(answer, BaseException) else OK
+    return Call(begin, end, peer, operation, argument, status, **_essentials(answer))
+
+
+def _essentials(answer: object) -> dict[str, Any]:
+    found: dict[str, Any] = {}
+    if isinstance(answer, views.Ranked):
+        found["candidates"] = scored([answer])
+    if isinstance(answer, views.Best | views.Entry):
+        found["proof"] = structure_id(answer.structure).hex()
+    match answer:
+        case views.Entry() | views.Acknowledged():
+            found["holders"] = tuple(answer.holders)
+        case views.Top():
+            found.update(candidates=scored(answer.candidates), unreachable=answer.unreachable)
+        case views.Status():
+            found.update(candidates=scored([answer.best] if answer.best else []), state=answer.state)
+        case views.ThisPeer():
+            found["holds_token"] = answer.holds_token
+        case views.Islands():
+            found["islands"] = tuple(scored(island) for island in answer.islands)
+        case bytes():
+            found["proof"] = digest(answer)
+        case errors.NotFound():
+            found["unreachable"] = len(answer.unreachable)
+        case BaseException():
+            found["message"] = (str(answer) or type(answer).__name__)[:200]
+    return found
+
+
+def scored(candidates: Iterable[views.Ranked]) -> tuple[Scored, ...]:
+    return tuple((candidate.id, candidate.fitness) for candidate in candidates)
+
+
+def digest(weights: bytes) -> str:
+    return f"{len(weights)}:{zlib.crc32(weights):08x}"
+
+
+class History:
+    """All the items of one run, in memory."""
+
+    def __init__(self, items: Iterable[Item] = ()) -> None:
+        self._by_type: dict[type[Item], list[Item]] = defaultdict(list)
+        self.extend(items)
+
+    def add(self, item: Item) -> None:
+        self._by_type[type(item)].append(item)
+
+    def extend(self, items: Iterable[Item]) -> None:
+        by_type = self._by_type
+        for item in items:
+            by_type[type(item)].append(item)
+
+    def all(self, kind: type[ItemT]) -> list[ItemT]:
+        """The items of one type, in the order in which they were added."""
+        return cast(list[ItemT], self._by_type.get(kind, []))
+
+    def __iter__(self) -> Iterator[Item]:
+        for items in self._by_type.values():
+            yield from items
+
+    def save(self, folder: Path) -> None:
+        folder.mkdir(parents=True, exist_ok=True)
+        (folder / f"run{SUFFIX}").write_bytes(_encoder.encode_lines(self))
+
+
+class Writer:
+    """Appends items to `folder/name.history.jsonl`, one write each, so that a kill loses none."""
+
+    def __init__(self, folder: Path, name: str) -> None:
+        folder.mkdir(parents=True, exist_ok=True)
+        self._file = os.open(folder / f"{name}{SUFFIX}", os.O_WRONLY | os.O_CREAT | os.O_APPEND, 0o644)
+
+    def add(self, item: Item) -> None:
+        os.write(self._file, _encoder.encode(item) + b"\n")
+
+    def close(self) -> None:
+        os.close(self._file)
+
+
+def load(folder: Path) -> History:
+    """Read every history file under a folder, and the event logs that their launches name."""
+    history = History()
+    for path in sorted(folder.rglob(f"*{SUFFIX}")):
+        items = _read_lines(path, _item_decoder)
+        history.extend(items)
+        for launch in items:
+            if type(launch) is Launch and launch.events:
+                history.extend(_read_events(path.parent / launch.events, launch))
+    versions = {setup.version for setup in history.all(Setup)}
+    if not versions:
+        raise errors.InvalidInput(f"{folder} holds no history of a run")
+    if versions != {VERSION}:
+        raise errors.InvalidInput(f"{folder} holds a history of version {max(versions)}; this is version {VERSION}")
+    return history
+
+
+def _read_events(log: Path, launch: Launch) -> Iterator[Event]:
+    for part in sorted(log.parent.glob(f"{log.name}*"), reverse=True):  # rotated parts, oldest first
+        for fields in _read_lines(part, _event_decoder):
+            yield Event(fields.pop("time"), launch.peer, launch.pid, fields.pop("event"), fields)
+
+
+def _read_lines(path: Path, decoder: msgspec.json.Decoder[Any]) -> list[Any]:
+    data = path.read_bytes()
+    try:
+        return decoder.decode_lines(memoryview(data)[: data.rfind(b"\n") + 1])  # a crash may cut the last line
+    except msgspec.DecodeError as error:
+        raise errors.InvalidInput(f"{path} is not part of a history: {error}") from error
+
+
+_encoder = msgspec.json.Encoder()
+_item_decoder = msgspec.json.Decoder(AnyItem)
+_event_decoder = msgspec.json.Decoder(dict[str, Any])

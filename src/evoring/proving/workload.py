@@ -1,0 +1,171 @@
+"""The synthetic problem that simulations and drills run. It logs its own work, so nobody has to ask the ring.
+
+A structure is `{"kind", "age", "n"}`, and its fitness is `age / tau` plus an exponential draw seeded by its id.
+`age` is a logical clock: it ticks with every child, and catches up with the parents' after a restart.
+
+With a fixed distribution, ever fewer children would enter an island. With this drift the best k of any stream
+settle at a constant distance ahead of the clock, and a newcomer beats the worst of them with probability
+k / (the stream's arrivals in tau). `tau` is chosen to make that `enter_share` for an island. The ring's top
+1,000 draw on every island's stream at once, so their share is smaller by far.
+
+The pool of rediscovered structures is replaced every few ticks. Each new pool brings structures that nobody has
+seen, and peers race for its most popular ones.
+"""
+
+import hashlib
+import math
+import os
+import time
+from collections.abc import Callable, Sequence
+from pathlib import Path
+from random import Random
+from typing import Any, Literal
+
+import msgspec
+
+from evoring.model.candidate import Candidate, Result, Structure, structure_id
+from evoring.proving.history import Child, Evaluation, Item, Writer
+
+FACTORY = "evoring.proving.workload:Workload"
+
+_NEW_SHARE_OF_POOL = 0.35  # of draws from the pool, about this many are the first of their structure
+_KINDS = ("fill", "new", "pool")
+
+
+class Shape(msgspec.Struct, frozen=True, forbid_unknown_fields=True, kw_only=True):
+    """What the problem is like. The defaults are those of `kestrel`."""
+
+    cost_s: float = 0.8
+    fill_cost_s: float = 0.0005  # of a structure from `random`
+    weights_bytes: int = 25_000
+    members: int = 800  # of all the islands of one peer
+    enter_share: float = 0.25  # of new children
+    rediscover_share: float = 0.3
+    pool_size: int = 10_000
+    failure_share: float = 0.0  # of structures; these fail every time
+    noise: float = 0.0  # the spread of fitness between evaluations of one structure
+    minimize: bool = False
+    space: int = 0  # how many structures there are; 0: no end
+
+
+class PlannedFailure(Exception):
+    """The structure is one of those that cannot be evaluated."""
+
+
+def weights_of(id: bytes, size_bytes: int) -> bytes:
+    return hashlib.shake_128(id).digest(size_bytes)
+
+
+def submission(n: int, bonus: float = 0.0) -> Structure:
+    """A structure for a client to submit. Its score is `bonus` plus about 1; the ring's best starts near 10."""
+    return {"kind": "submitted", "n": n, "bonus": bonus}
+
+
+class Landscape:
+    """The problem inside one process of one peer, for a caller that spends the cost itself.
+
+    To evaluate in virtual time, wait for `cost_s(structure)` and then call `evaluate`.
+    """
+
+    def __init__(
+        self, shape: Shape, peer: int, pid: int, log: Callable[[Item], None], clock: Callable[[], float]
+    ) -> None:
+        self.shape = shape
+        self._process = (peer, pid)
+        self._log = log
+        self._clock = clock
+        self._age = 0
+        new_share = 1 - shape.rediscover_share * (1 - _NEW_SHARE_OF_POOL)
+        self._tau = shape.members / (shape.enter_share * new_share)
+        self._pool_ticks = max(10, shape.members // 16)
+
+    def random(self, rng: Random) -> Structure:
+        return {"kind": "fill", "age": 0, "n": rng.randrange(self.shape.space or 2**53)}
+
+    def breed(self, parents: Sequence[Candidate], rng: Random) -> Structure:
+        self._age = max([self._age, *(_field(parent.structure, "age") for parent in parents)]) + 1
+        if self.shape.space:
+            child = self.random(rng)
+        elif rng.random() < self.shape.rediscover_share:
+            rank = int(self.shape.pool_size ** rng.random())  # Zipf with exponent 1
+            child = {"kind": "pool", "age": self._age - self._age % self._pool_ticks, "n": rank}
+        else:
+            child = {"kind": "new", "age": self._age, "n": rng.getrandbits(53)}
+        self._log(Child(round(self._clock(), 6), *self._process, structure_id(child).hex()))
+        return child
+
+    def cost_s(self, structure: Structure) -> float:
+        return self.shape.fill_cost_s if self._kind(structure) == "fill" else self.shape.cost_s
+
+    def evaluate(self, structure: Structure, parents: Sequence[Candidate]) -> Result:
+        """Raises PlannedFailure for a structure that fails."""
+        cost_s = self.cost_s(structure)
+        return self._conclude(structure, self._clock() - cost_s, lambda: cost_s)
+
+    def _conclude(self, structure: Structure, begin: float, spend: Callable[[], float]) -> Result:
+        id = structure_id(structure)
+        fitness = self._fitness(id, structure, begin)
+        weights = weights_of(id, self.shape.weights_bytes)
+        work_s = round(spend(), 6)
+        times = round(begin, 6), round(self._clock(), 6)
+        self._log(Evaluation(*times, *self._process, id.hex(), self._kind(structure), fitness, work_s))
+        if fitness is None:
+            raise PlannedFailure(f"structure {id.hex()} is meant to fail")
+        return Result(fitness, weights)
+
+    def _fitness(self, id: bytes, structure: Structure, now: float) -> float | None:
+        # The first bytes of an id place it on the ring, so they are kept out of both draws.
+        if _uniform(id[6:10]) < self.shape.failure_share:
+            return None
+        score = _field(structure, "age") / self._tau + _field(structure, "bonus") - math.log(_uniform(id[10:]))
+        if self._kind(structure) == "fill":
+            score -= math.log(self.shape.enter_share)  # as good as the members of an island that has long run
+        if self.shape.noise:
+            score += Random(f"{id.hex()} {self._process} {now}").gauss(0, self.shape.noise)
+        return float(round(-score if self.shape.minimize else score, 9))
+
+    def _kind(self, structure: Structure) -> Any:
+        kind = _field(structure, "kind")
+        if kind not in _KINDS:
+            return "submitted"
+        return "pool" if self.shape.space else kind
+
+
+class Workload(Landscape):
+    """The problem as a real evaluator runs it. `log` is the history's folder on this machine."""
+
+    def __init__(self, *, cost: Literal["slept", "burnt"] = "slept", log: str = "", **shape: object) -> None:
+        peer, pid = int(os.environ.get("EVORING_PEER", -1)), int(os.environ.get("EVORING_PEER_PID", 0))
+        add = Writer(Path(log), f"fitness-{peer}-{os.getpid()}").add if log and peer >= 0 else _forget
+        super().__init__(msgspec.convert(shape, Shape), peer, pid, add, time.time)
+        self._spend = {"slept": _sleep, "burnt": _burn}[cost]
+
+    def evaluate(self, structure: Structure, parents: Sequence[Candidate]) -> Result:
+        # The clocks start here, so that making the weights is part of the cost.
+        begin, wall_s, cpu_s = time.time(), time.monotonic(), time.thread_time()
+        return self._conclude(structure, begin, lambda: self._spend(self.cost_s(structure), wall_s, cpu_s))
+
+
+def _sleep(cost_s: float, wall_s: float, cpu_s: float) -> float:
+    """Sleep what is left of the cost. Oversleeping is the evaluator's time, not the ring's, up to a millisecond."""
+    time.sleep(max(0.0, wall_s + cost_s - time.monotonic()))
+    return min(time.monotonic() - wall_s, cost_s + 0.001)
+
+
+def _burn(cost_s: float, wall_s: float, cpu_s: float) -> float:
+    """Burn CPU time, not wall time: whatever else runs on the core then makes the evaluation take longer."""
+    while (burnt_s := time.thread_time() - cpu_s) < cost_s:
+        sum(range(2000))
+    return burnt_s
+
+
+def _field(structure: Structure, name: str) -> Any:
+    return structure.get(name, 0) if isinstance(structure, dict) else 0
+
+
+def _uniform(bits: bytes) -> float:
+    return (int.from_bytes(bits) + 0.5) / (1 << 8 * len(bits))
+
+
+def _forget(item: Item) -> None:
+    pass
