@@ -1,0 +1,187 @@
+"""The clients and the operator of a scenario, and its final audit. All that they send and get is recorded.
+
+They know the ring only through `Request`, which the simulator serves from each peer's API and the drill over HTTP.
+"""
+
+import asyncio
+from bisect import bisect
+from collections.abc import Awaitable, Callable, Iterable, Sequence
+from functools import partial
+from itertools import accumulate, cycle
+from random import Random
+from typing import Any, TypeAlias
+
+from evoring.model import views
+from evoring.model.candidate import structure_id
+from evoring.model.errors import Conflict, EvoringError, InvalidInput
+from evoring.proving import history
+from evoring.proving.history import Item, Listing, Operation
+from evoring.proving.scenario import Scenario
+from evoring.proving.workload import submission
+
+Request: TypeAlias = Callable[[int, Operation, Any], Awaitable[object]]
+"""One request to one peer, with no retry. It returns what the method of `PeerApi` does (`peer` is `this_peer`).
+
+The argument is k for `top`, an id or None for `page`, an id for `get` and `weights`, a structure for `submit`, a
+peer for `retire`, and otherwise None. It raises the errors of `model.errors`, or OSError if no answer came.
+"""
+
+RETRY_S = 0.5
+KEYS_REMEMBERED = 1000
+AUDIT_WEIGHTS = 2000
+AUDIT_WIDTH = 16
+RESUBMIT_SHARE = 0.15
+RECORD_SHARE = 0.3
+
+
+class Clients:
+    def __init__(
+        self,
+        scenario: Scenario,
+        request: Request,
+        record: Callable[[Item], None],
+        clock: Callable[[], float],
+        machine: int = 0,
+        machines: int = 1,
+    ) -> None:
+        """`clock` gives the history's time. Each of several machines makes its share of the load."""
+        self._scenario = scenario
+        self._request = request
+        self._record = record
+        self._clock = clock
+        self._machine, self._machines = machine, machines
+        self._rng = Random(f"{scenario.seed}/clients/{machine}")
+        self._peers = list(range(scenario.ring.peers))
+        Random(f"{scenario.seed}/busy peers").shuffle(self._peers)
+        ranks = range(1, max(KEYS_REMEMBERED, len(self._peers)) + 1)
+        self._zipf = list(accumulate(rank**-scenario.clients.zipf for rank in ranks))
+        self._keys: list[str] = []  # newest first, which is also busiest first
+        self._known: set[str] = set()
+        self._submitted: list[object] = []
+        self._best_score = 0.0
+
+    async def call(self, peer: int, operation: Operation, argument: Any = None) -> object:
+        """Make and record one request. Returns the answer, or the error."""
+        begin = self._clock()
+        try:
+            async with asyncio.timeout(self._scenario.clients.timeout_s):
+                answer = await self._request(peer, operation, argument)
+        except (EvoringError, OSError) as error:
+            answer = error
+        named = structure_id(argument).hex() if operation == "submit" else "" if argument is None else str(argument)
+        self._record(history.call(begin, self._clock(), peer, operation, named, answer))
+        return answer
+
+    async def load(self, for_s: float) -> None:
+        """Send requests for this long, without waiting for earlier answers, and then wait for the last ones."""
+        load = self._scenario.clients
+        operations: tuple[Operation, ...] = ("best", "get", "top", "submit")
+        weights = list(accumulate((load.best, load.get, load.top, load.submit)))
+        loop = asyncio.get_running_loop()
+        next_at = loop.time()
+        until = next_at + for_s
+        async with asyncio.TaskGroup() as requests:
+            while load.per_second and (next_at := next_at + self._gap_s()) < until:
+                await asyncio.sleep(next_at - loop.time())
+                operation = self._rng.choices(operations, cum_weights=weights)[0]
+                requests.create_task(self._use(self._popular(self._peers), operation))
+
+    def _gap_s(self) -> float:
+        return self._rng.expovariate(self._scenario.clients.per_second / self._machines)
+
+    def _popular(self, items: Sequence[Any]) -> Any:
+        return items[bisect(self._zipf, self._rng.random() * self._zipf[len(items) - 1], 0, len(items) - 1)]
+
+    async def _use(self, peer: int, operation: Operation) -> None:
+        argument: object = None
+        if operation == "get" and not self._keys:
+            operation = "top"
+        if operation == "get":
+            argument = self._popular(self._keys)
+        elif operation == "top":
+            argument = self._scenario.clients.top_k
+        elif operation == "submit":
+            argument = self._submission()
+        answer = await self.call(peer, operation, argument)
+        for seen in reversed(answer.candidates) if isinstance(answer, views.Top) else [answer]:
+            if isinstance(seen, views.Ranked):
+                self._remember(seen)
+
+    def _submission(self) -> object:
+        """Some repeat an earlier one, as a retry would, and some set a record."""
+        if self._submitted and self._rng.random() < RESUBMIT_SHARE:
+            return self._rng.choice(self._submitted)
+        bonus = round(self._best_score, 3) if self._rng.random() < RECORD_SHARE else 0.0
+        self._submitted.append(submission(len(self._submitted) * self._machines + self._machine, bonus))
+        return self._submitted[-1]
+
+    def _remember(self, candidate: views.Ranked) -> None:
+        self._best_score = max(self._best_score, candidate.fitness * self._scenario.search.problem.sign)
+        if candidate.id not in self._known:
+            self._known.add(candidate.id)
+            self._keys.insert(0, candidate.id)
+            if len(self._keys) > KEYS_REMEMBERED:
+                self._known.remove(self._keys.pop())
+
+    async def insist(self, operation: Operation, argument: Any, within_s: float, at: Sequence[int] = ()) -> object:
+        """Do as an operator does: try one peer after another until one agrees or plainly refuses."""
+        loop = asyncio.get_running_loop()
+        deadline = loop.time() + within_s
+        peers = cycle(self._rng.sample(at or self._peers, len(at or self._peers)))
+        while True:
+            answer = await self.call(next(peers), operation, argument)
+            undecided = isinstance(answer, Exception) and not isinstance(answer, Conflict | InvalidInput)
+            if not undecided or loop.time() >= deadline:
+                return answer
+            await asyncio.sleep(RETRY_S / 10 if isinstance(answer, OSError) else RETRY_S)
+
+    async def best_holders(self, within_s: float, at: Sequence[int] = ()) -> list[int]:
+        """Who holds the best candidate, as the ring tells it. Empty if it does not."""
+        best = await self.insist("best", None, within_s, at)
+        entry = await self.insist("get", best.id, within_s, at) if isinstance(best, views.Best) else None
+        return entry.holders if isinstance(entry, views.Entry) else []
+
+    async def wait_until_finished(self, peers: Iterable[int], within_s: float) -> bool:
+        """Ask each peer in turn until it says that the run has finished."""
+        loop = asyncio.get_running_loop()
+        deadline = loop.time() + within_s
+        for peer in peers:
+            while getattr(await self.call(peer, "status"), "state", "") != "finished":
+                if loop.time() >= deadline:
+                    return False
+                await asyncio.sleep(2 * RETRY_S)
+        return True
+
+    async def audit(self, live: Sequence[int]) -> None:
+        """Ask each live peer about itself, list the archive through one, and read the weights back."""
+        own: tuple[Operation, ...] = ("best", "status", "peer", "islands")
+        await _all(partial(self.call, peer, operation) for peer in live for operation in own)
+        for peer in self._rng.sample(live, min(3, len(live))):
+            if (listing := await self._list(peer)) is not None:
+                self._record(listing)
+                ids = [id for id, _ in listing.candidates]
+                sample = self._rng.sample(ids, min(len(ids), max(1, AUDIT_WEIGHTS // self._machines)))
+                await _all(partial(self.call, self._rng.choice(live), "weights", id) for id in sample)
+                return
+
+    async def _list(self, peer: int) -> Listing | None:
+        candidates: list[history.Scored] = []
+        unreachable, after = 0, None
+        while isinstance(page := await self.call(peer, "page", after), views.Page):
+            candidates += history.scored(page.candidates)
+            unreachable = max(unreachable, page.unreachable)
+            if (after := page.next) is None:
+                return Listing(self._clock(), peer, tuple(candidates), unreachable)
+        return None
+
+
+async def _all(calls: Iterable[Callable[[], Awaitable[object]]]) -> None:
+    waiting = iter(calls)
+
+    async def work() -> None:
+        for call in waiting:
+            await call()
+
+    async with asyncio.TaskGroup() as workers:
+        for _ in range(AUDIT_WIDTH):
+            workers.create_task(work())

@@ -1,0 +1,49 @@
+"""Says in the terms of a history what a scenario set up and inflicted."""
+
+from evoring.proving import history
+from evoring.proving.faults import BadNetwork, ClockJump, FullDisk, Partition, Pause, SlowDisk, SlowPeer
+from evoring.proving.scenario import Scenario
+from evoring.proving.schedule import Action, Peers, severed
+
+
+def setup(scenario: Scenario, cost: history.Cost, skew_s: float = 0.0) -> history.Setup:
+    return history.Setup(
+        name=scenario.name,
+        peers=scenario.ring.peers,
+        cost=cost,
+        weights_bytes=scenario.workload.weights_bytes,
+        copies=scenario.search.archive.copies,
+        direction=scenario.search.problem.direction,
+        population=scenario.search.islands.population,
+        skew_s=skew_s,
+        aged=scenario.ring.aged_archive_mb > 0,
+    )
+
+
+def condition(action: Action, victims: Peers, peers: int, now: float) -> history.Fault | history.Lifted | None:
+    """The item for the begin or end of a lasting condition. None for crashes and for what the operator does."""
+    fault = action.fault
+    key = f"{fault.kind}-{action.episode}"
+    if not victims:
+        return None
+    match fault:
+        case Partition():
+            cuts = severed(fault, victims, peers)
+            sides = tuple(tuple(sorted(side)) for side in cuts[0])
+            item = history.Fault(now, key, "partition", sides=sides, one_way=len(cuts) == 1)
+        case BadNetwork():
+            delay_s = fault.delay_s + fault.jitter_s + (fault.reorder_s if fault.reorder else 0.0)
+            item = history.Fault(now, key, "network", victims, loss=fault.loss, delay_s=delay_s)
+        case Pause():
+            item = history.Fault(now, key, "pause", victims)
+        case SlowPeer():
+            item = history.Fault(now, key, "slow_peer", victims, delay_s=fault.period_s * (1 - 1 / fault.factor))
+        case SlowDisk():
+            item = history.Fault(now, key, "slow_disk", victims, delay_s=fault.sync_s)
+        case FullDisk():
+            item = history.Fault(now, key, "full_disk", victims)
+        case ClockJump():
+            item = history.Fault(now, key, "clock_jump", victims)
+        case _:
+            return None
+    return item if action.phase == "begin" else history.Lifted(now, key)

@@ -1,0 +1,176 @@
+"""What a scenario can do to a ring, and to whom. Each struct is one `[[faults]]` table, named by its `kind`."""
+
+from typing import Annotated, Literal
+
+import msgspec
+from msgspec import Meta
+
+from evoring.model import limits
+
+Share = Annotated[float, Meta(ge=0, le=1)]
+Time = Annotated[float, Meta(ge=0, le=1e7)]
+Span = Annotated[float, Meta(gt=0, le=1e7)]
+PeerId = Annotated[int, Meta(ge=0, lt=limits.PEERS)]
+PeerCount = Annotated[int, Meta(ge=0, le=limits.PEERS)]
+
+Rule = Literal["random", "neighbours", "host", "token_holder", "best_holders", "everyone"]
+DiskState = Literal["intact", "empty", "old", "damaged", "full"]
+
+
+class Choice(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fields=True, omit_defaults=True):
+    """A rule for picking victims.
+
+    `count` or `share` (of the ring) says how many: peers for `random` and `neighbours`, hosts for `host`, and for
+    `token_holder` the holder and then the peers that last passed the token on. `best_holders` without either
+    means all of them.
+    """
+
+    choose: Rule
+    count: PeerCount | None = None
+    share: Share | None = None
+    first: PeerId | None = None  # neighbours: where they begin; host: a peer on it
+    skip: PeerCount = 0  # neighbours: begin this many places clockwise of `first`
+
+
+Victims = Rule | Choice | tuple[PeerId, ...]
+
+
+class Timed(
+    msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fields=True, omit_defaults=True, tag_field="kind"
+):
+    at_s: Time = 0.0
+    repeat: Annotated[int, Meta(ge=1, le=100_000)] = 1  # victims are drawn anew each time
+    every_s: Span = 10.0
+
+    @property
+    def kind(self) -> str:
+        return str(self.__struct_config__.tag)
+
+
+class Aimed(Timed, frozen=True, kw_only=True):
+    victims: Victims = "random"
+
+
+class Lasting(Aimed, frozen=True, kw_only=True):
+    for_s: Span | None = None  # None: until everything heals
+
+
+class Crash(Lasting, frozen=True, kw_only=True):
+    """The victims go down, and are all launched again at `at_s + for_s`."""
+
+    spread_s: Time = 0.0  # a burst: each goes down at its own moment within this time
+    disk: DiskState = "intact"
+    old_by_s: Span = 30.0  # an old disk is the disk as it was this long before `at_s`
+    full_for_s: Span = 10.0  # a full disk stays so this long after the launch
+    new_address: bool = False
+
+
+class Kill(Crash, frozen=True, kw_only=True, tag="kill"):
+    """SIGKILL: connections close, and the disk keeps all that was written."""
+
+
+class PowerLoss(Crash, frozen=True, kw_only=True, tag="power_loss"):
+    """The machine falls silent, and what was not synced is gone."""
+
+
+class Terminate(Crash, frozen=True, kw_only=True, tag="terminate"):
+    """SIGTERM, and SIGKILL if the peer outstays its grace time."""
+
+
+class Leave(Aimed, frozen=True, kw_only=True, tag="leave"):
+    """The machine falls silent and never returns. Once everything heals, the operator retires the peer."""
+
+
+class Pause(Lasting, frozen=True, kw_only=True, tag="pause"):
+    """SIGSTOP for the peer and its evaluator; their clock runs on."""
+
+
+class SlowDisk(Lasting, frozen=True, kw_only=True, tag="slow_disk"):
+    sync_s: Span = 0.5
+
+
+class FullDisk(Lasting, frozen=True, kw_only=True, tag="full_disk"):
+    """Writes fail."""
+
+
+class SlowPeer(Lasting, frozen=True, kw_only=True, tag="slow_peer"):
+    """A starved machine: the peer runs for one part in `factor` of every `period_s`."""
+
+    factor: Annotated[float, Meta(gt=1, le=1000)] = 10.0
+    period_s: Span = 1.0
+
+
+class ClockJump(Lasting, frozen=True, kw_only=True, tag="clock_jump"):
+    """The wall clock is wrong by `by_s`, and jumps back when the fault ends."""
+
+    by_s: Annotated[float, Meta(ge=-1e9, le=1e9)] = 3600.0
+
+
+class BadNetwork(Lasting, frozen=True, kw_only=True, tag="bad_network"):
+    """Conditions on what the victims send."""
+
+    victims: Victims = "everyone"
+    loss: Share = 0.0
+    duplicate: Share = 0.0
+    reorder: Share = 0.0  # this share is held back by up to `reorder_s`, so that others pass
+    reorder_s: Span = 0.05
+    delay_s: Time = 0.0
+    jitter_s: Time = 0.0
+
+
+class Partition(Lasting, frozen=True, kw_only=True, tag="partition"):
+    """Cuts the victims off from the rest, or only from the peers in `against`."""
+
+    lose: Literal["both", "sent", "received"] = "both"  # as the victims see it
+    against: Victims | None = None
+    bridges: Victims | None = None  # these still reach both sides
+
+
+class Churn(Timed, frozen=True, kw_only=True, tag="churn"):
+    """Crashes at random moments. The shares say how a peer goes down and how it comes back."""
+
+    for_s: Span | None = None
+    per_minute: Annotated[float, Meta(gt=0, le=60)] = 0.03  # the share of the ring that crashes in a minute
+    down_s: Span = 60.0  # the mean of an exponential distribution
+    power_loss: Share = 0.0
+    empty: Share = 0.0
+    old: Share = 0.0
+    damaged: Share = 0.0
+    full: Share = 0.0
+    new_address: Share = 0.0
+    old_by_s: Span = 30.0
+
+    def __post_init__(self) -> None:
+        if self.empty + self.old + self.damaged + self.full > 1 + 1e-9:
+            raise ValueError("the shares of empty, old, damaged and full disks add up to more than 1")
+
+
+class Stop(Timed, frozen=True, kw_only=True, tag="stop"):
+    """The operator asks the ring to finish up."""
+
+
+class Retire(Aimed, frozen=True, kw_only=True, tag="retire"):
+    """The operator gives up on the victims. The ring refuses that for a peer that is up."""
+
+
+class Twin(Aimed, frozen=True, kw_only=True, tag="twin"):
+    """The operator starts a victim's id a second time, with an empty disk at a new address."""
+
+
+Fault = (
+    Kill
+    | PowerLoss
+    | Terminate
+    | Leave
+    | Pause
+    | SlowDisk
+    | FullDisk
+    | SlowPeer
+    | ClockJump
+    | BadNetwork
+    | Partition
+    | Churn
+    | Stop
+    | Retire
+    | Twin
+)

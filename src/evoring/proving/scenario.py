@@ -1,0 +1,115 @@
+"""The scenario file, which the simulator and the drill both run.
+
+A run goes: launch, `start`, warm-up, then time zero. Faults and clients last until `duration_s`. Then everything
+heals, the ring gets `settle_s` to repair itself, the operator stops it, and an audit reads everything back.
+"""
+
+from difflib import get_close_matches
+from importlib import resources
+from pathlib import Path
+from typing import Annotated, Literal
+
+from msgspec import Meta, field
+from msgspec.structs import replace
+
+from evoring.model import limits
+from evoring.model.errors import InvalidInput
+from evoring.model.files import load_toml
+from evoring.model.search import Search, Section
+from evoring.proving.faults import Choice, Fault, PeerCount, Share, Span, Time
+from evoring.proving.workload import Shape
+
+SHIPPED = resources.files("evoring.proving") / "scenarios"
+
+
+class RingSettings(Section, frozen=True):
+    peers: Annotated[int, Meta(ge=1, le=limits.PEERS)] = 8
+    hosts: PeerCount = 0  # consecutive ids share a host; 0: each peer has its own
+    aged_archive_mb: Annotated[float, Meta(ge=0, le=1e6)] = 0.0  # each disk starts with this much history
+
+    def host_of(self, peer: int) -> int:
+        return peer * self.hosts // self.peers if 0 < self.hosts < self.peers else peer
+
+
+class Machines(Section, frozen=True):
+    """The hardware when nothing is wrong. Only the simulator reads it; a drill has real hardware."""
+
+    latency_s: Time = 0.0005  # one way
+    jitter_s: Time = 0.0005
+    bandwidth_mb_s: Annotated[float, Meta(gt=0, le=1e6)] = 100.0
+    sync_s: Time = 0.004
+    launch_s: Time = 0.5  # from the launch of a process until the peer in it runs
+
+
+class Load(Section, frozen=True):
+    """Requests arrive at random moments, at Zipf-chosen peers and keys. The four shares are weights."""
+
+    per_second: Annotated[float, Meta(ge=0, le=1e6)] = 2.0
+    best: Share = 0.5
+    get: Share = 0.39
+    top: Share = 0.1
+    submit: Share = 0.01
+    zipf: Annotated[float, Meta(ge=0, le=10)] = 1.0  # the exponent; 0 is uniform
+    top_k: Annotated[int, Meta(ge=1, le=limits.TOP_K)] = 10
+    timeout_s: Span = 10.0
+
+    def __post_init__(self) -> None:
+        if self.best + self.get + self.top + self.submit == 0:
+            raise ValueError("the shares of best, get, top and submit are all 0")
+
+
+class Scenario(Section, frozen=True):
+    version: Literal[1] = 1
+    name: str = ""
+    description: str = ""
+    seed: Annotated[int, Meta(ge=0, lt=2**63)] = 0
+    warm_up: Time | Literal["full"] = 0.0  # seconds, or long enough to fill the islands
+    duration_s: Span = 30.0
+    settle_s: Time = 25.0
+    finish_within_s: Span = 90.0  # how long to wait for "finished" after the stop
+    ring: RingSettings = field(default_factory=RingSettings)
+    machines: Machines = field(default_factory=Machines)
+    search: Search = field(default_factory=Search)
+    workload: Shape = field(default_factory=Shape)
+    clients: Load = field(default_factory=Load)
+    faults: tuple[Fault, ...] = ()
+
+    def __post_init__(self) -> None:
+        for number, fault in enumerate(self.faults, 1):
+            where = f"fault {number} ({fault.kind})"
+            if fault.at_s + (fault.repeat - 1) * fault.every_s >= self.duration_s:
+                raise ValueError(f"{where} would begin after the faults end, at duration_s = {self.duration_s:g}")
+            for victims in (getattr(fault, key, None) for key in ("victims", "against", "bridges")):
+                named = (victims.first or 0,) if isinstance(victims, Choice) else victims
+                if isinstance(named, tuple) and max(named, default=0) >= self.ring.peers:
+                    raise ValueError(f"{where} names peer {max(named)}; the ring has 0 to {self.ring.peers - 1}")
+
+    @property
+    def shape(self) -> Shape:
+        """The workload, with what follows from the search filled in."""
+        islands, problem = self.search.islands, self.search.problem
+        return replace(self.workload, members=islands.count * islands.population, minimize=problem.sign < 0)
+
+    @property
+    def warm_up_s(self) -> float:
+        """From `start` to time zero. It is fixed beforehand, so that the machines of a drill agree on it."""
+        if self.warm_up != "full":
+            return self.warm_up
+        return 10.0 + self.shape.members * (1.1 * self.shape.fill_cost_s + 0.01)
+
+
+def shipped_names() -> list[str]:
+    return sorted(entry.name.removesuffix(".toml") for entry in SHIPPED.iterdir() if entry.name.endswith(".toml"))
+
+
+def load(file_or_name: str | Path) -> Scenario:
+    """Read a scenario file, or the shipped scenario of that name."""
+    path = Path(file_or_name)
+    if not path.is_file() and str(file_or_name) in shipped_names():
+        path = Path(str(SHIPPED / f"{file_or_name}.toml"))
+    elif not path.exists() and not path.suffix:
+        nearest = get_close_matches(str(file_or_name), shipped_names(), 1)
+        hint = f"did you mean {nearest[0]}?" if nearest else "`evoring simulate --list` shows the shipped ones"
+        raise InvalidInput(f"{file_or_name} is neither a file nor a shipped scenario; {hint}")
+    scenario = load_toml(path, Scenario)
+    return scenario if scenario.name else replace(scenario, name=path.stem)
