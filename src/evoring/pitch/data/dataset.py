@@ -1,0 +1,121 @@
+"""Flights ready for training: split by flight, scaled by the training flights alone, and cut into windows.
+
+All rows lie in one array. A *stretch* is a run of rows of one flight with no gap, and a *window* lies within one
+stretch. A network starts each window with no memory, so its first rows only warm it up and are not scored.
+"""
+
+from collections.abc import Iterator, Sequence
+from typing import Literal, TypeAlias
+
+import msgspec
+import numpy as np
+
+from evoring.pitch.arrays import Floats, Ints, Mask
+from evoring.pitch.net.design import Design, Scale, Task
+from evoring.pitch.net.network import Network
+
+WINDOW = 64
+WARM_UP = 12
+_WINDOWS_AT_ONCE = 32  # small enough for the processor's cache
+
+Split: TypeAlias = Literal["training", "validation", "test"]
+SPLITS: tuple[Split, ...] = ("training", "validation", "test")
+Stretch: TypeAlias = tuple[int, int]
+
+
+class Layout(msgspec.Struct, frozen=True):
+    """All that there is to know about the array of rows."""
+
+    channels: dict[str, Scale]  # in the order of the columns
+    task: Task
+    stretches: dict[Split, list[Stretch]]
+    identity: dict[str, str]
+
+
+class Dataset:
+    def __init__(self, rows: Floats, layout: Layout) -> None:
+        self.rows = rows
+        self.layout = layout
+        self.task = layout.task
+        self.channels = tuple(layout.channels)
+        self._column = {name: column for column, name in enumerate(self.channels)}
+        spans = np.array(layout.stretches["training"])
+        self._firsts = spans[:, 0]
+        self._offsets = np.cumsum([0, *(spans[:, 1] - spans[:, 0] - WINDOW - self.task.horizon + 1)])
+
+    def network(self, design: Design) -> Network:
+        """A network for these flights, with all weights zero."""
+        return Network(design, [self.layout.channels[name] for name in design.inputs], self.task)
+
+    def windows(self, split: Split, at_most: int | None = None) -> Ints:
+        """Windows that score each row of a split once; or, if those are too many, an even spread of them."""
+        windows = tile(self.layout.stretches[split], self.task.horizon)
+        if at_most is None or len(windows) <= at_most:
+            return windows
+        return windows[np.arange(at_most) * len(windows) // at_most]
+
+    def random_windows(self, count: int, rng: np.random.Generator) -> Ints:
+        """Training windows, each possible one as likely as any other."""
+        picks = rng.integers(self._offsets[-1], size=count)
+        stretch = np.searchsorted(self._offsets, picks, side="right") - 1
+        return np.stack([self._firsts[stretch] + picks - self._offsets[stretch], np.full(count, WARM_UP)], axis=1)
+
+    def batch(self, windows: Ints, inputs: Sequence[str]) -> tuple[Floats, Floats, Mask]:
+        """The raw inputs [time, window, input], the target's scaled change, and which rows are scored."""
+        time = np.arange(WINDOW)[:, None]
+        at = time + windows[:, 0]
+        target = self.rows[:, self._column[self.task.target]]
+        change = (target[at + self.task.horizon] - target[at]) / self.task.change_spread
+        rows = self.rows.take(at, axis=0).take([self._column[name] for name in inputs], axis=2)
+        return rows, change, time >= windows[:, 1]
+
+    def batches(self, windows: Ints, inputs: Sequence[str]) -> Iterator[tuple[Floats, Floats, Mask]]:
+        for start in range(0, len(windows), _WINDOWS_AT_ONCE):
+            yield self.batch(windows[start : start + _WINDOWS_AT_ONCE], inputs)
+
+
+def tile(stretches: Sequence[Stretch], horizon: int) -> Ints:
+    """Rows of (first row, rows not scored). A stretch's last window is moved back to fit, and scores only new rows."""
+    tiles = [np.empty((0, 2), np.int64)]
+    for first, end in stretches:
+        wanted = np.arange(first, end - horizon - WARM_UP, WINDOW - WARM_UP)
+        starts = np.minimum(wanted, max(first, end - horizon - WINDOW))
+        tiles.append(np.stack([starts, WARM_UP + wanted - starts], axis=1))
+    return np.concatenate(tiles)
+
+
+def measure(rows: Floats, stretches: Sequence[Stretch], target: int, horizon: int) -> tuple[list[Scale], float]:
+    """Each column's scale and the spread of the target's change. A spread is zero where nothing ever changes."""
+    levels, steps, changes = _Moments(), _Moments(), _Moments()
+    for first, end in stretches:
+        values = rows[first:end].astype(np.float64)
+        levels.add(values)
+        steps.add(np.diff(values, axis=0))
+        changes.add(values[horizon:, [target]] - values[:-horizon, [target]])
+    columns = zip(levels.mean, levels.spread, steps.size, strict=True)
+    return [Scale(*map(float, column)) for column in columns], float(changes.size[0])
+
+
+class _Moments:
+    """Of each column, passing over missing values, without holding all rows at once."""
+
+    def __init__(self) -> None:
+        self._sums: Floats = np.zeros((3, 1))
+
+    def add(self, values: Floats) -> None:
+        known = ~np.isnan(values)
+        values = np.where(known, values, 0)
+        self._sums = self._sums + np.stack([known.sum(axis=0), values.sum(axis=0), (values**2).sum(axis=0)])
+
+    @property
+    def mean(self) -> Floats:
+        return np.asarray(self._sums[1] / np.maximum(self._sums[0], 1))
+
+    @property
+    def size(self) -> Floats:
+        """The root of the mean square."""
+        return np.sqrt(np.asarray(self._sums[2] / np.maximum(self._sums[0], 1)))
+
+    @property
+    def spread(self) -> Floats:
+        return np.sqrt(np.maximum(self.size**2 - self.mean**2, 0))

@@ -1,0 +1,33 @@
+"""From the options to a data set."""
+
+import numpy as np
+
+from evoring.model.errors import InvalidInput
+from evoring.pitch.data import generated
+from evoring.pitch.data.dataset import Dataset, Layout, measure
+from evoring.pitch.net.design import Task
+from evoring.pitch.options import DataOptions, hint
+
+
+def load(options: DataOptions) -> Dataset:
+    return _generate(options)
+
+
+def _generate(options: DataOptions) -> Dataset:
+    sensors = generated.fly(options.seed, options.flights)
+    names = list(dict.fromkeys([options.target, *(options.channels or sensors)]))
+    for name in names:
+        if name not in sensors:
+            raise InvalidInput(f"the generated flights have no channel {name!r}{hint(name, sensors)}")
+    rows = np.stack([sensors[name].ravel() for name in names], axis=1)
+    flights = [(first, first + generated.ROWS) for first in range(0, len(rows), generated.ROWS)]
+    fifth = max(1, len(flights) // 5)
+    scales, change_spread = measure(rows, flights[2 * fifth :], 0, options.horizon)
+    layout = Layout(
+        dict(zip(names, scales, strict=True)),
+        Task(options.target, options.horizon, change_spread, 1.0),
+        {"training": flights[2 * fifth :], "validation": flights[:fifth], "test": flights[fifth : 2 * fifth]},
+        # Not a hash of the rows: two machines need not agree on their last bit.
+        {"generated flights": f"version {generated.VERSION}, seed {options.seed}, {options.flights} flights"},
+    )
+    return Dataset(rows, layout)

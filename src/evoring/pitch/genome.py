@@ -1,0 +1,150 @@
+"""The structure that evolves, and the operators that make and vary it."""
+
+from collections.abc import Callable, Sequence
+from random import Random
+from typing import Annotated
+
+import msgspec
+from msgspec import Meta
+from msgspec.structs import replace
+
+from evoring.model.candidate import Structure
+from evoring.model.errors import InvalidInput
+from evoring.pitch.net.cells import CELLS
+from evoring.pitch.net.design import MAX_INPUTS, MAX_LAGS, MAX_LAYERS, MAX_UNITS, Design, Layer
+from evoring.pitch.options import hint
+
+MAX_BRED_WEIGHTS = 8000  # a submitted structure may have more
+RATES = (0.0005, 0.001, 0.002, 0.004, 0.008, 0.016)
+RIDGES = (0.0001, 0.0003, 0.001, 0.003, 0.01, 0.03, 0.1, 0.3)
+_SIZES = (8, 12, 16, 20, 24, 32)
+
+
+class Genome(Design, frozen=True):
+    """A design and how to train it. With the weights of `parent`, it determines the result."""
+
+    rate: Annotated[float, Meta(gt=0, le=0.1)] = 0.008
+    ridge: Annotated[float, Meta(ge=1e-5, le=100)] = 0.01
+    seed: Annotated[int, Meta(ge=0, le=2**53)] = 0
+    parent: str | None = None
+
+
+class Breeder:
+    def __init__(self, channels: Sequence[str], target: str) -> None:
+        self._channels = channels
+        self._target = target
+        self._mutations: dict[Callable[[Genome, Random], Genome], float] = {
+            _train_on: 2,
+            self._add_inputs: 2,
+            self._drop_inputs: 3,
+            _change_lags: 1,
+            _resize_layer: 1.5,
+            _change_cell: 0.3,
+            _add_or_drop_layer: 0.5,
+            _change_rate: 1,
+            _change_ridge: 1,
+        }
+
+    def parse(self, structure: Structure) -> Genome:
+        genome = _convert(structure)
+        for name in genome.inputs:
+            if name not in self._channels:
+                raise InvalidInput(f"the flights have no usable channel {name!r}{hint(name, self._channels)}")
+        if len(set(genome.inputs)) < len(genome.inputs):
+            raise InvalidInput("the structure names an input twice")
+        return genome
+
+    def random(self, rng: Random) -> Genome:
+        while True:
+            count = rng.randint(min(4, len(self._channels)), min(32, len(self._channels)))
+            layers = tuple(_random_layer(rng) for _ in range(rng.choice((1, 1, 1, 2))))
+            inputs = self._ordered(rng.sample(self._channels, count))
+            genome = Genome(inputs, rng.randint(1, 4), layers, rng.choice(RATES[3:]), rng.choice(RIDGES[2:]))
+            if genome.weight_count <= MAX_BRED_WEIGHTS:
+                return replace(genome, seed=rng.getrandbits(32))
+
+    def breed(self, parent_id: str, structure: Structure, mate: Structure, rng: Random) -> Genome:
+        """A variation of one parent, whose weights it will inherit. The mate lends only its choice of inputs."""
+        parent = _convert(structure)
+        parent = replace(parent, inputs=self._ordered(parent.inputs))  # a seed may come from other flights
+        while True:
+            child = self._cross(parent, _convert(mate), rng) if rng.random() < 0.2 else parent
+            for mutate in rng.choices(list(self._mutations), list(self._mutations.values()), k=rng.choice((1, 1, 2))):
+                child = mutate(child, rng)
+            if child.weight_count <= max(MAX_BRED_WEIGHTS, parent.weight_count):
+                return replace(child, parent=parent_id, seed=rng.getrandbits(32))
+
+    def _cross(self, genome: Genome, mate: Genome, rng: Random) -> Genome:
+        swapped = {name for name in self._channels if rng.random() < 0.3}
+        inputs = (set(genome.inputs) - swapped) | (set(mate.inputs) & swapped)
+        return replace(genome, inputs=self._ordered(sorted(inputs)))
+
+    def _add_inputs(self, genome: Genome, rng: Random) -> Genome:
+        unused = [name for name in self._channels if name not in genome.inputs]
+        return replace(genome, inputs=self._ordered([*genome.inputs, *_a_few(unused, rng)]))
+
+    def _drop_inputs(self, genome: Genome, rng: Random) -> Genome:
+        dropped = _a_few(genome.inputs, rng)
+        return replace(genome, inputs=self._ordered([name for name in genome.inputs if name not in dropped]))
+
+    def _ordered(self, names: Sequence[str]) -> tuple[str, ...]:
+        """The target, which a bred network always reads, then the others in the flights' order."""
+        others = [name for name in self._channels if name in names and name != self._target]
+        return (self._target, *others)[:MAX_INPUTS]
+
+
+def _convert(structure: Structure) -> Genome:
+    try:
+        return msgspec.convert(structure, Genome)
+    except msgspec.ValidationError as error:
+        example = '{"inputs": ["Pitch"], "lags": 2, "layers": [{"cell": "gru", "size": 16}]}'
+        raise InvalidInput(f"not a pitch network: {error}. The smallest looks like {example}") from None
+
+
+def _a_few(names: Sequence[str], rng: Random) -> list[str]:
+    return rng.sample(names, min(len(names), rng.choice((1, 1, 2, 3))))
+
+
+def _random_layer(rng: Random) -> Layer:
+    return Layer(rng.choice(list(CELLS)), rng.choice(_SIZES))
+
+
+def _train_on(genome: Genome, rng: Random) -> Genome:
+    return genome
+
+
+def _change_lags(genome: Genome, rng: Random) -> Genome:
+    return replace(genome, lags=min(MAX_LAGS, max(0, genome.lags + rng.choice((-1, 1)))))
+
+
+def _resize_layer(genome: Genome, rng: Random) -> Genome:
+    growth = rng.choice((-2, -1, 2, 4))
+    return _with_one_layer(genome, rng, lambda old: replace(old, size=min(MAX_UNITS, max(2, old.size + growth))))
+
+
+def _change_cell(genome: Genome, rng: Random) -> Genome:
+    return _with_one_layer(genome, rng, lambda old: replace(old, cell=rng.choice([c for c in CELLS if c != old.cell])))
+
+
+def _with_one_layer(genome: Genome, rng: Random, change: Callable[[Layer], Layer]) -> Genome:
+    chosen = rng.randrange(max(1, len(genome.layers)))
+    return replace(genome, layers=tuple(change(old) if at == chosen else old for at, old in enumerate(genome.layers)))
+
+
+def _add_or_drop_layer(genome: Genome, rng: Random) -> Genome:
+    if len(genome.layers) < rng.randint(2, MAX_LAYERS):
+        return replace(genome, layers=(*genome.layers, _random_layer(rng)))
+    return replace(genome, layers=genome.layers[:-1])
+
+
+def _change_rate(genome: Genome, rng: Random) -> Genome:
+    return replace(genome, rate=_neighbour(RATES, genome.rate, rng))
+
+
+def _change_ridge(genome: Genome, rng: Random) -> Genome:
+    return replace(genome, ridge=_neighbour(RIDGES, genome.ridge, rng))
+
+
+def _neighbour(ladder: Sequence[float], value: float, rng: Random) -> float:
+    below, above = [rung for rung in ladder if rung < value], [rung for rung in ladder if rung > value]
+    return rng.choice(below[-1:] + above[:1])

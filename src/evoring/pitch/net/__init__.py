@@ -1,0 +1,1 @@
+"""The networks: their cells, their weights, and how they are trained and inherited."""

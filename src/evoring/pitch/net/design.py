@@ -1,0 +1,83 @@
+"""The shape of a network, and how its inputs are scaled."""
+
+import math
+from typing import Annotated
+
+import msgspec
+import numpy as np
+from msgspec import Meta
+
+from evoring.pitch.arrays import Floats
+from evoring.pitch.net.cells import CELLS, CellName
+
+MAX_LAGS = 8
+MAX_LAYERS = 3
+MAX_UNITS = 128
+MAX_INPUTS = 128
+CLIP = 8.0  # in standard deviations; a heading that wraps round or a sensor's spike must not swamp the rest
+
+
+class Layer(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
+    cell: CellName
+    size: Annotated[int, Meta(ge=1, le=MAX_UNITS)]
+
+
+class Design(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
+    """Each input gives its level and its last `lags` differences. A linear readout sees these and every layer."""
+
+    inputs: Annotated[tuple[str, ...], Meta(min_length=1, max_length=MAX_INPUTS)]
+    lags: Annotated[int, Meta(ge=0, le=MAX_LAGS)]
+    layers: Annotated[tuple[Layer, ...], Meta(max_length=MAX_LAYERS)]
+
+    @property
+    def widths(self) -> list[int]:
+        """Of the features, then of each layer."""
+        return [len(self.inputs) * (1 + self.lags), *(layer.size for layer in self.layers)]
+
+    @property
+    def shapes(self) -> dict[str, tuple[int, ...]]:
+        shapes: dict[str, tuple[int, ...]] = {}
+        for index, (layer, width) in enumerate(zip(self.layers, self.widths, strict=False)):
+            gates = CELLS[layer.cell].gates
+            shapes[f"input_{index}"] = (gates, layer.size, width)
+            shapes[f"recurrent_{index}"] = (gates, layer.size, layer.size)
+            shapes[f"bias_{index}"] = (gates, layer.size)
+        return shapes | {"readout": (sum(self.widths) + 1,)}  # the last is its bias
+
+    @property
+    def weight_count(self) -> int:
+        return sum(math.prod(shape) for shape in self.shapes.values())
+
+
+class Scale(msgspec.Struct, frozen=True, array_like=True):
+    """One channel over the training flights."""
+
+    mean: float
+    spread: float
+    step_spread: float  # of the difference between a row and the one before
+
+
+class Task(msgspec.Struct, frozen=True):
+    """What a network predicts: `target`, `horizon` rows ahead, as a change in units of `change_spread`."""
+
+    target: str
+    horizon: int
+    change_spread: float
+    step_s: float | None  # between rows, if the logs tell
+
+
+def features(rows: Floats, scales: Floats, lags: int) -> Floats:
+    """From raw [time, batch, input] to [time, batch, (1 + lags) * input]. Missing values count as unremarkable."""
+    mean, spread, step_spread = scales.T
+    steps, batch, inputs = rows.shape
+    result = np.zeros((steps, batch, 1 + lags, inputs), rows.dtype)
+    result[:, :, 0] = _tamed((rows - mean) / spread)
+    differences = _tamed((rows[1:] - rows[:-1]) / step_spread)
+    for lag in range(1, min(1 + lags, steps)):
+        result[lag:, :, lag] = differences[: steps - lag]
+    return result.reshape(steps, batch, -1)
+
+
+def _tamed(values: Floats) -> Floats:
+    values[np.isnan(values)] = 0
+    return np.clip(values, -CLIP, CLIP, out=values)

@@ -1,0 +1,53 @@
+"""A child's first weights: its parent's wherever the designs overlap.
+
+New inputs and units start with no effect on the old units or on the readout. So a child that only adds to its
+parent begins by predicting exactly as the parent does.
+"""
+
+import numpy as np
+
+from evoring.pitch.net.design import Design
+from evoring.pitch.net.network import Network
+
+
+def initialise(network: Network, rng: np.random.Generator) -> None:
+    for index, layer in enumerate(network.design.layers):
+        for name, gain in (("input", 0.7), ("recurrent", 0.5)):
+            weights = network.weights[f"{name}_{index}"]
+            weights[:] = rng.standard_normal(weights.shape, np.float32) * gain / np.sqrt(weights.shape[-1])
+        if layer.cell == "lstm":
+            network.weights[f"bias_{index}"][2] = 1  # the forget gate starts open
+
+
+def inherit(child: Network, parent: Network) -> None:
+    """Overwrite the weights of an initialised child with those that its parent has too."""
+    shared = _shared_signals(child.design, parent.design)
+    for index in range(len(shared) - 1):
+        units = len(shared[index + 1][0])
+        for name, (ours, theirs) in (("input", shared[index]), ("recurrent", shared[index + 1])):
+            weights = child.weights[f"{name}_{index}"]
+            weights[:, :units] = 0
+            weights[:, :units, ours] = parent.weights[f"{name}_{index}"][:, :units, theirs]
+        child.weights[f"bias_{index}"][:, :units] = parent.weights[f"bias_{index}"][:, :units]
+    our_starts, their_starts = np.cumsum([0, *child.design.widths]), np.cumsum([0, *parent.design.widths])
+    for (ours, theirs), our_start, their_start in zip(shared, our_starts, their_starts, strict=False):
+        child.weights["readout"][our_start:][ours] = parent.weights["readout"][their_start:][theirs]
+    child.weights["readout"][-1] = parent.weights["readout"][-1]
+
+
+def _shared_signals(child: Design, parent: Design) -> list[tuple[list[int], list[int]]]:
+    """For the features, then each layer up to the first changed cell: the matching positions in child and parent."""
+    ours, theirs = _feature_positions(child), _feature_positions(parent)
+    common = [feature for feature in ours if feature in theirs]
+    shared = [([ours[feature] for feature in common], [theirs[feature] for feature in common])]
+    for our_layer, their_layer in zip(child.layers, parent.layers, strict=False):
+        if our_layer.cell != their_layer.cell:
+            break
+        units = list(range(min(our_layer.size, their_layer.size)))
+        shared.append((units, units))
+    return shared
+
+
+def _feature_positions(design: Design) -> dict[tuple[int, str], int]:
+    names = ((lag, name) for lag in range(1 + design.lags) for name in design.inputs)
+    return {name: position for position, name in enumerate(names)}

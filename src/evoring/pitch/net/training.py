@@ -1,0 +1,69 @@
+"""Training and scoring a network on windows of flights."""
+
+from typing import NamedTuple
+
+import numpy as np
+
+from evoring.pitch.arrays import Floats, Ints
+from evoring.pitch.data.dataset import WARM_UP, Dataset
+from evoring.pitch.net.network import Network
+
+BATCH = 16
+
+
+class Errors(NamedTuple):
+    """Mean squared errors over the same rows, in the target's units squared."""
+
+    model: float
+    persistence: float
+
+    @property
+    def skill(self) -> float:
+        """The share of the persistence forecast's error that the model removes."""
+        return 1 - self.model / self.persistence
+
+
+def descend(network: Network, data: Dataset, steps: int, rate: float, decay: float, rng: np.random.Generator) -> None:
+    """AdamW on random training windows. The rate falls to zero, so that the last steps add little noise."""
+    first, second = np.zeros_like(network.flat), np.zeros_like(network.flat)
+    step_sizes = np.full_like(network.flat, rate)
+    network.named(step_sizes)["readout"][:] *= 0.2  # it starts near its optimum, and moves the output directly
+    for step in range(1, steps + 1):
+        _, gradient = network.gradient(*data.batch(data.random_windows(BATCH, rng), network.design.inputs))
+        gradient /= max(1.0, float(np.linalg.norm(gradient)))
+        first += 0.1 * (gradient - first)
+        second += 0.01 * (gradient**2 - second)
+        direction = first / (1 - 0.9**step) / (np.sqrt(second / (1 - 0.99**step)) + 1e-6)
+        network.flat -= step_sizes * (1 - (step - 1) / steps) * (direction + decay * network.flat)
+
+
+def normal_equations(network: Network, data: Dataset, windows: Ints) -> tuple[Floats, Floats]:
+    """Means over the windows' rows of the readout's signals times themselves, and times the wanted change."""
+    width = len(network.weights["readout"])
+    products, count = np.zeros((width + 1, width + 1)), 0
+    for rows, wanted, scored in data.batches(windows, network.design.inputs):
+        columns = [*network.signals(rows), np.ones_like(wanted)[..., None], wanted[..., None]]
+        table = np.concatenate([column[WARM_UP:] for column in columns], axis=2)
+        table[~scored[WARM_UP:]] = 0
+        table = table.reshape(-1, width + 1)
+        products += table.T @ table
+        count += int(scored.sum())
+    return products[:-1, :-1] / count, products[:-1, -1] / count
+
+
+def solve_readout(network: Network, equations: tuple[Floats, Floats], ridge: float, trust: float = 0.0) -> None:
+    """Ridge regression, drawn toward zero by `ridge` and toward the present readout by `trust`."""
+    gram, moments = equations
+    readout = network.weights["readout"]
+    readout[:] = np.linalg.solve(gram + (ridge + trust) * np.eye(len(gram)), moments + trust * readout)
+
+
+def score(network: Network, data: Dataset, windows: Ints) -> Errors:
+    model = persistence = count = 0.0
+    for rows, wanted, scored in data.batches(windows, network.design.inputs):
+        truth = wanted[scored].astype(np.float64) * data.task.change_spread
+        predicted = network.change(rows)[scored].astype(np.float64) * network.task.change_spread
+        model += float(((predicted - truth) ** 2).sum())
+        persistence += float((truth**2).sum())
+        count += len(truth)
+    return Errors(model / count, persistence / count)

@@ -1,0 +1,46 @@
+"""The `[problem.options]` of the pitch problem."""
+
+import difflib
+from collections.abc import Iterable, Mapping
+from typing import Annotated
+
+import msgspec
+from msgspec import Meta
+
+from evoring.model.errors import InvalidInput
+
+Seconds = Annotated[float, Meta(ge=0, le=3600)]
+
+
+class DataOptions(msgspec.Struct, frozen=True, kw_only=True):
+    data: str | tuple[str, ...] = ()  # logs, folders of logs or patterns; none: generated flights
+    target: str = "Pitch"
+    channels: tuple[str, ...] = ()  # none: every usable one
+    horizon: Annotated[int, Meta(ge=1, le=600)] = 1  # in rows
+    time: str | None = None  # the column that shows gaps; none: found by its name
+    validation: tuple[str, ...] = ()  # names of logs; none: chosen so as to hold a fifth of the rows
+    test: tuple[str, ...] = ()
+    seed: Annotated[int, Meta(ge=0)] = 0  # of the generated flights
+    flights: Annotated[int, Meta(ge=3, le=1000)] = 30  # how many to generate
+
+
+class Options(DataOptions, frozen=True, kw_only=True):
+    cost_s: Annotated[float, Meta(ge=0.05, le=2)] = 0.05
+    burn_s: Seconds = 0.0  # each evaluation burns CPU until it has used this much
+    sleep_s: Seconds = 0.0  # each evaluation sleeps until it has lasted this long
+
+
+def parse_options(given: Mapping[str, object]) -> Options:
+    for name in given:
+        if name not in Options.__struct_fields__:
+            raise InvalidInput(f"the pitch problem has no option {name!r}{hint(name, Options.__struct_fields__)}")
+    try:
+        return msgspec.convert(given, Options)
+    except msgspec.ValidationError as error:
+        raise InvalidInput(f"an option of the pitch problem is wrong: {error}".replace("`$.", "`")) from None
+
+
+def hint(wrong: str, valid: Iterable[str]) -> str:
+    by_folded = {name.casefold(): name for name in valid}
+    nearest = difflib.get_close_matches(wrong.casefold(), by_folded, n=1, cutoff=0.3)
+    return f"; the nearest is {by_folded[nearest[0]]!r}" if nearest else ""

@@ -1,0 +1,73 @@
+"""The pitch problem as the ring sees it."""
+
+import time
+from collections.abc import Sequence
+from random import Random
+
+import msgspec
+import numpy as np
+
+from evoring.model.candidate import Candidate, Result, Structure
+from evoring.pitch.data import source
+from evoring.pitch.effort import Effort
+from evoring.pitch.genome import Breeder, Genome
+from evoring.pitch.net.inherit import inherit, initialise
+from evoring.pitch.net.network import Network
+from evoring.pitch.net.training import Errors, descend, normal_equations, score, solve_readout
+from evoring.pitch.options import parse_options
+
+VERSION = "1"  # changes whenever the same structure would get another fitness
+DECAY = 0.1
+TRUST = 0.3
+
+
+class PitchProblem:
+    """Fitness is the share of the persistence forecast's validation error that a network removes."""
+
+    def __init__(self, **options: object) -> None:
+        self.options = parse_options(options)
+        self.data = source.load(self.options)
+        self.identity = {"pitch problem": VERSION} | self.data.layout.identity
+        self._breeder = Breeder(self.data.channels, self.data.task.target)
+        self._effort = Effort(self.options.cost_s)
+        self._validation = self.data.windows("validation", self._effort.validation_windows)
+
+    def random(self, rng: Random) -> Structure:
+        return _as_json(self._breeder.random(rng))
+
+    def breed(self, parents: Sequence[Candidate], rng: Random) -> Structure:
+        return _as_json(self._breeder.breed(parents[0].id, parents[0].structure, parents[-1].structure, rng))
+
+    def evaluate(self, structure: Structure, parents: Sequence[Candidate]) -> Result:
+        began, began_cpu = time.monotonic(), time.process_time()
+        genome = self._breeder.parse(structure)
+        parent = next((Network.decode(parent.weights) for parent in parents if parent.id == genome.parent), None)
+        result = self._result(self._train(genome, parent))
+        while time.process_time() - began_cpu < self.options.burn_s:
+            sum(range(1000))
+        time.sleep(max(0.0, began + self.options.sleep_s - time.monotonic()))
+        return result
+
+    def test_errors(self, weights: bytes) -> Errors:
+        """How a candidate does on the test flights, which no evaluation reads. `.skill` compares with fitness."""
+        return score(Network.decode(weights), self.data, self.data.windows("test"))
+
+    def _train(self, genome: Genome, parent: Network | None) -> Network:
+        rng = np.random.default_rng(genome.seed)
+        network = self.data.network(genome)
+        initialise(network, rng)
+        if parent:
+            inherit(network, parent)
+        descend(network, self.data, self._effort.steps(genome, len(self._validation)), genome.rate, DECAY, rng)
+        equations = normal_equations(network, self.data, self.data.random_windows(self._effort.readout_windows, rng))
+        solve_readout(network, equations, genome.ridge, TRUST if parent else 0.0)
+        return network
+
+    def _result(self, network: Network) -> Result:
+        errors = score(network, self.data, self._validation)
+        metrics = {"validation_mse": errors.model, "persistence_mse": errors.persistence}
+        return Result(errors.skill, network.encode(), metrics | {"weights": float(len(network.flat))})
+
+
+def _as_json(genome: Genome) -> Structure:
+    return msgspec.json.decode(msgspec.json.encode(genome))
