@@ -50,6 +50,7 @@ class Setup(Item, frozen=True, kw_only=True):
     copies: int = 3
     direction: Literal["maximize", "minimize"] = "maximize"
     population: int = 200
+    archive_size: int = 1000
     slots: int = 1  # evaluators a peer
     skew_s: float = 0.0  # the most by which two machines' clocks differ
     aged: bool = False  # the disks began with candidates that the fitness log does not show
