@@ -3,7 +3,7 @@
 import os
 import sys
 
-from cyclopts import App
+from cyclopts import App, Parameter
 
 from evoring.cli.terminal import warn
 from evoring.model.errors import EvoringError, Unsure
@@ -11,14 +11,31 @@ from evoring.model.errors import EvoringError, Unsure
 EXIT_TRY_AGAIN = 1
 EXIT_REFUSED = 2  # the same command would fail again; launchers do not restart a peer that exits with it
 
-app = App(name="evoring", help="Run an evolutionary search on a ring of peers that may crash.", help_format="plaintext")
+app = App(
+    name="evoring",
+    help="Run an evolutionary search on a ring of peers that may crash.",
+    help_format="plaintext",
+    default_parameter=Parameter(negative=(), show_default=lambda value: f"{value}" if value else ""),
+)
 
 
 def command(name: str, function: str, summary: str, parent: App = app) -> None:
     parent.command(f"evoring.cli.{function}", name=name, help=summary)
 
 
-# One line a command, for example: command("peer", "peer:peer", "Run one peer in the foreground.")
+command("run", "run:run", "Run a whole ring on this machine, or resume it.")
+command("init", "init:init", "Write the run file that every peer gets.")
+command("client-file", "init:client_file", "Copy a run file without the peers' secret.")
+command("launch", "launch:launch", "Keep this machine's share of the peers running.")
+command("start", "control:start", "Begin the run, once its peers are up.")
+command("status", "status:status", "Say how the run is doing, and what would help.")
+command("best", "archive:best", "Show the best candidate.")
+command("top", "archive:top", "List the best candidates.")
+command("get", "archive:get", "Show one candidate, or save its weights.")
+command("submit", "archive:submit", "Have a structure of your own evaluated and archived.")
+command("stop", "control:stop", "Ask every peer to finish up.")
+command("stop-rules", "control:stop_rules", "Show or change the stop rules of the whole ring.")
+command("retire", "control:retire", "Give up on a peer that will never return.")
 
 
 def main() -> None:

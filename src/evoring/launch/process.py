@@ -2,7 +2,7 @@
 
 import subprocess
 import sys
-from collections.abc import Mapping
+from collections.abc import Mapping, Sequence
 from dataclasses import dataclass
 from pathlib import Path
 
@@ -29,7 +29,9 @@ class PeerCommand:
         ]
 
 
-def spawn(command: PeerCommand, log: Path, env: Mapping[str, str] | None = None) -> subprocess.Popen[bytes]:
+def spawn(
+    command: PeerCommand, log: Path, env: Mapping[str, str] | None = None, keep_fds: Sequence[int] = ()
+) -> subprocess.Popen[bytes]:
     """Start a peer that appends its output to `log`.
 
     It gets a session of its own and no pipe, so it outlives whoever started it, and Ctrl-C does not reach it.
@@ -37,5 +39,11 @@ def spawn(command: PeerCommand, log: Path, env: Mapping[str, str] | None = None)
     log.parent.mkdir(parents=True, exist_ok=True)
     with log.open("ab") as output:
         return subprocess.Popen(
-            command.argv(), stdin=subprocess.DEVNULL, stdout=output, stderr=output, env=env, start_new_session=True
+            command.argv(),
+            stdin=subprocess.DEVNULL,
+            stdout=output,
+            stderr=output,
+            env=env,
+            pass_fds=keep_fds,
+            start_new_session=True,
         )

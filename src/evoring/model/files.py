@@ -88,21 +88,30 @@ def create_run(search: Search, peers: int, identity: dict[str, str]) -> Run:
     )
 
 
-def write_run(run: Run, path: Path) -> None:
-    """Write a run file that only its owner can read. It never replaces one: the old keys could not be made again."""
+def refuse_existing(path: Path) -> None:
+    if os.path.lexists(path):
+        raise InvalidInput(f"{path} exists, and a run file is never overwritten; choose another name")
+
+
+def write_run(run: Run, path: Path, *, update: bool = False) -> None:
+    """Write a run file that only its owner can read.
+
+    Lost keys cannot be made again, so it replaces no file, except that an `update` replaces that of the same run.
+    """
     import tomli_w
 
+    update = update and load_run(path).run_id == run.run_id
+    if not update:
+        refuse_existing(path)
     beside = path.absolute().parent
     if run.problem.directory and Path(run.problem.directory).is_relative_to(beside):
         run = with_directory(run, str(Path(run.problem.directory).relative_to(beside)))  # the folder may be moved
-    holds = "the peers' secret: give clients a file without it" if run.secret else "the clients' token"
+    holds = "the peers' secret" if run.secret else "the clients' token"
     text = f"# Written by evoring. Keep it private, as it holds {holds}.\n" + tomli_w.dumps(
         msgspec.to_builtins(run), multiline_strings=True
     )
     try:
-        write_private(path, text.encode(), overwrite=False)
-    except FileExistsError:
-        raise InvalidInput(f"{path} exists, and a run file is never overwritten; choose another name") from None
+        write_private(path, text.encode(), overwrite=update)
     except OSError as error:
         raise InvalidInput(f"cannot write {path}: {error.strerror}") from None
 

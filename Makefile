@@ -1,0 +1,29 @@
+PYTHON ?= python3
+VENV ?= .venv
+DIR ?= runs/pitch
+BIN := $(VENV)/bin
+
+.PHONY: run test lint
+
+# Runs the built-in pitch search on a local ring. Run again, it resumes; `make run DIR=runs/other` begins anew.
+run: $(VENV)/.installed
+	$(BIN)/evoring run --dir $(DIR)
+
+test: $(VENV)/.installed-dev
+	$(BIN)/pytest --numprocesses auto --maxprocesses 8 --dist worksteal $(ARGS)
+
+lint: $(VENV)/.installed-dev
+	$(BIN)/ruff check .
+	$(BIN)/ruff format --check .
+	$(BIN)/mypy --strict
+
+$(BIN)/pip:
+	$(PYTHON) -m venv $(VENV)
+
+$(VENV)/.installed: pyproject.toml | $(BIN)/pip
+	$(BIN)/pip install --quiet --disable-pip-version-check --editable .
+	touch $@
+
+$(VENV)/.installed-dev: pyproject.toml | $(BIN)/pip
+	$(BIN)/pip install --quiet --disable-pip-version-check --editable '.[dev]'
+	touch $@ $(VENV)/.installed

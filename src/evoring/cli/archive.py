@@ -1,0 +1,105 @@
+"""Commands that read the archive or add to it."""
+
+import os
+import sys
+from pathlib import Path
+from typing import Annotated
+
+import msgspec
+from cyclopts import Parameter
+
+from evoring.cli.target import ANY, Json, RunFile, Target, with_operand
+from evoring.cli.terminal import print_json, say, warn
+from evoring.cli.words import candidate
+from evoring.model.candidate import Structure
+from evoring.model.errors import InvalidInput
+from evoring.model.files import FILE_BYTES, read_text
+
+
+def best(run_file: RunFile = None, /, *, target: Target = ANY, json: Json = False) -> None:
+    with target.connect(run_file) as client:
+        found = client.best()
+    print_json(found) if json else say(candidate(found))
+
+
+def top(
+    run_file: RunFile = None,
+    /,
+    *,
+    k: Annotated[int, Parameter(name=("--k", "-k"), help="How many.")] = 10,
+    target: Target = ANY,
+    json: Json = False,
+) -> None:
+    with target.connect(run_file) as client:
+        found = client.top(k)
+    if json:
+        print_json(found)
+        return
+    rows = [f"{rank:>5}  {each.id}  {each.fitness!r}" for rank, each in enumerate(found.candidates, 1)]
+    say("\n".join([f"{'rank':>5}  {'id':<32}  fitness", *rows]) if rows else "The archive is empty.")
+    if found.unreachable:
+        warn(f"{found.unreachable} of the peers did not answer; entries that only they hold are not listed")
+
+
+def get(
+    run_file: RunFile = None,
+    id: str | None = None,
+    /,
+    *,
+    weights: Path | None = None,
+    local: bool = False,
+    target: Target = ANY,
+    json: Json = False,
+) -> None:
+    """
+    Parameters
+    ----------
+    id
+        The candidate's id.
+    weights
+        Also save its weights to this file.
+    local
+        Ask only the disk of the peer that answers.
+    """
+    run_file, id = with_operand(run_file, id, "the candidate's ID")
+    with target.connect(run_file) as client:
+        entry = client.get(id, local)
+        if weights:
+            content = client.weights(id, local)
+            try:
+                weights.write_bytes(content)
+            except OSError as error:
+                raise InvalidInput(f"cannot write {weights}: {error.strerror}") from None
+    print_json(entry) if json else say(candidate(entry))
+
+
+def submit(
+    run_file: RunFile = None,
+    structure: Annotated[str | None, Parameter(allow_leading_hyphen=True)] = None,
+    /,
+    *,
+    target: Target = ANY,
+    json: Json = False,
+) -> None:
+    """
+    Parameters
+    ----------
+    structure
+        JSON, a file that holds it, or - for standard input.
+    """
+    run_file, text = with_operand(run_file, structure, "the STRUCTURE")
+    parsed = _structure(text)
+    with target.connect(run_file) as client:
+        acknowledged = client.submit(parsed)
+    print_json(acknowledged) if json else say(candidate(acknowledged))
+
+
+def _structure(argument: str) -> Structure:
+    if argument == "-":
+        text = sys.stdin.read(FILE_BYTES)
+    else:
+        text = read_text(Path(argument)) if os.path.isfile(argument) else argument
+    try:
+        return msgspec.json.decode(text.removeprefix("\ufeff"))
+    except (msgspec.DecodeError, RecursionError, UnicodeError) as error:
+        raise InvalidInput(f"the structure is neither JSON nor a file that holds JSON: {error}") from None

@@ -1,0 +1,49 @@
+"""`evoring init` and `evoring client-file`."""
+
+from pathlib import Path
+
+from msgspec.structs import replace
+
+from evoring.cli.terminal import say
+from evoring.model.files import create_run, load_run, load_search, refuse_existing, write_run
+from evoring.model.search import Run, Search
+
+
+def init(search_file: Path, /, *, peers: int, out: Path = Path("run.toml")) -> None:
+    """
+    Parameters
+    ----------
+    search_file
+        The search. Its problem is loaded once here, to record its version and data.
+    peers
+        How many peers the ring has. This never changes.
+    out
+        Where to write the run file. An existing file is never replaced.
+    """
+    search = load_search(search_file)
+    refuse_existing(out)
+    run = new_run(search, peers)
+    write_run(run, out)
+    say(
+        f"Wrote {out}: run {run.run_id} of {peers} peers. Keep it private; `evoring client-file` makes one to hand out."
+    )
+
+
+def client_file(run_file: Path, /, *, out: Path) -> None:
+    """
+    Parameters
+    ----------
+    run_file
+        The run file that the peers have.
+    out
+        Where to write the copy. Its holder can use the whole HTTP API, but cannot run a peer.
+    """
+    write_run(replace(load_run(run_file), secret=""), out)
+    say(f"Wrote {out}. It has the api_token and not the peers' secret.")
+
+
+def new_run(search: Search, peers: int) -> Run:
+    from evoring.host.evaluator.probe import problem_identity
+
+    run = create_run(search, peers, {})  # first, as it refuses a wrong count at once and the problem may load slowly
+    return replace(run, identity=problem_identity(search.problem))

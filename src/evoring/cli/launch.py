@@ -1,0 +1,137 @@
+"""`evoring launch`."""
+
+import ipaddress
+import socket
+from contextlib import suppress
+from pathlib import Path
+from typing import Annotated
+
+from cyclopts import Parameter, validators
+from msgspec.structs import replace
+
+from evoring.cli.terminal import say, warn
+from evoring.launch import resume
+from evoring.launch.folder import RingFolder
+from evoring.launch.share import allowed_cores, even_share, parse_ids, spell_ids
+from evoring.launch.supervisor import Plan, Supervisor
+from evoring.model.errors import EvoringError, InvalidInput
+from evoring.model.files import load_run, write_run
+from evoring.model.search import Run
+
+Port = Annotated[int, Parameter(validator=validators.Number(gte=0, lte=60000))]
+
+
+def launch(
+    run_file: Path,
+    /,
+    *,
+    dir: Path,
+    host: str,
+    machine: int | None = None,
+    machines: int | None = None,
+    ids: str | None = None,
+    join: tuple[str, ...] = (),
+    port: Port = 7000,
+    http_port: Port = 8000,
+    evaluators: Annotated[int | None, Parameter(validator=validators.Number(gte=1))] = None,
+    exit_when_finished: bool = False,
+    grace_s: Annotated[float, Parameter(validator=validators.Number(gte=0))] = 20.0,
+) -> None:
+    """
+    Parameters
+    ----------
+    run_file
+        The run file from `evoring init`.
+    dir
+        The folder for this machine's peers. Machines that share one need no --join.
+    host
+        The name or address at which other machines reach this one.
+    machine
+        This machine's number, from 0. It takes an even share of the ids.
+    machines
+        How many machines share the ids.
+    ids
+        The ids to run instead, such as 8-15,40. The open range 8- takes one id for each allowed core.
+    join
+        HOST:PORT of a peer on another machine. Repeat it; any live one is enough.
+    port
+        The first peer's port for other peers; the next ones count up. 0: free ports.
+    http_port
+        The first peer's port for clients; the next ones count up. 0: free ports.
+    evaluators
+        Evaluator processes for each peer. Default: the allowed cores, shared out.
+    exit_when_finished
+        Exit once the run has finished, as a batch job should.
+    grace_s
+        How long peers get to save after SIGTERM or Ctrl-C.
+    """
+    run, cores = load_run(run_file), allowed_cores()
+    if not run.secret:
+        raise InvalidInput(f"{run_file} is a client's file; peers need the run file that has the `secret`")
+    share = _share(run.peers, machine, machines, ids, cores)
+    if port and http_port and abs(port - http_port) < len(share):
+        raise InvalidInput(f"--port and --http-port must be at least {len(share)} apart, for {len(share)} peers")
+    folder, address = RingFolder(dir), _address(host)
+    evaluators = evaluators or max(1, cores // len(share))
+    plan = Plan(folder, share, address, port, http_port, join, evaluators, exit_when_finished, grace_s)
+    _install(run, folder)
+    with folder.claim(share):
+        say(f"Peers {spell_ids(share)} at {address}, each with {evaluators} of this machine's {cores} allowed cores.")
+        if len(share) > cores:
+            warn(f"{len(share)} peers share {cores} cores, so each evaluates more slowly")
+        _supervise(plan)
+
+
+def _share(peers: int, machine: int | None, machines: int | None, ids: str | None, cores: int) -> list[int]:
+    if ids is not None and machine is None and machines is None:
+        return parse_ids(ids, peers, open_length=cores)
+    if ids is None and machine is not None and machines is not None:
+        return even_share(machine, machines, peers)
+    raise InvalidInput("say which peers run here: either --machine K --machines M, or --ids LIST")
+
+
+def _address(host: str) -> str:
+    """Debian resolves a machine's own name to 127.0.1.1, at which no other machine can reach it."""
+    try:
+        address = str(socket.getaddrinfo(host, None, type=socket.SOCK_STREAM)[0][4][0])
+    except (OSError, UnicodeError) as error:
+        raise InvalidInput(f"--host {host} cannot be resolved: {error}") from None
+    if ipaddress.ip_address(address).is_unspecified:
+        raise InvalidInput(f"--host is the address at which others reach this machine, which {host} is not")
+    if ipaddress.ip_address(address).is_loopback and host not in (address, "localhost"):
+        raise InvalidInput(
+            f"--host {host} means {address} here, which no other machine can reach; give this machine's network "
+            "address, or 127.0.0.1 for a ring that stays on it"
+        )
+    return address
+
+
+def _install(run: Run, folder: RingFolder) -> None:
+    """Peers, and clients given `--dir`, read the folder's own copy of the run file."""
+    folder.create()
+    try:
+        write_run(run, folder.run_file)
+    except InvalidInput:
+        if not folder.run_file.exists():
+            raise
+    held = folder.load_run()
+    if (held.run_id, held.secret, held.api_token) != (run.run_id, run.secret, run.api_token):
+        raise InvalidInput(f"{folder.path} holds another run, with another run_id or other keys; give a new --dir")
+    resume.refuse_changes(folder, held, run, run.peers)
+    if run.problem.directory != held.problem.directory:
+        write_run(replace(held, problem=run.problem), folder.run_file, update=True)
+
+
+def _supervise(plan: Plan) -> None:
+    supervisor = Supervisor(plan, warn)
+    shown: set[int] = set()
+    with suppress(KeyboardInterrupt), supervisor.running():
+        while not supervisor.idle.wait(1.0):
+            for peer in sorted(supervisor.refusals.copy().keys() - shown):
+                shown.add(peer)
+                warn(f"peer {peer} stays down: {supervisor.refusals[peer]}")
+    if supervisor.refusals and len(supervisor.refusals) > len(shown):
+        peer = min(supervisor.refusals.keys() - shown)
+        raise EvoringError(f"peer {peer}: {supervisor.refusals[peer]}")
+    if supervisor.refusals:
+        raise EvoringError(f"peers {spell_ids(list(shown))} refused to run")

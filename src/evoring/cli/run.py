@@ -1,0 +1,132 @@
+"""`evoring run`."""
+
+import time
+from pathlib import Path
+from typing import Annotated
+
+from cyclopts import Parameter, validators
+
+from evoring.cli import words
+from evoring.cli.board import Board
+from evoring.cli.init import new_run
+from evoring.cli.terminal import say, warn
+from evoring.client import Client, dashboard_link
+from evoring.launch import resume
+from evoring.launch.folder import RingFolder
+from evoring.launch.local import LocalRing
+from evoring.launch.share import allowed_cores
+from evoring.launch.supervisor import Plan, Supervisor
+from evoring.model.errors import EvoringError, InvalidInput, NotFound
+from evoring.model.files import load_search, with_directory, write_run
+from evoring.model.search import ArchiveSettings, IslandSettings, ProblemSettings, Run, Search, StopRules
+from evoring.model.views import Status
+
+# About a minute on two cores.
+BUILT_IN = Search(
+    problem=ProblemSettings(options={"cost_s": 0.2}),
+    islands=IslandSettings(count=1, population=8, draw_every=10),
+    archive=ArchiveSettings(size=20),
+    stop=StopRules(evaluations=320),
+)
+BUILT_IN_PEERS = 4
+QUIET_START_S = 5.0
+
+
+def run(
+    search_file: Path | None = None,
+    /,
+    *,
+    peers: int | None = None,
+    dir: Path = Path("runs/default"),
+    evaluators: Annotated[int, Parameter(validator=validators.Number(gte=1))] = 1,
+    keep_serving: bool = False,
+) -> None:
+    """
+    Parameters
+    ----------
+    search_file
+        The search. Without one: the run that the folder holds, or else a short built-in pitch search.
+    peers
+        How many peers. Default: one for each core and at least 3; 4 for the built-in search.
+    dir
+        The ring's folder. If it holds a run, that run is resumed.
+    evaluators
+        Evaluator processes for each peer.
+    keep_serving
+        After the finish, keep the peers up for clients and the dashboard, until Ctrl-C.
+    """
+    folder = RingFolder(dir)
+    search = load_search(search_file) if search_file else None
+    resuming = folder.run_file.exists()
+    if resuming:
+        the_run = folder.load_run()
+        resume.refuse_changes(folder, the_run, search, peers)
+    else:
+        the_run = _create(folder, search, peers)
+    plan = Plan(folder, list(range(the_run.peers)), evaluators=evaluators)
+    with folder.claim(plan.peers):
+        if search and search.problem.directory != the_run.problem.directory:  # the project has moved
+            write_run(with_directory(the_run, search.problem.directory), folder.run_file, update=True)
+        say(f"{'Resuming the' if resuming else 'Starting a'} ring of {the_run.peers} in {dir}. Ctrl-C pauses it.")
+        try:
+            _see_through(plan, the_run, search.stop if search else None, keep_serving)
+        except KeyboardInterrupt:
+            say("The peers have stopped. The same command starts them again where they were.")
+            raise
+
+
+def _create(folder: RingFolder, search: Search | None, peers: int | None) -> Run:
+    if folder.memory.exists() or folder.all_whereabouts():
+        raise InvalidInput(
+            f"{folder.path} holds peers but not their {folder.run_file.name}; restore it or give a new --dir"
+        )
+    if peers is None:
+        peers = max(3, allowed_cores()) if search else BUILT_IN_PEERS
+    created = new_run(search or BUILT_IN, peers)
+    folder.create()
+    write_run(created, folder.run_file)
+    return created
+
+
+def _see_through(plan: Plan, the_run: Run, stop: StopRules | None, keep_serving: bool) -> None:
+    supervisor = Supervisor(plan, warn)
+    ring = LocalRing(plan.folder, the_run, supervisor, warn)
+    with supervisor.running():
+        with Board() as board:
+            progress = _Progress(board)
+            ring.follow(stop, progress.show, progress.wait)
+        with ring.connect(patience_s=30.0) as client:
+            _conclude(client, plan.folder)
+            if keep_serving:
+                say(f"Serving until Ctrl-C: {dashboard_link(the_run, client.address)}")
+                supervisor.idle.wait()
+
+
+class _Progress:
+    def __init__(self, board: Board) -> None:
+        self._board = board
+        self._linked = False
+        self._answered = time.monotonic()
+
+    def show(self, client: Client, status: Status) -> None:
+        self._answered = time.monotonic()
+        if not self._linked:
+            self._linked = True
+            say(f"Dashboard: {dashboard_link(client.run, client.address)}")
+        self._board.show(client, status)
+
+    def wait(self, reason: str) -> None:
+        if time.monotonic() - self._answered > QUIET_START_S:
+            self._board.show_text(f"Waiting for the peers ({reason})")
+
+
+def _conclude(client: Client, folder: RingFolder) -> None:
+    status = client.status()
+    say(f"{words.headline(status)} {words.progress(status)}.")
+    if losses := words.losses(client.ring().members):
+        warn(f"at the last start, {losses}")
+    try:
+        best = client.get(client.best().id)
+    except NotFound:
+        raise EvoringError(f"no evaluation succeeded; see {folder.data(0) / 'events.jsonl'}") from None
+    say(f"\nThe best candidate:\n{words.candidate(best)}\n\n`evoring export --dir {folder.path}` writes the results.")

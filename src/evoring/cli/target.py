@@ -1,0 +1,71 @@
+"""Which ring a command talks to: `RUN.toml --at HOST:PORT`, or the `--dir` of a launcher.
+
+A command takes `run_file: RunFile = None, /, *, target: Target = ANY` and calls `target.connect(run_file)`.
+"""
+
+from collections.abc import Iterator
+from contextlib import contextmanager
+from dataclasses import dataclass
+from pathlib import Path
+from typing import Annotated
+
+from cyclopts import Parameter
+
+from evoring.client import Client
+from evoring.launch.folder import RingFolder
+from evoring.model.errors import InvalidInput, Unsure
+from evoring.model.files import load_run
+from evoring.model.search import Run
+
+RunFile = Annotated[str | None, Parameter(help="The run file, or a client's copy of it. Not needed with --dir.")]
+Json = Annotated[bool, Parameter(help="Print JSON, for scripts.")]
+
+
+@Parameter(name="*")
+@dataclass(frozen=True)
+class Target:
+    at: Annotated[tuple[str, ...], Parameter(help="A peer's HTTP address, HOST:PORT. Several are tried in turn.")] = ()
+    dir: Annotated[Path | None, Parameter(help="The folder of `evoring run` or `evoring launch`.")] = None
+    wait: Annotated[float | None, Parameter(help="Seconds to keep trying while no peer can answer.")] = None
+
+    def load_run(self, run_file: str | None) -> Run:
+        if run_file:
+            return load_run(Path(run_file))
+        if self.dir:
+            return RingFolder(self.dir).load_run()
+        raise InvalidInput("say which ring: RUN.toml --at HOST:PORT, or --dir DIR")
+
+    def addresses(self) -> list[str]:
+        if self.at:
+            return list(self.at)
+        if not self.dir:
+            raise InvalidInput("say where a peer is: --at HOST:PORT (its --http address), or --dir DIR")
+        if addresses := [where.http for where in RingFolder(self.dir).all_whereabouts().values()]:
+            return addresses
+        raise Unsure(f"no peer has been started in {self.dir}")
+
+    @contextmanager
+    def connect(self, run_file: str | None, usual_wait_s: float = 0.0) -> Iterator[Client]:
+        patience_s = usual_wait_s if self.wait is None else self.wait
+        with Client(self.load_run(run_file), self.addresses(), patience_s=patience_s) as client:
+            try:
+                yield client
+            except Unsure as error:
+                if self.dir and not self.at and not RingFolder(self.dir).any_running():
+                    raise Unsure(
+                        f"no peer of {self.dir} is running. `evoring run --dir {self.dir} --keep-serving` starts them "
+                        f"again, and `evoring export --dir {self.dir}` reads their disks"
+                    ) from error
+                raise
+
+
+ANY = Target()
+
+
+def with_operand(first: str | None, second: str | None, name: str) -> tuple[str | None, str]:
+    """Tell the run file, which `--dir` makes optional, from a command's own argument."""
+    if first is None or (second is None and first.endswith(".toml")):
+        raise InvalidInput(f"{name} is missing")
+    if second is None:
+        return None, first
+    return (second, first) if second.endswith(".toml") else (first, second)

@@ -1,0 +1,136 @@
+"""The ring's answers in plain words."""
+
+import json
+import time
+
+import msgspec
+
+from evoring.launch.share import spell_ids
+from evoring.model.search import StopRules
+from evoring.model.views import Member, Ranked, Status
+
+IDS_SHOWN = 200  # characters
+ROUTINE = ("not_started", "not_done", "down")  # obstacles that do not by themselves harm a run
+
+
+def report(status: Status, members: list[Member], link: str) -> str:
+    rows = {
+        "Progress": progress(status),
+        "Ends": _end(status),
+        "Best": f"{status.best.fitness:.6g}  ({status.best.id})" if status.best else "none can be read yet",
+        "Peers": _peers(status),
+        "Restarts": losses(members) or "no peer lost work at its last start",
+        "Copies": _copies(status),
+        "Token": _token(status),
+        "Dashboard": link,
+    }
+    lines = [headline(status), "", _table(rows)]
+    for obstacle in status.obstacles:
+        lines += ["", f"! {obstacle.message}"] + ([f"  What helps: {obstacle.remedy}"] if obstacle.remedy else [])
+    return "\n".join(lines)
+
+
+def headline(status: Status) -> str:
+    reason = f" ({status.stop_reason})" if status.stop_reason else ""
+    if status.state == "finished":
+        return f"Finished{reason}."
+    if status.state == "waiting":
+        return f"Waiting for `evoring start`, with {status.up} of {status.peers} peers up."
+    doing = f"Finishing{reason}" if status.stop_reason else "Running"
+    if any(obstacle.kind not in ROUTINE for obstacle in status.obstacles):
+        return f"{doing}, and it needs attention: see below."
+    if down := len(set(status.down) - set(status.retired)):
+        return f"{doing}, with {down} of {status.peers} peers down."
+    return f"{doing}, and healthy."
+
+
+def one_line(status: Status) -> str:
+    """Progress for a log, where nothing can be redrawn."""
+    best = f", best {status.best.fitness:.6g}" if status.best else ""
+    left = f", about {duration(status.remaining_s)} left" if status.remaining_s and not status.stop_reason else ""
+    trouble = "".join(f"; {each.message}" for each in status.obstacles if each.kind not in ROUTINE)
+    state = "finishing" if status.state == "running" and status.stop_reason else status.state
+    return (
+        f"[{duration(status.elapsed_s)}] {state}: {status.up}/{status.peers} peers up, "
+        f"{status.evaluations:,} evaluations{best}{left}{trouble}"
+    )
+
+
+def candidate(view: Ranked) -> str:
+    fields = msgspec.structs.asdict(view)
+    return _table(
+        {name: value if name == "id" else json.dumps(value, ensure_ascii=False) for name, value in fields.items()}
+    )
+
+
+def rules(stop: StopRules) -> str:
+    parts = [
+        f"after {stop.evaluations:,} evaluations" if stop.evaluations else "",
+        f"after {stop.evaluations_per_peer:,} evaluations a peer" if stop.evaluations_per_peer else "",
+        f"after {duration(stop.duration_s)}" if stop.duration_s else "",
+        f"at a fitness of {stop.target_fitness:g}" if stop.target_fitness is not None else "",
+    ]
+    return " or ".join(filter(None, parts)) or "only on `evoring stop`"
+
+
+def duration(seconds: float) -> str:
+    whole = round(seconds)
+    for size, unit, part_size, part_unit in ((86400, "d", 3600, "h"), (3600, "h", 60, "min"), (60, "min", 1, "s")):
+        if whole >= size:
+            part = whole % size // part_size
+            return f"{whole // size} {unit}" + (f" {part} {part_unit}" if part else "")
+    return f"{whole} s"
+
+
+def _table(rows: dict[str, str]) -> str:
+    return "\n".join(f"{name:<10} {text}" for name, text in rows.items() if text)
+
+
+def _ids(ids: list[int]) -> str:
+    text = spell_ids(ids)
+    return text if len(text) <= IDS_SHOWN else f"{text[:IDS_SHOWN].rpartition(',')[0]},... ({len(ids)} in all)"
+
+
+def progress(status: Status) -> str:
+    failed = f" ({status.failures:,} failed)" if status.failures else ""
+    rate = f", now {status.evaluations_per_minute:,.0f} a minute" if status.state == "running" else ""
+    return f"{status.evaluations:,} evaluations{failed} in {duration(status.elapsed_s)}{rate}"
+
+
+def _end(status: Status) -> str:
+    if status.state == "finished":
+        return ""
+    if status.stop_reason:
+        return f"once these peers are done: {_ids(status.not_done)}" if status.not_done else "any moment now"
+    when = "" if status.remaining_s is None else f"in about {duration(status.remaining_s)}: "
+    return when + rules(status.stop)
+
+
+def _peers(status: Status) -> str:
+    lists = {"down": sorted(set(status.down) - set(status.retired)), "retired": status.retired}
+    return f"{status.up} of {status.peers} up" + "".join(f"; {name}: {_ids(ids)}" for name, ids in lists.items() if ids)
+
+
+def losses(members: list[Member]) -> str:
+    meanings = {"lost": "lost all island state", "recovered": "went back to a saved state, losing any later work"}
+    lists = {outcome: [member.id for member in members if member.outcome == outcome] for outcome in meanings}
+    return "; ".join(f"{_named(ids)} {meanings[outcome]}" for outcome, ids in lists.items() if ids)
+
+
+def _named(ids: list[int]) -> str:
+    return f"peer{'s' if len(ids) > 1 else ''} {_ids(ids)}"
+
+
+def _copies(status: Status) -> str:
+    missing = f"{status.missing_copies:,} are missing" if status.missing_copies else "none is missing"
+    return f"{status.copies} of each archive entry; {missing}"
+
+
+def _token(status: Status) -> str:
+    token = status.token
+    if status.state != "running":
+        return ""
+    if token.last_seen is None:
+        return "not seen yet"
+    ago = duration(max(0.0, time.time() - token.last_seen))
+    return f"seen {ago} ago at peer {token.last_holder} (generation {token.generation})"

@@ -1,0 +1,104 @@
+"""Sees a ring on this machine from its start to its finish, as an operator would: through the HTTP API alone."""
+
+import time
+from collections.abc import Callable
+from contextlib import suppress
+
+from evoring.client import Client
+from evoring.launch import resume
+from evoring.launch.folder import RingFolder
+from evoring.launch.supervisor import Supervisor
+from evoring.model.errors import Conflict, EvoringError, InvalidInput, Unsure
+from evoring.model.search import Run, StopRules
+from evoring.model.views import Status
+
+POLL_S = 0.25
+ANSWER_TIMEOUT_S = 5.0
+SPREAD_PATIENCE_S = 10.0
+
+
+class LocalRing:
+    def __init__(self, folder: RingFolder, run: Run, supervisor: Supervisor, report: Callable[[str], None]) -> None:
+        self._folder, self._run, self._supervisor, self._report = folder, run, supervisor, report
+
+    def connect(self, patience_s: float = 0.0) -> Client:
+        addresses = [where.http for _, where in sorted(self._folder.all_whereabouts().items())]
+        if not addresses:
+            raise Unsure("no peer has started yet")
+        return Client(self._run, addresses, timeout_s=ANSWER_TIMEOUT_S, patience_s=patience_s)
+
+    def follow(
+        self, stop: StopRules | None, show: Callable[[Client, Status], None], wait: Callable[[str], None]
+    ) -> None:
+        """Start the run if it is new, apply `stop` if it has changed, and return once the run has finished."""
+        while True:
+            time.sleep(POLL_S)
+            self._raise_refusal()
+            try:
+                with self.connect() as client:
+                    status = client.status()
+                    if status.state == "waiting":
+                        self._start(client, stop)
+                        continue
+                    self._apply(client, status, stop)
+                    if status.state == "finished":
+                        self._await_spread()
+                        return
+                    show(client, status)
+            except (Unsure, InvalidInput) as error:  # the latter: another run has taken the port of a dead peer
+                wait(str(error))
+
+    def _raise_refusal(self) -> None:
+        for peer, message in sorted(self._supervisor.refusals.items()):
+            raise EvoringError(f"peer {peer}: {message}")
+        if self._supervisor.idle.is_set():
+            raise EvoringError("no peer is running")
+
+    def _start(self, client: Client, stop: StopRules | None) -> None:
+        """Only once every peer votes is it certain that none of them remembers a start."""
+        if not self._everyone(lambda peer: peer.this_peer().voting and peer.status().state == "waiting"):
+            raise Unsure("waiting for every peer to come up")
+        if resume.told(self._folder):
+            raise Conflict(
+                f"the run in {self._folder.path} was started before, but no peer has any trace of it: its state is "
+                f"lost. Restore the peers' folders, or delete {self._folder.memory} to begin it again from nothing"
+            )
+        if stop not in (None, self._run.stop):
+            client.set_stop_rules(stop)
+        resume.remember(self._folder, stop or self._run.stop)
+        while True:
+            with suppress(Unsure), self.connect() as again:
+                again.start()
+                return
+            self._raise_refusal()
+            time.sleep(POLL_S)
+
+    def _apply(self, client: Client, status: Status, stop: StopRules | None) -> None:
+        told = resume.told(self._folder)
+        applied = told.stop if told else self._run.stop
+        if stop is not None and stop != applied:
+            if status.state == "finished":
+                self._report("the run has finished, and stays so; new stop rules need a new --dir")
+                return
+            with suppress(Conflict):  # it finished just now
+                client.set_stop_rules(stop)
+                resume.remember(self._folder, stop)
+                self._report("the search file's new stop rules now apply; peers that were done stay done")
+        elif not told:  # someone else ran `evoring start`
+            resume.remember(self._folder, applied)
+
+    def _await_spread(self) -> None:
+        """Let every peer save that the run has finished before it is stopped."""
+        deadline = time.monotonic() + SPREAD_PATIENCE_S
+        while not self._everyone(lambda peer: peer.status().state == "finished") and time.monotonic() < deadline:
+            time.sleep(POLL_S)
+
+    def _everyone(self, holds: Callable[[Client], bool]) -> bool:
+        places = self._folder.all_whereabouts()
+        with suppress(Unsure, InvalidInput):
+            for where in places.values():
+                with Client(self._run, where.http, timeout_s=ANSWER_TIMEOUT_S) as peer:
+                    if not holds(peer):
+                        return False
+            return len(places) >= self._run.peers
+        return False

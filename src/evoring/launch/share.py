@@ -1,0 +1,45 @@
+"""Which peers of a ring run on this machine."""
+
+import os
+import re
+
+from evoring.model.errors import InvalidInput
+
+
+def allowed_cores() -> int:
+    return len(os.sched_getaffinity(0))
+
+
+def even_share(machine: int, machines: int, peers: int) -> list[int]:
+    """Every id falls to exactly one machine, whatever their cores."""
+    if not 1 <= machines <= peers:
+        raise InvalidInput(f"--machines is from 1 to the run's {peers} peers, not {machines}")
+    if not 0 <= machine < machines:
+        raise InvalidInput(f"--machine is from 0 to {machines - 1}, not {machine}")
+    return list(range(machine * peers // machines, (machine + 1) * peers // machines))
+
+
+def parse_ids(text: str, peers: int, open_length: int) -> list[int]:
+    """Read a list such as `0-3,8`. The open range `16-` gives up to `open_length` ids."""
+    ids: set[int] = set()
+    for part in text.split(","):
+        match = re.fullmatch(r"\s*([0-9]{1,9})(-([0-9]{0,9}))?\s*", part)
+        if not match:
+            raise InvalidInput(f"peer ids are a list such as 0-3,8, not {text!r}")
+        first = int(match[1])
+        last = first if not match[2] else int(match[3]) if match[3] else min(first + open_length, peers) - 1
+        if not first <= last < peers:
+            raise InvalidInput(f"{part.strip()} names no peer of this run, whose ids go from 0 to {peers - 1}")
+        ids.update(range(first, last + 1))
+    return sorted(ids)
+
+
+def spell_ids(ids: list[int]) -> str:
+    """The shortest text that `parse_ids` reads as these ids."""
+    spans: list[list[int]] = []
+    for peer in sorted(ids):
+        if spans and spans[-1][1] == peer - 1:
+            spans[-1][1] = peer
+        else:
+            spans.append([peer, peer])
+    return ",".join(str(first) if first == last else f"{first}-{last}" for first, last in spans)
