@@ -1,0 +1,332 @@
+"""A synchronous client of a ring's HTTP API. Every call is safe to repeat, so a failed one moves to the next peer."""
+
+import functools
+import http.client
+import os
+import select
+import socket
+import ssl
+import time
+from collections import deque
+from collections.abc import Iterator, Sequence
+from pathlib import Path
+from typing import NamedTuple, Self, TypeVar
+from urllib.parse import urlsplit
+
+import msgspec
+
+from evoring.model import views
+from evoring.model.candidate import Structure, canonical, parse_id
+from evoring.model.errors import Conflict, EvaluationFailed, EvoringError, InvalidInput, NotFound, Unsure
+from evoring.model.files import load_run
+from evoring.model.search import Run, StopRules
+from evoring.web.access import PEER_NAME, is_loopback, viewing_key
+
+T = TypeVar("T")
+
+_CONNECT_TIMEOUT_S = 3.0
+_RETRY_PAUSE_S = 0.25
+_REASONS_SHOWN = 5
+_FINAL_ERRORS: dict[int, type[EvoringError]] = {
+    400: InvalidInput,
+    403: InvalidInput,
+    409: Conflict,
+    413: InvalidInput,
+    422: EvaluationFailed,
+}
+
+
+class _Request(NamedTuple):
+    method: str
+    path: str
+    body: bytes | None = None
+    evaluates: bool = False
+
+
+def dashboard_link(run: Run, address: str) -> str:
+    """The link that opens the dashboard of the peer at HOST:PORT. It lets its holder read, and change nothing."""
+    return f"{_Endpoint.parse(address).url}/?key={viewing_key(run.api_token)}"
+
+
+class Client:
+    """Talks to whichever of `addresses` (each an HTTP HOST:PORT) answers, and stays with it. Threads may share one.
+
+    A peer gets `timeout_s` to answer. When every peer has failed or is unsure, the call raises `Unsure`, at once or
+    after trying them again for `patience_s`.
+    """
+
+    def __init__(
+        self,
+        run: Run | str | os.PathLike[str],
+        addresses: str | Sequence[str],
+        *,
+        timeout_s: float = 15.0,
+        patience_s: float = 0.0,
+    ) -> None:
+        self.run = run if isinstance(run, Run) else load_run(Path(run))
+        listed = [addresses] if isinstance(addresses, str) else addresses
+        if not listed:
+            raise InvalidInput("give the HTTP address of at least one peer, as HOST:PORT")
+        self._links = [_Link(self.run, _Endpoint.parse(address), timeout_s) for address in listed]
+        self._current = 0
+        self._patience_s = patience_s
+
+    @property
+    def address(self) -> str:
+        """The peer that answered last, and will be asked first."""
+        return self._links[self._current].endpoint.address
+
+    def start(self) -> None:
+        self._call(_Request("POST", "/v1/start"))
+
+    def stop(self) -> None:
+        self._call(_Request("POST", "/v1/stop"))
+
+    def retire(self, peer: int) -> None:
+        self._call(_Request("POST", f"/v1/peers/{peer:d}/retire"))
+
+    def set_stop_rules(self, rules: StopRules) -> None:
+        """Replace all the stop rules."""
+        self._call(_Request("PUT", "/v1/stop-rules", msgspec.json.encode(rules)))
+
+    def best(self) -> views.Best:
+        return self._read("/v1/best", views.Best)
+
+    def top(self, k: int = 10) -> views.Top:
+        return self._read(f"/v1/top?k={k:d}", views.Top)
+
+    def page(self, after: str | None = None) -> views.Page:
+        return self._read("/v1/candidates" + ("" if after is None else f"?after={parse_id(after).hex()}"), views.Page)
+
+    def pages(self) -> Iterator[views.Page]:
+        """The whole archive. Each page says how many peers could not be asked."""
+        page = self.page()
+        yield page
+        while page.next is not None:
+            page = self.page(page.next)
+            yield page
+
+    def archive(self) -> Iterator[views.Ranked]:
+        """Every entry that a reachable peer holds, each once."""
+        for page in self.pages():
+            yield from page.candidates
+
+    def get(self, id: str, local: bool = False) -> views.Entry:
+        return self._read(_candidate_path(id, "", local), views.Entry)
+
+    def weights(self, id: str, local: bool = False) -> bytes:
+        return self._call(_Request("GET", _candidate_path(id, "/weights", local)))
+
+    def submit(self, structure: Structure) -> views.Acknowledged:
+        """Waits for the evaluation, however long, while the peer shows that it is alive."""
+        canonical(structure)  # refuses what JSON would silently change, such as NaN
+        body = msgspec.json.encode({"structure": structure})
+        return _decode(self._call(_Request("POST", "/v1/candidates", body, evaluates=True)), views.Acknowledged)
+
+    def status(self) -> views.Status:
+        return self._read("/v1/status", views.Status)
+
+    def ring(self) -> views.Ring:
+        return self._read("/v1/ring", views.Ring)
+
+    def this_peer(self) -> views.ThisPeer:
+        return self._read("/v1/peer", views.ThisPeer)
+
+    def islands(self) -> views.Islands:
+        return self._read("/v1/peer/islands", views.Islands)
+
+    def metrics(self) -> str:
+        """One peer's metrics, as Prometheus text."""
+        return self._call(_Request("GET", "/metrics")).decode()
+
+    def close(self) -> None:
+        for link in self._links:
+            link.close()
+
+    def __enter__(self) -> Self:
+        return self
+
+    def __exit__(self, *_: object) -> None:
+        self.close()
+
+    def _read(self, path: str, view: type[T]) -> T:
+        return _decode(self._call(_Request("GET", path)), view)
+
+    def _call(self, request: _Request) -> bytes:
+        deadline = time.monotonic() + self._patience_s
+        while True:
+            try:
+                return self._ask_each(request)
+            except Unsure:
+                if time.monotonic() >= deadline:
+                    raise
+            time.sleep(_RETRY_PAUSE_S)
+
+    def _ask_each(self, request: _Request) -> bytes:
+        failures: list[tuple[str, EvoringError]] = []
+        first = self._current
+        for index in (*range(first, len(self._links)), *range(first)):
+            link: _Link = self._links[index]
+            try:
+                status, body = link.exchange(request)
+            except (Unsure, InvalidInput) as error:
+                failures.append((link.endpoint.address, error))
+                continue
+            if status == 200:
+                self._current = index
+                return body
+            refusal = _refusal(status, body)
+            # A peer that is done refuses submits, but another may still be at work.
+            if not isinstance(refusal, Unsure) and not (request.evaluates and isinstance(refusal, Conflict)):
+                self._current = index
+                raise refusal
+            failures.append((link.endpoint.address, refusal))
+        raise _summary(failures)
+
+
+class _Refusal(msgspec.Struct):
+    message: str
+    unreachable: tuple[int, ...] = ()
+
+
+class _Endpoint(NamedTuple):
+    host: str
+    port: int
+    tls: bool
+
+    @classmethod
+    def parse(cls, address: str) -> Self:
+        wrong = InvalidInput(f"a peer's address is HOST:PORT, not {address[:80]!r}")
+        try:
+            parts = urlsplit(address if "://" in address else f"//{address}")
+            host, port = parts.hostname, parts.port
+            (host or "").encode("idna")
+        except ValueError:
+            raise wrong from None
+        if not host or not port or " " in host or not host.isprintable() or parts.scheme not in ("", "http", "https"):
+            raise wrong
+        # A name is never trusted to mean loopback, and a peer that listens everywhere is reached there.
+        host = {"localhost": "127.0.0.1", "0.0.0.0": "127.0.0.1", "::": "::1"}.get(host, host)
+        if parts.scheme == "http" and not is_loopback(host):
+            raise InvalidInput(f"{address} would send the token in clear text; leave out http://")
+        return cls(host, port, parts.scheme == "https" or not is_loopback(host))
+
+    @property
+    def address(self) -> str:
+        return f"[{self.host}]:{self.port}" if ":" in self.host else f"{self.host}:{self.port}"
+
+    @property
+    def url(self) -> str:
+        return f"{'https' if self.tls else 'http'}://{self.address}"
+
+
+class _Link:
+    """The connections to one peer."""
+
+    def __init__(self, run: Run, endpoint: _Endpoint, timeout_s: float) -> None:
+        self.endpoint = endpoint
+        self._run = run
+        self._timeout_s = timeout_s
+        self._headers = {"Authorization": f"Bearer {run.api_token}".encode(), "Content-Type": b"application/json"}
+        self._idle: deque[http.client.HTTPConnection] = deque()
+
+    def exchange(self, request: _Request) -> tuple[int, bytes]:
+        """Raises Unsure if the peer fails, and InvalidInput if it is not of this run."""
+        try:
+            try:
+                status, body = self._send(self._idle.pop(), request)
+            except (IndexError, ConnectionError, ssl.SSLEOFError):  # none was idle, or the peer had closed it
+                status, body = self._send(self._connect(), request)
+        except ssl.SSLCertVerificationError:
+            raise InvalidInput("its certificate is not of this run, so the token was not sent") from None
+        except TimeoutError:
+            raise Unsure("no answer in time") from None
+        except OSError as error:
+            raise Unsure(error.strerror or str(error)) from None
+        except http.client.HTTPException:
+            raise Unsure("its answer was cut short or is not HTTP") from None
+        if status == 401:
+            raise InvalidInput("it refuses this api_token; is it a peer of another run?")
+        return status, body
+
+    def close(self) -> None:
+        while self._idle:
+            self._idle.pop().close()
+
+    def _connect(self) -> http.client.HTTPConnection:
+        host, port, tls = self.endpoint
+        trust = _trust(self._run.certificate) if tls else None
+        sock = socket.create_connection((host, port), min(self._timeout_s, _CONNECT_TIMEOUT_S))
+        sock.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
+        sock.settimeout(self._timeout_s)
+        connection = http.client.HTTPConnection(host, port)
+        connection.auto_open = 0  # it would open the new one without TLS
+        connection.sock = trust.wrap_socket(sock, server_hostname=PEER_NAME) if trust else sock
+        return connection
+
+    def _send(self, connection: http.client.HTTPConnection, request: _Request) -> tuple[int, bytes]:
+        try:
+            connection.request(request.method, request.path, request.body, self._headers)
+            if request.evaluates:
+                self._wait_while_alive(connection.sock)
+            response = connection.getresponse()
+            body = response.read()
+        except BaseException:
+            connection.close()
+            raise
+        if not response.will_close:
+            self._idle.append(connection)
+        return response.status, body
+
+    def _wait_while_alive(self, sock: socket.socket) -> None:
+        """An evaluation may take minutes. Asking on the side tells that from a frozen peer."""
+        answer = select.poll()
+        answer.register(sock, select.POLLIN)
+        while not answer.poll(self._timeout_s * 1000):
+            self.exchange(_Request("GET", "/v1/peer"))
+
+
+@functools.lru_cache(8)
+def _trust(certificate: str) -> ssl.SSLContext:
+    context = ssl.SSLContext(ssl.PROTOCOL_TLS_CLIENT)  # trusts the run's authority and no other
+    try:
+        context.load_verify_locations(cadata=certificate)
+    except (ssl.SSLError, ValueError, TypeError):
+        raise InvalidInput("the run file has no usable `certificate`, which a peer beyond loopback needs") from None
+    return context
+
+
+def _candidate_path(id: str, part: str, local: bool) -> str:
+    return f"/v1/candidates/{parse_id(id).hex()}{part}{'?local=true' if local else ''}"
+
+
+def _decode(body: bytes, view: type[T]) -> T:
+    try:
+        return msgspec.json.decode(body, type=view)
+    except msgspec.DecodeError as error:
+        raise EvoringError(f"the answer is not that of an evoring peer of this version: {error}") from None
+
+
+def _refusal(status: int, body: bytes) -> EvoringError:
+    try:
+        refusal = msgspec.json.decode(body, type=_Refusal)
+    except (msgspec.DecodeError, UnicodeError):
+        return Unsure(f"it answered {status}, and not as an evoring peer does")
+    if status == 404:
+        return NotFound(refusal.message, refusal.unreachable)
+    return _FINAL_ERRORS.get(status, Unsure)(refusal.message)
+
+
+def _summary(failures: list[tuple[str, EvoringError]]) -> EvoringError:
+    """One error for a call that no peer served. It is Unsure if trying again might help."""
+    kinds = {type(error) for _, error in failures}
+    if kinds == {Conflict}:
+        return failures[0][1]
+    by_reason: dict[str, list[str]] = {}
+    for address, error in failures:
+        by_reason.setdefault(str(error), []).append(address)
+    reasons = [
+        f"{first}{f' and {len(others)} more' if others else ''}: {reason}"
+        for reason, (first, *others) in by_reason.items()
+    ]
+    return (InvalidInput if kinds == {InvalidInput} else Unsure)("; ".join(reasons[:_REASONS_SHOWN]))

@@ -1,0 +1,1 @@
+"""A peer's HTTP side: the API, TLS, limits, metrics and the dashboard."""

@@ -1,0 +1,20 @@
+"""The rules of access that clients and peers share. Clients import this, so it stays light."""
+
+import hmac
+import ipaddress
+
+PEER_NAME = "peer.evoring.invalid"
+"""Every peer's certificate carries this name, so a client can check it whatever address leads there."""
+
+
+def is_loopback(host: str) -> bool:
+    """Whether traffic with this IP address stays on the machine, and so may go without TLS."""
+    try:
+        return ipaddress.ip_address(host.removeprefix("::ffff:")).is_loopback
+    except ValueError:
+        return False
+
+
+def viewing_key(api_token: str) -> str:
+    """A token that only reads. Links end up in terminals and browser histories, so they carry this one."""
+    return hmac.digest(api_token.encode(), b"evoring viewing key 1", "sha256")[:16].hex()

@@ -1,0 +1,191 @@
+"""Accepts connections, tells TLS from plain HTTP, and bounds how many there are and how fast they are read.
+
+One port serves both, since a wildcard listener gets local scripts as well as remote clients: the first byte says
+which. A connection is a stranger until it has shown a token. Strangers spend the door's budget, never the clients'.
+"""
+
+import asyncio
+import socket
+import ssl
+import time
+from collections.abc import Callable
+from typing import Any, cast
+
+from evoring.web import limits
+from evoring.web.access import is_loopback
+from evoring.web.budget import Budget
+
+_TLS_HANDSHAKE = b"\x16"
+_READ_BYTES = 16 * 1024  # bounds what one connection can have parsed before it waits for a turn
+_RETRY_S = 0.05
+
+
+class Connection(asyncio.BufferedProtocol):
+    """Stands between a socket and the HTTP parser. To the parser it is the transport."""
+
+    def __init__(self, door: "Door", budget: Budget, http: asyncio.Protocol) -> None:
+        self.budget = budget
+        self.private = False  # nobody on the network can read it
+        self.trusted = False
+        self.busy = False  # a request with a token is being served
+        self.quiet_since = time.monotonic()
+        self.opening: asyncio.Task[None] | None = None
+        self._door = door
+        self._http = http
+        self._transport: asyncio.Transport | None = None
+        self._pauses: set[str] = set()
+        self._head_bytes: int | None = 0  # read since the last request ended; None during one
+        self._deadline = asyncio.get_running_loop().call_later(limits.STRANGER_S, self.abort)
+
+    def trust(self, budget: Budget) -> None:
+        self.trusted = True
+        self.budget = budget
+        self._deadline.cancel()
+
+    def begin_request(self) -> None:
+        self._head_bytes = None
+        self._resume("head")
+
+    def end_request(self, body_was_read: bool) -> None:
+        self.busy = False
+        self.quiet_since = time.monotonic()
+        # The rest of a refused body is drained, or the client would see a reset and not the reason.
+        self._head_bytes = 0 if body_was_read else None
+
+    def abort(self) -> None:
+        self._forget()
+        if self._transport is not None:
+            self._transport.abort()
+        elif self.opening is not None:
+            self.opening.cancel()
+
+    def _forget(self) -> None:
+        self._deadline.cancel()
+        self._door.connections.discard(self)
+
+    # What the event loop calls.
+
+    def connection_made(self, transport: asyncio.BaseTransport) -> None:
+        self._transport = cast(asyncio.Transport, transport)
+        self._http.connection_made(cast(asyncio.Transport, self))
+
+    def connection_lost(self, error: Exception | None) -> None:
+        self._forget()
+        if self._transport is not None:
+            self._http.connection_lost(error)
+
+    def get_buffer(self, sizehint: int) -> memoryview:
+        return self._door.buffer
+
+    def buffer_updated(self, nbytes: int) -> None:
+        began = time.thread_time()
+        self._http.data_received(bytes(self._door.buffer[:nbytes]))
+        self.budget.charge(time.thread_time() - began + limits.READ_PRICE_S + nbytes * limits.BYTE_PRICE_S)
+        if self._head_bytes is not None:
+            self._head_bytes += nbytes
+            if self._head_bytes >= limits.HEAD_BYTES:
+                self._pause("head")
+        if "budget" not in self._pauses and not self.budget.is_open():
+            self._pause("budget")
+            self.budget.queue(0).add_done_callback(lambda _: self._resume("budget"))
+
+    def pause_writing(self) -> None:
+        self._http.pause_writing()
+
+    def resume_writing(self) -> None:
+        self._http.resume_writing()
+
+    # What the parser calls.
+
+    def pause_reading(self) -> None:
+        self._pause("parser")
+
+    def resume_reading(self) -> None:
+        self._resume("parser")
+
+    def __getattr__(self, name: str) -> Any:
+        return getattr(self._transport, name)
+
+    def _pause(self, reason: str) -> None:
+        if not self._pauses and self._transport is not None and not self._transport.is_closing():
+            self._transport.pause_reading()
+        self._pauses.add(reason)
+
+    def _resume(self, reason: str) -> None:
+        if self._pauses == {reason} and self._transport is not None and not self._transport.is_closing():
+            self._transport.resume_reading()
+        self._pauses.discard(reason)
+
+
+class Door:
+    """The table of open connections."""
+
+    def __init__(self, tls_for: Callable[[str], ssl.SSLContext]) -> None:
+        self.connections: set[Connection] = set()
+        self.buffer = memoryview(bytearray(_READ_BYTES))  # shared: each read is parsed before the next
+        self.budget = Budget(limits.DOOR_SHARE, limits.BURST_S)
+        self._tls_for = tls_for
+
+    @property
+    def is_crowded(self) -> bool:
+        """Others may be waiting in the kernel's queue, so no connection should be kept alive."""
+        return len(self.connections) >= limits.CONNECTIONS - 1
+
+    async def admit(self, listener: socket.socket, make_parser: Callable[[], asyncio.Protocol]) -> None:
+        """Serve a listening, non-blocking socket until cancelled."""
+        async with asyncio.TaskGroup() as openings:
+            while True:
+                await _readable(listener)
+                await self._make_room()
+                await self.budget.turn(limits.ACCEPT_PRICE_S)
+                try:
+                    sock, (remote_ip, *_) = listener.accept()
+                except OSError:  # out of file descriptors, or the client has left
+                    await asyncio.sleep(_RETRY_S)
+                    continue
+                connection = Connection(self, self.budget, make_parser())
+                self.connections.add(connection)
+                connection.opening = openings.create_task(self._open(connection, sock, remote_ip))
+
+    def abort_all(self) -> None:
+        for connection in list(self.connections):
+            connection.abort()
+
+    async def _make_room(self) -> None:
+        while len(self.connections) >= limits.CONNECTIONS:
+            cutoff = time.monotonic() - limits.EVICTABLE_AFTER_S
+            quiet = [each for each in self.connections if not each.busy and each.quiet_since < cutoff]
+            # Several at once, since the search costs more than the eviction.
+            quiet.sort(key=lambda each: (each.trusted, each.quiet_since))
+            for connection in quiet[: limits.CONNECTIONS // 16 + 1]:
+                connection.abort()
+            if not quiet:
+                await asyncio.sleep(_RETRY_S)
+
+    async def _open(self, connection: Connection, sock: socket.socket, remote_ip: str) -> None:
+        try:
+            with sock:  # the loop gets a duplicate, so that each closes its own whenever this is cancelled
+                sock.setblocking(False)
+                sock.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
+                await _readable(sock)
+                tls = None
+                if sock.recv(1, socket.MSG_PEEK) == _TLS_HANDSHAKE:
+                    await self.budget.turn(limits.HANDSHAKE_PRICE_S)
+                    tls = self._tls_for(sock.getsockname()[0])
+                connection.private = tls is not None or is_loopback(remote_ip)
+                handed = sock.dup()
+            await asyncio.get_running_loop().connect_accepted_socket(lambda: connection, handed, ssl=tls)
+        except OSError:
+            connection.connection_lost(None)
+        finally:
+            connection.opening = None
+
+
+async def _readable(sock: socket.socket) -> None:
+    loop = asyncio.get_running_loop()
+    ready = asyncio.Event()
+    loop.add_reader(sock.fileno(), ready.set)
+    try:
+        await ready.wait()
+    finally:
+        loop.remove_reader(sock.fileno())

@@ -1,0 +1,27 @@
+"""What a peer spends on its HTTP clients. docs/security.md explains each bound."""
+
+BODY_BYTES = 256 * 1024
+HEAD_BYTES = 32 * 1024
+REQUESTS_IN_FLIGHT = 256
+WEIGHTS_IN_FLIGHT = 8
+CONNECTIONS = 400  # with the peer's own sockets, within the usual limit of 1,024 open files
+BACKLOG = 2048
+
+# Shares of one core. The door's pays for accepting, for TLS handshakes and for all that has shown no token yet.
+CLIENTS_SHARE = 0.20
+DOOR_SHARE = 0.15
+BURST_S = 0.05
+
+# Prices of the work that happens inside libraries, where it cannot be metered.
+ACCEPT_PRICE_S = 120e-6
+HANDSHAKE_PRICE_S = 400e-6
+REQUEST_PRICE_S = 50e-6
+READ_PRICE_S = 15e-6
+BYTE_PRICE_S = 2e-9
+
+TURN_WAIT_S = 1.0  # a request that has waited this long for its turn is refused
+STRANGER_S = 10.0  # from connecting to showing a token
+IDLE_S = 75.0
+EVICTABLE_AFTER_S = 0.5  # of silence, when the table of connections is full
+UPLOAD_S = 10.0
+DOWNLOAD_S = 30.0

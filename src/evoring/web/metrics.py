@@ -1,0 +1,92 @@
+"""A peer's Prometheus metrics. They come from what the peer already knows, so a scrape asks no other peer.
+
+`evoring_peer_*` describes the peer that is scraped. `evoring_ring_*` is the whole ring as that peer knows it, so
+scraping any few peers covers all of them. No metric names the best fitness: only a poll may say that.
+"""
+
+from collections import Counter
+from collections.abc import Iterator, Mapping
+from typing import NamedTuple, get_args
+
+from prometheus_client import CollectorRegistry, ProcessCollector, generate_latest
+from prometheus_client.metrics_core import CounterMetricFamily, GaugeMetricFamily, Metric
+from prometheus_client.registry import Collector
+
+from evoring.model import views
+
+CONTENT_TYPE = "text/plain; version=0.0.4; charset=utf-8"
+
+_STATES = ("waiting", "running", "finished")
+
+
+class Readings(NamedTuple):
+    peer: views.ThisPeer
+    status: views.Status
+    ring: views.Ring
+
+
+def render(readings: Readings, run_id: str, now: float) -> bytes:
+    registry = CollectorRegistry()
+    registry.register(_Families(readings, run_id, now))
+    ProcessCollector(registry=registry)
+    return generate_latest(registry)
+
+
+class _Families(Collector):
+    def __init__(self, readings: Readings, run_id: str, now: float) -> None:
+        self._peer, self._status, self._ring = readings
+        self._run_id = run_id
+        self._now = now
+
+    def collect(self) -> Iterator[Metric]:
+        yield from self._of_peer()
+        yield from self._of_ring()
+
+    def _of_peer(self) -> Iterator[Metric]:
+        peer = self._peer
+        yield self._family("peer_info", "Which peer this is.", {str(peer.id): 1}, by="peer")
+        yield self._family("peer_voting", "1 once this peer has caught up and votes.", peer.voting)
+        yield self._family("peer_done", "1 once this peer has reported done.", peer.done)
+        yield self._family("peer_evaluations_total", "Evaluations in this peer's state.", peer.evaluations)
+        yield self._family("peer_failures_total", "Those of them that failed.", peer.failures)
+        yield self._family("peer_outbox", "Results waiting to be archived.", peer.outbox)
+        yield self._family("peer_archive_entries", "Archive entries on this peer's disk.", peer.archive_entries)
+        yield self._family("peer_archive_bytes", "Their size.", peer.archive_bytes)
+        yield self._family("peer_missing_copies", "Those of them that lack a confirmed copy.", peer.missing_copies)
+        yield self._family("peer_state_copies", "Other peers with a fresh copy of these islands.", peer.state_copies)
+        yield self._family("peer_sent_bytes_total", "Bytes sent to peers.", peer.sent_bytes, by="kind")
+        yield self._family("peer_sent_messages_total", "Messages sent to peers.", peer.sent_messages)
+
+    def _of_ring(self) -> Iterator[Metric]:
+        status, members = self._status, self._ring.members
+        states = {state: state == status.state for state in _STATES}
+        counts = {"up": status.up, "down": len(status.down), "retired": len(status.retired)}
+        counts |= {"not_done": len(status.not_done), "all": status.peers}
+        outcomes = Counter(member.outcome for member in members)
+        by_outcome = {outcome: outcomes[outcome] for outcome in get_args(views.Outcome)}
+        lost_at = max((member.started or 0 for member in members if member.outcome == "lost"), default=None)
+        token_age_s = None if status.token.last_seen is None else max(0, self._now - status.token.last_seen)
+        obstacles: Counter[str] = Counter(obstacle.kind for obstacle in status.obstacles)
+        yield self._family("ring_state", "1 for the state that the run is in.", states, by="state")
+        yield self._family("ring_peers", "Peers of the roster.", counts, by="state")
+        yield self._family("ring_evaluations", "Evaluations; a crash can roll some back.", status.evaluations)
+        yield self._family("ring_failures", "Those of them that failed.", status.failures)
+        yield self._family("ring_evaluations_per_second", "The recent rate.", status.evaluations_per_minute / 60)
+        yield self._family("ring_elapsed_seconds", "How long the run has been running.", status.elapsed_s)
+        yield self._family("ring_remaining_seconds", "Time to the first stop rule, if known.", status.remaining_s)
+        yield self._family("ring_missing_copies", "Archive entries that lack a confirmed copy.", status.missing_copies)
+        yield self._family("ring_restarts", "Peers by the outcome of their last start.", by_outcome, by="outcome")
+        yield self._family("ring_lost_state_timestamp_seconds", "The latest start that lost its state.", lost_at)
+        yield self._family("ring_token_generation", "Rises when the token is replaced.", status.token.generation)
+        yield self._family("ring_token_age_seconds", "Time since this peer heard of the token.", token_age_s)
+        yield self._family("ring_obstacles", "What `evoring status` reports as wrong.", obstacles, by="kind")
+
+    def _family(self, name: str, meaning: str, value: float | Mapping[str, float] | None, by: str = "") -> Metric:
+        kind = CounterMetricFamily if name.endswith("_total") else GaugeMetricFamily
+        family = kind(f"evoring_{name}", meaning, labels=["run", by] if by else ["run"])
+        if isinstance(value, Mapping):
+            for label, each in value.items():
+                family.add_metric([self._run_id, label], each)
+        elif value is not None:
+            family.add_metric([self._run_id], value)
+        return family

@@ -1,0 +1,173 @@
+"""Which call of the peer each request makes. Requests that arrive here have shown a token."""
+
+import asyncio
+import time
+from collections.abc import Awaitable, Callable
+from typing import TYPE_CHECKING, TypeVar
+
+import msgspec
+from aiohttp import web
+from aiohttp.http import HttpProcessingError
+
+from evoring.model import limits as model_limits
+from evoring.model.candidate import Structure
+from evoring.model.errors import InvalidInput
+from evoring.model.search import Run, StopRules
+from evoring.web import dashboard, limits
+from evoring.web.answers import Refused, answer, as_json
+
+if TYPE_CHECKING:
+    from evoring.peer.api import PeerApi
+
+T = TypeVar("T")
+Handler = Callable[[web.BaseRequest], Awaitable[web.StreamResponse]]
+
+_DEFAULT_TOP_K = 10
+
+
+class _Submission(msgspec.Struct, forbid_unknown_fields=True):
+    structure: Structure
+
+
+class Routes:
+    def __init__(self, api: "PeerApi", run: Run) -> None:
+        self._api = api
+        self._run = run
+        self._weights_slots = asyncio.Semaphore(limits.WEIGHTS_IN_FLIGHT)
+        # A * stands for the third part of the path.
+        self._table: dict[str, dict[str, Handler]] = {
+            "/": {"GET": self._dashboard},
+            "/metrics": {"GET": self._metrics},
+            "/v1/best": {"GET": _plain(api.best)},
+            "/v1/top": {"GET": self._top},
+            "/v1/candidates": {"GET": self._page, "POST": self._submit},
+            "/v1/candidates/*": {"GET": self._get},
+            "/v1/candidates/*/weights": {"GET": self._weights},
+            "/v1/status": {"GET": _plain(api.status)},
+            "/v1/ring": {"GET": _plain(api.ring)},
+            "/v1/peer": {"GET": _plain(api.this_peer)},
+            "/v1/peer/islands": {"GET": _plain(api.islands)},
+            "/v1/start": {"POST": _plain(api.start)},
+            "/v1/stop": {"POST": _plain(api.stop)},
+            "/v1/stop-rules": {"PUT": self._set_stop_rules},
+            "/v1/peers/*/retire": {"POST": self._retire},
+        }
+
+    def find(self, request: web.BaseRequest) -> Handler:
+        parts = request.path.split("/")
+        methods = self._table.get(request.path) if "*" not in parts else None
+        methods = methods or self._table.get("/".join([*parts[:3], "*", *parts[4:]]) if len(parts) > 3 else "")
+        if methods is None:
+            raise Refused(404, f"there is no {request.path[:80]!r} in this API")
+        if (handler := methods.get("GET" if request.method == "HEAD" else request.method)) is None:
+            allowed = ", ".join(methods)
+            raise Refused(405, f"this path takes {allowed}", {"Allow": allowed})
+        return handler
+
+    async def _dashboard(self, request: web.BaseRequest) -> web.StreamResponse:
+        page = dashboard.page()
+        response = answer(page.html, "text/html; charset=utf-8")
+        response.headers.update({"Content-Security-Policy": page.policy, "Referrer-Policy": "no-referrer"})
+        return response
+
+    async def _metrics(self, request: web.BaseRequest) -> web.StreamResponse:
+        from evoring.web import metrics  # most peers are never scraped, and need not hold the library
+
+        api = self._api
+        readings = metrics.Readings(await api.this_peer(), await api.status(read_best=False), await api.ring())
+        return answer(metrics.render(readings, self._run.run_id, time.time()), metrics.CONTENT_TYPE)
+
+    async def _top(self, request: web.BaseRequest) -> web.StreamResponse:
+        k = _number("k", request.query.get("k", str(_DEFAULT_TOP_K)), 1, model_limits.TOP_K)
+        return as_json(await self._api.top(k))
+
+    async def _page(self, request: web.BaseRequest) -> web.StreamResponse:
+        return as_json(await self._api.page(request.query.get("after") or None))
+
+    async def _get(self, request: web.BaseRequest) -> web.StreamResponse:
+        return as_json(await self._api.get(_subject(request), local=_is_local(request)))
+
+    async def _weights(self, request: web.BaseRequest) -> web.StreamResponse:
+        # Weights can be large, so the slot is held until they have left this process.
+        async with self._weights_slots:
+            weights = await self._api.weights(_subject(request), local=_is_local(request))
+            return await send(request, answer(weights, "application/octet-stream"))
+
+    async def _submit(self, request: web.BaseRequest) -> web.StreamResponse:
+        submission = await _read_json(request, _Submission)
+        return as_json(await self._api.submit(submission.structure))
+
+    async def _set_stop_rules(self, request: web.BaseRequest) -> web.StreamResponse:
+        await self._api.set_stop_rules(await _read_json(request, StopRules))
+        return as_json({})
+
+    async def _retire(self, request: web.BaseRequest) -> web.StreamResponse:
+        await self._api.retire(_number("a peer's id", _subject(request), 0, self._run.peers - 1))
+        return as_json({})
+
+
+async def send(request: web.BaseRequest, response: web.StreamResponse) -> web.StreamResponse:
+    """Write an answer now, unless that is done. A client that does not take it in time loses its connection."""
+    if response.prepared:
+        return response
+    try:
+        async with asyncio.timeout(limits.DOWNLOAD_S):
+            await response.prepare(request)
+            await response.write_eof()
+    except TimeoutError:
+        if request.transport is not None:
+            request.transport.abort()
+        raise ConnectionResetError from None
+    return response
+
+
+def _plain(call: Callable[[], Awaitable[object]]) -> Handler:
+    async def handle(request: web.BaseRequest) -> web.StreamResponse:
+        value = await call()
+        return as_json({} if value is None else value)
+
+    return handle
+
+
+def _subject(request: web.BaseRequest) -> str:
+    return request.path.split("/")[3]
+
+
+def _number(name: str, text: str, least: int, most: int) -> int:
+    if not (text.isascii() and text.isdigit() and len(text) < 20 and least <= int(text) <= most):
+        raise InvalidInput(f"{name} is a whole number from {least} to {most}, not {text[:40]!r}")
+    return int(text)
+
+
+def _is_local(request: web.BaseRequest) -> bool:
+    text = request.query.get("local", "false")
+    if text.lower() not in ("true", "false", "1", "0"):
+        raise InvalidInput(f"local is true or false, not {text[:40]!r}")
+    return text.lower() in ("true", "1")
+
+
+async def _read_json(request: web.BaseRequest, shape: type[T]) -> T:
+    try:
+        return msgspec.json.decode((await _read_body(request)).removeprefix(b"\xef\xbb\xbf"), type=shape)
+    except RecursionError:
+        raise InvalidInput(f"the body is nested more than {model_limits.STRUCTURE_DEPTH} deep") from None
+    except (msgspec.DecodeError, UnicodeError) as error:
+        raise InvalidInput(f"the body is not the JSON that this request takes: {str(error)[:200]}") from None
+
+
+async def _read_body(request: web.BaseRequest) -> bytes:
+    too_large = f"the body is larger than the limit of {limits.BODY_BYTES} bytes"
+    if (request.content_length or 0) > limits.BODY_BYTES:
+        raise Refused(413, too_large)
+    if request.headers.get("Expect", "").lower() == "100-continue":
+        await request.writer.write(b"HTTP/1.1 100 Continue\r\n\r\n")
+    try:
+        async with asyncio.timeout(limits.UPLOAD_S):
+            await request.content.readexactly(limits.BODY_BYTES + 1)
+    except asyncio.IncompleteReadError as whole:
+        return whole.partial
+    except TimeoutError:
+        raise Refused(408, f"the body did not arrive within {limits.UPLOAD_S:g} s") from None
+    except (web.RequestPayloadError, HttpProcessingError):
+        raise InvalidInput("the body is not framed as its headers say") from None
+    raise Refused(413, too_large)

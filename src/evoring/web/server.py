@@ -1,0 +1,156 @@
+"""The HTTP server of a peer: lets a request in, gives it a turn, and turns whatever happens into an answer."""
+
+import asyncio
+import contextlib
+import functools
+import hmac
+import logging
+import socket
+import ssl
+import time
+from collections.abc import AsyncIterator
+from typing import TYPE_CHECKING, cast
+
+from aiohttp import web
+
+from evoring.model.errors import EvoringError
+from evoring.model.search import Run
+from evoring.web import limits
+from evoring.web.access import viewing_key
+from evoring.web.answers import Refused, refusal
+from evoring.web.budget import Budget
+from evoring.web.connections import Connection, Door
+from evoring.web.routes import Routes, send
+
+if TYPE_CHECKING:
+    from evoring.peer.api import PeerApi
+    from evoring.web.tls import Authority
+
+_log = logging.getLogger(__name__)
+
+_SHUTDOWN_S = 0.5
+_DRAIN_S = 5.0
+_RETRY_SOON = {"Retry-After": "1"}
+
+
+@contextlib.asynccontextmanager
+async def serve(api: "PeerApi", run: Run, sock: socket.socket) -> AsyncIterator[None]:
+    """Serve `api` on a bound TCP socket for the length of the block, and then close the socket."""
+
+    @functools.cache
+    def authority() -> "Authority":
+        from evoring.web.tls import Authority  # a peer that is called only on loopback need not hold X.509 code
+
+        return Authority(run.secret, run.run_id)
+
+    def tls_for(local_ip: str) -> ssl.SSLContext:
+        return authority().server_context(local_ip)
+
+    door = Door(tls_for)
+    server = web.Server(_Gate(Routes(api, run), run, door).handle)
+    with sock:
+        sock.setblocking(False)
+        sock.listen(limits.BACKLOG)
+        admitting = asyncio.create_task(door.admit(sock, lambda: _Parser(server)))
+        try:
+            yield
+        finally:
+            admitting.cancel()
+            await asyncio.wait([admitting])
+            server.pre_shutdown()
+            await server.shutdown(_SHUTDOWN_S)
+            door.abort_all()
+    if not admitting.cancelled():
+        admitting.result()
+
+
+class _Parser(web.RequestHandler):
+    def __init__(self, server: web.Server) -> None:
+        super().__init__(
+            server,
+            loop=asyncio.get_running_loop(),
+            access_log=None,  # type: ignore[arg-type]  # documented, but missing from the annotation
+            keepalive_timeout=limits.IDLE_S,
+            lingering_time=_DRAIN_S,
+            read_bufsize=limits.HEAD_BYTES,
+            auto_decompress=False,
+        )
+
+    def handle_error(
+        self, request: web.BaseRequest, status: int = 500, exc: BaseException | None = None, message: str | None = None
+    ) -> web.StreamResponse:
+        """What is not HTTP is neither logged nor quoted: it may hold a token, and anyone can send it."""
+        response = refusal(Refused(status, "this is not valid HTTP, or a line of it is too long"))
+        response.force_close()
+        return response
+
+
+class _Gate:
+    def __init__(self, routes: Routes, run: Run, door: Door) -> None:
+        self._routes = routes
+        self._door = door
+        self._token = run.api_token.encode()
+        self._viewing_key = viewing_key(run.api_token).encode()
+        self._budget = Budget(limits.CLIENTS_SHARE, limits.BURST_S)
+        self._in_flight = 0
+
+    async def handle(self, request: web.BaseRequest) -> web.StreamResponse:
+        if (connection := cast(Connection | None, request.transport)) is None:
+            return web.Response()  # the client has left
+        connection.begin_request()
+        try:
+            refused = self._check_access(request, connection)
+            if refused is None:
+                connection.trust(self._budget)
+                connection.busy = True
+            arrived = time.monotonic()
+            await connection.budget.turn(limits.REQUEST_PRICE_S)
+            refused = refused or self._check_load(waited_s=time.monotonic() - arrived)
+            return await connection.budget.meter(self._answer(request, refused))
+        except ConnectionError:
+            return web.Response()
+        finally:
+            connection.end_request(body_was_read=request.content.is_eof())
+
+    def _check_access(self, request: web.BaseRequest, connection: Connection) -> Refused | None:
+        if not connection.private:
+            return Refused(401, "beyond loopback this peer speaks only TLS: use https://, and the run's certificate")
+        scheme, _, shown = request.headers.get("Authorization", "").partition(" ")
+        if scheme.lower() != "bearer":
+            shown = request.query.get("key", "") if request.path == "/" else ""
+        credential = shown.strip().encode(errors="replace")
+        if credential and scheme.lower() == "bearer" and hmac.compare_digest(credential, self._token):
+            return None
+        if not hmac.compare_digest(credential, self._viewing_key):
+            message = "send the run's api_token as `Authorization: Bearer TOKEN`, or open the link that evoring prints"
+            return Refused(401, message, {"WWW-Authenticate": "Bearer"})
+        if request.method not in ("GET", "HEAD"):
+            return Refused(403, "the dashboard's key only reads; this needs the run's api_token")
+        return None
+
+    def _check_load(self, waited_s: float) -> Refused | None:
+        if waited_s > limits.TURN_WAIT_S:
+            return Refused(429, "this peer gets more requests than it has time for; ask another", _RETRY_SOON)
+        if self._in_flight >= limits.REQUESTS_IN_FLIGHT:
+            return Refused(429, f"this peer is serving {self._in_flight} requests, its limit; ask another", _RETRY_SOON)
+        return None
+
+    async def _answer(self, request: web.BaseRequest, refused: Refused | None) -> web.StreamResponse:
+        response = refusal(refused) if refused else await self._call(request)
+        if self._door.is_crowded or not request.content.is_eof():
+            response.force_close()
+        return await send(request, response)
+
+    async def _call(self, request: web.BaseRequest) -> web.StreamResponse:
+        self._in_flight += 1
+        try:
+            return await self._routes.find(request)(request)
+        except EvoringError as error:
+            return refusal(error)
+        except ConnectionError:
+            raise
+        except Exception:
+            _log.exception("%s %r failed", request.method, request.path)
+            return refusal(Refused(500, "this peer met a bug, and has logged it; ask another"))
+        finally:
+            self._in_flight -= 1

@@ -1,0 +1,206 @@
+"""A stand-in for a peer, and a real server around it on a thread of its own."""
+
+import asyncio
+import contextlib
+import http.client
+import json
+import math
+import random
+import socket
+import threading
+import time
+
+import uvloop
+
+from evoring.model import views
+from evoring.model.candidate import parse_id, structure_id
+from evoring.model.errors import NotFound
+from evoring.model.search import Run, StopRules
+from evoring.web.server import serve
+from evoring.web.tls import certificate_for
+
+PAGE = 7
+
+
+def make_run(peers=600, name="one"):
+    secret = f"secret-{name}"
+    certificate = certificate_for(secret, name)
+    return Run(run_id=name, peers=peers, api_token=f"token-{name}", secret=secret, certificate=certificate)
+
+
+class FakeApi:
+    """Holds an archive in memory. `error` is raised by every call, and `delay_s` comes before each."""
+
+    def __init__(self, peers=600, entries=20):
+        self.peers = peers
+        self.calls = []
+        self.error = None
+        self.delay_s = 0
+        self.blob = random.Random(0).randbytes(25_000)
+        self.entries = {}
+        self.obstacles = []
+        self.down = list(range(5, peers, 37))
+        for index in range(entries):
+            self.add({"cell": "gru", "layers": [16 + index, 8], "lags": index % 4}, index / 50)
+        self.members = [self._member(id) for id in random.Random(1).sample(range(peers), peers)]
+        self.history = [views.Sample(t * 60.0, t * 40_000, 0.38 * (1 - math.exp(-t / 50))) for t in range(300)]
+
+    def add(self, structure, fitness, metrics=None):
+        id = structure_id(structure).hex()
+        self.entries[id] = views.Entry(id, fitness, structure, metrics or {"error": 1 - fitness}, [], [0, 1, 2])
+        return self.entries[id]
+
+    def _member(self, id):
+        outcome = {3: "resumed", 11: "recovered"}.get(id % 23, "lost" if id == 8 else "new")
+        started = time.time() - (17_940 if outcome == "new" else id * 7)
+        return views.Member(
+            id, f"10.0.0.{id % 250}:7000", id not in self.down, False, False, 19_933, 0, outcome, started
+        )
+
+    async def _note(self, *call):
+        self.calls.append(call)
+        if self.delay_s:
+            await asyncio.sleep(self.delay_s)
+        if self.error:
+            raise self.error
+
+    def _ranked(self):
+        ranked = (views.Ranked(entry.id, entry.fitness) for entry in self.entries.values())
+        return sorted(ranked, key=lambda each: -each.fitness)
+
+    def _entry(self, id):
+        if parse_id(id).hex() not in self.entries:
+            raise NotFound("no such candidate", (4, 5))
+        return self.entries[id]
+
+    async def start(self):
+        await self._note("start")
+
+    async def stop(self):
+        await self._note("stop")
+
+    async def retire(self, peer):
+        await self._note("retire", peer)
+
+    async def set_stop_rules(self, rules):
+        await self._note("set_stop_rules", rules)
+
+    async def best(self):
+        await self._note("best")
+        entry = max(self.entries.values(), key=lambda each: each.fitness)
+        return views.Best(entry.id, entry.fitness, entry.structure)
+
+    async def top(self, k):
+        await self._note("top", k)
+        return views.Top(self._ranked()[:k], 0)
+
+    async def page(self, after):
+        await self._note("page", after)
+        rest = sorted((each for each in self._ranked() if each.id > (after or "")), key=lambda each: each.id)
+        return views.Page(rest[:PAGE], 0, rest[PAGE - 1].id if len(rest) > PAGE else None)
+
+    async def get(self, id, local=False):
+        await self._note("get", id, local)
+        return self._entry(id)
+
+    async def weights(self, id, local=False):
+        await self._note("weights", id, local)
+        self._entry(id)
+        return self.blob
+
+    async def submit(self, structure):
+        await self._note("submit", structure)
+        entry = self.add(structure, -1.0)
+        return views.Acknowledged(entry.id, entry.fitness, entry.holders)
+
+    async def status(self, read_best=True):
+        await self._note("status", read_best)
+        return views.Status(
+            state="running",
+            peer=0,
+            peers=self.peers,
+            up=self.peers - len(self.down),
+            down=self.down,
+            not_done=list(range(self.peers)),
+            retired=[],
+            evaluations=11_960_000,
+            failures=3,
+            evaluations_per_minute=40_000.0,
+            elapsed_s=17_940.0,
+            remaining_s=1_796_460.0,
+            direction="maximize",
+            stop=StopRules(duration_s=1_814_400),
+            stop_reason=None,
+            copies=3,
+            missing_copies=2,
+            bar=0.1,
+            token=views.TokenSighting(2, 91_000, self.peers // 3, time.time() - 1),
+            best=self._ranked()[0] if read_best and self.entries else None,
+            obstacles=self.obstacles,
+        )
+
+    async def this_peer(self):
+        self.calls.append(("this_peer",))
+        report = views.RestartReport("new", None, 0, "first start", 1, {}, None)
+        sent = {"deltas": 1, "repair": 2, "archive": 3, "control": 4}
+        return views.ThisPeer(0, 1, True, False, 100, 0, False, [1, 2], report, 0, 20, 500_000, 0, 3, sent, 9)
+
+    async def islands(self):
+        await self._note("islands")
+        return views.Islands([self._ranked()])
+
+    async def ring(self):
+        await self._note("ring")
+        return views.Ring(self.members, self.history)
+
+
+class Served:
+    def __init__(self, api, run, port):
+        self.api, self.run, self.port = api, run, port
+        self.address = f"127.0.0.1:{port}"
+        self.head = f"Host: x\r\nAuthorization: Bearer {run.api_token}\r\n".encode()
+
+    def connect(self):
+        return socket.create_connection(("127.0.0.1", self.port), timeout=20)
+
+    def ask(self, method, path, body=None, headers=None):
+        """One request on a new connection. Gives the status, and the body as JSON if it is that."""
+        headers = {"Authorization": f"Bearer {self.run.api_token}"} if headers is None else headers
+        with contextlib.closing(http.client.HTTPConnection("127.0.0.1", self.port, timeout=20)) as connection:
+            connection.request(method, path, body, headers)
+            return parse(connection.getresponse())
+
+
+def parse(response):
+    body = response.read()
+    return response.status, json.loads(body) if response.getheader("Content-Type") == "application/json" else body
+
+
+def read_answer(sock):
+    response = http.client.HTTPResponse(sock)
+    response.begin()
+    return parse(response)
+
+
+@contextlib.contextmanager
+def serving(api, run, port=0):
+    """Serve on a thread. Anything that reaches the loop's exception handler fails the test."""
+    sock = socket.create_server(("127.0.0.1", port))
+    served = Served(api, run, sock.getsockname()[1])
+    served.loop = uvloop.new_event_loop()
+    stop, unhandled = asyncio.Event(), []
+    served.loop.set_exception_handler(lambda _, context: unhandled.append(context))
+
+    async def main():
+        async with serve(api, run, sock):
+            await stop.wait()
+
+    thread = threading.Thread(target=served.loop.run_until_complete, args=(main(),))
+    thread.start()
+    try:
+        yield served
+    finally:
+        served.loop.call_soon_threadsafe(stop.set)
+        thread.join()
+        served.loop.close()
+    assert not unhandled
