@@ -85,7 +85,7 @@ def tile(stretches: Sequence[Stretch], horizon: int) -> Ints:
 
 
 def measure(rows: Floats, stretches: Sequence[Stretch], target: int, horizon: int) -> tuple[list[Scale], float]:
-    """Each column's scale and the spread of the target's change. A spread is zero where nothing ever changes."""
+    """Each column's scale and the spread of the target's change."""
     levels, steps, changes = _Moments(), _Moments(), _Moments()
     for first, end in stretches:
         values = rows[first:end].astype(np.float64)
@@ -93,7 +93,8 @@ def measure(rows: Floats, stretches: Sequence[Stretch], target: int, horizon: in
         steps.add(np.diff(values, axis=0))
         changes.add(values[horizon:, [target]] - values[:-horizon, [target]])
     columns = zip(levels.mean, levels.spread, steps.size, strict=True)
-    return [Scale(*map(float, column)) for column in columns], float(changes.size[0])
+    scales = [Scale(float(mean), float(spread) or 1.0, float(step) or 1.0) for mean, spread, step in columns]
+    return scales, float(changes.size[0]) or 1.0
 
 
 class _Moments:
@@ -114,7 +115,7 @@ class _Moments:
     @property
     def size(self) -> Floats:
         """The root of the mean square."""
-        return np.sqrt(np.asarray(self._sums[2] / np.maximum(self._sums[0], 1)))
+        return np.asarray(np.sqrt(self._sums[2] / np.maximum(self._sums[0], 1)))
 
     @property
     def spread(self) -> Floats:

@@ -5,12 +5,13 @@ import numpy as np
 from evoring.model.errors import InvalidInput
 from evoring.pitch.data import generated
 from evoring.pitch.data.dataset import Dataset, Layout, measure
+from evoring.pitch.logs.cache import load_logs
 from evoring.pitch.net.design import Task
 from evoring.pitch.options import DataOptions, hint
 
 
 def load(options: DataOptions) -> Dataset:
-    return _generate(options)
+    return load_logs(options) if options.data else _generate(options)
 
 
 def _generate(options: DataOptions) -> Dataset:

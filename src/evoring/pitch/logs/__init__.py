@@ -1,0 +1,1 @@
+"""Flight logs: from files as recorders and spreadsheets save them to a data set."""

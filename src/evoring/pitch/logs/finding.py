@@ -1,0 +1,37 @@
+"""Which files the option `data` means, and what each is called."""
+
+import glob
+import os
+from collections.abc import Sequence
+from pathlib import Path
+
+from evoring.model.errors import InvalidInput
+
+_SUFFIXES = (".csv", ".tsv")
+
+
+def find_logs(entries: str | Sequence[str]) -> dict[str, Path]:
+    """By name: the path below the folder that all share, so that it is the same wherever a machine keeps them."""
+    paths = {
+        os.path.abspath(path): path
+        for entry in ([entries] if isinstance(entries, str) else entries)
+        for path in _expand(Path(entry).expanduser())
+    }
+    shared = os.path.commonpath([os.path.dirname(path) for path in paths])
+    return {os.path.relpath(path, shared): paths[path] for path in sorted(paths)}
+
+
+def _expand(entry: Path) -> list[Path]:
+    if entry.is_file():
+        return [entry]
+    if entry.is_dir():
+        # glob passes over hidden files, such as the ._ twins that macOS leaves on a card
+        inside = (entry / name for name in glob.glob("**", root_dir=entry, recursive=True))
+        found = [path for path in inside if path.suffix.lower() in _SUFFIXES and path.is_file()]
+        if not found:
+            raise InvalidInput(f"there is no .csv file in {entry.absolute()}")
+    else:
+        found = [Path(name) for name in glob.glob(str(entry), recursive=True) if os.path.isfile(name)]
+        if not found:
+            raise InvalidInput(f"there is no flight log at {entry.absolute()}")
+    return found

@@ -1,0 +1,74 @@
+"""Numbers from cells, with decimal points or commas, and with or without marks between thousands."""
+
+from typing import NamedTuple
+
+import numpy as np
+import polars as pl
+
+from evoring.model.errors import InvalidInput
+from evoring.pitch.arrays import Floats
+
+_LARGEST = 1e15  # recorders write the largest float for a missing value, and its square would overflow
+_SPACES = "[ '\u00a0\u202f\u2009\u2019]"
+_MINUS = "\u2212"
+
+
+class Numbers(NamedTuple):
+    columns: dict[str, Floats]  # NaN where a value is missing
+    rejected: dict[str, str]  # why each other column holds no numbers
+    notes: list[str]
+
+
+def read_numbers(cells: pl.DataFrame) -> Numbers:
+    values = cells.cast(pl.Float32, strict=False)
+    leftovers = _leftovers(cells, values)
+    spelled = rf"^[-+{_MINUS}]?\d[\d,.{_SPACES[1:-1]}]*([eE][-+]?\d+)?$"
+    if any((left.str.contains(spelled) & ~left.str.contains(r"^[\d.]+$")).any() for left in leftovers.values()):
+        values = cells.select(_respelled(_decimal_mark(cells))).cast(pl.Float32, strict=False)
+        leftovers = _leftovers(cells, values)
+    found = Numbers({}, {}, [])
+    for column in values:
+        name, unread = column.name, leftovers.get(column.name, pl.Series())
+        if not column.count() and not cells[name].count():
+            found.rejected[name] = "is empty"
+        elif len(unread) > max(1, len(cells) // 100) or not column.count():
+            example = unread[0] if len(unread) else cells[name].drop_nulls()[0]
+            found.rejected[name] = f"holds text, such as {example[:40]!r}"
+        else:
+            numbers = column.to_numpy()
+            found.columns[name] = np.where(np.abs(numbers) < _LARGEST, numbers + 0, np.nan)  # + 0: no minus zero
+            if len(unread):
+                found.notes.append(f"{name}: {len(unread)} not numbers, such as {unread[0][:40]!r}; taken as missing")
+    return found
+
+
+def _leftovers(cells: pl.DataFrame, values: pl.DataFrame) -> dict[str, pl.Series]:
+    """Cells with digits that did not become numbers. Those without, such as n/a, are plainly missing values."""
+    odd = (
+        cells[column.name].filter(column.is_null()) for column in values if column.count() < cells[column.name].count()
+    )
+    return {column.name: column.filter(column.str.contains(r"\d")) for column in odd}
+
+
+def _decimal_mark(cells: pl.DataFrame) -> str:
+    """Only numbers that can be read in one way have a say: 1,5 or 0,125 or 1.234,5, but not 1,234."""
+    everything = pl.concat(cells.get_columns()).drop_nulls().str.replace_all(rf"^[-+{_MINUS}]|{_SPACES}", "")
+    says = {
+        mark: everything.str.contains(
+            rf"^([\d{other}]*[{mark}](\d{{1,2}}|\d{{4,}})|(0|\d{{4,}}|\d+[{other}]\d{{3}})[{mark}]\d+)([eE].*)?$"
+        ).sum()
+        for mark, other in (".,", ",.")
+    }
+    doubtful = everything.filter(everything.str.contains(r"^\d{1,3},\d{3}$"))
+    if len(doubtful) and not any(says.values()):
+        raise InvalidInput(f"the comma in {doubtful[0]!r} may mark decimals or thousands; save it with decimal points")
+    return "," if says[","] > says["."] else "."
+
+
+def _respelled(decimal_mark: str) -> pl.Expr:
+    cell = pl.all().str.replace(_MINUS, "-", literal=True)
+    between = _SPACES[:-1] + ("." if decimal_mark == "," else ",") + "]"
+    grouped = cell.str.contains(rf"^[-+]?[1-9]\d{{0,2}}({between}\d{{3}})+([{decimal_mark}]\d*)?$")
+    return (
+        pl.when(grouped).then(cell.str.replace_all(between, "")).otherwise(cell).str.replace(f"[{decimal_mark}]", ".")
+    )
