@@ -152,15 +152,18 @@ class Clients:
                 await asyncio.sleep(2 * RETRY_S)
         return True
 
-    async def audit(self, live: Sequence[int]) -> None:
-        """Ask each live peer about itself, list the archive through one, and read the weights back."""
+    async def audit_peers(self, live: Sequence[int]) -> None:
+        """Ask each of these peers for the best, and about itself."""
         own: tuple[Operation, ...] = ("best", "status", "peer", "islands")
         await _all(partial(self.call, peer, operation) for peer in live for operation in own)
+
+    async def audit_archive(self, live: Sequence[int]) -> None:
+        """List the whole archive through one of these peers, and read the weights back through any."""
         for peer in self._rng.sample(live, min(3, len(live))):
             if (listing := await self._list(peer)) is not None:
                 self._record(listing)
                 ids = [id for id, _ in listing.candidates]
-                sample = self._rng.sample(ids, min(len(ids), max(1, AUDIT_WEIGHTS // self._machines)))
+                sample = self._rng.sample(ids, min(len(ids), AUDIT_WEIGHTS))
                 await _all(partial(self.call, self._rng.choice(live), "weights", id) for id in sample)
                 return
 
