@@ -30,6 +30,7 @@ Operation = Literal[
     "start", "stop", "retire", "stop_rules", "submit",
     "best", "top", "page", "get", "weights", "status", "peer", "islands",
 ]  # fmt: skip
+Recipe = tuple[str, int, int]  # the kind, age and n of a structure of the workload
 Scored = tuple[str, float]  # a candidate's id and fitness
 
 OK, NO_ANSWER = 200, 0
@@ -139,6 +140,7 @@ class Child(Item, frozen=True):
     peer: int
     pid: int
     id: str
+    recipe: Recipe | None = None
 
 
 class Evaluation(Item, frozen=True):
@@ -152,6 +154,7 @@ class Evaluation(Item, frozen=True):
     kind: Literal["fill", "new", "pool", "submitted"]
     fitness: float | None  # None if it failed
     work_s: float  # the cost alone, without any time spent waiting for a core
+    recipe: Recipe | None = None  # the id follows from it, so a drill can pack its logs tightly
 
 
 class Call(Item, frozen=True):
@@ -205,6 +208,7 @@ class Usage(Item, frozen=True):
     disk_bytes: int | None = None
     sent_bytes: dict[str, int] | None = None  # by kind
     sent_messages: int | None = None
+    rss_bytes: int | None = None  # unlike `memory_bytes`, with shared pages counted in full in every process
 
 
 AnyItem = (

@@ -24,7 +24,7 @@ from typing import Any, Literal
 import msgspec
 
 from evoring.model.candidate import Candidate, Result, Structure, structure_id
-from evoring.proving.history import Child, Evaluation, Item, Writer
+from evoring.proving.history import Child, Evaluation, Item, Recipe, Writer
 
 FACTORY = "evoring.proving.workload:Workload"
 
@@ -90,8 +90,8 @@ class Landscape:
             rank = int(self.shape.pool_size ** rng.random())  # Zipf with exponent 1
             child = {"kind": "pool", "age": self._age - self._age % self._pool_ticks, "n": rank}
         else:
-            child = {"kind": "new", "age": self._age, "n": rng.getrandbits(53)}
-        self._log(Child(round(self._clock(), 6), *self._process, structure_id(child).hex()))
+            child = {"kind": "new", "age": self._age, "n": rng.getrandbits(32)}
+        self._log(Child(round(self._clock(), 6), *self._process, structure_id(child).hex(), _recipe(child)))
         return child
 
     def cost_s(self, structure: Structure) -> float:
@@ -104,24 +104,27 @@ class Landscape:
 
     def _conclude(self, structure: Structure, begin: float, spend: Callable[[], float]) -> Result:
         id = structure_id(structure)
-        fitness = self._fitness(id, structure, begin)
+        fitness = self.fitness(id, structure)
+        if fitness is not None and self.shape.noise:
+            fitness += Random(f"{id.hex()} {self._process} {begin}").gauss(0, self.shape.noise)
         weights = weights_of(id, self.shape.weights_bytes)
         work_s = round(spend(), 6)
         times = round(begin, 6), round(self._clock(), 6)
-        self._log(Evaluation(*times, *self._process, id.hex(), self._kind(structure), fitness, work_s))
+        kind = self._kind(structure)
+        recipe = None if kind == "submitted" else _recipe(structure)
+        self._log(Evaluation(*times, *self._process, id.hex(), kind, fitness, work_s, recipe))
         if fitness is None:
             raise PlannedFailure(f"structure {id.hex()} is meant to fail")
         return Result(fitness, weights)
 
-    def _fitness(self, id: bytes, structure: Structure, now: float) -> float | None:
+    def fitness(self, id: bytes, structure: Structure) -> float | None:
+        """Without noise; None for a structure that fails."""
         # The first bytes of an id place it on the ring, so they are kept out of both draws.
         if _uniform(id[6:10]) < self.shape.failure_share:
             return None
         score = _field(structure, "age") / self._tau + _field(structure, "bonus") - math.log(_uniform(id[10:]))
         if self._kind(structure) == "fill":
             score -= math.log(self.shape.enter_share)  # as good as the members of an island that has long run
-        if self.shape.noise:
-            score += Random(f"{id.hex()} {self._process} {now}").gauss(0, self.shape.noise)
         return float(round(-score if self.shape.minimize else score, 9))
 
     def _kind(self, structure: Structure) -> Any:
@@ -161,6 +164,10 @@ def _burn(cost_s: float, wall_s: float, cpu_s: float) -> float:
 
 def _field(structure: Structure, name: str) -> Any:
     return structure.get(name, 0) if isinstance(structure, dict) else 0
+
+
+def _recipe(structure: Structure) -> Recipe:
+    return structure["kind"], _field(structure, "age"), _field(structure, "n")
 
 
 def _uniform(bits: bytes) -> float:

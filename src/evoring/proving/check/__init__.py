@@ -1,0 +1,35 @@
+"""The one checker. It judges a history, simulated or real, and takes none of the ring's counters on trust.
+
+`check` gives a verdict on each promise, `measure` gives the figures, and `tables` prints both.
+"""
+
+from evoring.proving.check.answers import check_answers
+from evoring.proving.check.archive import check_survival, check_uniqueness
+from evoring.proving.check.best import check_best
+from evoring.proving.check.facts import Facts
+from evoring.proving.check.finish import check_ending, check_partitions
+from evoring.proving.check.measures import Measures, measure
+from evoring.proving.check.progress import check_progress
+from evoring.proving.check.restarts import check_restarts
+from evoring.proving.check.token import check_token
+from evoring.proving.check.verdict import Breach, Report, Verdict
+from evoring.proving.history import History, NotApplied
+
+__all__ = ["Breach", "Measures", "Report", "Verdict", "check", "measure"]
+
+_CHECKS = (
+    check_survival,
+    check_restarts,
+    check_uniqueness,
+    check_best,
+    check_ending,
+    check_token,
+    check_partitions,
+    check_answers,
+    check_progress,
+)
+
+
+def check(history: History) -> Report:
+    facts = Facts(history)
+    return Report(facts.began, tuple(each(facts) for each in _CHECKS), tuple(history.all(NotApplied)))

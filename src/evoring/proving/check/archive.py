@@ -1,0 +1,154 @@
+"""P1, an acknowledged candidate survives, and P3, it appears once.
+
+The checker cannot see who holds a candidate, so it works out who must. The acknowledged holders do. And since the
+promise allows a loss only when all holders fail within 30 s, any holder that then stays well for 30 s must have
+supplied the first live peers from the key. A candidate may be missing only if none of those disks is there to ask.
+"""
+
+from collections import Counter
+from collections.abc import Iterator
+from typing import NamedTuple
+
+from evoring.proving.check.facts import SETTLE_S, Facts
+from evoring.proving.check.verdict import Breach, Verdict, verdict
+from evoring.proving.history import Call, Listing
+
+WINDOW_S = 30.0
+
+
+class Acknowledgement(NamedTuple):
+    time: float
+    peer: int
+    id: str
+    fitness: float
+    holders: tuple[int, ...]
+
+
+class Copy(NamedTuple):
+    """A peer synced the candidate at some moment from `first` to `last`."""
+
+    peer: int
+    first: float
+    last: float
+
+
+def acknowledgements(facts: Facts) -> dict[str, list[Acknowledgement]]:
+    """By id, earliest first."""
+    found = [Acknowledgement(c.end, c.peer, *c.candidates[0], c.holders) for c in facts.answered("submit")]
+    for event in facts.events("archived"):
+        id, fitness, holders = (event.fields[name] for name in ("id", "fitness", "holders"))
+        found.append(Acknowledgement(event.time, event.peer, id, fitness, tuple(holders)))
+    by_id: dict[str, list[Acknowledgement]] = {}
+    for acknowledgement in sorted(found):
+        by_id.setdefault(acknowledgement.id, []).append(acknowledgement)
+    return by_id
+
+
+def check_survival(facts: Facts) -> Verdict:
+    by_id = acknowledgements(facts)
+    everything = [each for of_id in by_id.values() for each in of_id]
+    losses = [*_missing_from_listings(facts, by_id), *_missing_from_reads(facts, by_id)]
+    breaches = [*_too_few_holders(facts, everything), *(breach for _, breach in losses if breach)]
+    last_failure = [max((p.exit.time for p in own if p.exit), default=0.0) for own in facts.machines.of_peer]
+    audit = facts.mark("audit")
+    tested = sum(
+        any(of_id[0].time < last_failure[peer] < audit for peer in of_id[0].holders) for of_id in by_id.values()
+    )
+    excused = len({id for id, breach in losses if not breach})
+    return verdict(
+        "P1",
+        "an acknowledged candidate survives",
+        breaches,
+        exercised=tested > 0 and bool(facts.history.all(Listing)),
+        summary=f"{len(by_id):,} acknowledged; {tested:,} had a holder fail; {excused:,} missed with every copy gone",
+    )
+
+
+def _too_few_holders(facts: Facts, everything: list[Acknowledgement]) -> Iterator[Breach]:
+    for each in everything:
+        if len(set(each.holders)) < (due := facts.copies_due(each.time)):
+            message = f"acknowledged {each.id} with holders {list(each.holders)}; {due} distinct ones are due"
+            yield facts.breach(each.time, each.peer, message)
+
+
+def _missing_from_listings(
+    facts: Facts, by_id: dict[str, list[Acknowledgement]]
+) -> Iterator[tuple[str, Breach | None]]:
+    for listing in facts.history.all(Listing):
+        listed = dict(listing.candidates)
+        begin = min(facts.mark("audit"), listing.time)
+        for id, of_id in by_id.items():
+            owed = [
+                a for a in of_id if a.time < begin and (id not in listed or (a.fitness - listed[id]) * facts.sign > 0)
+            ]
+            if owed:
+                what = f"lists it with the worse fitness {listed[id]}" if id in listed else "does not list it"
+                yield id, _unexcused(facts, owed, listing.peer, begin, listing.time, listing.unreachable, what)
+
+
+def _missing_from_reads(facts: Facts, by_id: dict[str, list[Acknowledgement]]) -> Iterator[tuple[str, Breach | None]]:
+    for call in facts.calls("get", "weights"):
+        if call.status != 404:
+            continue
+        if owed := [each for each in by_id.get(call.argument, ()) if each.time + facts.skew_s < call.begin]:
+            what = f"answered {call.operation} with 404 and {call.unreachable} peers unreachable"
+            yield call.argument, _unexcused(facts, owed, call.peer, call.begin, call.end, call.unreachable, what)
+
+
+def _unexcused(
+    facts: Facts, owed: list[Acknowledgement], asked: int, begin: float, end: float, unreachable: int, what: str
+) -> Breach | None:
+    """A miss is a breach if a disk that must hold the candidate could be reached, or was said to have been."""
+    for copy in _sure_copies(facts, owed, begin):
+        claimed = unreachable == 0 and facts.retired.get(copy.peer, end) >= end
+        if facts.machines.disk_keeps(*copy, end) and (claimed or facts.reachable(asked, copy.peer, begin, end)):
+            first = owed[0]
+            message = (
+                f"{first.id} was acknowledged at {facts.when(first.time)} with holders {list(first.holders)}, and the "
+                f"disk of peer {copy.peer} must have had it since {facts.when(copy.last)}; peer {asked} {what}"
+            )
+            return Breach(end, (asked, copy.peer), message)
+    return None
+
+
+def _sure_copies(facts: Facts, owed: list[Acknowledgement], until: float) -> Iterator[Copy]:
+    machines, id = facts.machines, owed[0].id
+    evaluated = facts.shown[id][0].end - facts.skew_s if facts.shown[id] else facts.began
+    copies = [Copy(peer, evaluated, each.time + facts.skew_s) for each in owed for peer in each.holders]
+    yield from copies
+    # Who must hold it can change only when a process or a fault begins or ends.
+    changes = {time + SETTLE_S for process in machines.processes for time in (process.begin, process.end)}
+    changes.update(condition.end + SETTLE_S for condition in facts.conditions.all)
+    changes.update(each.time + facts.skew_s for each in owed)
+    for begin in sorted(time + 0.001 for time in changes if owed[0].time <= time <= until - WINDOW_S):
+        end = begin + WINDOW_S
+        sources = {copy.peer for copy in copies if copy.last <= begin and machines.disk_keeps(*copy, end)}
+        supplied = {
+            peer
+            for source in sources
+            if machines.running(source, begin, end)
+            for peer in facts.sure_holders(source, facts.segment(id), facts.setup.copies, begin, end)
+        }
+        for peer in sorted(supplied - sources):
+            copies.append(Copy(peer, begin, end))
+            yield copies[-1]
+
+
+def check_uniqueness(facts: Facts) -> Verdict:
+    reads: list[Call | Listing] = [*facts.answered("top", "page"), *facts.history.all(Listing)]
+    breaches = []
+    for read in reads:
+        times = Counter(id for id, _ in read.candidates)
+        time, where = (read.end, read.operation) if isinstance(read, Call) else (read.time, "listing")
+        breaches += [
+            facts.breach(time, read.peer, f"named {id} {n} times in one {where}") for id, n in times.items() if n > 1
+        ]
+    by_id = acknowledgements(facts)
+    repeated = sum(len(facts.shown[id]) > 1 or len(of_id) > 1 for id, of_id in by_id.items())
+    return verdict(
+        "P3",
+        "each candidate is in the archive once",
+        breaches,
+        exercised=bool(reads and by_id),
+        summary=f"{len(reads):,} lists read; {repeated:,} entries were evaluated or acknowledged more than once",
+    )

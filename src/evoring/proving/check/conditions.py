@@ -1,0 +1,92 @@
+"""What the recorded faults allowed.
+
+There are two kinds of question, and a gap between them. To demand something of the ring, the checker needs peers
+that were surely `well` and a link that was surely `clear`. To call something impossible, it needs peers that were
+surely outside each other's `sides`. In the gap, such as under heavy loss, any outcome is accepted.
+"""
+
+from collections import defaultdict
+from collections.abc import Iterator
+from math import inf
+from typing import NamedTuple
+
+from evoring.proving.history import Fault, FaultKind, History, Lifted
+
+# Up to these, a fault excuses nothing.
+MILD_LOSS = 0.05
+MILD_DELAY_S = 0.25
+
+
+class Condition(NamedTuple):
+    begin: float
+    end: float
+    fault: Fault
+    peers: frozenset[int]
+    side_of: dict[int, int]
+
+    def cuts(self, sender: int, receiver: int) -> bool:
+        near, far = self.side_of.get(sender), self.side_of.get(receiver)
+        return near is not None and far is not None and (near < far if self.fault.one_way else near != far)
+
+
+class Conditions:
+    def __init__(self, history: History, peers: int, skew_s: float) -> None:
+        self._peers = peers
+        lifted: dict[str, float] = {}
+        for item in history.all(Lifted):
+            lifted[item.key] = max(item.time, lifted.get(item.key, -inf))
+        self.all = [
+            Condition(
+                fault.time - skew_s,
+                lifted.get(fault.key, inf) + skew_s,
+                fault,
+                frozenset(fault.peers or range(peers)),
+                {peer: index for index, side in enumerate(fault.sides) for peer in side},
+            )
+            for fault in history.all(Fault)
+        ]
+        self.partitions = [condition for condition in self.all if condition.fault.kind == "partition"]
+
+    def on(self, peer: int, begin: float, end: float, *kinds: FaultKind) -> Iterator[Condition]:
+        return (c for c in self.all if c.fault.kind in kinds and peer in c.peers and c.begin <= end and begin <= c.end)
+
+    def suffers(self, peer: int, begin: float, end: float, *kinds: FaultKind) -> bool:
+        return any(self.on(peer, begin, end, *kinds))
+
+    def stalled_s(self, peer: int, begin: float, end: float) -> float:
+        """How much of the span the peer may have spent unable to act: paused, or in one slow step."""
+        paused = sum(min(end, c.end) - max(begin, c.begin) for c in self.on(peer, begin, end, "pause"))
+        return paused + sum(c.fault.delay_s for c in self.on(peer, begin, end, "slow_peer", "slow_disk"))
+
+    def well(self, peer: int, begin: float, end: float) -> bool:
+        """Nothing was much wrong with this peer's own machine."""
+        slowed_s = sum(c.fault.delay_s for c in self.on(peer, begin, end, "slow_peer", "slow_disk"))
+        return slowed_s <= MILD_DELAY_S and not self.suffers(peer, begin, end, "pause", "full_disk")
+
+    def clear(self, one: int, other: int, begin: float, end: float) -> bool:
+        """Both peers were well, and the link between them worked both ways, for the whole span."""
+        for peer in (one, other):
+            bad = [condition.fault for condition in self.on(peer, begin, end, "network")]
+            poor = sum(f.loss for f in bad) > MILD_LOSS or sum(f.delay_s for f in bad) > MILD_DELAY_S
+            if (poor and one != other) or not self.well(peer, begin, end):
+                return False
+        during = (c for c in self.partitions if c.begin <= end and begin <= c.end)
+        return not any(c.cuts(one, other) or c.cuts(other, one) for c in during)
+
+    def partition_changes(self, begin: float, end: float) -> list[float]:
+        return sorted({time for c in self.partitions for time in (c.begin, c.end) if begin < time < end})
+
+    def sides(self, time: float) -> list[frozenset[int]]:
+        """The largest groups in which everyone could reach everyone, if need be through others."""
+        active = [condition for condition in self.partitions if condition.begin <= time < condition.end]
+        alike = defaultdict(list)
+        for peer in range(self._peers):
+            alike[tuple(condition.side_of.get(peer) for condition in active)].append(peer)
+        groups = {members[0]: members for members in alike.values()}
+        reach = {one: {other for other in groups if not any(c.cuts(one, other) for c in active)} for one in groups}
+        for via in groups:
+            for one in groups:
+                if via in reach[one]:
+                    reach[one] |= reach[via]
+        sides = (frozenset(p for other in reach[one] if one in reach[other] for p in groups[other]) for one in groups)
+        return list(dict.fromkeys(sides))

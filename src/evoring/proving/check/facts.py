@@ -1,0 +1,127 @@
+"""A history, indexed for the questions that the checks and the measures ask."""
+
+from collections import defaultdict
+from collections.abc import Iterator
+from functools import cached_property
+from math import inf
+from operator import attrgetter
+
+from evoring.model.errors import InvalidInput
+from evoring.peer.ring.placement import ring_order, segment_of
+from evoring.proving.check.conditions import Conditions
+from evoring.proving.check.machines import Machines
+from evoring.proving.check.verdict import Breach
+from evoring.proving.check.work import kept_counts
+from evoring.proving.history import OK, Call, Evaluation, Event, History, Listing, Mark, Operation, Setup
+
+# A peer counts as reachable once its process has been up this long: it has loaded, joined and been noticed.
+SETTLE_S = 5.0
+
+
+class Facts:
+    def __init__(self, history: History) -> None:
+        if not history.all(Setup):
+            raise InvalidInput("the history does not say what was run")
+        self.history = history
+        self.setup = history.all(Setup)[0]
+        self.peers = self.setup.peers
+        self.majority = self.peers // 2 + 1
+        self.skew_s = self.setup.skew_s
+        self.sign = 1.0 if self.setup.direction == "maximize" else -1.0
+        self.machines = Machines(history, self.peers)
+        self.conditions = Conditions(history, self.peers, self.skew_s)
+        self.began = min((process.begin for process in self.machines.processes), default=0.0)
+        self.kept = kept_counts(self.machines)
+        self.order = ring_order(self.peers)
+        self.position = {peer: position for position, peer in enumerate(self.order)}
+        self._calls: dict[str, list[Call]] = defaultdict(list)
+        for call in sorted(history.all(Call), key=attrgetter("begin")):
+            self._calls[call.operation].append(call)
+        self._events: dict[str, list[Event]] = defaultdict(list)
+        for event in sorted(history.all(Event), key=attrgetter("time")):
+            self._events[event.event].append(event)
+        # A drill may shorten the ids in the fitness log.
+        self.id_digits = next((len(evaluation.id) for evaluation in history.all(Evaluation)), None)
+
+    def calls(self, *operations: Operation) -> list[Call]:
+        return [call for operation in operations for call in self._calls[operation]]
+
+    def answered(self, *operations: Operation) -> list[Call]:
+        return [call for call in self.calls(*operations) if call.status == OK]
+
+    def events(self, name: str) -> list[Event]:
+        return self._events[name]
+
+    def mark(self, name: str) -> float:
+        """When a phase began; infinity if it never did."""
+        return max((mark.time for mark in self.history.all(Mark) if mark.name == name), default=inf)
+
+    @cached_property
+    def ended(self) -> float:
+        """The last moment that the history shows."""
+        times = [items[-1].time for items in self._events.values() if items]
+        times += [calls[-1].end for calls in self._calls.values() if calls]
+        times += [mark.time for mark in self.history.all(Mark)]
+        times += [process.evaluations[-1].end for process in self.machines.processes if process.evaluations]
+        return max(times, default=self.began)
+
+    @cached_property
+    def shown(self) -> dict[str, list[Evaluation]]:
+        """For every id that the ring showed to anyone, its evaluations in the order in which they ended."""
+        ids = {id for _, _, id, _ in self.sightings()}
+        by_short_id: dict[str, list[Evaluation]] = {id[: self.id_digits]: [] for id in ids}
+        for evaluation in self.history.all(Evaluation):
+            if evaluation.id in by_short_id:
+                by_short_id[evaluation.id].append(evaluation)
+        return {id: sorted(by_short_id[id[: self.id_digits]], key=attrgetter("end")) for id in ids}
+
+    def sightings(self) -> Iterator[tuple[float, int, str, float]]:
+        """Every (time, peer, id, fitness) in an answer or an `archived` event."""
+        for call in self.history.all(Call):
+            for candidates in (call.candidates, *call.islands):
+                yield from ((call.end, call.peer, *candidate) for candidate in candidates)
+        for listing in self.history.all(Listing):
+            yield from ((listing.time, listing.peer, *candidate) for candidate in listing.candidates)
+        for event in self.events("archived"):
+            yield event.time, event.peer, event.fields["id"], event.fields["fitness"]
+
+    @cached_property
+    def retired(self) -> dict[int, float]:
+        """When each peer was retired. The event's own `peer` field names it."""
+        return {event.fields["peer"]: event.time for event in reversed(self.events("retired"))}
+
+    def copies_due(self, time: float) -> int:
+        unretired = self.peers - sum(when <= time + self.skew_s for when in self.retired.values())
+        return min(self.setup.copies, unretired)
+
+    def segment(self, id: str) -> int:
+        return segment_of(bytes.fromhex(id), self.peers)
+
+    def clockwise(self, position: int) -> Iterator[int]:
+        return (self.order[(position + step) % self.peers] for step in range(self.peers))
+
+    def reachable(self, asker: int, peer: int, begin: float, end: float) -> bool:
+        """Whether `peer` surely could have answered `asker` at any moment of the span."""
+        since = begin - SETTLE_S
+        return bool(self.machines.running(peer, since, end)) and self.conditions.clear(asker, peer, since, end)
+
+    def sure_holders(self, source: int, position: int, count: int, begin: float, end: float) -> Iterator[int]:
+        """The peers that, throughout the span, were among the first `count` live ones from a position on the ring,
+        whatever `source` believed about the doubtful ones, and that it could reach."""
+        hosts = {self.machines.host(source)}
+        one_host = len({self.machines.host(peer) for peer in range(self.peers)}) == 1
+        for peer in self.clockwise(position):
+            if not self.machines.ran_within(peer, begin - SETTLE_S, end):
+                continue
+            passed_over = peer != source and self.machines.host(peer) in hosts and not one_host
+            if not passed_over and self.reachable(source, peer, begin, end):
+                yield peer
+            hosts.add(self.machines.host(peer))
+            if (count := count - 1) == 0:
+                return
+
+    def when(self, time: float) -> str:
+        return f"{time - self.began:.2f} s"
+
+    def breach(self, time: float, peer: int, message: str) -> Breach:
+        return Breach(time, (peer,), f"peer {peer} {message}")

@@ -1,0 +1,133 @@
+"""Where the evaluators' time went, from the fitness log."""
+
+from collections import defaultdict
+from math import inf
+from typing import NamedTuple
+
+import msgspec
+
+from evoring.proving.check.facts import Facts
+from evoring.proving.check.work import kept_evaluations
+from evoring.proving.history import Child, Evaluation
+
+# A child that is still not evaluated after its breeder has made this many more evaluations, and at least this much
+# time has passed, was passed over and is not merely waiting.
+QUEUE_EVALUATIONS = 20
+QUEUE_S = 20.0
+# A claim outlives its breeder by at most this.
+LAPSE_S = 10.0
+
+
+class Window(NamedTuple):
+    begin: float
+    end: float
+
+    def overlap_s(self, begin: float, end: float) -> float:
+        return max(0.0, min(end, self.end) - max(begin, self.begin))
+
+
+class Goodput(msgspec.Struct, frozen=True):
+    """Shares are of the evaluator time available, which runs from each launch. `idle` is all the rest."""
+
+    share: float  # distinct candidates whose results were kept
+    repeated_share: float  # kept, but the id had been evaluated and kept before
+    rolled_back_share: float
+    failed_share: float
+    idle_share: float
+    evaluations: int
+    kept_per_minute: float  # distinct ones
+    twice: int
+    twice_share: float  # of the evaluations
+    twice_share_in_mass_rejoin: float | None
+    children: int
+    dropped: int
+    forgone: int  # passed over because another peer was at work on it, which then crashed
+
+    @property
+    def share_with_repeats(self) -> float:
+        """As if no structure were ever rediscovered: a repeat counts like any other result."""
+        return self.share + self.repeated_share
+
+
+def goodput(facts: Facts, window: Window) -> Goodput:
+    first_kept: dict[str, Evaluation] = {}
+    for each in kept_evaluations(facts.kept):
+        if first_kept.setdefault(each.id, each).end > each.end:
+            first_kept[each.id] = each
+    spent_s: dict[str, float] = defaultdict(float)
+    counts: dict[str, int] = defaultdict(int)
+    rejoin = facts.mark("mass_rejoin")
+    for process, kept in facts.kept.items():
+        for index, each in enumerate(process.evaluations):
+            if each.end <= window.begin or each.begin >= window.end:
+                continue
+            first = first_kept.get(each.id, each)
+            repeat = first is not each and first.end <= each.end
+            fate = (
+                "rolled_back"
+                if index >= kept
+                else "failed"
+                if each.fitness is None
+                else "repeated"
+                if repeat
+                else "kept"
+            )
+            inside = window.begin <= each.begin and each.end <= window.end
+            spent_s[fate] += each.work_s * (
+                1 if inside else window.overlap_s(each.begin, each.end) / (each.end - each.begin)
+            )
+            if each.end <= window.end:
+                counts[fate] += 1
+                counts["twice"] += repeat
+                if rejoin <= each.end < rejoin + 60:
+                    counts["in_rejoin"] += 1
+                    counts["twice_in_rejoin"] += repeat
+    available_s = facts.setup.slots * sum(window.overlap_s(p.begin, p.end) for p in facts.machines.processes) or inf
+    evaluations = sum(counts[fate] for fate in ("kept", "repeated", "rolled_back", "failed"))
+    children = [child for child in facts.history.all(Child) if window.begin <= child.time < window.end]
+    dropped, forgone = _passed_over(facts, children, first_kept)
+    return Goodput(
+        share=spent_s["kept"] / available_s,
+        repeated_share=spent_s["repeated"] / available_s,
+        rolled_back_share=spent_s["rolled_back"] / available_s,
+        failed_share=spent_s["failed"] / available_s,
+        idle_share=1 - sum(spent_s.values()) / available_s,
+        evaluations=evaluations,
+        kept_per_minute=60 * counts["kept"] / (window.end - window.begin or inf),
+        twice=counts["twice"],
+        twice_share=counts["twice"] / (evaluations or 1),
+        twice_share_in_mass_rejoin=counts["twice_in_rejoin"] / counts["in_rejoin"] if counts["in_rejoin"] else None,
+        children=len(children),
+        dropped=dropped,
+        forgone=forgone,
+    )
+
+
+def _passed_over(facts: Facts, children: list[Child], kept: dict[str, Evaluation]) -> tuple[int, int]:
+    """Count the structures with no kept result, although a breeder went on working long after it had bred one.
+
+    That is `forgone` if another breeder, which then crashed or stopped, may have held the claim; else `dropped`.
+    """
+    suspects = {child.id for child in children if child.id not in kept}
+    bred: dict[str, list[Child]] = defaultdict(list)
+    for child in facts.history.all(Child):
+        if child.id in suspects:
+            bred[child.id].append(child)
+    dropped = forgone = 0
+    for of_id in bred.values():
+        passed = [child for child in of_id if _went_on(facts, child)]
+        claims = [(c.time, facts.machines.named[c.peer, c.pid].end) for c in of_id if c not in passed]
+        if any(all(not begin - QUEUE_S <= child.time <= end + LAPSE_S for begin, end in claims) for child in passed):
+            dropped += 1
+        elif passed:
+            forgone += 1
+    return dropped, forgone
+
+
+def _went_on(facts: Facts, child: Child) -> bool:
+    process = facts.machines.named[child.peer, child.pid]
+    kept = facts.kept[process]
+    if kept < QUEUE_EVALUATIONS:
+        return False
+    last, early = process.evaluations[kept - 1], process.evaluations[kept - QUEUE_EVALUATIONS]
+    return early.begin > child.time and last.end > child.time + QUEUE_S

@@ -1,0 +1,88 @@
+"""Which processes ran when, and what each peer's disk still held."""
+
+from collections import defaultdict
+from dataclasses import dataclass, field
+from math import inf
+from operator import attrgetter
+
+from evoring.proving.history import Evaluation, Event, Exit, History, Launch, Usage
+
+
+@dataclass(eq=False)
+class Process:
+    launch: Launch
+    exit: Exit | None = None
+    events: dict[str, list[Event]] = field(default_factory=dict)  # by name, in order of time
+    evaluations: list[Evaluation] = field(default_factory=list)  # in the order in which they ended
+    usage: list[Usage] = field(default_factory=list)
+
+    @property
+    def peer(self) -> int:
+        return self.launch.peer
+
+    @property
+    def begin(self) -> float:
+        return self.launch.time
+
+    @property
+    def end(self) -> float:
+        return self.exit.time if self.exit else inf
+
+    @property
+    def life(self) -> int | None:
+        """The name that later restart reports know this process by."""
+        named = self.events.get("boot") or self.events.get("restart")
+        return int(named[0].fields["life"]) if named else None
+
+    def first(self, *names: str) -> float:
+        """When it first logged one of these events; infinity if it never did."""
+        return min((self.events[name][0].time for name in names if name in self.events), default=inf)
+
+
+class Machines:
+    def __init__(self, history: History, peers: int) -> None:
+        self.processes = [Process(launch) for launch in sorted(history.all(Launch), key=attrgetter("time"))]
+        self.of_peer: list[list[Process]] = [[] for _ in range(peers)]
+        self.named = {(process.peer, process.launch.pid): process for process in self.processes}
+        for process in self.processes:
+            self.of_peer[process.peer].append(process)
+        for exit in sorted(history.all(Exit), key=attrgetter("time"), reverse=True):
+            self.named[exit.peer, exit.pid].exit = exit
+        for event in sorted(history.all(Event), key=attrgetter("time")):
+            self.named[event.peer, event.pid].events.setdefault(event.event, []).append(event)
+        for sample in sorted(history.all(Usage), key=attrgetter("time")):
+            self.named[sample.peer, sample.pid].usage.append(sample)
+        evaluations = defaultdict(list)
+        for evaluation in history.all(Evaluation):
+            evaluations[evaluation.peer, evaluation.pid].append(evaluation)
+        for name, own in evaluations.items():
+            self.named[name].evaluations = sorted(own, key=attrgetter("end"))
+
+    def running(self, peer: int, begin: float, end: float) -> Process | None:
+        """The process of this peer that was up for the whole span, if there is one."""
+        return next((p for p in reversed(self.of_peer[peer]) if p.begin <= begin and end < p.end), None)
+
+    def ran_within(self, peer: int, begin: float, end: float) -> bool:
+        return any(process.begin <= end and begin <= process.end for process in self.of_peer[peer])
+
+    def up_at(self, time: float) -> list[int]:
+        return [peer for peer in range(len(self.of_peer)) if self.running(peer, time, time)]
+
+    def has_twin(self, process: Process) -> bool:
+        others = (other for other in self.of_peer[process.peer] if other is not process)
+        return any(other.begin < process.end and process.begin < other.end for other in others)
+
+    def host(self, peer: int) -> str:
+        return (self.of_peer[peer] and self.of_peer[peer][-1].launch.host) or f"peer {peer}"
+
+    def disk_keeps(self, peer: int, first: float, last: float, at: float) -> bool:
+        """Whether the peer's disk at time `at` surely holds what it synced at some moment from `first` to `last`."""
+        for process in reversed(self.of_peer[peer]):
+            launch = process.launch
+            if not first < launch.time <= at or launch.disk == "intact":
+                continue
+            if launch.disk != "old" or launch.copied_at is None or launch.copied_at < last:
+                return False
+            at = launch.copied_at  # whatever happened to the disk after the copy is undone
+        # A twin has its own disk, and it may be either process that wrote or that answers.
+        return not any(self.has_twin(p) for p in self.of_peer[peer] if p.begin <= at and first <= p.end)

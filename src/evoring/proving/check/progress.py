@@ -1,0 +1,97 @@
+"""Progress: once the faults have stopped, the ring mends itself. Keeping promises by doing nothing is not enough."""
+
+from collections import Counter
+from collections.abc import Iterator
+from itertools import pairwise
+from math import inf
+
+from evoring.proving.check.facts import SETTLE_S, Facts
+from evoring.proving.check.finish import can_vote, finished_at, unarchived
+from evoring.proving.check.token import REPLACE_S
+from evoring.proving.check.verdict import Breach, Verdict, verdict
+from evoring.proving.history import OK, Call, Evaluation, Holdings, Listing
+
+
+def check_progress(facts: Facts) -> Verdict:
+    audit = facts.mark("audit")
+    breaches = list(_failed_processes(facts))
+    if audit < inf:
+        breaches += [*_copies(facts), *_one_token(facts, audit), *_left_behind(facts, audit)]
+        breaches += unarchived(facts, facts.history.all(Evaluation))
+        if can_vote(facts, audit):
+            breaches += _service(facts, audit)
+    entries = max((len(listing.candidates) for listing in facts.history.all(Listing)), default=0)
+    return verdict(
+        "progress",
+        "after the faults: copies restored, one token, all answer",
+        breaches,
+        exercised=audit < inf,
+        summary=f"{entries:,} entries audited on {len(facts.history.all(Holdings)):,} disks",
+    )
+
+
+def _failed_processes(facts: Facts) -> Iterator[Breach]:
+    """A peer may give up only when a twin outranks it or all of its evaluations fail."""
+    for process in facts.machines.processes:
+        hopeless = process.evaluations and all(each.fitness is None for each in process.evaluations)
+        if process.exit and process.exit.error and not hopeless and not facts.machines.has_twin(process):
+            yield facts.breach(process.end, process.peer, f"failed by itself: {process.exit.error}")
+
+
+def _copies(facts: Facts) -> Iterator[Breach]:
+    disks = {holdings.peer: holdings for holdings in facts.history.all(Holdings)}
+    if not disks:
+        return
+    time = min(holdings.time for holdings in disks.values())
+    if unseen := [peer for peer in facts.machines.up_at(facts.mark("audit")) if peer not in disks]:
+        yield Breach(time, tuple(unseen), f"the audit did not see the disks of live peers {unseen}")
+        return
+    due = min(facts.copies_due(time), len(disks))
+    copies = Counter(id for holdings in disks.values() for id in holdings.ids)
+    copies.update({id: 0 for listing in facts.history.all(Listing) for id, _ in listing.candidates})
+    for id, count in copies.items():
+        if count < due:
+            holders = tuple(peer for peer, holdings in disks.items() if id in holdings.ids) if count else ()
+            yield Breach(time, holders, f"{id} is on the disks of peers {list(holders)}; {due} copies are due")
+
+
+def _one_token(facts: Facts, audit: float) -> Iterator[Breach]:
+    """One token counts its hops upward, and with nothing failing it needs no replacement."""
+    exits = (process.end for process in facts.machines.processes if process.end < audit)
+    quiet = max([facts.mark("calm"), *exits]) + REPLACE_S
+    pulses = [event for event in facts.events("token_pulse") if quiet < event.time < finished_at(facts)]
+    for earlier, later in pairwise(pulses):
+        one, other = earlier.fields, later.fields
+        backwards = other["hops"] < one["hops"] and later.time - earlier.time > facts.skew_s
+        if backwards or one["generation"] != other["generation"]:
+            message = f"held token {other} though peer {earlier.peer} held {one} at {facts.when(earlier.time)}"
+            yield facts.breach(later.time, later.peer, message)
+            return
+
+
+def _left_behind(facts: Facts, audit: float) -> Iterator[Breach]:
+    expected = ["restart"] if facts.events("started") else []
+    expected += ["voting"] if expected and can_vote(facts, audit) else []
+    expected += ["finished"] if finished_at(facts) < audit else []
+    for peer in range(facts.peers):
+        process = facts.machines.running(peer, audit - SETTLE_S, audit)
+        if process and (missing := [name for name in expected if name not in process.events]):
+            yield facts.breach(audit, peer, f"has been up since {facts.when(process.begin)} and never logged {missing}")
+
+
+def _service(facts: Facts, audit: float) -> Iterator[Breach]:
+    listings = facts.history.all(Listing)
+    if not listings:
+        yield Breach(audit, (), "the archive could not be listed")
+    listed = {id: fitness * facts.sign for listing in listings for id, fitness in listing.candidates}
+    top = max(listed.values(), default=-inf)
+    for call in facts.history.all(Call):
+        if call.begin < audit or not facts.machines.running(call.peer, audit - SETTLE_S, call.end):
+            continue
+        if call.operation == "best" and call.candidates and call.candidates[0][1] * facts.sign < top:
+            message = f"gave {call.candidates[0]} as the best; the archive lists {top * facts.sign}"
+            yield facts.breach(call.end, call.peer, message)
+        nothing_to_give = call.status == 404 and not (call.argument in listed if call.argument else listed)
+        if call.status != OK and not nothing_to_give:
+            message = f"answered {call.operation} {call.argument} in the audit with {call.status} {call.message}"
+            yield facts.breach(call.end, call.peer, message)

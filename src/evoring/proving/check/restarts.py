@@ -1,0 +1,158 @@
+"""P2, a restart resumes from state at most 15 s older than the crash, or says that state was lost.
+
+The age of a state is taken from the fitness log and not from the peer's clock: it is older than the first result
+that it lacks. A state that is too old is a breach if the peer kept quiet about it, or if a fresh one was in reach.
+"""
+
+from collections.abc import Iterator
+from typing import NamedTuple
+
+from evoring.proving.check.best import majority_wiped
+from evoring.proving.check.facts import Facts
+from evoring.proving.check.machines import Process
+from evoring.proving.check.verdict import Breach, Verdict, verdict
+from evoring.proving.check.work import held
+from evoring.proving.history import Call, Event
+
+FRESH_S = 15.0
+STATE_COPIES = 3
+# A successor that was in place this long has a complete copy, no older than the beginning of that time.
+COPY_S = 10.0
+
+
+class Rollback(NamedTuple):
+    """A restart's state lacks the evaluations of `process` from number `kept` up to `had`."""
+
+    process: Process
+    kept: int
+    had: int
+
+    @property
+    def since(self) -> float:
+        return self.process.evaluations[self.kept].end
+
+
+def restarts(facts: Facts) -> Iterator[tuple[Process, Event, list[Rollback]]]:
+    """Every restart report, with the work that the state before it had and its own state lacks."""
+    for processes in facts.machines.of_peer:
+        had: dict[Process, int] = {}
+        for process in processes:
+            holds: dict[Process, int] | None = None
+            for report in process.events.get("restart", ()):
+                counts = {earlier: held(report, earlier) for earlier in had}
+                # A report forgets the oldest lives first, so those before the first that it names are in the state.
+                named = next((earlier.begin for earlier, n in counts.items() if n is not None), facts.began)
+                holds = {e: had[e] if n is None and e.begin < named else n or 0 for e, n in counts.items()}
+                yield process, report, [Rollback(e, holds[e], had[e]) for e in had if holds[e] < had[e]]
+            had = (had if holds is None else holds) | {process: len(process.evaluations)}
+
+
+def check_restarts(facts: Facts) -> Verdict:
+    breaches = [breach for process in facts.machines.processes for breach in _unannounced(facts, process)]
+    outcomes: dict[str, int] = {}
+    excused = 0
+    for process, report, rollbacks in restarts(facts):
+        outcome = report.fields["outcome"]
+        first_report = report is process.events["restart"][0]
+        if first_report and any(p.evaluations for p in facts.machines.of_peer[process.peer] if p.begin < process.begin):
+            outcomes[outcome] = outcomes.get(outcome, 0) + 1
+        stale = [r for r in rollbacks if outcome in ("new", "lost") or _age_s(facts, r, process) > FRESH_S]
+        faults = [(each, fault) for each in stale if (fault := _fault(facts, process, report, each))]
+        excused += bool(stale and not faults and first_report)
+        for rollback, fault in faults[:1]:
+            message = (
+                f"reported `{outcome}` on its {process.launch.disk} disk without the {rollback.had - rollback.kept} "
+                f"results of {_age_s(facts, rollback, process):.1f} s from {facts.when(rollback.since)}: {fault}"
+            )
+            breaches.append(facts.breach(report.time, process.peer, message))
+    last_looks = {facts.machines.running(c.peer, c.begin, c.end): c for c in facts.answered("islands")}
+    breaches += [
+        breach for process, call in last_looks.items() if process for breach in _overstated(facts, process, call)
+    ]
+    told = ", ".join(f"{count:,} {outcome}" for outcome, count in sorted(outcomes.items())) or "no restarts"
+    return verdict(
+        "P2",
+        "a restart resumes or says what it lost",
+        breaches,
+        exercised=bool(outcomes),
+        summary=f"{told}; {excused:,} had no fresh state in reach",
+    )
+
+
+def _unannounced(facts: Facts, process: Process) -> Iterator[Breach]:
+    if process.evaluations and process.evaluations[0].end < process.first("restart"):
+        yield facts.breach(process.evaluations[0].end, process.peer, "evaluated before it reported how it had started")
+
+
+def _age_s(facts: Facts, rollback: Rollback, successor: Process) -> float:
+    """For how long the crashed process had had a result that the new state lacks, and could have saved it."""
+    crash = min(rollback.process.end, successor.begin)
+    return crash - rollback.since - facts.conditions.stalled_s(successor.peer, rollback.since, crash)
+
+
+def _fault(facts: Facts, process: Process, report: Event, rollback: Rollback) -> str | None:
+    """Why a state that is too old, or none at all, is not acceptable here; None if it is."""
+    peer, outcome, since = process.peer, report.fields["outcome"], rollback.since
+    crash = min(rollback.process.end, process.begin)
+    if outcome == "new" and not majority_wiped(facts, since, report.time):
+        return "it started over"
+    saved = since, since + FRESH_S + facts.conditions.stalled_s(peer, since, crash)
+    could_save = saved[1] <= crash and not facts.conditions.suffers(peer, since, crash, "full_disk")
+    if could_save and facts.machines.disk_keeps(peer, *saved, report.time):
+        return "its own disk must have had them"
+    if (holder := _fresh_holder(facts, process, report, rollback)) is not None:
+        return f"peer {holder} must have had a fresh copy, and could be reached"
+    if outcome == "resumed" and (witness := _witness(facts, process, report, rollback)) is not None:
+        return f"it did not say so, though peer {witness} knew of newer work and could be reached"
+    claimed = report.fields["state_time"]
+    true_clock = not facts.conditions.suffers(peer, facts.began, report.time, "clock_jump")
+    if outcome == "recovered" and true_clock and saved[1] < (claimed or 0.0) <= crash:
+        return f"it understated the loss, dating its state {facts.when(claimed)}"
+    return None
+
+
+def _fresh_holder(facts: Facts, process: Process, report: Event, rollback: Rollback) -> int | None:
+    peer, end = process.peer, min(rollback.process.end, process.begin)
+    begin = end - COPY_S
+    if begin < rollback.since:
+        return None
+    holders = facts.sure_holders(peer, facts.position[peer] + 1, STATE_COPIES, begin, end)
+    return next((holder for holder in holders if _can_tell(facts, holder, begin, end, process, report)), None)
+
+
+def _witness(facts: Facts, process: Process, report: Event, rollback: Rollback) -> int | None:
+    """A peer that heard of the lost work, even if only through the ledger, and has stayed up since."""
+    end = min(rollback.process.end, process.begin)
+    for begin in (rollback.since, end - FRESH_S):
+        for other in range(facts.peers):
+            heard = facts.reachable(process.peer, other, begin, begin + FRESH_S)
+            stayed = heard and facts.machines.running(other, begin, report.time)
+            if stayed and _can_tell(facts, other, begin, end, process, report):
+                return other
+    return None
+
+
+def _can_tell(facts: Facts, other: int, first: float, last: float, process: Process, report: Event) -> bool:
+    return (
+        other != process.peer
+        and facts.machines.disk_keeps(other, first, last, report.time)
+        and facts.reachable(process.peer, other, process.begin, report.time)
+    )
+
+
+def _overstated(facts: Facts, process: Process, call: Call) -> Iterator[Breach]:
+    """Hold a report against the islands. An island only ever drops its worst member, so a result that the report
+    counts is either there or no better than the worst of a full island."""
+    reports = [report for report in process.events.get("restart", ()) if report.time < call.begin]
+    if not reports or reports[-1] is not process.events["restart"][-1]:
+        return
+    members = {id[: facts.id_digits] for island in call.islands for id, _ in island}
+    full = (island for island in call.islands if len(island) >= facts.setup.population)
+    floor = max((min(fitness * facts.sign for _, fitness in island) for island in full), default=float("-inf"))
+    for earlier in facts.machines.of_peer[process.peer]:
+        for each in earlier.evaluations[: 0 if earlier is process else held(reports[-1], earlier) or 0]:
+            entered = each.fitness is not None and each.kind in ("new", "fill") and each.fitness * facts.sign > floor
+            if entered and each.id not in members:
+                message = f"reported that it had kept {each.id}, from {facts.when(each.end)}, but its islands lack it"
+                yield facts.breach(call.end, process.peer, message)
+                return

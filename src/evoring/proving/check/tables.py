@@ -1,0 +1,135 @@
+"""Verdicts and measures as tables for people, each measure beside its target."""
+
+from collections.abc import Iterator
+from typing import NamedTuple
+
+from rich import box
+from rich.console import Group
+from rich.table import Table
+from rich.text import Text
+
+from evoring.proving.check.measures import Measures
+from evoring.proving.check.recovery import Spread
+from evoring.proving.check.verdict import Report
+
+EVIDENCE_SHOWN = 3
+_STYLES = {"kept": "green", "breached": "bold red", "not exercised": "yellow", "met": "green", "missed": "red"}
+_SENT_KB_S = {"kestrel": 80, "kestrel-aged": 160, "kestrel-fast": 500}
+
+
+class Row(NamedTuple):
+    name: str
+    value: float | None  # None: this run did not show it
+    unit: str
+    at_most: float | None = None
+    at_least: float | None = None
+    note: str = ""
+
+    @property
+    def target(self) -> str:
+        if self.at_least is not None:
+            return f"at least {self.at_least:,g}"
+        return "" if self.at_most is None else f"at most {self.at_most:,g}"
+
+    @property
+    def outcome(self) -> str:
+        if self.value is None or not self.target:
+            return ""
+        met = self.value >= self.at_least if self.at_least is not None else self.value <= (self.at_most or 0)
+        return "met" if met else "missed"
+
+
+def verdict_table(report: Report) -> Group:
+    table = Table("", "Promise", "Verdict", "Examined", box=box.SIMPLE_HEAD)
+    evidence = []
+    for each in report.verdicts:
+        table.add_row(each.name, each.title, Text(each.outcome, _STYLES[each.outcome]), Text(each.summary))
+        for breach in each.breaches[:EVIDENCE_SHOWN]:
+            evidence.append(f"{each.name} at {breach.time - report.began:.2f} s: {breach.message}")
+        if each.breach_count > EVIDENCE_SHOWN:
+            evidence.append(f"{each.name}: and {each.breach_count - EVIDENCE_SHOWN:,} more")
+    evidence += [f"Not applied, so this run has not passed: {fault.what} ({fault.why})" for fault in report.not_applied]
+    return Group(table, *map(Text, evidence))
+
+
+def measure_table(measures: Measures) -> Table:
+    title = (
+        f"{measures.scenario or 'A run'}: {measures.peers:,} peers, {measures.window_s:,.0f} s, "
+        f"{measures.crashes:,} crashes, cost {measures.cost}"
+    )
+    table = Table("Measure", "Figure", "Target", "", "", title=Text(title), box=box.SIMPLE_HEAD)
+    for row in rows(measures):
+        digits = 0 if isinstance(row.value, int) or (row.value or 0) >= 1000 else 2
+        figure = "not seen" if row.value is None else f"{row.value:,.{digits}f} {row.unit}"
+        table.add_row(
+            row.name, figure, row.target, Text(row.outcome, _STYLES.get(row.outcome, "")), Text(row.note, "dim")
+        )
+    return table
+
+
+def rows(measures: Measures) -> list[Row]:
+    """The targets are those of the `kestrel` scenarios and their variants; any other run is shown without."""
+    family = max((name for name in _SENT_KB_S if measures.scenario.startswith(name)), key=len, default="")
+    found = [*_work(measures, family), *_cost(measures, family), *_recovery(measures), *_service(measures)]
+    return found if family else [row._replace(at_most=None, at_least=None) for row in found]
+
+
+def _work(measures: Measures, family: str) -> Iterator[Row]:
+    work, fast = measures.goodput, family == "kestrel-fast"
+    waste = (
+        f"idle {work.idle_share:.2%}, repeated {work.repeated_share:.2%}, rolled back {work.rolled_back_share:.2%}, "
+        f"failed {work.failed_share:.2%}"
+    )
+    rate = None if fast else round(40_000 * measures.peers / 600)
+    yield Row("Goodput", 100 * work.share, "%", at_least=97 if fast else 99, note=waste)
+    yield Row("Goodput if repeats counted", 100 * work.share_with_repeats, "%")
+    yield Row("Kept evaluations", work.kept_per_minute, "a minute", at_least=rate, note="downtime included")
+    yield Row("Evaluated twice", 100 * work.twice_share, "%", 0.1, note=f"{work.twice:,} of {work.evaluations:,}")
+    yield Row("  in the minute of the mass rejoin", _scaled(work.twice_share_in_mass_rejoin, 100), "%", 1)
+    note = f"of {work.children:,} children; {work.forgone:,} left to a peer that then crashed"
+    yield Row("Dropped", work.dropped, "", 0, note=note)
+
+
+def _cost(measures: Measures, family: str) -> Iterator[Row]:
+    used = measures.resources
+    cpu_ms = _scaled(used.cpu_per_evaluation_s, 1000)
+    yield Row("The ring's CPU per evaluation", cpu_ms, "ms", 1.5 if family == "kestrel-fast" else None)
+    kinds = ", ".join(f"{kind} {rate / 1000:.1f}" for kind, rate in used.sent_bytes_per_s.items())
+    sent = sum(used.sent_bytes_per_s.values()) / 1000 if kinds else None
+    yield Row("Sent per peer", sent, "KB/s", _SENT_KB_S.get(family), note=kinds)
+    yield Row("Messages per peer", used.sent_messages_per_s, "a second")
+    resident = f"{used.rss_bytes / 1e6:.0f} MB with shared pages counted in full" if used.rss_bytes else ""
+    yield Row("Memory of a peer and its evaluator", _scaled(used.memory_bytes, 1e-6), "MB", 120, note=resident)
+    yield Row("Disk of a peer", _scaled(used.disk_bytes, 1e-6), "MB", 1000)
+
+
+def _recovery(measures: Measures) -> Iterator[Row]:
+    back = measures.recovery
+    yield _timed("Finished work lost, own disk", back.work_lost_own_disk_s, "worst", 0)
+    yield _timed("Finished work lost, from a copy", back.work_lost_from_copy_s, "worst", 3)
+    yield Row("States lost", back.states_lost, "")
+    yield _timed("Launch to evaluation, own disk", back.launch_own_disk_s, "p95", 2)
+    yield _timed("Launch to evaluation, from a copy", back.launch_from_copy_s, "p95", 5)
+    yield _timed("Archive copies restored", back.copies_restored_s, "p99", 10)
+    yield Row("  never confirmed", back.copies_never_confirmed, "", 0)
+    yield _timed("Token replaced", back.token_replaced_s, "worst", 10)
+    yield Row("Last done to finished everywhere", back.finish_s, "s", 10)
+
+
+def _service(measures: Measures) -> Iterator[Row]:
+    for name, service in measures.service.items():
+        has_target = name in ("best", "get")
+        yield _timed(name, service.latency_s, "p99", 300 if has_target else None, "ms")
+        yield Row("  answered", 100 * service.answered_share, "%", at_least=99.9 if has_target else None)
+
+
+def _timed(name: str, times_s: Spread | None, which: str, at_most: float | None, unit: str = "s") -> Row:
+    scale = 1000 if unit == "ms" else 1
+    if times_s is None:
+        return Row(f"{name}, {which}", None, unit, at_most)
+    note = f"median {times_s.p50 * scale:,.2f}, worst {times_s.worst * scale:,.2f}, of {times_s.count:,}"
+    return Row(f"{name}, {which}", float(getattr(times_s, which) * scale), unit, at_most, note=note)
+
+
+def _scaled(value: float | None, factor: float) -> float | None:
+    return None if value is None else float(value * factor)

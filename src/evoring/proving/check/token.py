@@ -1,0 +1,87 @@
+"""P6, a lost token is replaced within 20 s of its loss.
+
+Whoever holds the token logs a pulse every 2 s, so a token is lost no later than 2 s after its last pulse. A longer
+silence than those 22 s is a breach, on any side of a partition, if a peer there was well for all of it.
+"""
+
+from collections.abc import Iterator
+from itertools import pairwise
+from typing import NamedTuple
+
+from evoring.proving.check.facts import Facts
+from evoring.proving.check.verdict import Breach, Verdict, verdict
+from evoring.proving.history import Event
+
+REPLACE_S = 20.0
+PULSE_S = 2.0
+
+
+class Silence(NamedTuple):
+    begin: float
+    end: float
+    side: frozenset[int]
+
+
+def signs(facts: Facts) -> list[Event]:
+    return sorted([*facts.events("token_pulse"), *facts.events("token_replaced")], key=lambda event: event.time)
+
+
+def silences(facts: Facts) -> Iterator[Silence]:
+    """The spans between signs of a token: in the whole ring, and on each side while it is split."""
+    seen = signs(facts)
+    spans = [Silence(facts.began, facts.ended, frozenset(range(facts.peers)))]
+    changes = [facts.began, *facts.conditions.partition_changes(facts.began, facts.ended), facts.ended]
+    for begin, end in pairwise(changes):
+        spans += [Silence(begin, end, side) for side in facts.conditions.sides(begin) if len(side) < facts.peers]
+    for begin, end, side in spans:
+        times = [event.time for event in seen if begin < event.time < end and event.peer in side]
+        yield from (Silence(*pair, side) for pair in pairwise([begin, *times, end]))
+
+
+def check_token(facts: Facts) -> Verdict:
+    limit_s = REPLACE_S + PULSE_S + facts.skew_s
+    long = (silence for silence in silences(facts) if silence.end - silence.begin > limit_s)
+    breaches = [breach for silence in long if (breach := _waited_out(facts, silence, limit_s))]
+    replaced = len(replacement_times_s(facts))
+    return verdict(
+        "P6",
+        "a lost token is replaced within 20 s",
+        breaches,
+        exercised=replaced > 0,
+        summary=f"{len(facts.events('token_pulse')):,} pulses; {replaced:,} replacements",
+    )
+
+
+def _waited_out(facts: Facts, silence: Silence, limit_s: float) -> Breach | None:
+    for process in facts.machines.processes:
+        begin = max(silence.begin, process.first("started", "token_pulse"), process.first("restart"))
+        end = min(silence.end, process.end, process.first("finished"))
+        if process.peer not in silence.side or end - begin <= limit_s:
+            continue
+        recoveries = (c.end + 0.001 for c in facts.conditions.all if begin < c.end < end - limit_s)
+        if any(facts.conditions.well(process.peer, time, time + limit_s) for time in (begin, *recoveries)):
+            where = "the ring" if len(silence.side) == facts.peers else f"its side of {len(silence.side)}"
+            message = f"was well, yet {where} had no token from {facts.when(begin)} to {facts.when(end)}"
+            return facts.breach(begin + limit_s, process.peer, message)
+    return None
+
+
+def replacement_times_s(facts: Facts) -> list[float]:
+    """For each replacement, the time since the last sign of a token on that side, which the loss cannot precede.
+
+    Time in which the replacing peer was not yet there, or was stalled, is left out.
+    """
+    seen, times = signs(facts), []
+    for index, event in enumerate(seen):
+        if event.event != "token_replaced" or index == 0:
+            continue
+        side = next(side for side in facts.conditions.sides(event.time) if event.peer in side)
+        earlier = (seen[back] for back in range(index - 1, -1, -1))
+        last = next((e.time for e in earlier if e.peer in side or _together(facts, e, event.peer)), facts.began)
+        since = max(last, facts.machines.named[event.peer, event.pid].begin)
+        times.append(event.time - since - facts.conditions.stalled_s(event.peer, since, event.time))
+    return times
+
+
+def _together(facts: Facts, sign: Event, peer: int) -> bool:
+    return any(sign.peer in side and peer in side for side in facts.conditions.sides(sign.time))

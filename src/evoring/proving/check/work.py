@@ -1,0 +1,44 @@
+"""Which of the evaluations in the fitness log were kept.
+
+A restart report says how many evaluations of each earlier process its state holds. Those are the first so many in
+that process's log; the rest were rolled back. The claim is not taken on trust: `restarts` looks for the results
+in the islands.
+"""
+
+from collections.abc import Iterator
+from math import inf
+
+from evoring.proving.check.machines import Machines, Process
+from evoring.proving.history import Evaluation, Event
+
+# Of a process that no later one has reported on, the work of its last seconds is taken to be lost.
+UNCONFIRMED_S = 3.0
+
+
+def held(report: Event, earlier: Process) -> int | None:
+    """How many of an earlier process's evaluations the reported state holds; None if the report does not say."""
+    lives = report.fields["lives"]
+    count = lives.get(str(earlier.life), lives.get(earlier.life))
+    return None if count is None else min(int(count), len(earlier.evaluations))
+
+
+def kept_counts(machines: Machines) -> dict[Process, int]:
+    return {process: _kept(process, machines.of_peer[process.peer]) for process in machines.processes}
+
+
+def _kept(process: Process, of_peer: list[Process]) -> int:
+    if process.end == inf:
+        return len(process.evaluations)
+    reports = [report for other in of_peer if other is not process for report in other.events.get("restart", ())]
+    reports.sort(key=lambda report: report.time, reverse=True)
+    for report in reports:
+        if (count := held(report, process)) is not None:
+            return count
+    if reports and reports[0].time > process.begin:
+        return 0
+    return sum(evaluation.end < process.end - UNCONFIRMED_S for evaluation in process.evaluations)
+
+
+def kept_evaluations(counts: dict[Process, int]) -> Iterator[Evaluation]:
+    for process, count in counts.items():
+        yield from process.evaluations[:count]
