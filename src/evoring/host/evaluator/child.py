@@ -1,0 +1,169 @@
+"""One worker process, as its parent sees it. Nothing here needs an event loop, so a peer can start it first of all."""
+
+import contextlib
+import fcntl
+import os
+import select
+import signal
+import socket
+import subprocess
+import sys
+import time
+from collections.abc import Mapping
+
+import msgspec
+
+from evoring.host.evaluator import protocol
+from evoring.host.framing import Deframer, FrameTooLong
+from evoring.model import limits
+from evoring.model.errors import InvalidInput
+from evoring.model.search import ProblemSettings
+
+LOAD_TIMEOUT_S = 600.0  # or the timeout of an evaluation, if that is longer
+_READ_BYTES = 512 * 1024
+_ONE_THREAD = dict.fromkeys(
+    ("OMP_NUM_THREADS", "OPENBLAS_NUM_THREADS", "MKL_NUM_THREADS", "BLIS_NUM_THREADS", "NUMEXPR_NUM_THREADS"), "1"
+)
+_STANDARD_ERROR = 2
+
+
+class WorkerProcess:
+    """Starts loading the problem at once.
+
+    The worker leads a process group and holds the read end of a pipe, the lifeline, which is set up so that the kernel
+    sends SIGKILL to that whole group when the write end closes. Only this process holds the write end. So the worker
+    and its children end with us however we die, even while they spin in native code.
+    """
+
+    def __init__(self, settings: ProblemSettings, environment: Mapping[str, str]) -> None:
+        self.settings = settings
+        self.environment = environment
+        self.hung_up = False
+        self._outgoing = bytearray()
+        self._deframer = Deframer()
+        with contextlib.ExitStack() as ours, contextlib.ExitStack() as theirs:
+            self.stream, their_stream = socket.socketpair()
+            ours.enter_context(self.stream)
+            theirs.enter_context(their_stream)
+            self.doorbell, their_doorbell = _pipe(ours, theirs)
+            their_lifeline, _ = _pipe(theirs, ours)
+            shared = os.memfd_create("evoring")
+            theirs.callback(os.close, shared)
+            os.ftruncate(shared, protocol.SHARED_BYTES)
+            self._words = protocol.shared_words(shared)
+            self._words[protocol.RUNNING_JOB] = protocol.NO_JOB
+            for end in (self.stream, their_stream):
+                end.setsockopt(socket.SOL_SOCKET, socket.SO_SNDBUF, _READ_BYTES)  # the kernel caps this silently
+            self.stream.setblocking(False)
+            os.set_blocking(self.doorbell, False)
+            descriptors = (their_stream.fileno(), their_doorbell, shared, their_lifeline)
+            self._process = subprocess.Popen(
+                [sys.executable, "-P", "-u", "-m", "evoring.host.evaluator.worker", *map(str, descriptors)],
+                stdin=subprocess.DEVNULL,
+                stdout=_STANDARD_ERROR,
+                pass_fds=descriptors,
+                process_group=0,
+                env={**os.environ, **_ONE_THREAD, **environment},
+            )
+            fcntl.fcntl(their_lifeline, fcntl.F_SETOWN, -self._process.pid)
+            fcntl.fcntl(their_lifeline, fcntl.F_SETSIG, signal.SIGKILL)
+            fcntl.fcntl(their_lifeline, fcntl.F_SETFL, os.O_ASYNC)
+            self._resources = ours.pop_all()
+        self.send(protocol.Load(settings))
+
+    @property
+    def running_job(self) -> int:
+        return self._words[protocol.RUNNING_JOB]
+
+    @property
+    def load_timeout_s(self) -> float:
+        return max(LOAD_TIMEOUT_S, self.settings.timeout_s)
+
+    def send(self, request: protocol.Request) -> bool:
+        """Like `flush`, says whether everything has been written."""
+        protocol.append_frame(self._outgoing, request)
+        self._words[protocol.FRAMES_SENT] += 1
+        return self.flush()
+
+    def flush(self) -> bool:
+        try:
+            if self._outgoing:
+                del self._outgoing[: self.stream.send(self._outgoing, socket.MSG_NOSIGNAL)]
+        except BlockingIOError:
+            pass
+        except ConnectionError:
+            self._outgoing.clear()
+        return not self._outgoing
+
+    def answer_doorbell(self) -> None:
+        with contextlib.suppress(BlockingIOError):
+            if not os.read(self.doorbell, 4096):
+                self.hung_up = True
+
+    def replies(self) -> list[protocol.Reply]:
+        """All that has arrived. Never blocks."""
+        replies: list[protocol.Reply] = []
+        try:
+            while data := self.stream.recv(_READ_BYTES):
+                replies += map(protocol.decode_reply, self._deframer.feed(data, limits.MESSAGE_BYTES))
+            self.hung_up = True
+        except BlockingIOError:
+            pass
+        except (ConnectionError, FrameTooLong, msgspec.DecodeError, UnicodeDecodeError):
+            self.hung_up = True
+        return replies
+
+    def has_ended(self) -> bool:
+        """A fork of the worker may keep its descriptors open. This does not reap, so the group's id stays ours."""
+        flags = os.WEXITED | os.WNOHANG | os.WNOWAIT
+        return self.hung_up or os.waitid(os.P_PID, self._process.pid, flags) is not None
+
+    def kill(self) -> None:
+        if self._process.returncode is None:
+            with contextlib.suppress(ProcessLookupError):
+                os.killpg(self._process.pid, signal.SIGKILL)
+
+    def reap(self) -> str | None:
+        """After `kill`: how the process ended, or None if it has not yet."""
+        code = self._process.poll()
+        if code is None:
+            return None
+        return f"was killed by signal {-code} ({signal.strsignal(-code)})" if code < 0 else f"exited with status {code}"
+
+    def close(self) -> None:
+        self.kill()
+        self._resources.close()
+        with contextlib.suppress(subprocess.TimeoutExpired):  # a process stuck on a dead mount does not die
+            self._process.wait(timeout=2)
+
+    def wait_until_loaded(self) -> dict[str, str]:
+        """Block until the problem is loaded, and give its identity."""
+        deadline = time.monotonic() + self.load_timeout_s
+        poll = select.poll()
+        poll.register(self.stream)
+        reason = f"it took more than {self.load_timeout_s:g} s"
+        while time.monotonic() < deadline:
+            poll.modify(self.stream, select.POLLIN if self.flush() else select.POLLIN | select.POLLOUT)
+            poll.poll(protocol.BATCH_S * 1000)
+            ended = self.has_ended()
+            for reply in self.replies():
+                if isinstance(reply, protocol.Loaded):
+                    return reply.identity
+                assert isinstance(reply, protocol.Raised)
+                raise cannot_load(self.settings, reply.error)
+            if ended:
+                self.close()
+                reason = f"its process {self.reap()}"
+                break
+        raise cannot_load(self.settings, reason)
+
+
+def cannot_load(settings: ProblemSettings, reason: str) -> InvalidInput:
+    return InvalidInput(f"cannot load the problem {settings.factory}: {reason}")
+
+
+def _pipe(reader: contextlib.ExitStack, writer: contextlib.ExitStack) -> tuple[int, int]:
+    read_end, write_end = os.pipe()
+    reader.callback(os.close, read_end)
+    writer.callback(os.close, write_end)
+    return read_end, write_end

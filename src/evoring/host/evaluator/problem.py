@@ -1,0 +1,150 @@
+"""Calls the user's problem, and trusts nothing that comes back. Imported by workers only."""
+
+import importlib
+import math
+import numbers
+import os
+import reprlib
+import sys
+import traceback
+from collections.abc import Mapping, Sequence
+from functools import reduce
+from random import Random
+from typing import Any
+
+import msgspec
+
+from evoring.model import limits
+from evoring.model.candidate import Candidate, Problem, Result, structure_id
+from evoring.model.errors import EvoringError, InvalidInput
+from evoring.model.record import Record, seal
+from evoring.model.search import ProblemSettings
+
+ERROR_CHARACTERS = 1000
+TRACEBACK_CHARACTERS = 8000
+
+
+class Parent:
+    """A cached record. Its weights are decoded once, and the rest for each call, as user code may change it."""
+
+    __slots__ = ("_fitness", "_metrics", "_parents", "_structure", "_weights", "id")
+
+    def __init__(self, record: Record) -> None:
+        body = record.open()
+        self.id = record.id
+        self._fitness = record.fitness
+        self._structure = body.structure
+        self._metrics = body.metrics
+        self._parents = tuple(map(bytes.hex, body.parents))
+        self._weights = body.weights
+
+    def candidate(self) -> Candidate:
+        structure = msgspec.json.decode(self._structure)
+        return Candidate(self.id.hex(), structure, self._fitness, self._weights, self._metrics.copy(), self._parents)
+
+
+def load(settings: ProblemSettings) -> Problem:
+    module_name, _, attribute = settings.factory.partition(":")
+    if not module_name or not attribute:
+        raise InvalidInput("a factory is written as module:name")
+    if settings.directory:
+        os.chdir(settings.directory)
+    sys.path.insert(0, os.getcwd())
+    try:
+        module = importlib.import_module(module_name)
+    except ModuleNotFoundError as error:
+        raise InvalidInput(f"{error}; looked in {os.getcwd()} and on PYTHONPATH") from error
+    factory: Any = reduce(getattr, attribute.split("."), module)
+    problem: Problem = factory(**settings.options)
+    if missing := [name for name in ("random", "breed", "evaluate") if not callable(getattr(problem, name, None))]:
+        raise InvalidInput(f"it lacks {', '.join(missing)}; a problem has the methods random, breed and evaluate")
+    return problem
+
+
+def identity_of(problem: Problem) -> dict[str, str]:
+    identity = getattr(problem, "identity", {})
+    if not isinstance(identity, Mapping) or not all(
+        isinstance(text, str) for pair in identity.items() for text in pair
+    ):
+        raise InvalidInput(f"its identity must be a dict of strings, not {reprlib.repr(identity)}")
+    return {_encodable(key): _encodable(value) for key, value in identity.items()}
+
+
+def breed(problem: Problem, seed: int, parents: Sequence[Parent]) -> tuple[bytes, bytes]:
+    """A new structure's id and JSON."""
+    rng = Random(seed)
+    structure = problem.breed([parent.candidate() for parent in parents], rng) if parents else problem.random(rng)
+    id = structure_id(structure)
+    encoded = _encode_structure(structure)
+    if len(encoded) > 2 * limits.STRUCTURE_BYTES:  # "1.0," takes twice the room of its canonical form
+        raise InvalidInput(f"the structure takes {len(encoded)} bytes; the limit is {limits.STRUCTURE_BYTES}")
+    return id, encoded
+
+
+def evaluate(problem: Problem, id: bytes, structure: bytes, parents: Sequence[Parent]) -> Record:
+    result = problem.evaluate(msgspec.json.decode(structure), [parent.candidate() for parent in parents])
+    if not isinstance(result, Result):
+        raise InvalidInput(f"evaluate must return an evoring.Result, not {reprlib.repr(result)}")
+    fitness = _number(result.fitness, "the fitness")
+    if not math.isfinite(fitness):
+        raise InvalidInput(f"the fitness must be a finite number, not {fitness}")
+    checked = Result(fitness, _weights(result.weights), _metrics(result.metrics))
+    return seal(id, structure, tuple([parent.id for parent in parents]), checked)
+
+
+def describe(error: BaseException) -> tuple[str, str]:
+    """One line and a traceback, both bounded."""
+    described = traceback.TracebackException.from_exception(error)
+    line = str(described) if isinstance(error, EvoringError) else f"{type(error).__name__}: {described}"
+    line = " ".join(line[:ERROR_CHARACTERS].split()).removesuffix(":")
+    return _encodable(line), _encodable("".join(described.format())[-TRACEBACK_CHARACTERS:])
+
+
+def _number(value: object, name: str) -> float:
+    if type(value) is float:
+        return value
+    # numpy registers its scalars as Real; its arrays and booleans are not.
+    if isinstance(value, bool) or not isinstance(value, numbers.Real):
+        raise InvalidInput(f"{name} must be a number, not {reprlib.repr(value)}")
+    return float(value)
+
+
+def _weights(weights: object) -> bytes:
+    if not isinstance(weights, bytes | bytearray | memoryview):
+        raise InvalidInput(f"weights must be bytes, not {type(weights).__name__}; a numpy array has .tobytes()")
+    if (size := memoryview(weights).nbytes) > limits.WEIGHTS_BYTES:
+        raise InvalidInput(f"the weights take {size} bytes; the limit is {limits.WEIGHTS_BYTES}")
+    return bytes(weights)
+
+
+def _metrics(metrics: object) -> dict[str, float]:
+    if not isinstance(metrics, dict):
+        raise InvalidInput(f"metrics must be a dict of numbers, not {reprlib.repr(metrics)}")
+    checked = {}
+    size = 0
+    for name, value in metrics.items():
+        if not isinstance(name, str):
+            raise InvalidInput(f"a metric's name must be a string, not {reprlib.repr(name)}")
+        size += len(name.encode()) + 8
+        if size > limits.METRICS_BYTES:
+            raise InvalidInput(f"the metrics take more than the limit of {limits.METRICS_BYTES} bytes")
+        number = _number(value, f"the metric {name!r}")
+        if not math.isfinite(number):  # JSON could not show it to clients
+            raise InvalidInput(f"the metric {name!r} must be a finite number, not {number}")
+        checked[str(name)] = number
+    return checked
+
+
+def _encodable(text: str) -> str:
+    return text.encode(errors="backslashreplace").decode()
+
+
+def _plain(value: object) -> object:
+    """Subclasses of the JSON scalars, such as numpy's float64."""
+    for scalar in (float, int, str):
+        if isinstance(value, scalar):
+            return scalar(value)
+    raise InvalidInput(f"a structure is JSON, which has no {type(value).__name__}")
+
+
+_encode_structure = msgspec.json.Encoder(enc_hook=_plain).encode

@@ -1,0 +1,113 @@
+"""Keeps recent results where a SIGKILL of the peer cannot take them.
+
+A result waits a moment for the ring process to pick it up, and another for its commit. The worker therefore first
+writes it to a file, unsynced: the page cache outlives the process. Only the next process on this disk reads that file,
+so a write that fails, on a full disk say, costs only this protection.
+
+Each worker overwrites two files in turn, and changes over once the one in use is KEEP_S old. An entry is a header and
+an encoded `Scored`. Entries of an earlier lap may follow those of the current one; the lap number tells them apart.
+"""
+
+import contextlib
+import os
+import re
+import struct
+import time
+from collections.abc import Iterator
+from pathlib import Path
+
+import msgspec
+
+from evoring.host.evaluator.protocol import Scored, decode_reply
+from evoring.model.record import Record
+
+VERSION = 1
+KEEP_S = 5.0
+FILE_BYTES = 32 * 1024 * 1024  # change over early at this size; the last entry may stick out
+_HEADER = struct.Struct(">BIQI")  # version, lap, monotonic nanoseconds, length
+_NAME = re.compile(r"(\d+)-\d+\.[01]", re.ASCII)  # process, worker, file
+
+
+class SpoolWriter:
+    """The worker's end."""
+
+    def __init__(self, stem: bytes) -> None:
+        self._stem = stem
+        self._descriptors: dict[int, int] = {}
+        self._lap = 0
+        self._lap_began_ns = time.monotonic_ns()
+        self._offset = 0
+
+    def append(self, scored: bytes | memoryview) -> None:
+        now_ns = time.monotonic_ns()
+        if self._offset >= FILE_BYTES or (self._offset and now_ns - self._lap_began_ns >= KEEP_S * 1e9):
+            self._lap, self._lap_began_ns, self._offset = self._lap + 1, now_ns, 0
+        header = _HEADER.pack(VERSION, self._lap, now_ns, len(scored))
+        side = self._lap & 1
+        try:
+            if side not in self._descriptors:
+                self._descriptors[side] = self._create(side)
+            written = os.pwritev(self._descriptors[side], (header, scored), self._offset)
+        except OSError:
+            return
+        if written == len(header) + len(scored):
+            self._offset += written
+
+    def _create(self, side: int) -> int:
+        with contextlib.suppress(FileExistsError):
+            os.mkdir(os.path.dirname(self._stem))
+        return os.open(b"%s.%d" % (self._stem, side), os.O_WRONLY | os.O_CREAT | os.O_TRUNC, 0o600)
+
+
+class Spool:
+    """The ring process's end: names the files of its workers, and reads those that the previous process left."""
+
+    def __init__(self, folder: Path) -> None:
+        self._folder = folder.absolute()
+        named = ((path, _NAME.fullmatch(path.name)) for path in self._folder.glob("*"))
+        self._earlier = {path: int(match[1]) for path, match in named if match}
+        self._process = max(self._earlier.values(), default=0) + 1
+        self._workers = 0
+
+    def new_stem(self) -> Path:
+        self._workers += 1
+        return self._folder / f"{self._process}-{self._workers}"
+
+    def salvage(self) -> list[Record]:
+        entries: list[tuple[int, Record]] = []
+        for path, process in self._earlier.items():
+            if process == self._process - 1:
+                with contextlib.suppress(OSError):
+                    entries += read_entries(path.read_bytes())
+        return [record for _, record in sorted(entries, key=lambda entry: entry[0])]
+
+    def forget_earlier(self) -> None:
+        while self._earlier:
+            _remove(self._earlier.popitem()[0])
+
+    def forget(self, stem: Path) -> None:
+        _remove(stem.with_suffix(".0"))
+        _remove(stem.with_suffix(".1"))
+
+
+def read_entries(content: bytes) -> Iterator[tuple[int, Record]]:
+    """The intact records of one file's latest lap, each with the time at which it was written."""
+    offset = 0
+    first_lap = None
+    while offset + _HEADER.size <= len(content):
+        version, lap, written_ns, length = _HEADER.unpack_from(content, offset)
+        if version != VERSION or first_lap not in (None, lap):
+            return
+        first_lap = lap
+        offset += _HEADER.size + length
+        try:
+            entry = decode_reply(content[offset - length : offset])
+        except (msgspec.DecodeError, UnicodeDecodeError, RecursionError):
+            return
+        if isinstance(entry, Scored) and entry.record.is_intact():
+            yield written_ns, entry.record
+
+
+def _remove(path: Path) -> None:
+    with contextlib.suppress(OSError):
+        path.unlink()
