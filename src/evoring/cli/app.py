@@ -15,7 +15,7 @@ app = App(
     name="evoring",
     help="Run an evolutionary search on a ring of peers that may crash.",
     help_format="plaintext",
-    default_parameter=Parameter(negative=(), show_default=lambda value: f"{value}" if value else ""),
+    default_parameter=Parameter(negative=(), show_default=lambda value: value or None),
 )
 
 
@@ -27,6 +27,7 @@ command("run", "run:run", "Run a whole ring on this machine, or resume it.")
 command("init", "init:init", "Write the run file that every peer gets.")
 command("client-file", "init:client_file", "Copy a run file without the peers' secret.")
 command("launch", "launch:launch", "Keep this machine's share of the peers running.")
+command("peer", "peer:peer", "Run one peer in the foreground.")
 command("start", "control:start", "Begin the run, once its peers are up.")
 command("status", "status:status", "Say how the run is doing, and what would help.")
 command("best", "archive:best", "Show the best candidate.")

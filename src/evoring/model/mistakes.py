@@ -117,5 +117,7 @@ def _nearest(word: str, valid: list[str]) -> str:
 
 
 def _shown(value: Any) -> str:
+    if isinstance(value, list | dict):  # which also keeps a misplaced secret out of the message
+        return "this list" if isinstance(value, list) else "this table"
     text = msgspec.json.encode(value).decode() if isinstance(value, str | bool) else str(value)
     return text if len(text) <= 80 else text[:77] + "..."

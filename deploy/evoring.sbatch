@@ -1,0 +1,43 @@
+#!/usr/bin/env bash
+# Runs a ring as a job array, one task for each machine, so that Slurm can requeue any of them alone:
+#
+#     sbatch --array=0-74 --cpus-per-task=8 --time=1-00:00:00 deploy/evoring.sbatch RUN.toml DIR 75
+#     evoring start --dir DIR --wait 3600
+#
+# DIR must be on a file system that every node sees and that supports locks. The peers find each other through it,
+# and a task that is requeued on another node resumes from it. Further arguments go to `evoring launch`.
+# `evoring` must be on the PATH. Set EVORING_HOST where other nodes cannot reach this one by its Slurm name.
+#
+#SBATCH --job-name=evoring
+#SBATCH --nodes=1
+#SBATCH --ntasks=1
+#SBATCH --requeue
+#SBATCH --open-mode=append
+#SBATCH --signal=B:USR1@120
+set -uo pipefail
+
+usage="usage: sbatch --array=0-LAST evoring.sbatch RUN.toml DIR MACHINES [OPTION...]"
+run_file=${1:?$usage} folder=${2:?$usage} machines=${3:?$usage}
+shift 3
+
+# The default grace of 20 s fits within Slurm's default KillWait of 30 s.
+evoring launch "$run_file" --dir "$folder" --host "${EVORING_HOST:-$SLURMD_NODENAME}" --port 0 --http-port 0 \
+    --machine "${SLURM_ARRAY_TASK_ID:?$usage}" --machines "$machines" --exit-when-finished "$@" &
+launcher=$!
+
+# USR1 warns of the time limit, at which Slurm would end the task for good. TERM comes with a preemption, a
+# requeue or a cancellation, and Slurm itself decides what follows.
+requeue=false
+trap 'requeue=true; kill -TERM "$launcher"' USR1
+trap 'kill -TERM "$launcher"' TERM
+
+while kill -0 "$launcher" 2>/dev/null; do  # a signal interrupts `wait`
+    wait "$launcher"
+done
+wait "$launcher"
+code=$?
+
+if $requeue; then
+    scontrol requeue "${SLURM_ARRAY_JOB_ID}_${SLURM_ARRAY_TASK_ID}"
+fi
+exit "$code"

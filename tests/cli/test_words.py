@@ -1,0 +1,67 @@
+import json
+
+from msgspec.structs import replace
+
+from evoring.cli import words
+from evoring.cli.terminal import as_json, plain
+from evoring.model.search import StopRules
+from evoring.model.views import Entry, Member, Obstacle, Ranked, Status, TokenSighting
+
+HEALTHY = Status(
+    state="running",
+    peer=0,
+    peers=600,
+    up=600,
+    down=[],
+    not_done=list(range(600)),
+    retired=[],
+    evaluations=1_200_000,
+    failures=3,
+    evaluations_per_minute=40_000.0,
+    elapsed_s=1800.0,
+    remaining_s=90_000.0,
+    direction="maximize",
+    stop=StopRules(duration_s=91_800.0, target_fitness=0.0),
+    stop_reason=None,
+    copies=3,
+    missing_copies=0,
+    bar=0.1,
+    token=TokenSighting(1, 10, 7, 0.0),
+    best=Ranked("ab" * 16, 0.25),
+    obstacles=[],
+)
+
+
+def member(id, outcome):
+    return Member(id, None, True, False, False, 0, 0, outcome, None)
+
+
+def test_a_healthy_run_says_how_fast_it_goes_and_when_it_ends():
+    text = words.report(HEALTHY, [member(0, "resumed")], "link")
+    for phrase in ("Running, and healthy", "40,000 a minute", "in about 1 d 1 h", "a fitness of 0", "no peer lost"):
+        assert phrase in text
+
+
+def test_trouble_is_named_with_what_helps():
+    obstacle = Obstacle("no_majority", "too few peers vote", [], "start their ids")
+    status = replace(HEALTHY, up=595, down=[3, 4, 5, 9, 11], retired=[11], missing_copies=12, obstacles=[obstacle])
+    text = words.report(status, [member(1, "lost"), member(2, "recovered"), member(6, "recovered")], "link")
+    for phrase in ("needs attention", "down: 3-5,9;", "retired: 11", "12 are missing", "peer 1 lost", "peers 2,6 went"):
+        assert phrase in text
+    assert "too few peers vote\n  What helps: start their ids" in text
+    assert "healthy" not in words.headline(replace(status, obstacles=[]))
+
+
+def test_a_finishing_run_names_who_is_not_done_within_one_screen():
+    text = words.report(replace(HEALTHY, stop_reason="asked", not_done=list(range(0, 600, 2))), [], "link")
+    assert "once these peers are done: 0,2,4" in text
+    assert "(300 in all)" in text
+
+
+def test_users_text_cannot_command_the_terminal():
+    hostile = "\x1b[2J\x9b31m\r\x07\x7f\u202e[bold]é"
+    entry = Entry("ab" * 16, 1.0, {hostile: hostile}, {hostile: 1.0}, [], [0])
+    for shown in (plain(words.candidate(entry)), plain(hostile), as_json(entry)):
+        assert shown.replace("\n", "").isprintable()
+        assert "[bold]" in shown
+    assert json.loads(as_json(entry))["structure"] == {hostile: hostile}

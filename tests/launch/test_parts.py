@@ -1,0 +1,51 @@
+import socket
+from contextlib import ExitStack
+
+import pytest
+from hypothesis import given
+from hypothesis import strategies as st
+
+from evoring.launch.addresses import reserve
+from evoring.launch.share import even_share, parse_ids, spell_ids
+from evoring.launch.slot import Backoff
+from evoring.model.errors import InvalidInput
+
+
+@given(st.integers(1, 700), st.integers(1, 700))
+def test_even_shares_cover_every_id_once(a, b):
+    machines, peers = sorted((a, b))
+    shares = [even_share(machine, machines, peers) for machine in range(machines)]
+    assert [peer for share in shares for peer in share] == list(range(peers))
+    assert max(map(len, shares)) - min(map(len, shares)) <= 1
+
+
+@given(st.sets(st.integers(0, 40), min_size=1))
+def test_ids_are_read_as_they_are_spelled(ids):
+    assert parse_ids(spell_ids(list(ids)), 41, open_length=0) == sorted(ids)
+
+
+def test_an_open_range_takes_one_id_for_each_core_up_to_the_last():
+    assert parse_ids("8-", 600, open_length=4) == [8, 9, 10, 11]
+    assert parse_ids("598-", 600, open_length=4) == [598, 599]
+
+
+@pytest.mark.parametrize("text", ["", "a", "3-1", "600", "0-600", "-1", "1,,2", "600-", "9" * 5000])
+def test_wrong_ids_are_refused(text):
+    with pytest.raises(InvalidInput):
+        parse_ids(text, 600, open_length=4)
+
+
+def test_pauses_double_to_a_minute_and_are_forgotten_once_a_peer_has_settled():
+    backoff = Backoff()
+    assert [backoff.after(1.0) for _ in range(11)] == [0, 0.25, 0.5, 1, 2, 4, 8, 16, 32, 60, 60]
+    assert [backoff.after(100.0), backoff.after(1.0)] == [0, 0.25]
+
+
+def test_a_reserved_port_is_open_to_its_peer_and_is_left_once_another_has_it():
+    with ExitStack() as held:
+        port = reserve("127.0.0.1", 0, held)
+        with socket.socket() as intruder, pytest.raises(OSError, match="in use"):
+            intruder.bind(("127.0.0.1", port))
+        with socket.create_server(("127.0.0.1", port)):
+            assert reserve("127.0.0.1", port, held) != port
+        assert reserve("127.0.0.1", port, held) == port
