@@ -1,0 +1,86 @@
+"""Right answers, and progress after the faults."""
+
+import pytest
+
+from evoring.proving import history as h
+from evoring.proving.workload import weights_of
+from tests.proving.check.story import Story, key
+
+ID, OTHER = key(1), key(2)
+
+
+def archived():
+    story = Story()
+    story.archive(10, ID, (0, 1, 2))
+    story.archive(10, OTHER, (0, 1, 2), fitness=2.0)
+    return story
+
+
+def test_right_answers_pass():
+    story = archived()
+    story.call(20, 0, "get", [(ID, 1.0)], argument=ID, proof=ID)
+    story.call(20, 0, "weights", argument=ID, proof=h.digest(weights_of(bytes.fromhex(ID), 10)))
+    story.call(20, 0, "top", [(OTHER, 2.0), (ID, 1.0)])
+    assert story.outcome("answers") == "kept"
+
+
+@pytest.mark.parametrize(
+    ("time", "operation", "answer", "evidence"),
+    [
+        (20, "best", {"candidates": [(ID, 1.5)]}, "had given [1.0]"),
+        (20, "best", {"candidates": [(key(3), 1.0)]}, "had given []"),
+        (5, "best", {"candidates": [(ID, 1.0)]}, "had given []"),
+        (20, "best", {"candidates": [(ID, 1.0)], "proof": OTHER}, "with the structure of"),
+        (20, "get", {"candidates": [(ID, 1.0)], "argument": OTHER}, "answered get of"),
+        (20, "weights", {"argument": ID, "proof": h.digest(bytes(10))}, "never made"),
+        (20, "top", {"candidates": [(ID, 1.0), (OTHER, 2.0)]}, "not best first"),
+        (20, "islands", {"islands": (((ID, 1.0), (ID, 1.0)),)}, "1 of them distinct"),
+        (20, "submit", {"argument": ID, "status": 422}, "no evaluation of it did"),
+    ],
+)
+def test_wrong_answers_are_named(time, operation, answer, evidence):
+    story = archived()
+    story.call(time, 0, operation, **answer)
+    assert evidence in story.evidence("answers")
+
+
+def audited(holders=3):
+    story = archived()
+    story.add(h.Mark(30, "calm"))
+    story.audit(100, [(ID, 1.0), (OTHER, 2.0)])
+    for peer in range(7):
+        story.add(h.Holdings(102, peer, (ID, OTHER) if peer < holders else ()))
+    return story
+
+
+def test_copies_must_be_restored():
+    assert audited().outcome("progress") == "kept"
+    assert "3 copies are due" in audited(holders=2).evidence("progress")
+
+
+@pytest.mark.parametrize(("until", "outcome"), [(44, "kept"), (60, "breached")])
+def test_a_second_token_must_go(until, outcome):
+    story = audited()
+    story.pulses(2, 90, 0, generation=2)
+    story.pulses(21, until, 1, generation=1)
+    assert story.outcome("progress") == outcome
+
+
+@pytest.mark.parametrize(("down", "outcome"), [((), "breached"), ((3, 4, 5, 6), "kept")])
+def test_a_refusal_is_right_only_without_a_majority(down, outcome):
+    story = audited()
+    story.kill(20, *down)
+    story.call(101, 0, "best", status=503)
+    assert story.outcome("progress") == outcome
+
+
+def test_the_final_best_is_the_archives():
+    story = audited()
+    story.call(101, 0, "best", [(ID, 1.0)])
+    assert "the archive lists 2.0" in story.evidence("progress")
+
+
+def test_a_peer_may_not_fail_by_itself():
+    story = archived()
+    story.add(h.Exit(20, 3, story.pid[3], "exited", "KeyError: 7"))
+    assert "KeyError: 7" in story.evidence("progress")

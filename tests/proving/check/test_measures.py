@@ -1,0 +1,129 @@
+"""Measures of histories whose figures can be worked out on paper."""
+
+import pytest
+from rich.console import Console
+
+from evoring.proving import history as h
+from evoring.proving.check import check
+from evoring.proving.check.tables import measure_table, rows, verdict_table
+from tests.proving.check.story import Story, key
+
+
+def crash_and_copy(**setup):
+    """Peer 1 is up for 90 of the 100 s. It loses 2 s to the rollback and 2 s to its launch."""
+    story = Story(2, **setup)
+    story.work(0, 100, 0)
+    life = story.work(0, 40, 1)
+    story.wipe(40, 1, down_s=10)
+    story.report(52, 1, "recovered", {life: 38})
+    story.work(52, 100, 1)
+    return story, life
+
+
+def test_goodput_counts_from_the_launch_and_leaves_out_what_was_rolled_back():
+    measures = crash_and_copy()[0].measure(0, 100)
+    assert measures.goodput.share == pytest.approx(186 / 190)
+    assert (measures.goodput.rolled_back_share, measures.goodput.idle_share) == pytest.approx((2 / 190, 2 / 190))
+    assert measures.goodput.kept_per_minute == pytest.approx(186 * 0.6)
+    assert measures.recovery.work_lost_from_copy_s.worst == 2
+    assert measures.recovery.launch_from_copy_s.worst == 2
+    assert measures.recovery.launch_own_disk_s is None
+
+
+def test_a_later_report_corrects_an_earlier_one():
+    story, life = crash_and_copy()
+    story.report(60, 1, "recovered", {life: 40})
+    assert story.measure(0, 100).goodput.share == pytest.approx(188 / 190)
+
+
+def test_an_evaluation_across_the_windows_edge_counts_in_part():
+    story = Story(1)
+    story.work(0, 10, 0)
+    assert story.measure(0.5, 9.25).goodput.share == pytest.approx(1)
+
+
+def test_a_repeat_is_waste_unless_the_first_result_was_rolled_back():
+    story = Story(2)
+    story.evaluate(1, 0, key(1))
+    story.evaluate(2, 0, key(2))
+    life = story.pid[0]
+    story.wipe(3, 0, down_s=0)
+    story.report(4, 0, "recovered", {life: 1})
+    story.evaluate(5, 1, key(1))
+    story.evaluate(6, 1, key(2))
+    story.add(h.Mark(4.5, "mass_rejoin"))
+    work = story.measure(0, 10).goodput
+    assert (work.twice, work.evaluations, work.twice_share_in_mass_rejoin) == (1, 4, 0.5)
+    assert (work.share, work.share_with_repeats) == pytest.approx((2 / 20, 3 / 20))
+
+
+@pytest.mark.parametrize(
+    ("bred_at", "rival_dies_at", "counts"), [(10, None, (1, 0)), (95, None, (0, 0)), (30, 31, (0, 1)), (30, 6, (1, 0))]
+)
+def test_dropped_children(bred_at, rival_dies_at, counts):
+    story = Story(2)
+    story.work(0, 100, 0)
+    story.add(h.Child(bred_at, 0, story.pid[0], key(1)))
+    if rival_dies_at:
+        story.add(h.Child(rival_dies_at - 1, 1, story.pid[1], key(1)))
+        story.kill(rival_dies_at, 1)
+    work = story.measure(0, 100).goodput
+    assert (work.dropped, work.forgone) == counts
+
+
+def test_copies_are_restored_when_the_last_segment_is():
+    story = Story()
+    order = story.order
+    story.kill(10, order[2])
+    story.event(13, order[0], "supplied", segment=0, holder=order[3], entries=5)
+    story.event(14, order[1], "supplied", segment=1, holder=order[4], entries=5)
+    story.event(15, order[3], "supplied", segment=2, holder=order[4], entries=5)
+    assert story.measure(0, 100).recovery.copies_never_confirmed == 1
+    story.event(16, order[3], "supplied", segment=2, holder=order[5], entries=5)
+    assert story.measure(0, 100).recovery.copies_restored_s.worst == 6
+
+
+def test_the_token_and_the_finish_are_timed():
+    story = Story(2)
+    story.pulses(2, 10, 0)
+    story.event(17, 1, "token_replaced", generation=2)
+    for time, peer in ((20, 0), (25, 1)):
+        story.event(time, peer, "done")
+        story.event(time + 8, peer, "finished", declared=peer == 0)
+    recovery = story.measure(0, 100).recovery
+    assert (recovery.token_replaced_s.worst, recovery.finish_s) == (7, 8)
+
+
+def test_service_is_measured_at_live_peers_of_the_majority():
+    story = Story()
+    story.kill(5, 1)
+    story.cut_off(5, 50, 2)
+    for peer, status in ((0, 200), (1, 0), (2, 503), (3, 503), (4, 404), (5, 200)):
+        story.call(10, peer, "get", status=status, took_s=peer + 1)
+    service = story.measure(0, 100).service["get"]
+    assert (service.calls, service.answered_share, service.latency_s.p50, service.latency_s.p99) == (4, 0.75, 4, 6)
+
+
+@pytest.mark.parametrize(("cost", "cpu_s"), [("burnt", 20.04), ("slept", 0.04)])
+def test_the_rings_own_cpu_and_bytes(cost, cpu_s):
+    story = Story(1, cost=cost)
+    story.work(0, 40, 0)
+    story.add(h.Usage(10, 0, story.pid[0], 100, 5, sent_bytes={"deltas": 1000}))
+    story.add(h.Usage(30, 0, story.pid[0], 100 + cpu_s, 7, sent_bytes={"deltas": 3000, "repair": 400}))
+    used = story.measure(5, 35).resources
+    assert used.cpu_per_evaluation_s == pytest.approx(0.002)
+    assert (used.sent_bytes_per_s, used.memory_bytes) == ({"deltas": 100, "repair": 20}, 7)
+
+
+@pytest.mark.parametrize(("name", "outcome"), [("kestrel", "missed"), ("kestrel-fast", "met"), ("mine", "")])
+def test_targets_follow_the_scenario(name, outcome):
+    assert rows(crash_and_copy(name=name)[0].measure(0, 100))[0].outcome == outcome
+
+
+def test_tables_print_text_as_text():
+    story, _ = crash_and_copy(name="[red]x")
+    story.add(h.NotApplied(1, "[/bold]", "why"))
+    console = Console(width=200)
+    with console.capture() as capture:
+        console.print(verdict_table(check(story.history)), measure_table(story.measure(0, 100)))
+    assert all(text in capture.get() for text in ("[red]x", "cost simulated", "97.89 %", "[/bold]", "not exercised"))

@@ -1,0 +1,95 @@
+"""P2. Peer 0 works until it is killed at 60 s, and is launched again at 70 s."""
+
+import pytest
+
+from tests.proving.check.story import Story, key
+
+
+def restart(disk, outcome, kept, state_time=None):
+    story = Story()
+    life = story.work(0, 60, 0)
+    story.kill(60.5, 0)
+    story.launch(70, 0, disk, 20 if disk == "old" else None)
+    story.report(72, 0, outcome, {life: kept} if kept else {}, state_time)
+    return story
+
+
+@pytest.mark.parametrize(("disk", "outcome"), [("intact", "resumed"), ("empty", "recovered"), ("old", "resumed")])
+@pytest.mark.parametrize(("kept", "verdict"), [(45, "kept"), (44, "breached")])
+def test_fifteen_seconds_is_the_edge(disk, outcome, kept, verdict):
+    assert restart(disk, outcome, kept).outcome("P2") == verdict
+
+
+def test_an_intact_disk_must_be_fresh_even_if_nobody_can_be_reached():
+    story = restart("intact", "recovered", 20)
+    story.cut_off(1, 100, 0)
+    assert "its own disk" in story.evidence("P2")
+
+
+def test_a_pause_before_the_crash_does_not_age_the_state():
+    story = restart("intact", "resumed", 30)
+    story.fault(32, 59, "pause", peers=(0,))
+    assert story.outcome("P2") == "kept"
+
+
+@pytest.mark.parametrize(("outcome", "kept"), [("lost", 0), ("recovered", 20)])
+@pytest.mark.parametrize(("holders_wiped", "verdict"), [(2, "breached"), (3, "kept")])
+def test_a_loss_is_a_breach_while_one_fresh_copy_is_in_reach(outcome, kept, holders_wiped, verdict):
+    story = restart("empty", outcome, kept)
+    story.wipe(60.5, *story.order[1 : 1 + holders_wiped])
+    assert story.outcome("P2") == verdict
+
+
+def test_work_done_while_cut_off_may_be_lost_if_the_peer_says_so():
+    story = restart("empty", "recovered", 20, state_time=20)
+    story.cut_off(20, 65, 0)
+    assert story.outcome("P2") == "kept"
+
+
+def test_a_statement_of_loss_may_not_understate_it():
+    story = restart("empty", "recovered", 20, state_time=58)
+    story.cut_off(20, 65, 0)
+    assert "understated" in story.evidence("P2")
+
+
+@pytest.mark.parametrize(("cut_from", "verdict"), [(20, "kept"), (45, "breached")])
+def test_an_old_disk_passes_for_current_only_if_nobody_heard_of_newer_work(cut_from, verdict):
+    story = restart("old", "resumed", 20)
+    story.cut_off(cut_from, 62, 0)
+    assert story.outcome("P2") == verdict
+
+
+def test_starting_over_is_a_breach_whoever_can_be_reached():
+    story = restart("empty", "new", 0)
+    story.cut_off(1, 100, 0)
+    assert "started over" in story.evidence("P2")
+
+
+def test_a_loss_that_was_reported_is_not_held_against_the_next_restart():
+    story = restart("empty", "lost", 0)
+    story.cut_off(1, 80, 0)
+    life = story.work(72, 120, 0)
+    story.kill(120.5, 0)
+    story.launch(121, 0)
+    story.report(122, 0, "resumed", {life: 48})
+    assert story.outcome("P2") == "kept"
+
+
+def test_the_report_comes_before_the_first_evaluation():
+    story = restart("intact", "resumed", 60)
+    story.evaluate(71.5, 0)
+    assert "before it reported" in story.evidence("P2")
+
+
+@pytest.mark.parametrize(("members", "verdict"), [((1, 2), "kept"), ((2, 3), "breached"), ((1,), "breached")])
+def test_what_a_report_claims_must_be_in_the_islands(members, verdict):
+    story = Story(population=2)
+    fitness = {1: 3.0, 2: 2.0, 3: 1.0}
+    for n in fitness:
+        story.evaluate(5 + n, 0, key(n), fitness[n])
+    life = story.pid[0]
+    story.kill(10, 0)
+    story.launch(11, 0)
+    story.report(12, 0, "resumed", {life: 3})
+    story.call(20, 0, "islands", islands=(tuple((key(n), fitness[n]) for n in members),))
+    assert story.outcome("P2") == verdict
