@@ -34,9 +34,16 @@ command("best", "archive:best", "Show the best candidate.")
 command("top", "archive:top", "List the best candidates.")
 command("get", "archive:get", "Show one candidate, or save its weights.")
 command("submit", "archive:submit", "Have a structure of your own evaluated and archived.")
+command("export", "export:export", "Write the best candidates and the archive's table.")
+command("predict", "predict:predict", "Apply an exported pitch network to a flight log.")
+command("try", "trial:trial", "Try a problem: its cost, size, errors, and whether results repeat.")
+command("data", "data:app", "Check flight logs, or generate some.")
 command("stop", "control:stop", "Ask every peer to finish up.")
 command("stop-rules", "control:stop_rules", "Show or change the stop rules of the whole ring.")
 command("retire", "control:retire", "Give up on a peer that will never return.")
+command("simulate", "simulate:simulate", "Run fault scenarios on the real peer code in virtual time.")
+command("drill", "drill:app", "Test the promises on real processes, under the faults of a scenario.")
+command("bench", "drill:bench", "Measure the goodput of a local ring under crashes.")
 
 
 def main() -> None:

@@ -1,9 +1,14 @@
 """Says in the terms of a history what a scenario set up and inflicted."""
 
+from collections import Counter
+from collections.abc import Iterable
+
 from evoring.proving import history
 from evoring.proving.faults import BadNetwork, ClockJump, FullDisk, Partition, Pause, SlowDisk, SlowPeer
 from evoring.proving.scenario import Scenario
 from evoring.proving.schedule import Action, Peers, severed
+
+MASS_REJOIN_PEERS = 10
 
 
 def setup(scenario: Scenario, cost: history.Cost, skew_s: float = 0.0) -> history.Setup:
@@ -13,11 +18,21 @@ def setup(scenario: Scenario, cost: history.Cost, skew_s: float = 0.0) -> histor
         cost=cost,
         weights_bytes=scenario.workload.weights_bytes,
         copies=scenario.search.archive.copies,
+        archive_size=scenario.search.archive.size,
         direction=scenario.search.problem.direction,
         population=scenario.search.islands.population,
         skew_s=skew_s,
         aged=scenario.ring.aged_archive_mb > 0,
     )
+
+
+def mass_rejoin_s(scenario: Scenario, actions: Iterable[Action]) -> float | None:
+    """When the most peers are launched together, if that is many. The heal does not count."""
+    launched: Counter[float] = Counter()
+    for action in actions:
+        if action.launches and isinstance(action.victims, tuple) and action.at_s < scenario.duration_s:
+            launched[action.at_s] += len(action.victims)
+    return next((at_s for at_s, peers in launched.most_common(1) if peers >= MASS_REJOIN_PEERS), None)
 
 
 def condition(action: Action, victims: Peers, peers: int, now: float) -> history.Fault | history.Lifted | None:

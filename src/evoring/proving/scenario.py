@@ -7,9 +7,10 @@ heals, the ring gets `settle_s` to repair itself, the operator stops it, and an 
 from difflib import get_close_matches
 from importlib import resources
 from pathlib import Path
-from typing import Annotated, Literal
+from typing import Annotated, Any, Literal
 
-from msgspec import Meta, field
+import tomli_w
+from msgspec import Meta, field, to_builtins
 from msgspec.structs import replace
 
 from evoring.model import limits
@@ -62,7 +63,7 @@ class Scenario(Section, frozen=True):
     version: Literal[1] = 1
     name: str = ""
     description: str = ""
-    seed: Annotated[int, Meta(ge=0, lt=2**63)] = 0
+    seed: Annotated[int, Meta(ge=0, le=2**62)] = 0
     warm_up: Time | Literal["full"] = 0.0  # seconds, or long enough to fill the islands
     duration_s: Span = 30.0
     settle_s: Time = 25.0
@@ -100,6 +101,16 @@ class Scenario(Section, frozen=True):
 
 def shipped_names() -> list[str]:
     return sorted(entry.name.removesuffix(".toml") for entry in SHIPPED.iterdir() if entry.name.endswith(".toml"))
+
+
+def as_toml(scenario: Scenario) -> str:
+    """A file that gives this very scenario, with only what differs from the defaults."""
+
+    def changed(table: dict[str, Any], defaults: dict[str, Any]) -> dict[str, Any]:
+        differing = {key: value for key, value in table.items() if value != defaults.get(key)}
+        return {k: changed(v, defaults.get(k, {})) if isinstance(v, dict) else v for k, v in differing.items()}
+
+    return tomli_w.dumps(changed(to_builtins(scenario), to_builtins(Scenario())))
 
 
 def load(file_or_name: str | Path) -> Scenario:

@@ -1,0 +1,204 @@
+"""The simulated disk: the peer's real storage code on an in-memory SQLite database.
+
+A `Medium` outlives processes. What is committed in it counts as synced. The `Disk` of a process runs its work in
+order and keeps the transaction open for as long as a sync would take, so a crash finds work that is not yet safe.
+"""
+
+import asyncio
+import contextlib
+import sqlite3
+from collections import deque
+from collections.abc import Callable
+from dataclasses import dataclass, field
+from random import Random
+from typing import Any, TypeVar
+
+from evoring.model.record import Record
+from evoring.peer.ports import DiskDamaged, DiskError
+from evoring.peer.storage.errors import translate
+from evoring.proving.sim.loop import Event, Loop
+
+T = TypeVar("T")
+Work = Callable[[sqlite3.Connection], Any]
+
+HAND_OVER_S = 0.0001  # to the disk's thread and back
+PAGE_BYTES = 4096
+JOURNAL_MODE_BYTES = slice(18, 20)
+
+
+def _connect(image: bytes = b"") -> sqlite3.Connection:
+    connection = sqlite3.connect(":memory:", isolation_level=None)
+    if image:
+        connection.deserialize(image)
+    return connection
+
+
+class Medium:
+    """One peer's data folder: the database, and the evaluator's unsynced spool."""
+
+    def __init__(self, image: bytes = b"") -> None:
+        self.connection = _connect(image)
+        self.spool: list[Record] = []
+
+    def image(self) -> bytes:
+        """The database as a file. With a transaction open, as it will be once that is synced."""
+        try:
+            return self.connection.serialize()
+        except (sqlite3.DatabaseError, UnicodeDecodeError):  # it has no pages yet, or no readable header
+            return b""
+
+    def damage(self, rng: Random) -> None:
+        """Harm the database in one of the ways that files come to harm."""
+        image = bytearray(self.image())
+        if len(image) < PAGE_BYTES:
+            return
+        how = rng.choice(("flipped bits", "flipped bits", "a zeroed page", "cut short", "garbled header"))
+        page = rng.randrange(len(image) // PAGE_BYTES) * PAGE_BYTES
+        if how == "flipped bits":
+            for _ in range(rng.choice((1, 3, 30))):
+                image[rng.randrange(len(image))] ^= 1 << rng.randrange(8)
+        elif how == "a zeroed page":
+            image[page : page + PAGE_BYTES] = bytes(PAGE_BYTES)
+        elif how == "cut short":
+            del image[page + rng.choice((0, 1000)) :]
+        else:
+            image[:100] = rng.randbytes(100)
+        if image:
+            image[JOURNAL_MODE_BYTES] = b"\x01\x01"  # only real files have journals; the real disk checks these
+        self.connection.close()
+        self.connection = _connect(bytes(image))
+
+
+@dataclass
+class Health:
+    """The faults that a machine's disk is under. Each list has one item for each fault."""
+
+    sync_s: float
+    slow_s: list[float] = field(default_factory=list)
+    full: int = 0
+
+
+class Disk:
+    """The Disk port of one process."""
+
+    def __init__(self, medium: Medium, health: Health, loop: Loop, rng: Random) -> None:
+        self._medium = medium
+        self._health = health
+        self._loop = loop
+        self._random = rng.random
+        self._queue: deque[tuple[Work, bool, asyncio.Future[Any]]] = deque()
+        self._due = float("inf")
+        self._timer: Event | None = None
+        self._busy = False
+        self._cut = False
+
+    def read(self, work: Callable[[sqlite3.Connection], T]) -> asyncio.Future[T]:
+        return self._enqueue(work, False, 0.0)
+
+    def write(self, work: Callable[[sqlite3.Connection], T], *, patience_s: float = 0.0) -> asyncio.Future[T]:
+        return self._enqueue(work, True, patience_s)
+
+    async def rebuild(self, salvage: Callable[[sqlite3.Connection, sqlite3.Connection], None]) -> None:
+        def replace(old: sqlite3.Connection) -> None:
+            self._check_space()
+            new = _connect()
+            new.execute("BEGIN")
+            salvage(old, new)
+            new.execute("COMMIT")
+            self._medium.connection = new
+            old.close()
+
+        await self.read(replace)
+
+    def cut(self, *, keep_unsynced: bool) -> None:
+        """The process has died. A transaction that was being synced is there afterwards, or it is not."""
+        self._cut = True
+        self._queue.clear()
+        if self._medium.connection.in_transaction:
+            with contextlib.suppress(sqlite3.Error):
+                self._medium.connection.execute("COMMIT" if keep_unsynced else "ROLLBACK")
+
+    def _enqueue(self, work: Work, writes: bool, patience_s: float) -> asyncio.Future[Any]:
+        future = self._loop.create_future()
+        if not self._cut:
+            self._queue.append((work, writes, future))
+            if (due := self._loop.clock.now + patience_s + HAND_OVER_S) < self._due:
+                self._due = due
+                self._arm()
+        return future
+
+    def _arm(self) -> None:
+        if self._queue and not self._busy:
+            if self._timer is not None:
+                self._timer.cancel()
+            self._timer = self._loop.call_later(self._due - self._loop.clock.now, self._work)
+
+    def _work(self) -> None:
+        """Serve the reads at the head of the queue, and begin one transaction for the writes behind them."""
+        queue, self._timer = self._queue, None
+        while queue and not queue[0][1]:
+            work, _, future = queue.popleft()
+            _settle(future, self._attempt(work))
+        batch = []
+        while queue and queue[0][1]:
+            batch.append(queue.popleft())
+        if not queue:
+            self._due = float("inf")
+        if batch:
+            self._busy = True
+            outcomes = [(future, self._attempt(self._write, work)) for work, _, future in batch]
+            sync_s = max([self._health.sync_s, *self._health.slow_s]) * (0.5 + self._random())
+            self._loop.call_later(sync_s, self._synced, outcomes)
+
+    def _write(self, connection: sqlite3.Connection, work: Work) -> object:
+        self._check_space()
+        if not connection.in_transaction:
+            connection.execute("BEGIN")
+        connection.execute("SAVEPOINT work")
+        try:
+            return work(connection)
+        except BaseException:
+            if connection.in_transaction:
+                connection.execute("ROLLBACK TO work")
+            raise
+        finally:
+            if connection.in_transaction:
+                connection.execute("RELEASE work")
+
+    def _synced(self, outcomes: list[tuple[asyncio.Future[Any], tuple[object, Exception | None]]]) -> None:
+        connection = self._medium.connection
+        commit = self._attempt(_commit)
+        if connection.in_transaction:
+            connection.execute("ROLLBACK")
+        for future, outcome in outcomes:
+            _settle(future, commit if commit[1] and not outcome[1] else outcome)
+        self._busy = False
+        self._arm()
+
+    def _check_space(self) -> None:
+        if self._health.full:
+            raise DiskError("database or disk is full")
+
+    def _attempt(self, work: Callable[..., object], *args: object) -> tuple[object, Exception | None]:
+        try:
+            return work(self._medium.connection, *args), None
+        except sqlite3.Error as error:
+            return None, translate(error)
+        except UnicodeDecodeError as error:  # SQLite's complaint quotes a damaged schema
+            return None, DiskDamaged(str(error))
+        except Exception as error:
+            return None, error
+
+
+def _commit(connection: sqlite3.Connection) -> None:
+    connection.execute("COMMIT")  # fails if SQLite has already rolled back after an error
+
+
+def _settle(future: asyncio.Future[Any], outcome: tuple[object, Exception | None]) -> None:
+    value, error = outcome
+    if future.cancelled():
+        return
+    if error is None:
+        future.set_result(value)
+    else:
+        future.set_exception(error)

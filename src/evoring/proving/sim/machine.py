@@ -1,0 +1,113 @@
+"""The place of one peer id: its disk, its address, the faults that it is under, and the process that runs there."""
+
+import asyncio
+from collections.abc import Sequence
+from typing import Any
+
+from evoring.peer.ports import PeerStopped
+from evoring.proving import history
+from evoring.proving.faults import Crash
+from evoring.proving.sim.disk import Health, Medium
+from evoring.proving.sim.process import Process
+from evoring.proving.sim.stage import Stage
+
+GRACE_S = 10.0
+UNREACHABLE_AFTER_S = 1.0  # a client's connection to a machine without power
+
+
+class Machine:
+    def __init__(self, stage: Stage, id: int) -> None:
+        self.id = id
+        self.host = f"host{stage.scenario.ring.host_of(id)}"
+        self.health = Health(stage.scenario.machines.sync_s)
+        self.medium = Medium()
+        self.processes: list[Process] = []  # two while a twin is alive, the newer last
+        self.clock_error_s = 0.0
+        self.pauses = 0
+        self.backups: dict[int, tuple[float, bytes]] = {}  # by episode: when the disk was copied, and the copy
+        self._stage = stage
+        self._rng = stage.rng(f"machine/{id}")
+        self._addresses = 0
+        self._powered = True
+        self._terminating = False
+        self.address = self.new_address()
+
+    def wall_clock(self) -> float:
+        return self._stage.now() + self.clock_error_s
+
+    def new_address(self) -> str:
+        self._addresses += 1
+        return f"10.{self.id // 256}.{self.id % 256}.{self._addresses}:7000"
+
+    def launch(self, join: Sequence[str], disk: history.DiskState, copied_at: float | None = None) -> None:
+        self._powered = True
+        self._spawn(self.medium, self.address, join, disk, copied_at)
+
+    def relaunch(self, crash: Crash, episode: int, join: Sequence[str]) -> None:
+        copied_at = None
+        if crash.disk == "empty":
+            self.medium = Medium()
+        elif crash.disk == "old":
+            copied_at, image = self.backups.pop(episode)
+            self.medium = Medium(image)
+        elif crash.disk == "damaged":
+            self.medium.damage(self._rng)
+        self.launch(join, "intact" if crash.disk == "full" else crash.disk, copied_at)
+
+    def start_twin(self, join: Sequence[str]) -> None:
+        if len(self.processes) == 1 and not self._terminating:
+            self._spawn(Medium(), self.new_address(), [self.address, *join], "empty", None)
+
+    def _spawn(
+        self, medium: Medium, address: str, join: Sequence[str], disk: history.DiskState, copied_at: float | None
+    ) -> None:
+        process = Process(self._stage, self, medium, address, join)
+        process.loop.pauses = self.pauses
+        self.processes.append(process)
+        self._stage.history.add(history.Launch(self._stage.now(), self.id, process.pid, disk, copied_at, self.host))
+
+    def take_down(self, how: history.Ending) -> None:
+        """Ends a twin too. The next launch finds the disk of the older process."""
+        for process in reversed(self.processes.copy()):
+            self._end(process, how)
+        self._powered = how != "power_loss"
+        self._terminating = False
+
+    def terminate(self) -> None:
+        self._terminating = True
+        for process in self.processes.copy():
+            self._stage.loop.call_later(GRACE_S, self._end, process, "kill")
+            process.shut_down()
+
+    def ended(self, process: Process, error: PeerStopped | None) -> None:
+        """A process has ended by itself. Only SIGTERM or a live twin gives it a reason to."""
+        if process not in self.processes:
+            return
+        if not self._terminating and (error is None or len(self.processes) == 1):
+            self._stage.fail(f"peer {self.id}", error or RuntimeError("Peer.run() returned unasked"))
+        self._end(process, "exited" if error else "term", str(error or ""))
+
+    def _end(self, process: Process, how: history.Ending, error: str = "") -> None:
+        if process in self.processes:
+            self.processes.remove(process)
+            process.end(power_loss=how == "power_loss")
+            self._stage.history.add(history.Exit(self._stage.now(), self.id, process.pid, how, error))
+        if self.processes:
+            self.medium, self.address = self.processes[0].medium, self.processes[0].address
+
+    def pause(self) -> None:
+        self.pauses += 1
+        for process in self.processes:
+            process.loop.pause()
+
+    def resume(self) -> None:
+        self.pauses -= 1
+        for process in self.processes:
+            process.loop.resume()
+
+    async def request(self, operation: history.Operation, argument: Any) -> object:
+        if self.processes:
+            return await self.processes[0].request(operation, argument)
+        if not self._powered:
+            await asyncio.sleep(UNREACHABLE_AFTER_S)
+        raise ConnectionRefusedError("the peer is down")

@@ -1,0 +1,139 @@
+"""The simulated network.
+
+A datagram takes its latency and may be lost, repeated or overtaken. A larger payload goes by stream: it queues for
+the sender's bandwidth, and loss makes it late instead of losing it. A stream needs its link in both directions.
+Across a cut it is sent again for a while, so a short partition ends in a burst of stale messages.
+"""
+
+from collections.abc import Callable
+from random import Random
+
+from evoring.peer.ports import DATAGRAM_PAYLOAD_BYTES
+from evoring.proving.faults import BadNetwork
+from evoring.proving.scenario import Machines
+from evoring.proving.sim.loop import Clock, Loop
+
+RETRANSMIT_S = 0.2
+STREAM_GIVES_UP_S = 10.0
+STREAM_IDLE_S = 60.0  # then the dialer closes it, and would not hear of a death
+PAUSED_BUFFER = 256  # datagrams that a socket holds for a process that is not reading
+
+Tap = Callable[[float, int, int | None, bytes, str], None]
+"""Sees every payload: time, sender, receiver (None if nobody has the address), payload, and its fate."""
+
+
+class Network:
+    def __init__(self, clock: Clock, machines: Machines, peers: int, rng: Random, tap: Tap | None = None) -> None:
+        self.clock = clock
+        self.machines = machines
+        self.random = rng.random
+        self.tap = tap
+        self.sockets: dict[str, Socket] = {}  # the latest at each address, open or not
+        self.cuts: list[list[frozenset[int]]] = [[] for _ in range(peers)]  # by sender: whom it cannot reach
+        self.conditions: list[list[BadNetwork]] = [[] for _ in range(peers)]
+
+    def is_cut(self, sender: int, receiver: int) -> bool:
+        return any(receiver in cut for cut in self.cuts[sender])
+
+    def latency_s(self) -> float:
+        return self.machines.latency_s + self.machines.jitter_s * self.random()
+
+
+class Socket:
+    """The Network port of one process."""
+
+    def __init__(self, network: Network, loop: Loop, peer: int, address: str, host: str) -> None:
+        self.address = address
+        self.host = host
+        self.peer = peer
+        self.open = True
+        self.refuses = False  # the process is gone but its machine answers
+        self._network = network
+        self._loop = loop
+        self._receive: Callable[[bytes], None] = _ignore
+        self._hung_up: Callable[[str], None] = _ignore
+        self._dialers: dict[Socket, float] = {}  # when the last stream payload from each arrives
+        self._link_free_at = 0.0
+        network.sockets[address] = self
+
+    def attach(self, receive: Callable[[bytes], None], hung_up: Callable[[str], None]) -> None:
+        self._receive, self._hung_up = receive, hung_up
+
+    def send(self, address: str, payload: bytes) -> None:
+        if not self.open:
+            return
+        network = self._network
+        target = network.sockets.get(address)
+        if len(payload) > DATAGRAM_PAYLOAD_BYTES:
+            fate = self._stream(target, payload, network.clock.now + STREAM_GIVES_UP_S)
+        elif target is None or not target.open:
+            fate = "nobody there"
+        elif network.cuts[self.peer] and network.is_cut(self.peer, target.peer):
+            fate = "cut"
+        else:
+            fate = self._datagram(target, payload)
+        if network.tap:
+            network.tap(network.clock.now, self.peer, target.peer if target else None, payload, fate)
+
+    def _datagram(self, target: "Socket", payload: bytes) -> str:
+        network = self._network
+        at = network.clock.now + network.latency_s()
+        if target._loop.pauses and len(target._loop.held) > PAUSED_BUFFER:
+            return "buffer full"
+        for bad in network.conditions[self.peer]:
+            if network.random() < bad.loss:
+                return "lost"
+            at += bad.delay_s + bad.jitter_s * network.random()
+            if network.random() < bad.duplicate:
+                network.clock.post(at + bad.reorder_s * network.random(), target._loop, target._receive, payload)
+            if network.random() < bad.reorder:
+                at += bad.reorder_s * network.random()
+        network.clock.post(at, target._loop, target._receive, payload)
+        return "datagram"
+
+    def _stream(self, target: "Socket | None", payload: bytes, give_up_at: float) -> str:
+        network, now = self._network, self._network.clock.now
+        if target is None or not self.open:
+            return "nobody there"
+        if not self._reaches(target):
+            if target.open and now + 1.0 < give_up_at:
+                network.clock.post(now + 1.0, self._loop, self._stream, target, payload, give_up_at)
+            return "cut"
+        if not target.open:
+            if target.refuses:
+                network.clock.post(now + 2 * network.latency_s(), self._loop, self._hung_up, target.address)
+            return "nobody there"
+        self._link_free_at = max(self._link_free_at, now) + len(payload) / (1e6 * network.machines.bandwidth_mb_s)
+        at = self._link_free_at + network.latency_s()
+        for bad in network.conditions[self.peer]:
+            at += bad.delay_s + bad.jitter_s * network.random()
+            backoff_s = RETRANSMIT_S
+            while network.random() < bad.loss:
+                at += backoff_s
+                backoff_s *= 2
+                if at > give_up_at:
+                    return "lost"
+        at = target._dialers[self] = max(at, target._dialers.get(self, 0.0))
+        network.clock.post(at, target._loop, target._take_stream, self, payload)
+        return "stream"
+
+    def _take_stream(self, sender: "Socket", payload: bytes) -> None:
+        if sender.open or self._network.random() < 0.5:  # it may not have left the sender's buffers in time
+            self._receive(payload)
+
+    def _reaches(self, other: "Socket") -> bool:
+        return not (self._network.is_cut(self.peer, other.peer) or self._network.is_cut(other.peer, self.peer))
+
+    def close(self, *, silently: bool) -> None:
+        """The kernel of a dead process closes its connections. A machine without power says nothing."""
+        self.open, self.refuses = False, not silently
+        network, now = self._network, self._network.clock.now
+        for other, last_used in () if silently else self._dialers.items():
+            if other.open and now - last_used < STREAM_IDLE_S and not network.is_cut(self.peer, other.peer):
+                network.clock.post(now + network.latency_s(), other._loop, other._hung_up, self.address)
+        self._dialers = {}
+        self._receive = self._hung_up = _ignore
+
+
+def _ignore(_: object) -> None:
+    pass

@@ -1,0 +1,155 @@
+"""Applies the actions of a schedule to simulated machines, and records them."""
+
+import asyncio
+from collections.abc import Coroutine, Sequence
+from typing import Any
+
+from evoring.model.errors import Conflict
+from evoring.proving import describe, faults, history
+from evoring.proving.clients import Clients
+from evoring.proving.schedule import Action, Cast, Peers, severed
+from evoring.proving.sim.disk import Medium
+from evoring.proving.sim.machine import Machine
+from evoring.proving.sim.stage import Stage
+
+JOIN_SEEDS = 3
+OPERATOR_PATIENCE_S = 60.0
+
+
+class Saboteur:
+    def __init__(self, stage: Stage, machines: Sequence[Machine], clients: Clients) -> None:
+        self.cast = Cast(len(machines))
+        self.heal_at = float("inf")
+        self._stage = stage
+        self._machines = machines
+        self._clients = clients
+        self._rng = stage.rng("saboteur")
+        self._starvers: dict[int, asyncio.Task[None]] = {}  # by episode
+        self._lost_disks: set[int] = set()
+
+    def join_list(self) -> list[str]:
+        """What an operator would pass: the first few peers, and two that are up."""
+        up = [machine for machine in self._machines if machine.processes]
+        chosen = [*self._machines[:JOIN_SEEDS], *self._rng.sample(up, min(2, len(up)))]
+        return list(dict.fromkeys(machine.address for machine in chosen))
+
+    def apply(self, action: Action) -> None:
+        stage = self._stage
+        victims = self.cast.hit(action, self._answer(action))
+        if action.phase == "prepare":
+            for peer in victims:
+                self._machines[peer].backups[action.episode] = (stage.now(), self._machines[peer].medium.image())
+            return
+        if item := describe.condition(action, victims, len(self._machines), stage.now()):
+            stage.history.add(item)
+        match action.fault:
+            case faults.Stop():
+                stage.loop.create_task(self._stop())
+            case faults.Retire():
+                for peer in victims:
+                    self._retire(peer)
+            case faults.Partition():
+                self._partition(action.fault, victims, action.phase == "begin")
+            case faults.SlowPeer() if action.phase == "begin":
+                self._starvers[action.episode] = asyncio.create_task(self._starve(action.fault, victims))
+            case faults.SlowPeer():
+                self._starvers.pop(action.episode).cancel()
+            case faults.Crash() if action.launches:
+                self._relaunch(action.fault, action.episode, victims)
+            case _:
+                for peer in victims:
+                    self._afflict(self._machines[peer], action.fault, action.phase == "begin")
+
+    def _answer(self, action: Action) -> Sequence[int]:
+        question = self.cast.question(action)
+        if question is None:
+            return ()
+        found = self._token_holder() if question == "token_holder" else self._best_holders()
+        if not found:
+            why = "no peer has had the token yet" if question == "token_holder" else "nothing is archived yet"
+            self._stage.history.add(history.NotApplied(self._stage.now(), f"{action.fault.kind} of {question}", why))
+        return found
+
+    def _token_holder(self) -> Sequence[int]:
+        pulses = (event for event in reversed(self._stage.history.all(history.Event)) if event.event == "token_pulse")
+        return [event.peer for event, _ in zip(pulses, range(1), strict=False)]
+
+    def _best_holders(self) -> Sequence[int]:
+        sign = self._stage.run.problem.sign
+        archived = [event.fields for event in self._stage.history.all(history.Event) if event.event == "archived"]
+        return max(archived, key=lambda fields: sign * fields["fitness"])["holders"] if archived else ()
+
+    def _insist(self, operation: history.Operation, argument: int | None = None) -> Coroutine[Any, Any, object]:
+        awake = [machine.id for machine in self._machines if machine.processes and not machine.pauses]
+        return self._clients.insist(operation, argument, OPERATOR_PATIENCE_S, awake)
+
+    async def _stop(self) -> None:
+        """A ring that has lost most of its disks may rightly wait to be started again. No other gets that favour."""
+        refused = isinstance(await self._insist("stop"), Conflict)
+        if refused and 2 * len(self._lost_disks) > len(self._machines):
+            await self._insist("start")
+            await self._insist("stop")
+
+    def _retire(self, peer: int) -> None:
+        """Retiring needs a voting majority. Without one, the operator's remedy is to start the id on a new machine."""
+        stage, machine = self._stage, self._machines[peer]
+        voted = {event.pid for event in stage.history.all(history.Event) if event.event == "voting"}
+        voters = sum(each.processes[0].pid in voted for each in self._machines if each.processes)
+        healed = stage.now() >= self.heal_at
+        if healed and peer in self.cast.gone and not machine.processes and 2 * voters <= len(self._machines):
+            machine.address, machine.medium = machine.new_address(), Medium()
+            machine.launch(self.join_list(), "empty")
+            self._lost_disks.add(peer)
+            stage.history.add(history.Mark(stage.now(), "calm"))
+        else:
+            stage.loop.create_task(self._insist("retire", peer))
+
+    def _partition(self, partition: faults.Partition, side: Peers, begins: bool) -> None:
+        cuts = self._stage.network.cuts
+        for senders, receivers in severed(partition, side, len(self._machines)):
+            for sender in senders:
+                (cuts[sender].append if begins else cuts[sender].remove)(receivers)
+
+    async def _starve(self, fault: faults.SlowPeer, victims: Peers) -> None:
+        while True:
+            for peer in victims:
+                self._machines[peer].pause()
+            try:
+                await asyncio.sleep(fault.period_s * (1 - 1 / fault.factor))
+            finally:
+                for peer in victims:
+                    self._machines[peer].resume()
+            await asyncio.sleep(fault.period_s / fault.factor)
+
+    def _relaunch(self, crash: faults.Crash, episode: int, victims: Peers) -> None:
+        machines = [self._machines[peer] for peer in victims]
+        for machine in machines:
+            machine.take_down("kill")  # one that got SIGTERM has had its time
+            if crash.new_address:
+                machine.address = machine.new_address()
+        for machine in machines:
+            machine.relaunch(crash, episode, self.join_list())
+        if crash.disk in ("empty", "old", "damaged"):
+            self._lost_disks.update(victims)
+
+    def _afflict(self, machine: Machine, fault: faults.Fault, begins: bool) -> None:
+        match fault:
+            case faults.Kill():
+                machine.take_down("kill")
+            case faults.PowerLoss() | faults.Leave():
+                machine.take_down("power_loss")
+            case faults.Terminate():
+                machine.terminate()
+            case faults.Twin():
+                machine.start_twin(self.join_list())
+            case faults.Pause():
+                (machine.pause if begins else machine.resume)()
+            case faults.SlowDisk():
+                (machine.health.slow_s.append if begins else machine.health.slow_s.remove)(fault.sync_s)
+            case faults.FullDisk():
+                machine.health.full += 1 if begins else -1
+            case faults.ClockJump():
+                machine.clock_error_s += fault.by_s if begins else -fault.by_s
+            case faults.BadNetwork():
+                conditions = self._stage.network.conditions[machine.id]
+                (conditions.append if begins else conditions.remove)(fault)

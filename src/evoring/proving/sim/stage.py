@@ -1,0 +1,54 @@
+"""What all the parts of one simulation share."""
+
+import traceback
+from random import Random
+
+from evoring.model.candidate import Problem
+from evoring.model.search import Run
+from evoring.proving.history import History
+from evoring.proving.scenario import Scenario
+from evoring.proving.sim.loop import Clock
+from evoring.proving.sim.network import Network, Tap
+
+
+class Stage:
+    def __init__(self, scenario: Scenario, problem: Problem | None, tap: Tap | None) -> None:
+        self.scenario = scenario
+        self.problem = problem
+        self.clock = Clock()
+        self.loop = self.clock.new_loop(lambda error: self.fail("the simulator", error))  # of clients and operator
+        self.history = History()
+        self.errors: list[str] = []
+        self.network = Network(self.clock, scenario.machines, scenario.ring.peers, self.rng("network"), tap)
+        self.pids = 0
+        search = scenario.search
+        self.run = Run(
+            problem=search.problem,
+            islands=search.islands,
+            archive=search.archive,
+            stop=search.stop,
+            run_id=self.rng("run").randbytes(16).hex(),
+            peers=scenario.ring.peers,
+            api_token="simulated",
+            secret=self.rng("secret").randbytes(32).hex(),
+        )
+
+    def now(self) -> float:
+        return self.clock.now
+
+    def rng(self, purpose: str) -> Random:
+        return Random(f"{self.scenario.seed}/{purpose}")
+
+    def fail(self, who: str, error: BaseException) -> None:
+        """An exception that nothing handled is a bug, and ends the simulation."""
+        cause = error
+        while isinstance(cause, BaseExceptionGroup):
+            cause = cause.exceptions[0]
+        frames = traceback.extract_tb(cause.__traceback__)
+        where = (
+            f" in {frames[-1].name} ({frames[-1].filename.rpartition('/')[2]}:{frames[-1].lineno})" if frames else ""
+        )
+        headline = " ".join(f"{type(cause).__name__}: {cause}".split())[:200]
+        details = "".join(traceback.format_exception(cause))
+        self.errors.append(f"{headline}{where}, on {who} at {self.clock.now:.3f} s\n{details}")
+        self.clock.halted = True

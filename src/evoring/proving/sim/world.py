@@ -1,0 +1,195 @@
+"""Runs one scenario from launch to audit, and has the checker judge it."""
+
+import asyncio
+import gc
+import hashlib
+import sqlite3
+from collections.abc import Sequence
+from dataclasses import dataclass
+from functools import cached_property
+from typing import Any
+
+import msgspec
+
+from evoring.model import views
+from evoring.model.candidate import Problem
+from evoring.model.errors import EvoringError
+from evoring.peer.storage.archive import read_all
+from evoring.proving import aged, describe
+from evoring.proving.check import Report, check
+from evoring.proving.clients import Clients
+from evoring.proving.history import History, Holdings, Mark, NotApplied, Operation, Usage
+from evoring.proving.scenario import Scenario
+from evoring.proving.schedule import Action, expand
+from evoring.proving.sim.loop import Stuck
+from evoring.proving.sim.machine import Machine
+from evoring.proving.sim.network import Tap
+from evoring.proving.sim.saboteur import Saboteur
+from evoring.proving.sim.stage import Stage
+
+START_WITHIN_S = 60.0
+REPAIR_BEFORE_AUDIT_S = 3.0
+USAGE_EVERY_S = 10.0
+STORM_EVENTS = 100_000  # in one virtual second, plus a tenth of this for each peer
+GC_THRESHOLD = 100_000
+
+
+@dataclass
+class Simulation:
+    """What happened in one scenario."""
+
+    scenario: Scenario
+    history: History
+    errors: list[str]  # exceptions that nothing handled: a headline, then the traceback
+    zero_s: float  # time zero of the scenario, on the history's clock
+    ended_s: float
+    events: int  # timers, messages and tasks: a measure of the work that the simulation took
+
+    @cached_property
+    def report(self) -> Report:
+        return check(self.history)
+
+    @property
+    def passed(self) -> bool:
+        return not self.errors and self.report.passed
+
+    @property
+    def failure(self) -> str:
+        """The first thing that went wrong, in one line. Empty if the scenario passed."""
+        if self.errors:
+            return self.errors[0].splitlines()[0]
+        breaches = [(breach, verdict.name) for verdict in self.report.verdicts for breach in verdict.breaches]
+        if breaches:
+            breach, name = min(breaches, key=lambda pair: pair[0].time)
+            return f"{name} at {breach.time:.3f} s: {breach.message}"
+        return next((f"not applied: {item.what}: {item.why}" for item in self.history.all(NotApplied)), "")
+
+    @property
+    def fingerprint(self) -> str:
+        """Equal for two runs only if the same things happened at the same times."""
+        recorded = msgspec.json.encode([self.events, list(self.history)])
+        return hashlib.blake2b(recorded, digest_size=8).hexdigest()
+
+
+def simulate(scenario: Scenario, problem: Problem | None = None, *, tap: Tap | None = None) -> Simulation:
+    """Run a scenario in this process, so that a test's monkeypatches reach the peers.
+
+    With a `problem`, all peers share that one object in place of the workload, and each evaluation takes the
+    workload's `cost_s` of virtual time. `tap` sees every message.
+    """
+    thresholds = gc.get_threshold()
+    gc.set_threshold(GC_THRESHOLD)  # timers live just long enough to make the default collect all the time
+    try:
+        return _World(Stage(scenario, problem, tap)).play()
+    finally:
+        gc.set_threshold(*thresholds)
+
+
+class _World:
+    def __init__(self, stage: Stage) -> None:
+        self._stage = stage
+        self._machines = [Machine(stage, id) for id in range(stage.run.peers)]
+        self._clients = Clients(stage.scenario, self._request, stage.history.add, stage.now)
+        self._saboteur = Saboteur(stage, self._machines, self._clients)
+        self._zero_s = 0.0
+
+    def play(self) -> Simulation:
+        stage = self._stage
+        stage.history.add(describe.setup(stage.scenario, "simulated"))
+        stage.loop.create_task(self._direct()).add_done_callback(self._halt)
+        stage.loop.call_soon(self._watch_for_storms, 0)
+        try:
+            stage.clock.run()
+        except Stuck as error:
+            stage.fail("the ring", error)
+        self._close()
+        return Simulation(stage.scenario, stage.history, stage.errors, self._zero_s, stage.now(), stage.clock.serial)
+
+    def _halt(self, directing: asyncio.Task[None]) -> None:
+        self._stage.clock.halted = True
+
+    def _watch_for_storms(self, serial_before: int) -> None:
+        """Virtual time would crawl for hours through a message loop or a timer that is always due."""
+        clock = self._stage.clock
+        if clock.serial - serial_before > STORM_EVENTS * (1 + len(self._machines) / 10):
+            raise Stuck(f"a storm of {clock.serial - serial_before} timers and messages within a second")
+        self._stage.loop.call_later(1.0, self._watch_for_storms, clock.serial)
+
+    def _mark(self, name: Any) -> None:
+        self._stage.history.add(Mark(self._stage.now(), name))
+
+    async def _request(self, peer: int, operation: Operation, argument: Any) -> object:
+        return await self._machines[peer].request(operation, argument)
+
+    async def _direct(self) -> None:
+        stage, scenario = self._stage, self._stage.scenario
+        for machine in self._machines:
+            if scenario.ring.aged_archive_mb:
+                aged.fill(machine.medium.connection, scenario, machine.id)
+            machine.launch(self._saboteur.join_list(), "intact" if scenario.ring.aged_archive_mb else "empty")
+        await asyncio.sleep(1.5 * scenario.machines.launch_s)
+        if isinstance(refusal := await self._clients.insist("start", None, START_WITHIN_S), Exception):
+            raise Stuck(f"the run could not be started: {refusal}")
+        await asyncio.sleep(scenario.warm_up_s)
+        self._zero_s = stage.now()
+        if scenario.warm_up:
+            self._mark("measure_from")
+        self._saboteur.heal_at = self._zero_s + scenario.duration_s
+        stage.loop.create_task(self._clients.load(scenario.duration_s))
+        stage.loop.create_task(self._sample_usage())
+        await self._follow(expand(scenario))
+        live = [machine.id for machine in self._machines if machine.processes]
+        await self._clients.wait_until_finished(live, scenario.finish_within_s)
+        await asyncio.sleep(REPAIR_BEFORE_AUDIT_S)
+        self._mark("audit")
+        await self._clients.audit_peers(live)
+        await self._clients.audit_archive(live)
+        for peer in live:
+            stage.history.add(Holdings(stage.now(), peer, _holdings(self._machines[peer].medium.connection)))
+
+    async def _follow(self, actions: Sequence[Action]) -> None:
+        stage = self._stage
+        stage.loop.call_at(self._saboteur.heal_at, self._mark, "measure_until")
+        stage.loop.call_at(self._saboteur.heal_at, self._mark, "calm")
+        if (rejoin_s := describe.mass_rejoin_s(stage.scenario, actions)) is not None:
+            stage.loop.call_later(rejoin_s, self._mark, "mass_rejoin")
+        for action in actions:
+            if (wait_s := self._zero_s + action.at_s - self._stage.now()) > 0:
+                await asyncio.sleep(wait_s)
+            self._saboteur.apply(action)
+
+    async def _sample_usage(self) -> None:
+        stage = self._stage
+        while stage.now() <= self._zero_s + stage.scenario.duration_s + 0.1:
+            for machine in self._machines:
+                if machine.processes and machine.processes[0].peer:
+                    stage.loop.create_task(self._sample(machine))
+            await asyncio.sleep(USAGE_EVERY_S)
+
+    async def _sample(self, machine: Machine) -> None:
+        pid = machine.processes[0].pid
+        try:
+            peer = await machine.request("peer", None)
+        except (EvoringError, OSError):
+            return
+        assert isinstance(peer, views.ThisPeer)
+        now = self._stage.now()
+        self._stage.history.add(
+            Usage(now, machine.id, pid, sent_bytes=peer.sent_bytes, sent_messages=peer.sent_messages)
+        )
+
+    def _close(self) -> None:
+        """End every task, which also brings out the failures that nobody looked at, and free the disks."""
+        self._stage.loop.kill()
+        for machine in self._machines:
+            for process in machine.processes:
+                process.end()
+                process.medium.connection.close()
+        self._stage.clock.heap.clear()
+
+
+def _holdings(connection: sqlite3.Connection) -> tuple[str, ...]:
+    try:
+        return tuple(record.id.hex() for record in read_all(connection))
+    except sqlite3.Error:
+        return ()
