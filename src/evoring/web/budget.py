@@ -6,17 +6,21 @@ a connection that waits is not read, and TCP holds its client back.
 """
 
 import asyncio
+import contextlib
 import time
 import types
 from collections import deque
-from collections.abc import Coroutine, Generator
+from collections.abc import Coroutine, Generator, Iterator
 from typing import Any, TypeVar
 
 T = TypeVar("T")
 
+_SAVE_UP_S = 0.005  # waking for a few turns at a time is cheaper than waking for each
+_TURNS_AT_ONCE = 32
+
 
 class Budget:
-    """Earns `share` seconds of CPU a second, and saves at most `burst_s`. Turns are given first come, first served."""
+    """Earns `share` seconds of CPU a second, and saves at most `burst_s`."""
 
     def __init__(self, share: float, burst_s: float) -> None:
         self._loop = asyncio.get_running_loop()
@@ -29,22 +33,31 @@ class Budget:
     def charge(self, seconds: float) -> None:
         self._balance_s -= seconds
 
+    @contextlib.contextmanager
+    def timing(self) -> Iterator[None]:
+        """Charge the CPU time of a block, which must not await."""
+        began = time.thread_time()
+        try:
+            yield
+        finally:
+            self.charge(time.thread_time() - began)
+
     def is_open(self) -> bool:
         return not self._waiting and self._settle() > 0
 
-    async def turn(self, price_s: float) -> None:
+    async def turn(self, price_s: float, *, ahead: bool = False) -> None:
         """Wait until there is time to spend, and pay `price_s` in advance."""
         if self.is_open():
             self.charge(price_s)
         else:
-            await self.queue(price_s)
+            await self.queue(price_s, ahead=ahead)
 
-    def queue(self, price_s: float) -> asyncio.Future[None]:
-        """A place at the end of the line. Cancelling it gives it up."""
+    def queue(self, price_s: float, *, ahead: bool = False) -> asyncio.Future[None]:
+        """A place in the line. Cancelling it gives it up."""
         place = self._loop.create_future()
-        self._waiting.append((place, price_s))
+        self._waiting.insert(0 if ahead else len(self._waiting), (place, price_s))
         if len(self._waiting) == 1:
-            self._loop.call_soon(self._give_turn)
+            self._loop.call_soon(self._give_turns)
         return place
 
     @types.coroutine
@@ -52,15 +65,14 @@ class Budget:
         """Await `work`, and charge the CPU time of each of its steps but not the waits between them."""
         thrown: BaseException | None = None
         while True:
-            began = time.thread_time()
             try:
-                awaited = work.send(None) if thrown is None else work.throw(thrown)
+                with self.timing():
+                    awaited = work.send(None) if thrown is None else work.throw(thrown)
             except StopIteration as finished:
                 result: T = finished.value
                 return result
             finally:
                 thrown = None
-                self.charge(time.thread_time() - began)
             try:
                 yield awaited
             except BaseException as error:
@@ -72,17 +84,15 @@ class Budget:
         self._settled_at = now
         return self._balance_s
 
-    def _give_turn(self) -> None:
-        # One turn for each pass of the loop, so that what it really cost is known before the next is given.
+    def _give_turns(self, most: int = 1) -> None:
+        """What turns really cost is known only a pass of the loop later, so their number grows from one."""
         if self._settle() <= 0:
-            self._loop.call_later(_SAVE_UP_S - self._balance_s / self._share, self._give_turn)
+            self._loop.call_later(_SAVE_UP_S - self._balance_s / self._share, self._give_turns)
             return
-        place, price_s = self._waiting.popleft()
-        if not place.cancelled():
-            self.charge(price_s)
-            place.set_result(None)
+        for _ in range(min(most, len(self._waiting))):
+            place, price_s = self._waiting.popleft()
+            if not place.cancelled():
+                self.charge(price_s)
+                place.set_result(None)
         if self._waiting:
-            self._loop.call_soon(self._give_turn)
-
-
-_SAVE_UP_S = 0.005  # waking for a few turns at a time is cheaper than waking for each
+            self._loop.call_soon(self._give_turns, min(2 * most, _TURNS_AT_ONCE))

@@ -18,6 +18,7 @@ from evoring.web.budget import Budget
 _TLS_HANDSHAKE = b"\x16"
 _READ_BYTES = 16 * 1024  # bounds what one connection can have parsed before it waits for a turn
 _RETRY_S = 0.05
+_CROWDED_S = 1.0
 
 
 class Connection(asyncio.BufferedProtocol):
@@ -78,9 +79,9 @@ class Connection(asyncio.BufferedProtocol):
         return self._door.buffer
 
     def buffer_updated(self, nbytes: int) -> None:
-        began = time.thread_time()
-        self._http.data_received(bytes(self._door.buffer[:nbytes]))
-        self.budget.charge(time.thread_time() - began + limits.READ_PRICE_S + nbytes * limits.BYTE_PRICE_S)
+        with self.budget.timing():
+            self._http.data_received(bytes(self._door.buffer[:nbytes]))
+        self.budget.charge(limits.READ_PRICE_S + nbytes * limits.BYTE_PRICE_S)
         if self._head_bytes is not None:
             self._head_bytes += nbytes
             if self._head_bytes >= limits.HEAD_BYTES:
@@ -124,12 +125,14 @@ class Door:
         self.connections: set[Connection] = set()
         self.buffer = memoryview(bytearray(_READ_BYTES))  # shared: each read is parsed before the next
         self.budget = Budget(limits.DOOR_SHARE, limits.BURST_S)
+        self._crowded_until = 0.0
         self._tls_for = tls_for
+        self._tls_class = _metered_tls(self.budget)
 
     @property
     def is_crowded(self) -> bool:
-        """Others may be waiting in the kernel's queue, so no connection should be kept alive."""
-        return len(self.connections) >= limits.CONNECTIONS - 1
+        """Clients fill the table while others wait in the kernel's queue, so no connection should be kept alive."""
+        return time.monotonic() < self._crowded_until
 
     async def admit(self, listener: socket.socket, make_parser: Callable[[], asyncio.Protocol]) -> None:
         """Serve a listening, non-blocking socket until cancelled."""
@@ -137,7 +140,8 @@ class Door:
             while True:
                 await _readable(listener)
                 await self._make_room()
-                await self.budget.turn(limits.ACCEPT_PRICE_S)
+                # This one place stands for all who wait in the kernel's queue.
+                await self.budget.turn(limits.ACCEPT_PRICE_S, ahead=True)
                 try:
                     sock, (remote_ip, *_) = listener.accept()
                 except OSError:  # out of file descriptors, or the client has left
@@ -160,6 +164,8 @@ class Door:
             for connection in quiet[: limits.CONNECTIONS // 16 + 1]:
                 connection.abort()
             if not quiet:
+                if 2 * sum(each.trusted for each in self.connections) > len(self.connections):
+                    self._crowded_until = time.monotonic() + _CROWDED_S
                 await asyncio.sleep(_RETRY_S)
 
     async def _open(self, connection: Connection, sock: socket.socket, remote_ip: str) -> None:
@@ -172,6 +178,7 @@ class Door:
                 if sock.recv(1, socket.MSG_PEEK) == _TLS_HANDSHAKE:
                     await self.budget.turn(limits.HANDSHAKE_PRICE_S)
                     tls = self._tls_for(sock.getsockname()[0])
+                    tls.sslobject_class = self._tls_class
                 connection.private = tls is not None or is_loopback(remote_ip)
                 handed = sock.dup()
             await asyncio.get_running_loop().connect_accepted_socket(lambda: connection, handed, ssl=tls)
@@ -179,6 +186,17 @@ class Door:
             connection.connection_lost(None)
         finally:
             connection.opening = None
+
+
+def _metered_tls(budget: Budget) -> type[ssl.SSLObject]:
+    """A handshake's cost varies tenfold with the curve that the system's OpenSSL settings prefer, so it is measured."""
+
+    class Metered(ssl.SSLObject):
+        def do_handshake(self) -> None:
+            with budget.timing():
+                super().do_handshake()
+
+    return Metered
 
 
 async def _readable(sock: socket.socket) -> None:

@@ -1,9 +1,10 @@
 """Which call of the peer each request makes. Requests that arrive here have shown a token."""
 
 import asyncio
+import codecs
 import time
 from collections.abc import Awaitable, Callable
-from typing import TYPE_CHECKING, TypeVar
+from typing import TYPE_CHECKING, TypeVar, cast
 
 import msgspec
 from aiohttp import web
@@ -15,6 +16,7 @@ from evoring.model.errors import InvalidInput
 from evoring.model.search import Run, StopRules
 from evoring.web import dashboard, limits
 from evoring.web.answers import Refused, answer, as_json
+from evoring.web.connections import Connection
 
 if TYPE_CHECKING:
     from evoring.peer.api import PeerApi
@@ -118,6 +120,8 @@ async def send(request: web.BaseRequest, response: web.StreamResponse) -> web.St
         if request.transport is not None:
             request.transport.abort()
         raise ConnectionResetError from None
+    if isinstance(response, web.Response):
+        response.body = None  # aiohttp holds on to the last answer of each open connection
     return response
 
 
@@ -147,8 +151,11 @@ def _is_local(request: web.BaseRequest) -> bool:
 
 
 async def _read_json(request: web.BaseRequest, shape: type[T]) -> T:
+    body = await _read_body(request)
+    if (connection := cast(Connection | None, request.transport)) is not None:
+        await connection.budget.turn(0)  # uploads end together, long after their first turn
     try:
-        return msgspec.json.decode((await _read_body(request)).removeprefix(b"\xef\xbb\xbf"), type=shape)
+        return msgspec.json.decode(body.removeprefix(codecs.BOM_UTF8), type=shape)
     except RecursionError:
         raise InvalidInput(f"the body is nested more than {model_limits.STRUCTURE_DEPTH} deep") from None
     except (msgspec.DecodeError, UnicodeError) as error:

@@ -1,0 +1,51 @@
+# Prometheus alert rules for evoring. Every peer reports the whole ring, so scraping a few is enough; docs/api.md has
+# a scrape configuration. Peers that crash and return are normal, and raise nothing by themselves.
+groups:
+  - name: evoring
+    rules:
+      - alert: EvoringStateLost
+        # Looks back, because the peer's next restart replaces the outcome that the ring remembers.
+        expr: time() - max by (run) (max_over_time(evoring_ring_lost_state_timestamp_seconds[1h])) < 3600
+        labels:
+          severity: warning
+        annotations:
+          summary: A peer of run {{ $labels.run }} lost its islands in the last hour; `evoring status` names it.
+
+      - alert: EvoringCopiesMissing
+        # Under churn some copy is always being repaired. A peer that never reaches zero is not being repaired.
+        expr: max by (run) (min_over_time(evoring_peer_missing_copies[5m])) > 0
+        for: 5m
+        labels:
+          severity: critical
+        annotations:
+          summary: Archive entries of run {{ $labels.run }} have lacked a copy for 5 minutes; see `evoring status`.
+
+      - alert: EvoringRingCopiesMissing
+        # Covers the peers that are not scraped. Their counts lag by a lap of the token, hence the longer wait.
+        expr: min by (run) (evoring_ring_missing_copies) > 0
+        for: 30m
+        labels:
+          severity: warning
+        annotations:
+          summary: Run {{ $labels.run }} has not had all its copies for 30 minutes; see `evoring status`.
+
+      - alert: EvoringTokenMissing
+        # A lost token is replaced within 20 s. It is missing if no scraped peer has heard of it since.
+        expr: >
+          max by (run) (evoring_ring_state{state="running"}) == 1
+          unless min by (run) (evoring_ring_token_age_seconds) <= 20
+        for: 1m
+        labels:
+          severity: critical
+        annotations:
+          summary: Run {{ $labels.run }} has no token, and cannot finish without one.
+
+      - alert: EvoringNoMajority
+        expr: >
+          2 * max by (run) (evoring_ring_peers{state="up"}) <= max by (run) (evoring_ring_peers{state="all"})
+          and max by (run) (evoring_ring_state{state="running"}) == 1
+        for: 2m
+        labels:
+          severity: critical
+        annotations:
+          summary: No scraped peer of run {{ $labels.run }} reaches a majority, so the best cannot be read.

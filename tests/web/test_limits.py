@@ -1,0 +1,152 @@
+import asyncio
+import contextlib
+import time
+from concurrent.futures import ThreadPoolExecutor
+
+import pytest
+
+from evoring import Client
+from evoring.web import limits
+from tests.web.fakes import FakeApi, make_run, read_answer, serving
+
+
+def wait_until(condition):
+    deadline = time.monotonic() + 20
+    while not condition():
+        assert time.monotonic() < deadline
+        time.sleep(0.01)
+
+
+def get(served, path=b"/v1/best"):
+    return b"GET %b HTTP/1.1\r\n%b\r\n" % (path, served.head)
+
+
+def is_cut_off(sock):
+    with contextlib.suppress(ConnectionError):
+        return sock.recv(1) == b""
+    return True
+
+
+def loop_cpu_s(served):
+    async def read():
+        return time.thread_time()
+
+    return asyncio.run_coroutine_threadsafe(read(), served.loop).result()
+
+
+@pytest.fixture
+def connect(served):
+    with contextlib.ExitStack() as stack:
+        yield lambda: stack.enter_context(served.connect())
+
+
+class Costly(FakeApi):
+    """Each top burns 20 ms, after a wait as a poll would have."""
+
+    async def top(self, k):
+        await asyncio.sleep(0)
+        until = time.thread_time() + 0.02
+        while time.thread_time() < until:
+            pass
+        return await super().top(k)
+
+
+@pytest.mark.parametrize("chunked", [False, True])
+def test_a_client_that_sends_too_much_gets_to_read_the_reason(served, chunked):
+    body = b" " * 20_000_000
+    status, answer = served.ask("POST", "/v1/candidates", iter([body]) if chunked else body)
+    assert status == 413 and str(limits.BODY_BYTES) in answer["message"]
+
+
+def test_a_huge_body_is_refused_before_it_is_sent(served, connect):
+    sock = connect()
+    sock.sendall(b"POST /v1/candidates HTTP/1.1\r\n%bContent-Length: 9999999999\r\n\r\n" % served.head)
+    assert read_answer(sock)[0] == 413
+
+
+def test_a_long_header_is_refused(served):
+    status, answer = served.ask("GET", "/v1/best", headers={"X": "x" * 9000})
+    assert status == 400 and "too long" in answer["message"]
+
+
+@pytest.mark.parametrize("sent", [b"", b"\x16", b"GET / HTTP/1.1\r\nX: "])
+def test_a_stranger_that_stalls_is_cut_off(served, connect, monkeypatch, sent):
+    monkeypatch.setattr(limits, "STRANGER_S", 0.3)
+    known, stranger = connect(), connect()
+    known.sendall(get(served))
+    assert read_answer(known)[0] == 200
+    stranger.sendall(sent)
+    assert is_cut_off(stranger)
+    known.sendall(get(served))
+    assert read_answer(known)[0] == 200
+
+
+def test_a_stalled_upload_is_refused(served, connect, monkeypatch):
+    monkeypatch.setattr(limits, "UPLOAD_S", 0.1)
+    sock = connect()
+    sock.sendall(b"POST /v1/candidates HTTP/1.1\r\n%bContent-Length: 9\r\n\r\n{" % served.head)
+    assert read_answer(sock)[0] == 408
+
+
+def test_stalled_downloads_hold_few_weights_and_not_for_long(served, connect, monkeypatch):
+    monkeypatch.setattr(limits, "DOWNLOAD_S", 1.0)
+    served.api.blob = bytes(16_000_000)
+    path = f"/v1/candidates/{next(iter(served.api.entries))}/weights"
+    began = time.monotonic()
+    for _ in range(limits.WEIGHTS_IN_FLIGHT):
+        connect().sendall(get(served, path.encode()))
+    wait_until(lambda: len(served.api.calls) == limits.WEIGHTS_IN_FLIGHT)
+    served.api.blob = b"small"
+    assert served.ask("GET", path) == (200, b"small")
+    assert time.monotonic() - began > 0.9
+
+
+def test_stalled_connections_make_room_for_a_client(served, connect, monkeypatch):
+    monkeypatch.setattr(limits, "CONNECTIONS", 20)
+    monkeypatch.setattr(limits, "STRANGER_S", 600)
+    stalled = [connect() for _ in range(50)]
+    assert served.ask("GET", "/v1/best")[0] == 200
+    assert all(map(is_cut_off, stalled[:30]))
+
+
+def test_more_clients_than_connections_are_all_served(served, client, monkeypatch):
+    monkeypatch.setattr(limits, "CONNECTIONS", 8)
+    served.api.delay_s = 0.02
+    with ThreadPoolExecutor(30) as pool:
+        assert {best.fitness for best in pool.map(lambda _: client.best(), range(120))} == {0.38}
+
+
+def test_one_request_too_many_is_refused_while_the_others_wait(served, connect, monkeypatch):
+    monkeypatch.setattr(limits, "REQUESTS_IN_FLIGHT", 5)
+    served.api.delay_s = 600
+    for _ in range(5):
+        connect().sendall(get(served))
+    wait_until(lambda: len(served.api.calls) == 5)
+    status, answer = served.ask("GET", "/v1/best")
+    assert status == 429 and "5 requests" in answer["message"]
+
+
+def test_a_burst_of_ordinary_use_is_never_refused(served):
+    with ThreadPoolExecutor(20) as pool:
+        assert set(pool.map(lambda _: served.ask("GET", "/v1/best")[0], range(500))) == {200}
+
+
+def test_costly_requests_get_their_share_of_the_loop_and_the_rest_are_refused():
+    with serving(Costly(), make_run()) as served, ThreadPoolExecutor(50) as pool:
+        began, before_s = time.monotonic(), loop_cpu_s(served)
+        statuses = set(pool.map(lambda _: served.ask("GET", "/v1/top")[0], range(100)))
+        share = (loop_cpu_s(served) - before_s) / (time.monotonic() - began)
+    assert statuses == {200, 429}
+    assert share < 0.45
+
+
+def test_pipelined_strangers_get_a_bounded_share_and_delay_no_known_client(served, connect):
+    with Client(served.run, served.address) as client:
+        client.best()
+        for _ in range(20):
+            connect().sendall(b"GET /v1/best HTTP/1.1\r\nHost: x\r\n\r\n" * 1500)
+        began, before_s = time.monotonic(), loop_cpu_s(served)
+        while time.monotonic() - began < 2:
+            assert client.best().fitness == 0.38
+        assert (loop_cpu_s(served) - before_s) / (time.monotonic() - began) < 0.55
+    assert len(served.api.calls) > 200

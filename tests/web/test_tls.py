@@ -1,0 +1,72 @@
+import shutil
+import ssl
+import subprocess
+
+import msgspec
+import pytest
+
+from evoring import Client
+from evoring.model.errors import InvalidInput
+from evoring.web import connections
+from evoring.web.tls import certificate_for
+from tests.web.fakes import FakeApi, make_run, serving
+
+
+def certificate_shown(served, name):
+    context = ssl.create_default_context(cadata=served.run.certificate)
+    context.verify_flags |= ssl.VERIFY_X509_STRICT
+    with context.wrap_socket(served.connect(), server_hostname=name) as sock:
+        return sock.getpeercert(binary_form=True)
+
+
+def test_each_secret_and_run_has_its_own_certificate():
+    assert len({certificate_for(*pair) for pair in [("a", "1"), ("a", "1"), ("b", "1"), ("a", "2")]}) == 3
+
+
+@pytest.mark.parametrize("name", ["127.0.0.1", "node17.cluster.example"])
+def test_a_peer_is_trusted_however_it_is_called_and_shows_the_same_after_a_restart(served, name):
+    with serving(FakeApi(), served.run) as restarted:
+        assert certificate_shown(served, name) == certificate_shown(restarted, name)
+
+
+def test_a_client_file_needs_no_secret(served):
+    with Client(msgspec.structs.replace(served.run, secret=""), f"https://{served.address}") as client:
+        assert client.best().fitness == 0.38
+
+
+def test_the_token_is_not_sent_to_one_who_lacks_the_secret(served):
+    with serving(FakeApi(), msgspec.structs.replace(served.run, secret="a guess")) as impostor:
+        with pytest.raises(InvalidInput, match="certificate is not of this run"):
+            Client(served.run, f"https://{impostor.address}").best()
+        assert not impostor.api.calls
+
+
+def test_without_a_certificate_the_client_does_not_fall_back(served):
+    with pytest.raises(InvalidInput, match="no usable `certificate`"):
+        Client(msgspec.structs.replace(make_run(), certificate=""), f"https://{served.address}").best()
+
+
+def test_beyond_loopback_only_tls_is_served(served, monkeypatch):
+    monkeypatch.setattr(connections, "is_loopback", lambda ip: False)
+    status, body = served.ask("GET", "/v1/best")
+    assert status == 401 and "https://" in body["message"]
+    assert not served.api.calls
+    with Client(served.run, f"https://{served.address}") as client:
+        assert client.best().fitness == 0.38
+
+
+def test_large_bodies_cross_tls_whole(served):
+    served.api.blob = bytes(range(256)) * 65_536
+    with Client(served.run, f"https://{served.address}") as client:
+        for letter in "abc":
+            id = client.submit(letter * 65_000).id
+            assert client.get(id).structure == letter * 65_000
+        assert client.weights(id) == served.api.blob
+
+
+@pytest.mark.skipif(not shutil.which("curl"), reason="needs curl")
+@pytest.mark.parametrize("host", ["127.0.0.1", "localhost"])
+def test_curl_trusts_the_certificate_of_the_run_file(served, tmp_path, host):
+    (tmp_path / "ring.pem").write_text(served.run.certificate)
+    command = ["curl", "-4sSf", "--noproxy", "*", "--cacert", tmp_path / "ring.pem", "--oauth2-bearer", "token-one"]
+    assert b'"fitness":0.38' in subprocess.check_output([*command, f"https://{host}:{served.port}/v1/best"])
