@@ -1,0 +1,195 @@
+"""One SQLite file and its one connection. Everything here blocks, and runs on the thread of `disk.ThreadedDisk`."""
+
+import contextlib
+import sqlite3
+from collections.abc import Callable, Sequence
+from pathlib import Path
+from typing import NamedTuple
+
+from evoring.host.folder import sync_folder
+from evoring.peer.ports import DiskDamaged, DiskError
+from evoring.peer.storage.errors import translate
+
+Work = Callable[[sqlite3.Connection], object]
+Salvage = Callable[[sqlite3.Connection, sqlite3.Connection], None]
+
+_SETTINGS = (
+    # With the lock kept, the WAL's index lives in this process and not in a mapped file, where a full disk is SIGBUS.
+    # It also keeps out a second connection, with which SQLite before 3.51.3 can corrupt a WAL.
+    "locking_mode = EXCLUSIVE",
+    "page_size = 16384",
+    "synchronous = FULL",
+    "secure_delete = OFF",  # Debian's default would write zeros over every evicted member
+    "temp_store = MEMORY",
+    "cache_size = -2048",  # KiB
+)
+_WAL_SETTINGS = ("journal_mode = WAL", "wal_autocheckpoint = 1024", f"journal_size_limit = {32 * 1024 * 1024}")
+_WRITE_VERSION_OFFSET = 18
+
+
+class Outcome(NamedTuple):
+    value: object = None
+    error: Exception | None = None
+
+
+class Database:
+    """Opens the file at first use, and tries again at each use until that succeeds."""
+
+    def __init__(self, path: Path, prepare: Callable[[], None]) -> None:
+        self._path = path
+        self._draft = path.with_name(path.name + ".draft")
+        self._rebuilt = path.with_name(path.name + ".rebuilt")
+        self._prepare = prepare
+        self._connection: sqlite3.Connection | None = None
+        self._shares_transactions = True
+
+    def read(self, work: Work) -> Outcome:
+        try:
+            return Outcome(work(self._connect()))
+        except Exception as error:
+            return Outcome(error=_translated(error))
+
+    def write(self, works: Sequence[Work]) -> list[Outcome]:
+        """Run each work exactly once, in as few transactions as possible. Success means committed and synced.
+
+        SQLite cannot say whose pages filled the disk, so once a transaction is lost, each work gets its own until
+        all succeed again: a large write that never fits must not keep taking small ones down with it.
+        """
+        outcomes: list[Outcome] = []
+        while len(outcomes) < len(works):
+            start = len(outcomes)
+            outcomes += self._transact(works[start:] if self._shares_transactions else works[start : start + 1])
+        if len(works) > 1 and all(outcome.error is None for outcome in outcomes):
+            self._shares_transactions = True
+        return outcomes
+
+    def rebuild(self, salvage: Salvage) -> Outcome:
+        """The rename of the draft is the commit point. `_connect` does the rest, even after a crash."""
+        try:
+            self.close()
+            self._prepare()
+            self._finish_rebuild()
+            with (
+                contextlib.closing(_open(self._path, ())) as old,
+                contextlib.closing(_open(self._draft, (*_SETTINGS, "journal_mode = MEMORY"))) as new,
+            ):
+                with contextlib.suppress(sqlite3.Error, UnicodeDecodeError):
+                    old.execute(f"PRAGMA {_SETTINGS[0]}")
+                new.execute("BEGIN")
+                salvage(old, new)
+                new.commit()
+            self._draft.rename(self._rebuilt)
+            sync_folder(self._path.parent)
+            self._connect()
+        except Exception as error:
+            with contextlib.suppress(OSError):
+                self._draft.unlink()
+            return Outcome(error=_translated(error))
+        return Outcome()
+
+    def close(self) -> None:
+        connection, self._connection = self._connection, None
+        if connection is not None:
+            connection.close()
+
+    def _transact(self, works: Sequence[Work]) -> list[Outcome]:
+        """One transaction. Gives the outcomes of the first works, at least one, and leaves the others unrun."""
+        outcomes: list[Outcome] = []
+        try:
+            connection = self._connect()
+            connection.execute("BEGIN")
+            for work in works:
+                outcomes.append(_attempt(connection, work, is_first=not outcomes))
+                if not connection.in_transaction:
+                    break
+            else:
+                connection.commit()
+                return outcomes
+            # The last work ended the transaction. If it failed, or even if not, nothing vouches for those before it.
+            lost = _translated(outcomes[-1].error or DiskError("another write ended the transaction"))
+            vouched_for = outcomes[-1:]
+            del outcomes[-1]
+        except Exception as error:
+            lost = _translated(error)
+            vouched_for = [] if outcomes else [Outcome(error=lost)]
+            self._abandon_transaction()
+        if outcomes:
+            self._shares_transactions = False
+        if not isinstance(lost, DiskDamaged):
+            lost = DiskError(str(lost))
+        return [Outcome(error=outcome.error or lost) for outcome in outcomes] + vouched_for
+
+    def _abandon_transaction(self) -> None:
+        try:
+            if self._connection is not None:
+                self._connection.rollback()
+                # Writing the WAL back lets it start over, which may be all the room that a full disk has.
+                with contextlib.suppress(sqlite3.Error, UnicodeDecodeError):
+                    self._connection.execute("PRAGMA wal_checkpoint(RESTART)").fetchall()
+        except sqlite3.Error:
+            self.close()
+
+    def _connect(self) -> sqlite3.Connection:
+        if self._connection is None:
+            self._prepare()
+            self._finish_rebuild()
+            self._check_write_version()
+            self._connection = _open(self._path, _SETTINGS + _WAL_SETTINGS)
+        return self._connection
+
+    def _finish_rebuild(self) -> None:
+        self._draft.unlink(missing_ok=True)
+        if self._rebuilt.exists():
+            for suffix in ("-wal", "-shm", "-journal"):  # they would be applied to the new file
+                Path(f"{self._path}{suffix}").unlink(missing_ok=True)
+            sync_folder(self._path.parent)
+            self._rebuilt.replace(self._path)
+            sync_folder(self._path.parent)
+
+    def _check_write_version(self) -> None:
+        """SQLite takes damage to this byte to mean a read-only file, which would never lead to a rebuild."""
+        with contextlib.suppress(FileNotFoundError), self._path.open("rb") as file:
+            file.seek(_WRITE_VERSION_OFFSET)
+            if file.read(1) > b"\x02":
+                raise DiskDamaged("the header of the database is damaged")
+
+
+def _open(path: Path, settings: Sequence[str]) -> sqlite3.Connection:
+    connection = sqlite3.connect(path, isolation_level=None, timeout=1.0, cached_statements=256)
+    try:
+        for setting in settings:
+            connection.execute(f"PRAGMA {setting}").fetchall()
+    except BaseException:
+        connection.close()
+        raise
+    return connection
+
+
+def _attempt(connection: sqlite3.Connection, work: Work, is_first: bool) -> Outcome:
+    """Undo a work that fails. The first needs no savepoint, which would copy every page that it changes."""
+    if not is_first:
+        connection.execute("SAVEPOINT work")
+    try:
+        outcome = Outcome(work(connection))
+    except Exception as error:
+        outcome = Outcome(error=_translated(error))
+        if connection.in_transaction:
+            connection.execute("ROLLBACK" if is_first else "ROLLBACK TO work")
+    if not is_first and connection.in_transaction:
+        connection.execute("RELEASE work")
+    return outcome
+
+
+def _translated(error: Exception) -> Exception:
+    """Any other exception is a bug in the work, and reaches its caller as it is."""
+    translated: Exception
+    if isinstance(error, sqlite3.Error):
+        translated = translate(error)
+    elif isinstance(error, UnicodeDecodeError):  # SQLite's complaint quotes a damaged schema
+        translated = DiskDamaged(str(error))
+    elif isinstance(error, OSError):
+        translated = DiskError(str(error))
+    else:
+        return error
+    translated.__cause__ = error
+    return translated

@@ -1,0 +1,89 @@
+"""A peer's data folder: who may use it, and whose it is.
+
+The lock is a flock on the folder itself, so it ends with the process and leaves nothing behind. Whose folder it is
+stands in the name of an empty file. Such a file appears atomically, needs no data block on a full disk, and has no
+content that damage could turn into somebody else's.
+"""
+
+import errno
+import fcntl
+import os
+import re
+from pathlib import Path
+from urllib.parse import quote, unquote
+
+from evoring.model.errors import InvalidInput
+
+FORMAT_VERSION = 1
+DATABASE = "peer.db"
+EVENTS = "events.jsonl"
+SPOOL = "spool"
+OUT_OF_SPACE = (errno.ENOSPC, errno.EDQUOT, errno.EFBIG)
+
+_LABEL = re.compile(r"evoring-v(?P<version>\d+)\.(?:peer-(?P<peer>\d+)\.run-(?P<run>.*)|.*)", re.ASCII)
+
+
+class DataFolder:
+    """Locks and checks a folder that exists. Changes nothing until `claim`."""
+
+    def __init__(self, path: Path, run_id: str, peer: int) -> None:
+        self.path = path.absolute()
+        self.is_fresh = True
+        self._run = quote(run_id, safe="")[:200]
+        self._peer = peer
+        self._lock: int | None = None
+        try:
+            self._lock_and_check()
+        except FileNotFoundError:
+            pass
+        except OSError as error:
+            raise InvalidInput(f"cannot use {self.path} as the data folder: {error.strerror}") from None
+
+    def claim(self) -> None:
+        """Make the folder this peer's, durably. It may be repeated. Raises OSError, on a full disk for one."""
+        if self._lock is None:
+            self.path.mkdir(parents=True, exist_ok=True)
+            sync_folder(self.path.parent)
+            self._lock_and_check()
+        label = self.path / f"evoring-v{FORMAT_VERSION}.peer-{self._peer}.run-{self._run}"
+        if not label.exists():
+            label.touch()
+            sync_folder(self.path)
+
+    def close(self) -> None:
+        if self._lock is not None:
+            os.close(self._lock)
+            self._lock = None
+
+    def _lock_and_check(self) -> None:
+        self._lock = os.open(self.path, os.O_RDONLY | os.O_DIRECTORY)  # closed on exec, so no worker holds it
+        try:
+            fcntl.flock(self._lock, fcntl.LOCK_EX | fcntl.LOCK_NB)
+            for label in filter(None, map(_LABEL.fullmatch, os.listdir(self.path))):
+                self._check(label)
+                self.is_fresh = False
+        except BlockingIOError:
+            self.close()
+            raise InvalidInput(f"the data folder {self.path} is in use by a peer that is running") from None
+        except (OSError, InvalidInput):
+            self.close()
+            raise
+
+    def _check(self, label: re.Match[str]) -> None:
+        if int(label["version"]) != FORMAT_VERSION or label["peer"] is None:
+            fault = f"has format {label['version']}, and this version of evoring reads format {FORMAT_VERSION}"
+        elif label["run"] != self._run:
+            fault = f"belongs to another run ({unquote(label['run'])!r}, not {unquote(self._run)!r})"
+        elif int(label["peer"]) != self._peer:
+            fault = f"belongs to peer {label['peer']}, not peer {self._peer}"
+        else:
+            return
+        raise InvalidInput(f"the data folder {self.path} {fault}")
+
+
+def sync_folder(path: Path) -> None:
+    descriptor = os.open(path, os.O_RDONLY | os.O_DIRECTORY)
+    try:
+        os.fsync(descriptor)
+    finally:
+        os.close(descriptor)

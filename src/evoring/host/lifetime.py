@@ -1,0 +1,159 @@
+"""The life of a peer process on its event loop: be let in, put the ports together, serve, and leave in good order."""
+
+import asyncio
+import contextlib
+import gc
+import importlib
+import signal
+import time
+from collections.abc import Callable
+from random import Random
+from typing import Any
+
+from evoring.host.disk import ThreadedDisk
+from evoring.host.evaluator.pool import WorkerPool
+from evoring.host.evaluator.probe import check_identity
+from evoring.host.events import EventFile
+from evoring.host.folder import DATABASE, EVENTS, OUT_OF_SPACE, SPOOL
+from evoring.host.network.door import Door, Refused
+from evoring.host.network.transport import SocketNetwork, open_network
+from evoring.host.premises import PeerOptions, Premises
+from evoring.model.errors import InvalidInput
+from evoring.model.search import Run
+from evoring.peer.api import PeerApi
+from evoring.peer.peer import Peer
+from evoring.peer.ports import Ports
+
+HTTP_DELAY_S = 0.25
+LINGER_S = 5.0  # after the finish, so that the others learn of it
+SHUTDOWN_S = 15.0
+
+
+class Lifetime:
+    def __init__(self, run: Run, options: PeerOptions, premises: Premises, adapt: Callable[[Ports], Ports]) -> None:
+        self._run = run
+        self._options = options
+        self._premises = premises
+        self._adapt = adapt
+        self._told_to_exit = asyncio.Event()
+        self._log = EventFile(options.events or premises.folder.path / EVENTS)
+
+    async def run(self) -> None:
+        loop = asyncio.get_running_loop()
+        for signal_number in (signal.SIGTERM, signal.SIGINT):
+            loop.add_signal_handler(signal_number, self._told_to_exit.set)
+        async with contextlib.AsyncExitStack() as held:
+            network = await held.enter_async_context(
+                open_network(self._run, self._premises.endpoint, self._options.machine)
+            )
+            await _first_of(self._qualify(network.door), self._told_to_exit.wait())
+            if self._told_to_exit.is_set():
+                return
+            # Nothing stored has changed up to here.
+            held.callback(self._log.close)
+            self._claim_storage()
+            loop.set_exception_handler(self._log_bug)
+            folder = self._premises.folder
+            disk = ThreadedDisk(folder.path / DATABASE, folder.claim)
+            held.push_async_callback(disk.close)
+            pool = WorkerPool(self._premises.workers, self._run.identity, folder.path / SPOOL)
+            held.callback(pool.close)
+            ports = self._adapt(Ports(network, disk, pool, Random(), time.time, self._log))
+            peer = Peer(self._run, self._options.id, ports, self._options.join)
+            gc.freeze()
+            await self._serve(peer, network)
+
+    async def _qualify(self, door: Door) -> None:
+        """Knock at the ring while the workers load the problem."""
+        knocking = asyncio.ensure_future(door.enter())
+        loading = asyncio.ensure_future(asyncio.to_thread(self._check_problem))
+        try:
+            await asyncio.gather(knocking, loading)
+        except BaseException:
+            knocking.cancel()
+            for worker in self._premises.workers:
+                worker.kill()  # which also releases the thread
+            raise
+
+    def _check_problem(self) -> None:
+        for worker in self._premises.workers:
+            check_identity(worker.wait_until_loaded(), self._run.identity)
+
+    def _claim_storage(self) -> None:
+        """A wrong path is refused. A full disk is not: the peer works without it, and keeps trying."""
+        if self._options.events is not None:
+            _unless_full(self._log.open, f"cannot write events to {self._options.events}")
+        _unless_full(self._premises.folder.claim, f"cannot use {self._premises.folder.path} as the data folder")
+
+    async def _serve(self, peer: Peer, network: SocketNetwork) -> None:
+        """However it ends, the peer gets to save its state."""
+        running = asyncio.create_task(peer.run())
+        try:
+            await _first_of(
+                asyncio.wait([running]),
+                self._told_to_exit.wait(),
+                self._serve_http(peer),
+                self._heed_late_refusals(network.door),
+                self._linger_after_finish(peer),
+            )
+        finally:
+            peer.shut_down()
+            await asyncio.wait_for(running, SHUTDOWN_S)
+
+    async def _serve_http(self, peer: Peer) -> None:
+        """Importing aiohttp takes as long as all the rest, so it waits until the first evaluation should be under way.
+
+        The socket is already listening, so an early client is only kept waiting.
+        """
+        await asyncio.sleep(HTTP_DELAY_S)
+        await asyncio.to_thread(importlib.import_module, "evoring.web.server")
+        from evoring.web.server import serve
+
+        async with serve(PeerApi(peer), self._run, self._premises.http):
+            await _forever()
+
+    async def _heed_late_refusals(self, door: Door) -> None:
+        """A folder that has been in this run is better evidence than a stranger at an old address."""
+        try:
+            await door.keep_knocking()
+        except Refused as refusal:
+            self._log("refused", message=str(refusal))
+            if self._premises.folder.is_fresh:
+                raise
+        await _forever()
+
+    async def _linger_after_finish(self, peer: Peer) -> None:
+        if not self._options.exit_when_finished:
+            await _forever()
+        await peer.finished.wait()
+        await asyncio.sleep(LINGER_S)
+
+    def _log_bug(self, loop: asyncio.AbstractEventLoop, context: dict[str, Any]) -> None:
+        self._log("internal_error", message=context["message"], error=repr(context.get("exception")))
+        loop.default_exception_handler(context)
+
+
+async def _first_of(*coroutines: Any) -> None:
+    """Run them until one returns or raises, and cancel the rest."""
+    tasks = [asyncio.create_task(coroutine) for coroutine in coroutines]
+    try:
+        await asyncio.wait(tasks, return_when=asyncio.FIRST_COMPLETED)
+    finally:
+        for task in tasks:
+            task.cancel()
+        results = await asyncio.gather(*tasks, return_exceptions=True)
+    for result in results:
+        if isinstance(result, Exception):
+            raise result
+
+
+async def _forever() -> None:
+    await asyncio.Event().wait()
+
+
+def _unless_full(action: Callable[[], object], complaint: str) -> None:
+    try:
+        action()
+    except OSError as error:
+        if error.errno not in OUT_OF_SPACE:
+            raise InvalidInput(f"{complaint}: {error.strerror}") from None

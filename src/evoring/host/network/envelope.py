@@ -1,0 +1,172 @@
+"""Encrypts and authenticates what peers send, with no handshake and no socket in sight.
+
+Every process draws a random salt, and its key follows from that salt and the ring's key. Under that key a counter is
+the nonce, so no nonce is ever used twice, however long the run. A receiver derives the sender's key from the salt in
+the header, and remembers which counters it has seen.
+
+A receiver that restarts has forgotten them, so an old envelope can reach it once more. To the protocols that is a late
+duplicate, which the Network port allows.
+"""
+
+import enum
+import os
+import struct
+from collections import OrderedDict
+from typing import NamedTuple
+
+from cryptography.exceptions import InvalidTag
+from cryptography.hazmat.primitives.ciphers.aead import AESGCM
+from cryptography.hazmat.primitives.hashes import SHA256
+from cryptography.hazmat.primitives.kdf.hkdf import HKDF
+
+from evoring.model import limits
+
+WIRE_VERSION = 1
+SALT_BYTES = 16
+TAG_BYTES = 16
+HEADER = struct.Struct(f">BB{SALT_BYTES}sQ")  # version, kind, salt, counter; the last 12 bytes are the nonce
+OVERHEAD_BYTES = HEADER.size + TAG_BYTES
+REPLAY_WINDOW = 8192  # of the sender's envelopes, to all receivers
+SENDERS = 2 * limits.PEERS
+
+_NONCE = slice(HEADER.size - 12, HEADER.size)
+_WINDOW_MASK = (1 << REPLAY_WINDOW) - 1
+
+
+class Kind(enum.IntEnum):
+    # The first two keep their numbers and their headers in every version, so that any two can say that they differ.
+    KNOCK = 1
+    STRANGER = 2
+    ANSWER = 3
+    DATAGRAM = 4
+    HELLO = 5
+    SEED_DATAGRAM = 6
+    SEED_HELLO = 7
+
+
+def derive(key: bytes, purpose: bytes, salt: bytes | None = None) -> bytes:
+    return HKDF(SHA256(), 32, salt, b"evoring %d %s" % (WIRE_VERSION, purpose)).derive(key)
+
+
+class ReplayWindow:
+    __slots__ = ("_highest", "_seen")
+
+    def __init__(self) -> None:
+        self._highest = -1
+        self._seen = 0  # bit i: the counter `_highest - i`
+
+    def admit(self, counter: int) -> bool:
+        """True only the first time, and never for a counter too old to tell."""
+        age = self._highest - counter
+        if age < 0:
+            self._seen = (self._seen << -age | 1) & _WINDOW_MASK if -age < REPLAY_WINDOW else 1
+            self._highest = counter
+            return True
+        if age >= REPLAY_WINDOW or self._seen >> age & 1:
+            return False
+        self._seen |= 1 << age
+        return True
+
+
+class _Sender(NamedTuple):
+    cipher: AESGCM
+    window: ReplayWindow
+
+
+class Envelopes:
+    """Seals this process's envelopes, and opens those of everyone who has the same key."""
+
+    def __init__(self, key: bytes) -> None:
+        self.salt = os.urandom(SALT_BYTES)
+        self._key = key
+        self._cipher = self._cipher_of(self.salt)
+        self._counter = 0
+        self._senders: OrderedDict[bytes, _Sender] = OrderedDict()
+
+    def seal(self, kind: Kind, payload: bytes, context: bytes = b"") -> bytes:
+        """`context` is not sent, but only a receiver that supplies the same can open the envelope."""
+        self._counter += 1
+        header = HEADER.pack(WIRE_VERSION, kind, self.salt, self._counter)
+        return header + self._cipher.encrypt(header[_NONCE], payload, header + context)
+
+    def open(self, envelope: bytes, context: bytes = b"") -> bytes | None:
+        """None unless it is authentic. Raises Replayed if it is, but has been opened before."""
+        if len(envelope) < OVERHEAD_BYTES or envelope[0] != WIRE_VERSION:
+            return None
+        header = envelope[: HEADER.size]
+        _, _, salt, counter = HEADER.unpack(header)
+        sender = self._senders.get(salt) or _Sender(self._cipher_of(salt), ReplayWindow())
+        try:
+            payload = sender.cipher.decrypt(header[_NONCE], envelope[HEADER.size :], header + context)
+        except InvalidTag:
+            return None
+        if not sender.window.admit(counter):
+            raise Replayed
+        self._senders[salt] = sender
+        self._senders.move_to_end(salt)
+        if len(self._senders) > SENDERS:
+            self._senders.popitem(last=False)
+        return payload
+
+    def is_own(self, envelope: bytes) -> bool:
+        return envelope.startswith(self.salt, 2)
+
+    def _cipher_of(self, salt: bytes) -> AESGCM:
+        return AESGCM(derive(self._key, b"sender", salt))
+
+
+class Replayed(Exception):
+    pass
+
+
+class StreamCipher:
+    """One direction of one connection. Its key is random and travels in the hello; frames are numbered implicitly."""
+
+    KEY_BYTES = 32
+
+    def __init__(self, key: bytes) -> None:
+        self._cipher = AESGCM(key)
+        self._frames = 0
+
+    def seal(self, payload: bytes) -> bytes:
+        return self._cipher.encrypt(self._next_nonce(), payload, None)
+
+    def open(self, frame: bytes | memoryview) -> bytes | None:
+        try:
+            return self._cipher.decrypt(self._next_nonce(), frame, None)
+        except InvalidTag:
+            return None
+
+    def _next_nonce(self) -> bytes:
+        self._frames += 1
+        return self._frames.to_bytes(12)
+
+
+class Postmaster:
+    """Envelopes of the ring proper, each bound to the address that it is for, so it cannot be replayed at another peer.
+
+    A seed, an address given to join, may be any alias of its peer, which then cannot supply it. Those go unbound.
+    """
+
+    def __init__(self, key: bytes, own_address: str, seeds: frozenset[str]) -> None:
+        self.has_heard_another_peer = False
+        self._envelopes = Envelopes(key)
+        self._own_address = own_address.encode()
+        self._seeds = seeds
+
+    def seal(self, address: str, payload: bytes, *, hello: bool = False) -> bytes:
+        if address in self._seeds:
+            return self._envelopes.seal(Kind.SEED_HELLO if hello else Kind.SEED_DATAGRAM, payload)
+        return self._envelopes.seal(Kind.HELLO if hello else Kind.DATAGRAM, payload, address.encode())
+
+    def open(self, envelope: bytes, *, hello: bool = False) -> bytes | None:
+        bound, unbound = (Kind.HELLO, Kind.SEED_HELLO) if hello else (Kind.DATAGRAM, Kind.SEED_DATAGRAM)
+        if len(envelope) < OVERHEAD_BYTES or envelope[1] not in (bound, unbound):
+            return None
+        try:
+            payload = self._envelopes.open(envelope, self._own_address if envelope[1] == bound else b"")
+        except Replayed:
+            return None
+        if not self.has_heard_another_peer and payload is not None:
+            self.has_heard_another_peer = not self._envelopes.is_own(envelope)
+        return payload

@@ -1,0 +1,112 @@
+"""The Network port: small payloads as datagrams, large ones over `streams`."""
+
+import asyncio
+import contextlib
+from collections.abc import AsyncIterator, Callable
+from functools import partial
+from typing import Any, cast
+
+from evoring.host.network.door import Door
+from evoring.host.network.envelope import Kind, Postmaster, derive
+from evoring.host.network.resolver import Resolver, Target
+from evoring.host.network.sockets import BACKLOG, Endpoint
+from evoring.host.network.streams import SWEEP_S, Dialer, Listener
+from evoring.host.network.terms import terms_of
+from evoring.model import limits
+from evoring.model.search import Run
+from evoring.peer.ports import DATAGRAM_PAYLOAD_BYTES
+
+UNSENT_DATAGRAM_BYTES = 2 * 1024 * 1024
+
+
+class SocketNetwork(asyncio.DatagramProtocol):
+    """Use `open_network`. What arrives before `attach` is dropped."""
+
+    _datagrams: asyncio.DatagramTransport
+
+    def __init__(self, run: Run, endpoint: Endpoint, machine: str | None) -> None:
+        self.address = str(endpoint.advertised)
+        self.host = machine or endpoint.advertised.host
+        self._loop = asyncio.get_running_loop()
+        self._receive: Callable[[bytes], None] = lambda payload: None
+        self._hung_up: Callable[[str], None] = lambda address: None
+        key = derive(run.secret.encode(), b"ring", terms_of(run).fingerprint)
+        self._postmaster = Postmaster(key, self.address, frozenset(endpoint.seeds))
+        self._resolver = Resolver(endpoint.datagrams.family)
+        self._dialer = Dialer(endpoint.listener.getsockname()[0], self._postmaster, self._report_hang_up)
+        self.listener = Listener(self._postmaster, self._deliver)
+        others = [seed for seed in endpoint.seeds if seed != self.address]
+        self.door = Door(run, others, self._send_datagram, lambda: self._postmaster.has_heard_another_peer)
+        self._sweeper = self._loop.call_later(SWEEP_S, self._sweep)
+        self._is_closed = False
+
+    def attach(self, receive: Callable[[bytes], None], hung_up: Callable[[str], None]) -> None:
+        self._receive, self._hung_up = receive, hung_up
+
+    def send(self, address: str, payload: bytes) -> None:
+        if len(payload) <= DATAGRAM_PAYLOAD_BYTES:
+            self._send_datagram(address, self._postmaster.seal(address, payload))
+        elif len(payload) <= limits.MESSAGE_BYTES and not self._is_closed:
+            if (target := self._resolver.known(address)) is not None:
+                self._dialer.send(address, target, payload)
+            else:
+                self._resolver.when_known(address, lambda target: self._dialer.send(address, target, payload))
+
+    def connection_made(self, transport: asyncio.BaseTransport) -> None:
+        self._datagrams = cast(asyncio.DatagramTransport, transport)
+
+    def datagram_received(self, data: bytes, addr: tuple[str | Any, int]) -> None:
+        if len(data) > 1 and data[1] <= Kind.ANSWER:
+            if (reply := self.door.receive(data)) is not None:
+                self._transmit(reply, addr)
+        elif (payload := self._postmaster.open(data)) is not None:
+            self._deliver(payload)
+
+    def close(self) -> None:
+        self._is_closed = True
+        self._sweeper.cancel()
+        self._resolver.close()
+        self._dialer.close()
+        self.listener.close()
+
+    def _deliver(self, payload: bytes) -> None:
+        """An exception must not reach the transport, which would close and so look like a death."""
+        try:
+            self._receive(payload)
+        except Exception as error:
+            self._loop.call_exception_handler({"message": "a message handler failed", "exception": error})
+
+    def _report_hang_up(self, address: str) -> None:
+        self._hung_up(address)
+
+    def _send_datagram(self, address: str, datagram: bytes) -> None:
+        if (target := self._resolver.known(address)) is not None:
+            self._transmit(datagram, target)
+        else:
+            self._resolver.when_known(address, partial(self._transmit, datagram))
+
+    def _transmit(self, datagram: bytes, target: Target) -> None:
+        try:
+            if not self._is_closed and self._datagrams.get_write_buffer_size() < UNSENT_DATAGRAM_BYTES:  # type: ignore[attr-defined]
+                self._datagrams.sendto(datagram, target)
+        except (OSError, ValueError):
+            pass  # uvloop refuses some addresses outright, such as one with an unknown IPv6 zone
+
+    def _sweep(self) -> None:
+        self._sweeper = self._loop.call_later(SWEEP_S, self._sweep)
+        self._dialer.sweep()
+        self.listener.sweep()
+
+
+@contextlib.asynccontextmanager
+async def open_network(run: Run, endpoint: Endpoint, machine: str | None = None) -> AsyncIterator[SocketNetwork]:
+    """Takes over the endpoint's sockets."""
+    loop = asyncio.get_running_loop()
+    with contextlib.ExitStack() as opened:
+        network = SocketNetwork(run, endpoint, machine)
+        opened.callback(network.close)
+        datagrams, _ = await loop.create_datagram_endpoint(lambda: network, sock=endpoint.datagrams)
+        opened.callback(datagrams.close)
+        server = await loop.create_server(network.listener.new_connection, sock=endpoint.listener, backlog=BACKLOG)
+        opened.callback(server.close)
+        yield network

@@ -1,0 +1,66 @@
+"""What a peer process takes before it has an event loop: its workers, its folder and its ports."""
+
+import os
+from contextlib import ExitStack
+from dataclasses import dataclass
+from pathlib import Path
+from socket import socket
+
+from evoring.host.evaluator.child import WorkerProcess
+from evoring.host.folder import DataFolder
+from evoring.host.network.sockets import Endpoint, listen_on, open_endpoint
+from evoring.model.errors import InvalidInput
+from evoring.model.search import Run
+
+EVALUATORS = 1024
+
+
+@dataclass(frozen=True, kw_only=True)
+class PeerOptions:
+    """The options of `evoring peer`."""
+
+    id: int
+    data: Path
+    listen: str
+    http: str
+    join: tuple[str, ...] = ()
+    advertise: str | None = None
+    events: Path | None = None
+    evaluators: int = 1
+    machine: str | None = None
+    exit_when_finished: bool = False
+
+
+@dataclass(frozen=True)
+class Premises:
+    folder: DataFolder
+    endpoint: Endpoint
+    http: socket
+    workers: list[WorkerProcess]
+
+
+def take_premises(run: Run, options: PeerOptions, held: ExitStack) -> Premises:
+    """Stores nothing. Raises InvalidInput. Everything is given back when `held` closes."""
+    _check(run, options)
+    folder = DataFolder(options.data, run.run_id, options.id)
+    held.callback(folder.close)
+    endpoint = open_endpoint(options.listen, options.advertise, options.join)
+    held.callback(endpoint.close)
+    http = held.enter_context(listen_on(options.http, "--http"))
+    environment = {"EVORING_PEER": str(options.id), "EVORING_PEER_PID": str(os.getpid())}
+    workers = []
+    for _ in range(options.evaluators):
+        workers.append(WorkerProcess(run.problem, environment))
+        held.callback(workers[-1].close)
+    return Premises(folder, endpoint, http, workers)
+
+
+def _check(run: Run, options: PeerOptions) -> None:
+    if not run.secret:
+        raise InvalidInput("this run file has no secret, so it is a client's copy; a peer needs the whole run file")
+    if not 0 <= options.id < run.peers:
+        raise InvalidInput(f"--id must be 0 to {run.peers - 1} in a run of {run.peers} peers, not {options.id}")
+    if not 1 <= options.evaluators <= EVALUATORS:
+        raise InvalidInput(f"--evaluators must be 1 to {EVALUATORS}, not {options.evaluators}")
+    if options.machine is not None and not (0 < len(options.machine) <= 64 and options.machine.isprintable()):
+        raise InvalidInput("--machine must be a name of 1 to 64 printable characters")

@@ -1,0 +1,40 @@
+"""Runs one peer as this process.
+
+The order is for speed: the workers start loading the problem before this process imports anything large.
+"""
+
+import resource
+import signal
+import sys
+from collections.abc import Callable
+from contextlib import ExitStack
+from typing import TYPE_CHECKING
+
+from evoring.host.premises import PeerOptions, take_premises
+from evoring.model.search import Run
+
+if TYPE_CHECKING:
+    from evoring.peer.ports import Ports
+
+__all__ = ["PeerOptions", "run_peer"]
+
+DESCRIPTORS = 16384  # enough for every connection that the network allows; the usual soft limit is 1024
+
+
+def run_peer(run: Run, options: PeerOptions, adapt: "Callable[[Ports], Ports]" = lambda ports: ports) -> None:
+    """Returns after SIGTERM or SIGINT. Raises an EvoringError if starting again would not help.
+
+    `adapt` may wrap the ports, as a drill does to inject faults. It is called inside the running loop.
+    """
+    for signal_number in (signal.SIGTERM, signal.SIGINT):
+        signal.signal(signal_number, lambda *_: sys.exit(0))  # until there is something to save
+    soft, hard = resource.getrlimit(resource.RLIMIT_NOFILE)
+    resource.setrlimit(resource.RLIMIT_NOFILE, (max(soft, min(DESCRIPTORS, hard)), hard))
+    with ExitStack() as held:
+        premises = take_premises(run, options, held)
+
+        import uvloop
+
+        from evoring.host.lifetime import Lifetime
+
+        uvloop.run(Lifetime(run, options, premises, adapt).run())
