@@ -1,0 +1,167 @@
+"""Faults of the network, the disk and the wall clock, as wrappers around a real peer's ports.
+
+The drill keeps the conditions that are in force in one file, and each peer looks at it on every use of a port, so
+a change takes effect at once. The wrappers sit above the real adapters: what they let through goes over real
+sockets and onto the real disk. A message is judged where it is sent, so a machine needs only its own file.
+"""
+
+import asyncio
+import dataclasses
+import math
+import os
+import sqlite3
+import time
+from collections.abc import Callable
+from pathlib import Path
+from random import Random
+from typing import TypeVar
+
+import msgspec
+
+from evoring.peer.ports import Disk, DiskError, Network, Ports
+from evoring.proving.drill.layout import Layout
+from evoring.proving.faults import BadNetwork, ClockJump, FullDisk, Partition, SlowDisk
+from evoring.proving.schedule import severed
+
+T = TypeVar("T")
+
+PortFault = Partition | BadNetwork | SlowDisk | FullDisk | ClockJump
+
+
+class Condition(msgspec.Struct, frozen=True):
+    fault: PortFault
+    victims: tuple[int, ...]
+
+
+class Board(msgspec.Struct, frozen=True):
+    """The content of the file."""
+
+    layout: Layout
+    conditions: tuple[Condition, ...] = ()
+
+    def post(self, path: Path) -> None:
+        draft = path.with_suffix(".draft")
+        draft.write_bytes(msgspec.json.encode(self))
+        draft.replace(path)
+
+
+class Plight:
+    """What the conditions mean for one peer."""
+
+    def __init__(self, board: Board, peer: int) -> None:
+        self.peer_at = board.layout.peer_at
+        cuts = [
+            cut
+            for each in board.conditions
+            if isinstance(each.fault, Partition)
+            for cut in severed(each.fault, each.victims, board.layout.ring.peers)
+        ]
+        self.unreachable = {other for senders, receivers in cuts if peer in senders for other in receivers}
+        self.unheard = {other for senders, receivers in cuts if peer in receivers for other in senders}
+        own = [each.fault for each in board.conditions if peer in each.victims]
+        self.bad_networks = [fault for fault in own if isinstance(fault, BadNetwork)]
+        self.disk_full = any(isinstance(fault, FullDisk) for fault in own)
+        self.sync_s = max((fault.sync_s for fault in own if isinstance(fault, SlowDisk)), default=0.0)
+        self.clock_error_s = sum(fault.by_s for fault in own if isinstance(fault, ClockJump))
+
+
+class Watcher:
+    """Gives the current plight. It keeps the file open, and so can tell for certain when it has been replaced."""
+
+    def __init__(self, path: Path, peer: int) -> None:
+        self._path, self._peer = path, peer
+        self._open()
+
+    def __call__(self) -> Plight:
+        if os.fstat(self._file.fileno()).st_nlink == 0:
+            self._file.close()
+            self._open()
+        return self._plight
+
+    def _open(self) -> None:
+        self._file = self._path.open("rb")
+        self._plight = Plight(msgspec.json.decode(self._file.read(), type=Board), self._peer)
+
+
+def afflict(ports: Ports, plight: Callable[[], Plight]) -> Ports:
+    return dataclasses.replace(
+        ports,
+        network=FaultyNetwork(ports.network, plight, Random()),
+        disk=FaultyDisk(ports.disk, plight),
+        wall_clock=lambda: ports.wall_clock() + plight().clock_error_s,
+    )
+
+
+class FaultyNetwork:
+    def __init__(self, real: Network, plight: Callable[[], Plight], rng: Random) -> None:
+        self.address, self.host = real.address, real.host
+        self._real, self._plight, self._rng = real, plight, rng
+
+    def attach(self, receive: Callable[[bytes], None], hung_up: Callable[[str], None]) -> None:
+        def hung_up_if_it_shows(address: str) -> None:
+            plight = self._plight()
+            if plight.peer_at(address) not in plight.unheard:
+                hung_up(address)
+
+        self._real.attach(receive, hung_up_if_it_shows)
+
+    def send(self, address: str, payload: bytes) -> None:
+        plight = self._plight()
+        if plight.peer_at(address) in plight.unreachable:
+            return
+        delays_s = [0.0]  # one for each copy that arrives
+        for fault in plight.bad_networks:
+            delays_s = [so_far_s + more_s for so_far_s in delays_s for more_s in self._fates(fault)]
+        for delay_s in delays_s:
+            if delay_s:
+                asyncio.get_running_loop().call_later(delay_s, self._release, address, payload)
+            else:
+                self._real.send(address, payload)
+
+    def _release(self, address: str, payload: bytes) -> None:
+        plight = self._plight()
+        if plight.peer_at(address) not in plight.unreachable:
+            self._real.send(address, payload)
+
+    def _fates(self, fault: BadNetwork) -> list[float]:
+        draw = self._rng.random
+        copies = 0 if draw() < fault.loss else 2 if draw() < fault.duplicate else 1
+        return [
+            fault.delay_s + draw() * fault.jitter_s + (draw() * fault.reorder_s if draw() < fault.reorder else 0.0)
+            for _ in range(copies)
+        ]
+
+
+class FaultyDisk:
+    def __init__(self, real: Disk, plight: Callable[[], Plight]) -> None:
+        self._real, self._plight = real, plight
+        self._last_stall_began = -math.inf
+
+    def read(self, work: Callable[[sqlite3.Connection], T]) -> asyncio.Future[T]:
+        return self._real.read(work)
+
+    def write(self, work: Callable[[sqlite3.Connection], T], *, patience_s: float = 0.0) -> asyncio.Future[T]:
+        plight, asked = self._plight(), time.monotonic()
+        if plight.disk_full:
+            refusal: asyncio.Future[T] = asyncio.get_running_loop().create_future()
+            refusal.set_exception(_no_space())
+            refusal.exception()  # a write need not be awaited
+            return refusal
+
+        def slowly(connection: sqlite3.Connection) -> T:
+            # Writes that wait together share one stall, as they share one sync.
+            if asked > self._last_stall_began:
+                self._last_stall_began = time.monotonic()
+                time.sleep(plight.sync_s)
+            return work(connection)
+
+        return self._real.write(slowly if plight.sync_s else work, patience_s=patience_s)
+
+    async def rebuild(self, salvage: Callable[[sqlite3.Connection, sqlite3.Connection], None]) -> None:
+        if self._plight().disk_full:
+            raise _no_space()
+        await self._real.rebuild(salvage)
+
+
+def _no_space() -> DiskError:
+    return DiskError("database or disk is full")

@@ -1,0 +1,205 @@
+"""Applies a scenario's actions to this machine's peers.
+
+Every action passes through the cast on every machine, so all agree on who is down. What takes time, such as
+copying a disk, runs as a task behind a lock of that peer: one peer's steps keep their order, and delay nobody else.
+
+A drill that is restarted passes the earlier actions through as `past` ones. They send no signals, but leave the
+disks, addresses and conditions as they would have been.
+"""
+
+import asyncio
+import time
+from collections import defaultdict
+from collections.abc import Awaitable, Callable, Coroutine
+from functools import partial
+from typing import Any
+
+from evoring.proving import describe, history
+from evoring.proving.clients import Clients
+from evoring.proving.drill.conditions import Board, Condition, PortFault
+from evoring.proving.drill.fleet import Fleet, Process
+from evoring.proving.drill.gauges import Gauges
+from evoring.proving.drill.layout import Layout
+from evoring.proving.drill.seats import Seats
+from evoring.proving.faults import Crash, Kill, Leave, Pause, PowerLoss, Retire, SlowPeer, Stop, Terminate, Twin
+from evoring.proving.schedule import Action, Cast, Peers
+
+_LOOK_UP_S = 3.0
+_OPERATOR_PATIENCE_S = 600.0  # in effect until the drill ends
+
+
+class Director:
+    def __init__(
+        self,
+        layout: Layout,
+        cast: Cast,
+        fleet: Fleet,
+        seats: Seats,
+        clients: Clients,
+        gauges: Gauges,
+        record: Callable[[history.Item], None],
+        background: Callable[[Coroutine[Any, Any, object]], asyncio.Task[object]],
+    ) -> None:
+        self._layout, self._cast, self._fleet, self._seats = layout, cast, fleet, seats
+        self._clients, self._gauges = clients, gauges
+        self._record, self._background = record, background
+        self._own = frozenset(layout.own_peers)
+        self._locks: dict[int, asyncio.Lock] = defaultdict(asyncio.Lock)
+        self._conditions: dict[str, Condition] = {}
+        self._pauses: dict[str, Peers] = {}
+        self._starvers: dict[str, asyncio.Task[object]] = {}
+        self.last_launches: dict[int, float] = {}  # by an earlier drill on this machine
+        self._post()
+
+    def live_peers(self) -> list[int]:
+        return [peer for peer in range(self._layout.ring.peers) if not self._cast.is_down(peer)]
+
+    def launch(self, peer: int) -> None:
+        self._hold(self._seats.launch(peer))
+
+    async def settled(self) -> None:
+        """Wait for the steps that are under way."""
+        await asyncio.sleep(0)  # so that the newest have taken their place in line
+        for lock in list(self._locks.values()):
+            async with lock:
+                pass
+
+    async def apply(self, action: Action, due: float, past: bool = False) -> None:
+        """`due` is the action's time on the wall clock."""
+        victims = self._cast.hit(action, await self._look_up(action))
+        own = tuple(peer for peer in victims if peer in self._own)
+        fault = action.fault
+        if isinstance(fault, Crash | Leave):
+            self._crash(action, victims, due, past)
+        elif isinstance(fault, Stop):
+            self._operate("stop", None)
+        elif isinstance(fault, Retire):
+            for peer in own:
+                self._operate("retire", peer)
+        elif isinstance(fault, Twin):
+            self._twin(victims)
+        else:
+            self._condition(action, victims)
+            item = describe.condition(action, victims, self._layout.ring.peers, due if past else time.time())
+            if item and own:
+                self._record(item)
+
+    async def _look_up(self, action: Action) -> list[int]:
+        if (question := self._cast.question(action)) is None:
+            return []
+        what = f"{action.fault.kind} of the {question.replace('_', ' ')}"
+        if self._layout.machines > 1:
+            self._refuse(what, "machines that do not talk to each other cannot agree on who that is")
+            return []
+        if question == "token_holder":
+            found = await self._gauges.token_holder()
+        else:
+            found = await self._clients.best_holders(_LOOK_UP_S, self.live_peers())
+        if not found:
+            self._refuse(what, "the ring named nobody at that moment")
+        return found
+
+    def _crash(self, action: Action, victims: Peers, due: float, past: bool) -> None:
+        fault = action.fault
+        for peer in victims:
+            if action.launches and isinstance(fault, Crash) and fault.new_address:
+                self._seats.move(peer)
+            if peer not in self._own or due <= self.last_launches.get(peer, 0.0):
+                continue
+            if action.phase == "prepare":
+                self._in_turn(peer, partial(self._seats.copy_aside, peer, action.episode))
+            elif action.downs:
+                self._in_turn(peer, partial(self._take_down, peer, action))
+            elif isinstance(fault, Crash):
+                self._in_turn(peer, partial(self._bring_back, peer, fault, action.episode, launch=not past))
+
+    async def _take_down(self, peer: int, action: Action) -> None:
+        fault = action.fault
+        for process in self._fleet.up(peer):
+            if isinstance(fault, Kill):
+                self._fleet.kill(process)
+            elif isinstance(fault, Terminate):
+                await self._fleet.terminate(process)
+            else:
+                self._fleet.silence(process)
+            # If the disk is replaced, it makes no difference what the old one lost.
+            if isinstance(fault, PowerLoss) and fault.disk not in ("empty", "old"):
+                self._refuse(f"power loss of peer {peer}", "it fell silent, but a drill cannot drop unsynced writes")
+
+    async def _bring_back(self, peer: int, crash: Crash, episode: int, launch: bool) -> None:
+        await self._fleet.clear(peer)
+        await self._seats.change_disk(peer, crash, episode)
+        if launch:
+            self.launch(peer)
+
+    def _twin(self, victims: Peers) -> None:
+        if self._layout.machines > 1:
+            self._refuse("twin", "the clients on other machines could not tell which of the two remains")
+            return
+
+        async def launch_twin(peer: int) -> None:
+            self._hold(self._seats.launch_twin(peer))
+
+        for peer in victims:
+            if not self._cast.is_down(peer):
+                self._in_turn(peer, partial(launch_twin, peer))
+
+    def _condition(self, action: Action, victims: Peers) -> None:
+        fault, begins = action.fault, action.phase == "begin"
+        key = f"{fault.kind}-{action.episode}"
+        if isinstance(fault, PortFault):
+            if begins:
+                self._conditions[key] = Condition(fault, victims)
+            else:
+                del self._conditions[key]
+            self._post()
+        elif not begins:
+            if starver := self._starvers.pop(key, None):
+                starver.cancel()
+            self._resume(key)
+        elif isinstance(fault, Pause):
+            self._pause(key, victims)
+        elif isinstance(fault, SlowPeer):
+            self._starvers[key] = self._background(self._starve(key, victims, fault))
+
+    async def _starve(self, key: str, victims: Peers, fault: SlowPeer) -> None:
+        running_s = fault.period_s / fault.factor
+        while True:
+            self._pause(key, victims)
+            await asyncio.sleep(fault.period_s - running_s)
+            self._resume(key)
+            await asyncio.sleep(running_s)
+
+    def _pause(self, key: str, victims: Peers) -> None:
+        self._pauses[key] = victims
+        for process in self._fleet.up():
+            if process.peer in victims:
+                self._fleet.freeze(process, key)
+
+    def _resume(self, key: str) -> None:
+        victims = self._pauses.pop(key, ())
+        for process in self._fleet.up():
+            if process.peer in victims:
+                self._fleet.thaw(process, key)
+
+    def _hold(self, process: Process) -> None:
+        """A process that is launched into a pause is paused too."""
+        for key, victims in self._pauses.items():
+            if process.peer in victims:
+                self._fleet.freeze(process, key)
+
+    def _post(self) -> None:
+        Board(self._layout, tuple(self._conditions.values())).post(self._seats.board_file)
+
+    def _operate(self, operation: history.Operation, argument: object) -> None:
+        self._background(self._clients.insist(operation, argument, _OPERATOR_PATIENCE_S, self.live_peers()))
+
+    def _in_turn(self, peer: int, step: Callable[[], Awaitable[None]]) -> None:
+        async def wait_and_do() -> None:
+            async with self._locks[peer]:
+                await step()
+
+        self._background(wait_and_do())
+
+    def _refuse(self, what: str, why: str) -> None:
+        self._record(history.NotApplied(time.time(), what, why))

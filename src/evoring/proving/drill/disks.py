@@ -1,0 +1,90 @@
+"""What a drill does to peers' data folders."""
+
+import contextlib
+import os
+import shutil
+import sqlite3
+from pathlib import Path
+from random import Random
+
+from evoring.host.folder import DATABASE
+from evoring.model.errors import InvalidInput
+from evoring.peer.storage import archive
+from evoring.proving.scenario import Scenario
+
+_FLIPPED_BYTES = 16
+_ISLAND_COPIES = 6  # its own, those of three predecessors, and as much as two more in caches and free pages
+_FIXED_BYTES = 20e6  # the write-ahead log, the archive's first entries, and the logs
+
+
+def require_space(folder: Path, scenario: Scenario, peers: int) -> None:
+    islands_bytes = scenario.shape.members * scenario.shape.weights_bytes
+    needed = peers * (_FIXED_BYTES + _ISLAND_COPIES * islands_bytes + 1.3e6 * scenario.ring.aged_archive_mb)
+    if (free := shutil.disk_usage(folder).free) < needed:
+        raise InvalidInput(
+            f"{peers} peers of {scenario.name} need about {needed / 1e9:.1f} GB, and {folder} has {free / 1e9:.1f} GB "
+            "free; give another --dir or fewer --peers"
+        )
+
+
+def wipe(data: Path) -> None:
+    with contextlib.suppress(FileNotFoundError):
+        shutil.rmtree(data)
+
+
+def copy(data: Path, aside: Path) -> None:
+    """The peer must stand still meanwhile. The copy is then what a crash at this moment would have left."""
+    data.mkdir(exist_ok=True)
+    shutil.copytree(data, aside)
+    os.utime(aside)  # when the copy was made
+
+
+def sync(folder: Path) -> None:
+    """Or a power cut would turn an old disk into a damaged one."""
+    for path in [*folder.rglob("*"), folder]:
+        descriptor = os.open(path, os.O_RDONLY)
+        try:
+            os.fsync(descriptor)
+        finally:
+            os.close(descriptor)
+
+
+def put_back(aside: Path, data: Path) -> None:
+    wipe(data)
+    aside.rename(data)
+
+
+def damage(data: Path, rng: Random) -> None:
+    """Cut the database and its log short, flip scattered bytes in them, or blank their headers."""
+    how = rng.choice(("truncate", "flip", "flip", "header"))
+    for path in (data / DATABASE, data / f"{DATABASE}-wal"):
+        if not (size := path.stat().st_size if path.exists() else 0):
+            continue
+        with path.open("r+b") as file:
+            if how == "truncate":
+                file.truncate(rng.randrange(size))
+            elif how == "header":
+                file.write(bytes(min(size, 100)))
+            else:
+                for offset in rng.sample(range(size), min(size, _FLIPPED_BYTES)):
+                    file.seek(offset)
+                    flipped = file.read(1)[0] ^ 0xFF
+                    file.seek(offset)
+                    file.write(bytes([flipped]))
+
+
+def archived_ids(data: Path) -> tuple[str, ...]:
+    """The intact archive entries of a peer that is no longer running, as far as its database can be read."""
+    ids = []
+    with contextlib.suppress(sqlite3.DatabaseError), contextlib.closing(sqlite3.connect(data / DATABASE)) as database:
+        for record in archive.read_all(database):
+            ids.append(record.id.hex())
+    return tuple(ids)
+
+
+def used_bytes(data: Path) -> int:
+    total = 0
+    for path in data.rglob("*"):
+        with contextlib.suppress(FileNotFoundError):
+            total += 512 * path.stat().st_blocks
+    return total

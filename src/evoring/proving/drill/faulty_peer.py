@@ -1,0 +1,42 @@
+"""The normal peer process, with its ports wrapped by a drill's conditions. Only scenarios that need them use it.
+
+python -m evoring.proving.drill.faulty_peer CONDITIONS.json RUN.toml --id I ...   (as for `evoring peer`)
+"""
+
+import argparse
+import sys
+from pathlib import Path
+from typing import TYPE_CHECKING
+
+from evoring.host.process import PeerOptions, run_peer
+from evoring.model.errors import EvoringError
+from evoring.model.files import load_run
+
+if TYPE_CHECKING:
+    from evoring.peer.ports import Ports
+
+
+def main() -> None:
+    parser = argparse.ArgumentParser()
+    for name in ("board_file", "run_file", "--data", "--events"):
+        parser.add_argument(name, type=Path)
+    for name in ("--listen", "--http", "--advertise"):
+        parser.add_argument(name)
+    parser.add_argument("--id", type=int)
+    parser.add_argument("--join", action="append", default=[])
+    given = vars(parser.parse_args())
+    board_file, run_file, join = given.pop("board_file"), given.pop("run_file"), given.pop("join")
+
+    def adapt(ports: "Ports") -> "Ports":
+        from evoring.proving.drill.conditions import Watcher, afflict  # late, like the peer's own large imports
+
+        return afflict(ports, Watcher(board_file, given["id"]))
+
+    try:
+        run_peer(load_run(run_file), PeerOptions(join=tuple(join), **given), adapt)
+    except EvoringError as error:
+        sys.exit(f"evoring: {error}")
+
+
+if __name__ == "__main__":
+    main()

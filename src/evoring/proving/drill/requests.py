@@ -1,0 +1,73 @@
+"""A scenario's requests, sent over HTTP as any outside client would send them."""
+
+import ssl
+from collections.abc import Callable
+from typing import Any
+
+import aiohttp
+import msgspec
+
+from evoring.model import errors, views
+from evoring.model.search import Run
+from evoring.proving.history import Operation
+from evoring.web.access import PEER_NAME, is_loopback
+
+_ROUTES: dict[Operation, tuple[str, str, type | None]] = {
+    "start": ("POST", "/v1/start", None),
+    "stop": ("POST", "/v1/stop", None),
+    "retire": ("POST", "/v1/peers/{}/retire", None),
+    "submit": ("POST", "/v1/candidates", views.Acknowledged),
+    "best": ("GET", "/v1/best", views.Best),
+    "top": ("GET", "/v1/top?k={}", views.Top),
+    "page": ("GET", "/v1/candidates", views.Page),
+    "get": ("GET", "/v1/candidates/{}", views.Entry),
+    "weights": ("GET", "/v1/candidates/{}/weights", bytes),
+    "status": ("GET", "/v1/status", views.Status),
+    "peer": ("GET", "/v1/peer", views.ThisPeer),
+    "islands": ("GET", "/v1/peer/islands", views.Islands),
+}
+_REFUSALS = {400: errors.InvalidInput, 409: errors.Conflict, 422: errors.EvaluationFailed}
+_KEEP_ALIVE_S = 30.0
+
+
+class _Refusal(msgspec.Struct):
+    message: str
+    unreachable: tuple[int, ...] = ()
+
+
+class HttpRequests:
+    """A `clients.Request`."""
+
+    def __init__(self, run: Run, address_of: Callable[[int], str]) -> None:
+        self._address_of = address_of
+        self._session = aiohttp.ClientSession(
+            connector=aiohttp.TCPConnector(
+                limit=0, keepalive_timeout=_KEEP_ALIVE_S, ssl=ssl.create_default_context(cadata=run.certificate)
+            ),
+            headers={"Authorization": f"Bearer {run.api_token}", "Content-Type": "application/json"},
+        )
+
+    async def __call__(self, peer: int, operation: Operation, argument: Any = None) -> object:
+        method, path, view = _ROUTES[operation]
+        address = self._address_of(peer)
+        tls = not is_loopback(address.rpartition(":")[0])
+        try:
+            async with self._session.request(
+                method,
+                f"{'https' if tls else 'http'}://{address}{path.format(argument)}",
+                params={"after": argument} if operation == "page" and argument else None,
+                data=msgspec.json.encode({"structure": argument}) if operation == "submit" else None,
+                server_hostname=PEER_NAME if tls else None,
+            ) as response:
+                body = await response.read()
+        except aiohttp.ClientError as error:
+            raise ConnectionError(str(error)) from None
+        if response.status == 200:
+            return None if view is None else body if view is bytes else msgspec.json.decode(body, type=view)
+        refusal = msgspec.json.decode(body, type=_Refusal)
+        if response.status == 404:
+            raise errors.NotFound(refusal.message, refusal.unreachable)
+        raise _REFUSALS.get(response.status, errors.Unsure)(refusal.message)
+
+    async def close(self) -> None:
+        await self._session.close()

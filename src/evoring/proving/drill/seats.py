@@ -1,0 +1,118 @@
+"""Launches this machine's peers, each with the disk and at the address that the schedule has left it."""
+
+import asyncio
+import os
+import sys
+from collections import Counter
+from pathlib import Path
+from random import Random
+
+from evoring.launch.process import PeerCommand
+from evoring.proving import history
+from evoring.proving.drill import disks
+from evoring.proving.drill.fleet import Fleet, Process
+from evoring.proving.drill.layout import SEATS, Layout
+from evoring.proving.faults import Crash
+from evoring.proving.schedule import Cast
+from evoring.web.access import is_loopback
+
+_JOINS_SHARED = 3  # the same for all, so that a ring that starts together forms one whole
+_JOINS_DRAWN = 5
+
+
+class Seats:
+    def __init__(self, layout: Layout, fleet: Fleet, cast: Cast, folder: Path, seed: int, filtered: bool) -> None:
+        """If `filtered`, peers run with their ports wrapped by the conditions in `board_file`."""
+        self._layout, self._fleet, self._cast = layout, fleet, cast
+        self._folder, self._filtered = folder, filtered
+        self._rng = Random(f"{seed}/seats")
+        self._moves: Counter[int] = Counter()  # of all peers, since any may be named in a --join
+        self._twins: Counter[int] = Counter()
+        self._data = {peer: folder / f"peer-{peer}" for peer in layout.own_peers}
+        self.next_disk: dict[int, tuple[history.DiskState, float | None]] = {}  # with the time of an old one
+        self.run_file = folder / "run.toml"
+        self.board_file = folder / "conditions.json"
+
+    def data(self, peer: int) -> Path:
+        return self._data[peer]
+
+    def http_address(self, peer: int) -> str:
+        processes = self._fleet.up(peer)
+        return processes[-1].http_address if processes else self._layout.http_address(peer)
+
+    def move(self, peer: int) -> None:
+        self._moves[peer] += 1
+
+    def launch(self, peer: int, http_address: str | None = None) -> Process:
+        http_address = http_address or self._layout.http_address(peer)
+        address = self._address(peer)
+        options = ("--advertise", address)
+        listen, http = _listening(address), _listening(http_address)
+        argv = PeerCommand(self.run_file, peer, self.data(peer), listen, http, self._joins(peer), options).argv()
+        if self._filtered:
+            entry = ["evoring.proving.drill.faulty_peer", str(self.board_file)]
+            argv = [sys.executable, "-P", "-m", *entry, *argv[argv.index("peer") + 1 :]]
+        disk, copied_at = self.next_disk.pop(peer, ("intact", None))
+        return self._fleet.launch(peer, argv, self.data(peer), http_address, disk, copied_at)
+
+    def launch_twin(self, peer: int) -> Process:
+        """Its boot outranks the first one's, so its seat is the peer's from now on."""
+        self.move(peer)
+        self._twins[peer] += 1
+        self._data[peer] = self._folder / f"peer-{peer}-twin-{self._twins[peer]}"
+        self.next_disk[peer] = ("empty", None)
+        return self.launch(peer, self._layout.http_address(peer, self._twins[peer] % SEATS))
+
+    async def copy_aside(self, peer: int, episode: int) -> None:
+        aside = self._aside(peer, episode)
+        if aside.exists():  # made before this machine's drill was restarted
+            return
+        processes = self._fleet.up(peer)
+        try:
+            for process in processes:
+                self._fleet.freeze(process, "copy", evaluators=False)
+                await asyncio.to_thread(_wait_until_still, process.pid)
+            await asyncio.to_thread(disks.copy, self.data(peer), aside)
+        finally:
+            for process in processes:
+                self._fleet.thaw(process, "copy")
+        await asyncio.to_thread(disks.sync, aside)
+
+    async def change_disk(self, peer: int, crash: Crash, episode: int) -> None:
+        """The peer must be gone."""
+        data, aside = self.data(peer), self._aside(peer, episode)
+        if crash.disk == "empty":
+            await asyncio.to_thread(disks.wipe, data)
+            self.next_disk[peer] = ("empty", None)
+        elif crash.disk == "damaged":
+            await asyncio.to_thread(disks.damage, data, Random(self._rng.random()))
+            self.next_disk[peer] = ("damaged", None)
+        elif crash.disk == "old" and aside.exists():
+            self.next_disk[peer] = ("old", aside.stat().st_mtime)
+            await asyncio.to_thread(disks.put_back, aside, data)
+
+    def _aside(self, peer: int, episode: int) -> Path:
+        return self._folder / f"peer-{peer}-before-{episode}"
+
+    def _address(self, peer: int) -> str:
+        return self._layout.address(peer, self._moves[peer] % SEATS)
+
+    def _joins(self, peer: int) -> tuple[str, ...]:
+        others = [other for other in range(self._layout.ring.peers) if other != peer]
+        others = [other for other in others if not self._cast.is_down(other)] or others
+        shared, rest = others[:_JOINS_SHARED], others[_JOINS_SHARED:]
+        return tuple(map(self._address, shared + self._rng.sample(rest, min(len(rest), _JOINS_DRAWN))))
+
+
+def _listening(address: str) -> str:
+    """A machine's own name often resolves to another of its addresses than the one at which it is reached."""
+    host, _, port = address.rpartition(":")
+    return address if is_loopback(host) else f"0.0.0.0:{port}"
+
+
+def _wait_until_still(pid: int) -> None:
+    """A signal is only a request: threads may write for a little longer."""
+    try:
+        os.waitid(os.P_PID, pid, os.WSTOPPED | os.WEXITED | os.WNOWAIT)
+    except ChildProcessError:
+        return

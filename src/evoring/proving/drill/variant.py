@@ -1,0 +1,64 @@
+"""A scenario at another size, so that one file serves on a laptop and on 600 machines."""
+
+from dataclasses import dataclass
+from typing import Any
+
+import msgspec
+
+from evoring.model.errors import InvalidInput
+from evoring.model.files import convert
+from evoring.proving.scenario import Scenario
+
+_MOMENTS = ("at_s", "for_s", "every_s", "spread_s")
+
+
+@dataclass(frozen=True, kw_only=True)
+class Variant:
+    """Changes to the scenario.
+
+    Parameters
+    ----------
+    peers
+        The size of the ring.
+    duration_s
+        How long faults and clients last. Timed faults move in proportion; churn keeps its rate.
+    warm_up_s
+        The time from `start` until faults and clients begin.
+    requests_per_second
+        The load of all clients together.
+    seed
+        Decides the faults' victims and times, and the clients' requests.
+    no_faults
+        Leave out the scenario's faults.
+    no_rediscovery
+        Make every child a new structure.
+    """
+
+    peers: int | None = None
+    duration_s: float | None = None
+    warm_up_s: float | None = None
+    requests_per_second: float | None = None
+    seed: int | None = None
+    no_faults: bool = False
+    no_rediscovery: bool = False
+
+    def of(self, scenario: Scenario) -> Scenario:
+        """The changed scenario, checked as strictly as a file."""
+        document = msgspec.json.decode(msgspec.json.encode(scenario))
+        _set(document["ring"], peers=self.peers)
+        _set(document["clients"], per_second=self.requests_per_second)
+        _set(document["workload"], rediscover_share=0.0 if self.no_rediscovery else None)
+        _set(document, duration_s=self.duration_s, warm_up=self.warm_up_s, seed=self.seed)
+        _set(document, faults=[] if self.no_faults else None)
+        if self.duration_s is not None:
+            if not self.duration_s > 0:
+                raise InvalidInput(f"the duration is a number of seconds above 0, not {self.duration_s:g}")
+            for fault, before in zip(document["faults"], scenario.faults, strict=False):
+                moments = {key: getattr(before, key, None) for key in _MOMENTS}
+                stretch = self.duration_s / scenario.duration_s
+                _set(fault, **{key: seconds and seconds * stretch for key, seconds in moments.items()})
+        return convert(document, Scenario, f"{scenario.name} with these options")
+
+
+def _set(table: dict[str, Any], **values: object) -> None:
+    table.update({key: value for key, value in values.items() if value is not None})
