@@ -37,7 +37,7 @@ def terms_of(run: Run) -> Terms:
         "identity": run.identity,
     }
     del settings["problem.directory"]
-    marks = [mark for table in _marks(run).values() for mark in table.values()]
+    marks = sorted(mark for table in _marks(run).values() for mark in table.values())
     values = {name: _brief(value) for name, value in settings.items()}
     return Terms(values, b"".join(marks) if len(marks) <= _MARKS else b"")
 

@@ -1,0 +1,182 @@
+import asyncio
+import contextlib
+import random
+import resource
+import shutil
+import sqlite3
+import threading
+
+import pytest
+
+from evoring.host.database import Database
+from evoring.host.disk import ThreadedDisk
+from evoring.peer.ports import DiskDamaged, DiskError
+from tests.host.support import on_uvloop
+
+
+def create(connection):
+    connection.execute("CREATE TABLE IF NOT EXISTS t (n INTEGER PRIMARY KEY, body BLOB)")
+
+
+def put(n, size=10):
+    return lambda connection: connection.execute("INSERT INTO t VALUES (?, randomblob(?))", (n, size)).lastrowid
+
+
+def rows(connection):
+    return [n for n, _ in connection.execute("SELECT n, body FROM t ORDER BY n")]
+
+
+def after_a_kill(folder):
+    """What a process would find if this one were killed now."""
+    copy = shutil.copytree(folder, folder.with_name(folder.name + "-copy"), dirs_exist_ok=True)
+    with contextlib.closing(sqlite3.connect(copy / "peer.db")) as connection:
+        return rows(connection)
+
+
+@contextlib.asynccontextmanager
+async def a_disk(folder, **options):
+    disk = ThreadedDisk(folder / "peer.db", **options)
+    try:
+        yield disk
+    finally:
+        await disk.close()
+
+
+@contextlib.contextmanager
+def files_limited_to(size_bytes):
+    limits = resource.getrlimit(resource.RLIMIT_FSIZE)
+    resource.setrlimit(resource.RLIMIT_FSIZE, (size_bytes, limits[1]))
+    try:
+        yield
+    finally:
+        resource.setrlimit(resource.RLIMIT_FSIZE, limits)
+
+
+@on_uvloop
+async def test_writes_are_synced_in_order_off_the_loop(tmp_path):
+    async with a_disk(tmp_path) as disk:
+        disk.write(create)
+        disk.write(put(1), patience_s=600).cancel()
+        assert await disk.read(rows) == [1]
+        assert await disk.write(put(2)) == 2
+        assert after_a_kill(tmp_path) == [1, 2]
+        assert await disk.read(lambda _: threading.get_ident()) != threading.get_ident()
+        settings = "SELECT * FROM pragma_journal_mode, pragma_synchronous"
+        assert await disk.read(lambda connection: connection.execute(settings).fetchall()) == [("wal", 2)]
+        disk.write(put(3), patience_s=600)
+    assert after_a_kill(tmp_path) == [1, 2, 3]
+
+
+@on_uvloop
+async def test_patient_writes_share_a_commit(tmp_path):
+    statements = []
+    async with a_disk(tmp_path) as disk:
+        await disk.write(create)
+        await disk.read(lambda connection: connection.set_trace_callback(statements.append))
+        patient = [disk.write(put(n), patience_s=600) for n in range(5)]
+        assert not (await asyncio.wait(patient, timeout=0.05))[0]
+        assert await asyncio.gather(*patient, disk.write(put(5), patience_s=0.01)) == list(range(6))
+    assert statements.count("COMMIT") == 1
+
+
+@pytest.mark.parametrize("position", range(3))
+@on_uvloop
+async def test_a_failing_work_is_undone_alone(tmp_path, position):
+    def faulty(connection):
+        put(99)(connection)
+        raise KeyError("a bug")
+
+    works = [put(1), put(2)]
+    works.insert(position, faulty)
+    async with a_disk(tmp_path) as disk:
+        await disk.write(create)
+        outcomes = await asyncio.gather(*map(disk.write, works), return_exceptions=True)
+        assert isinstance(outcomes.pop(position), KeyError)
+        assert outcomes == after_a_kill(tmp_path) == [1, 2]
+
+
+@pytest.mark.parametrize("fails_in", ["statement", "commit"])
+@on_uvloop
+async def test_a_full_disk_acknowledges_exactly_what_it_wrote(tmp_path, fails_in):
+    rng = random.Random(3)
+    acknowledged = []
+    async with a_disk(tmp_path) as disk:
+        await disk.write(create)
+        if fails_in == "statement":
+            await disk.read(lambda connection: connection.execute("PRAGMA max_page_count = 40").fetchall())
+        with files_limited_to(600_000) if fails_in == "commit" else contextlib.nullcontext():
+            for batch in range(20):
+                sizes = [10, 10, 10, 1_000_000]
+                rng.shuffle(sizes)
+                writes = [disk.write(put(4 * batch + n, size)) for n, size in enumerate(sizes)]
+                outcomes = await asyncio.gather(*writes, return_exceptions=True)
+                assert all(isinstance(outcome, int | DiskError) for outcome in outcomes)
+                acknowledged += [outcome for outcome in outcomes if isinstance(outcome, int)]
+        assert 50 <= len(acknowledged) <= 60, "small writes keep going down with the large one"
+        assert await disk.read(rows) == after_a_kill(tmp_path) == acknowledged
+
+
+@on_uvloop
+async def test_a_disk_that_is_full_from_the_start_works_once_there_is_room(tmp_path):
+    async with a_disk(tmp_path) as disk:
+        with files_limited_to(0):
+            outcomes = await asyncio.gather(disk.write(create), disk.write(put(1)), return_exceptions=True)
+        assert [type(outcome) for outcome in outcomes] == [DiskError, DiskError]
+        await asyncio.gather(disk.write(create), disk.write(put(2)))
+        assert await disk.read(rows) == [2]
+
+
+def salvage(old, new):
+    create(new)
+    put(1000)(new)
+    with contextlib.suppress(sqlite3.Error, UnicodeDecodeError):
+        for n in rows(old):
+            put(n)(new)
+
+
+DAMAGE = {
+    "garbage": lambda content: random.Random(0).randbytes(len(content)),
+    "truncated": lambda content: content[: len(content) // 2 + 7],
+    "a stub": lambda content: content[:50],
+    "read-only byte": lambda content: content[:18] + b"\xfd" + content[19:],
+    "schema": lambda content: content.replace(b"CREATE TABLE", b"CREATE \xff\xfe\xfdLE"),
+}
+
+
+@pytest.mark.parametrize("damage", DAMAGE)
+@on_uvloop
+async def test_damage_is_reported_and_rebuilt(tmp_path, damage):
+    async with a_disk(tmp_path) as disk:
+        await asyncio.gather(disk.write(create), *(disk.write(put(n, 25_000)) for n in range(20)))
+    (path := tmp_path / "peer.db").write_bytes(DAMAGE[damage](path.read_bytes()))
+    async with a_disk(tmp_path) as disk:
+        with pytest.raises(DiskDamaged):
+            await disk.read(rows)
+        await disk.rebuild(salvage)
+        await disk.write(put(1001))
+        assert (await disk.read(rows))[-2:] == [1000, 1001]
+    assert [path.name for path in tmp_path.iterdir()] == ["peer.db"]
+
+
+@on_uvloop
+async def test_a_rebuild_that_fails_leaves_the_old_database(tmp_path):
+    async with a_disk(tmp_path) as disk:
+        await asyncio.gather(disk.write(create), disk.write(put(1)))
+        with files_limited_to(200_000), pytest.raises(DiskError):
+            await disk.rebuild(lambda old, new: create(new) or put(2, 1_000_000)(new))
+        assert await disk.read(rows) == [1]
+        await disk.rebuild(salvage)
+        assert await disk.read(rows) == [1, 1000]
+
+
+def test_a_rebuild_cut_short_after_its_commit_point_is_finished(tmp_path):
+    (folder := tmp_path / "peer").mkdir()
+    old, new = Database(tmp_path / "old", lambda: None), Database(folder / "peer.db.rebuilt", lambda: None)
+    old.write([create, put(1)])
+    new.write([create, put(2)])
+    new.close()
+    for suffix in ("", "-wal"):
+        shutil.copy(tmp_path / f"old{suffix}", folder / f"peer.db{suffix}")
+    old.close()
+    with contextlib.closing(Database(folder / "peer.db", lambda: None)) as database:
+        assert database.read(rows).value == [2]

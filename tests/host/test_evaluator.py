@@ -1,0 +1,332 @@
+import asyncio
+import contextlib
+import os
+import signal
+import subprocess
+import sys
+import time
+
+import msgspec
+import pytest
+
+from evoring import Result
+from evoring.host.evaluator import pool as pool_module
+from evoring.host.evaluator import slot
+from evoring.host.evaluator.child import WorkerProcess
+from evoring.host.evaluator.pool import WorkerPool
+from evoring.host.evaluator.probe import check_identity, problem_identity
+from evoring.host.evaluator.spool import Spool
+from evoring.model import limits
+from evoring.model.candidate import structure_id
+from evoring.model.errors import InvalidInput
+from evoring.model.record import seal
+from evoring.model.search import ProblemSettings
+from evoring.peer.ports import WITHDRAWN, Bred, Breed, Evaluate, Evaluated, Failed
+from tests.host.support import HERE, is_alive, on_uvloop, settings, until, wait_for
+
+PID = "Result(os.getpid())"
+
+
+@contextlib.contextmanager
+def a_pool(tmp_path, workers=1, **options):
+    processes = [WorkerProcess(settings(**options), {"EVORING_PEER": "7"}) for _ in range(workers)]
+    identities = [process.wait_until_loaded() for process in processes]
+    with contextlib.closing(WorkerPool(processes, identities[0], tmp_path / "spool")) as pool:
+        yield pool
+
+
+def job(number, code, parents=(), urgent=False):
+    return Evaluate(number, structure_id(code), msgspec.json.encode(code), tuple(parents), urgent)
+
+
+def parent(n, size=1000):
+    return seal(structure_id(n), b'{"n":%d}' % n, (), Result(n, bytes([n % 256]) * size))
+
+
+async def collect(pool, count):
+    outputs = []
+    async with asyncio.timeout(60):
+        while len(outputs) < count:
+            outputs += await pool.outputs()
+    assert len(outputs) == count
+    return outputs
+
+
+async def evaluate(pool, *codes):
+    pool.submit([job(number, code) for number, code in enumerate(codes)])
+    outputs = await collect(pool, len(codes))
+    assert sorted(output.job for output in outputs) == list(range(len(codes)))
+    return sorted(outputs, key=lambda output: output.job)
+
+
+@on_uvloop
+async def test_breeds_and_evaluates(tmp_path):
+    with a_pool(tmp_path) as pool:
+        mother, father = parent(1), parent(2, 3000)
+        code = "Result(parents[0].structure['n'], parents[1].weights, {'loss': 2})"
+        pool.submit([job(0, code, [mother, father]), Breed(1, 2**100, ()), Breed(2, 2**100, ())])
+        pool.submit([Breed(3, 5, (mother, father)), Breed(4, 5, (mother,))])
+        outputs = {output.job: output for output in await collect(pool, 5)}
+    assert outputs[1] == Bred(1, outputs[2].id, outputs[2].structure)
+    assert outputs[1].structure.startswith(b'{"b":1.0,')
+    assert outputs[1].id == structure_id(msgspec.json.decode(outputs[1].structure))
+    assert outputs[3].structure == b'{"n":2,"weights":[1000,3000]}'
+    assert outputs[4].structure == b'{"n":2,"weights":[1000]}', "user code changed the cached parent"
+    assert outputs[0].record.is_intact()
+    child = outputs[0].record.candidate()
+    assert (child.fitness, child.weights, child.metrics) == (1, b"\2" * 3000, {"loss": 2})
+    assert child.parents == (mother.id.hex(), father.id.hex())
+
+
+@on_uvloop
+async def test_order_of_work_and_withdrawal(tmp_path):
+    with a_pool(tmp_path) as pool:
+        pool.submit([job(0, f"gate('{tmp_path}/a')"), job(1, PID), job(2, f"gate('{tmp_path}/b')")])
+        await until((tmp_path / "a.begun").exists)
+        pool.submit([job(3, PID), Breed(4, 0, ()), job(5, PID, urgent=True)])
+        (tmp_path / "a").touch()
+        assert [output.job for output in await collect(pool, 4)] == [0, 5, 4, 1]
+        await until((tmp_path / "b.begun").exists)
+        pool.submit([Breed(6, 0, ()), job(7, PID, urgent=True)])
+        pool.withdraw()
+        pool.submit([job(8, PID)])
+        (tmp_path / "b").touch()
+        errors = {output.job: getattr(output, "error", None) for output in await collect(pool, 5)}
+    assert errors == {2: None, 3: WITHDRAWN, 6: WITHDRAWN, 7: None, 8: None}
+
+
+@on_uvloop
+async def test_results_wait_for_a_look_unless_urgent_or_starving(tmp_path, monkeypatch):
+    monkeypatch.setattr(pool_module, "BATCH_S", 600)
+    with a_pool(tmp_path) as pool:
+        gates = [job(n, f"gate('{tmp_path}/{n}')") for n in (2, 3, 4)]
+        pool.submit([job(0, PID), job(1, PID), *gates])
+        await until((tmp_path / "2.begun").exists)
+        with pytest.raises(TimeoutError):
+            await asyncio.wait_for(pool.outputs(), 0.05)
+        pool.submit([job(5, PID, urgent=True)])
+        (tmp_path / "2").touch()
+        assert [output.job for output in await collect(pool, 4)] == [0, 1, 2, 5]
+        (tmp_path / "3").touch()
+        (tmp_path / "4").touch()
+        assert [output.job for output in await collect(pool, 2)] == [3, 4]
+
+
+UNUSABLE = {
+    "Result(float('nan'))": "finite",
+    "Result(float('-inf'))": "finite",
+    "Result(None)": "not None",
+    "Result('0.5')": "not '0.5'",
+    "Result(True)": "not True",
+    "Result(10**400)": "OverflowError",
+    "Result(__import__('numpy').ones(2))": "must be a number",
+    "0.5": "evoring.Result",
+    "None": "evoring.Result",
+    "Result(1, 'text')": "must be bytes",
+    f"Result(1, bytes({limits.WEIGHTS_BYTES + 1}))": "limit",
+    "Result(1, metrics={'a': 'b'})": "the metric 'a'",
+    "Result(1, metrics={'a': float('nan')})": "the metric 'a'",
+    "Result(1, metrics={1: 1})": "name",
+    "Result(1, metrics={str(n): n for n in range(9999)})": "limit",
+    "1 / 0": "ZeroDivisionError",
+    "sys.exit(3)": "SystemExit",
+    "input()": "EOFError",
+    "exec('raise ValueError(chr(0xd800) + chr(10) * 10**6)')": "ValueError",
+}
+
+
+@on_uvloop
+async def test_unusable_results_fail_and_the_worker_goes_on(tmp_path):
+    with a_pool(tmp_path) as pool:
+        first, *outputs, last = await evaluate(pool, PID, *UNUSABLE, PID)
+    assert first.record.fitness == last.record.fitness
+    for output, expected in zip(outputs, UNUSABLE.values(), strict=True):
+        assert isinstance(output, Failed)
+        assert expected in output.error
+        assert "\n" not in output.error and 0 < len(output.traceback) < 10_000
+
+
+@on_uvloop
+async def test_odd_but_usable_results(tmp_path, capfd):
+    with a_pool(tmp_path) as pool:
+        outputs = await evaluate(
+            pool,
+            "Result((np := __import__('numpy')).float32(0.5), memoryview(np.ones(2)), {'n': np.int64(3)})",
+            "print('chatter' * 9) or Result(os.write(1, b'\\0\\1\\2'))",
+            "fork_and_exit()",
+            "os.kill(os.getpid(), 15) or Result(6)",
+            f"Result(7, bytes({limits.WEIGHTS_BYTES}))",
+        )
+        assert [output.record.fitness for output in outputs] == [0.5, 3, 5, 6, 7]
+        pool.submit([job(9, "Result(len(parents[0].weights))", [outputs[-1].record])])
+        assert (await collect(pool, 1))[0].record.fitness == limits.WEIGHTS_BYTES
+    assert outputs[0].record.open().metrics == {"n": 3}
+    printed = capfd.readouterr()
+    assert "chatter" in printed.err and printed.out == ""
+
+
+@on_uvloop
+async def test_the_workers_surroundings(tmp_path):
+    with a_pool(tmp_path) as pool:
+        nice, leads, peer, threads, cores = await evaluate(
+            pool,
+            "Result(os.nice(0))",
+            "Result(int(os.getpgid(0) == os.getpid()))",
+            "Result(int(os.environ['EVORING_PEER']))",
+            "(a := __import__('numpy').ones((300, 300))).dot(a).any() and Result(len(os.listdir('/proc/self/task')))",
+            "Result(len(os.sched_getaffinity(0)))",
+        )
+    assert nice.record.fitness == min(os.nice(0) + 10, 19)
+    assert (leads.record.fitness, peer.record.fitness, threads.record.fitness) == (1, 7, 1)
+    assert cores.record.fitness == len(os.sched_getaffinity(0))
+
+
+@pytest.mark.parametrize(
+    ("crash", "error"),
+    [
+        ("ctypes.string_at(0)", "Segmentation fault"),
+        ("os._exit(0)", "status 0"),
+        ("crash_leaving_a_fork()", "status 7"),
+    ],
+)
+@on_uvloop
+async def test_a_crash_fails_one_job_and_loses_none(tmp_path, crash, error):
+    with a_pool(tmp_path) as pool:
+        inherit = "Result(os.getpid(), parents[0].weights)"
+        pool.submit([job(0, inherit, [parent(1)]), job(1, crash), job(2, inherit, [parent(1)])])
+        before, crashed, after = await collect(pool, 3)
+    assert crashed.job == 1 and error in crashed.error
+    assert before.record.fitness != after.record.fitness
+    assert after.record.open().weights == b"\1" * 1000
+
+
+@on_uvloop
+async def test_a_crash_in_breed_is_blamed_on_that_job(tmp_path):
+    with a_pool(tmp_path, fragile=True) as pool:
+        pool.submit([Breed(0, 0, ()), Breed(1, 0, (parent(1),)), Breed(2, 0, ())])
+        assert {output.job: type(output) for output in await collect(pool, 3)} == {0: Bred, 1: Failed, 2: Bred}
+
+
+@on_uvloop
+async def test_a_timeout_kills_native_code_and_its_children(tmp_path):
+    with a_pool(tmp_path, timeout_s=1.0) as pool:
+        spun, after = await evaluate(pool, f"spin_with_child('{tmp_path}/pids')", PID)
+        assert spun.error == "timed out after 1 s" and spun.seconds >= 1
+        assert isinstance(after, Evaluated)
+        await until(lambda: not any(map(is_alive, (tmp_path / "pids").read_text().split())))
+
+
+@on_uvloop
+async def test_a_leaking_worker_is_recycled_without_a_failure(tmp_path):
+    with a_pool(tmp_path) as pool:
+        outputs = await evaluate(pool, *[f"hoard.append(b'x' * 5_000_000) or {PID}"] * 50)
+    assert 2 <= len({output.record.fitness for output in outputs}) <= 4
+
+
+@pytest.mark.parametrize(("change", "error"), [("write_text", "'version' is '2' here"), ("rename", "cannot load")])
+@on_uvloop
+async def test_a_new_worker_never_runs_a_changed_problem(tmp_path, monkeypatch, change, error):
+    monkeypatch.setattr(slot, "RESTART_PAUSE_S", 0.01)
+    monkeypatch.chdir(tmp_path)
+    (version := tmp_path / "version").write_text("1")
+    with a_pool(tmp_path, version_file=str(version)) as pool:
+        getattr(version, change)("2")
+        _, refused = await evaluate(pool, "os._exit(1)", PID)
+        assert error in refused.error
+
+
+@on_uvloop
+async def test_workers_run_side_by_side(tmp_path):
+    with a_pool(tmp_path, workers=2) as pool:
+        pool.submit([job(n, f"gate('{tmp_path}/{n}')") for n in range(pool.slots)])
+        await until(lambda: len(list(tmp_path.glob("*.begun"))) == 2)
+        assert pool.slots == 2
+
+
+@on_uvloop
+async def test_parents_outnumber_the_cache(tmp_path):
+    parents = [parent(n, slot.PARENT_CACHE_BYTES // 10) for n in range(25)]
+    with a_pool(tmp_path) as pool:
+        for n in range(100):
+            pool.submit([job(n, "Result(parents[0].weights[-1])", [parents[n * n % 25], parents[n % 7]])])
+        assert [output.record.fitness for output in await collect(pool, 100)] == [n * n % 25 for n in range(100)]
+
+
+def test_a_parent_is_shipped_once():
+    cache, mother = slot.ParentCache(), parent(1)
+    assert cache.orders([Breed(0, 0, (mother, mother))]).cache == [mother]
+    assert cache.orders([job(1, PID, [mother])]).cache == []
+
+
+@on_uvloop
+async def test_evaluation_goes_on_when_the_spool_cannot_be_written(tmp_path):
+    limit = "(r := __import__('resource')).setrlimit(r.RLIMIT_FSIZE, (3000, 3000)) or Result(0)"
+    with a_pool(tmp_path) as pool:
+        outputs = await evaluate(pool, limit, "Result(1, bytes(9000))", "Result(2)")
+    assert [output.record.fitness for output in outputs] == [0, 1, 2]
+    assert [record.fitness for record in Spool(tmp_path / "spool").salvage()] == [0, 2]
+
+
+DOOMED = """
+import asyncio, pathlib, sys
+from tests.host.test_evaluator import a_pool, job
+async def main(folder):
+    with a_pool(folder) as pool:
+        pool.submit([*(job(n, f"Result({n})") for n in range(5)), job(5, f"spin_with_child('{folder}/pids')")])
+        await asyncio.sleep(600)
+asyncio.run(main(pathlib.Path(sys.argv[1])))
+"""
+
+
+@on_uvloop
+async def test_sigkill_ends_the_workers_and_loses_only_the_job_in_flight(tmp_path):
+    with subprocess.Popen([sys.executable, "-c", DOOMED, tmp_path], cwd=HERE.parent.parent) as doomed:
+        try:
+            wait_for((tmp_path / "pids").exists)
+        finally:
+            doomed.send_signal(signal.SIGKILL)
+    wait_for(lambda: not any(map(is_alive, (tmp_path / "pids").read_text().split())))
+    with a_pool(tmp_path) as pool:
+        assert [record.fitness for record in pool.salvage()] == [0, 1, 2, 3, 4]
+        await evaluate(pool, "Result(9)")
+    assert [record.fitness for record in Spool(tmp_path / "spool").salvage()] == [9]
+    assert len(list((tmp_path / "spool").iterdir())) == 1
+
+
+@on_uvloop
+async def test_thousands_of_cheap_evaluations_take_little_cpu(tmp_path):
+    began = time.process_time()
+    with a_pool(tmp_path) as pool:
+        for batch in range(50):
+            pool.submit([job(100 * batch + n, "Result(1)") for n in range(100)])
+            await collect(pool, 100)
+    assert time.process_time() - began < 2
+
+
+def test_the_probe_gives_the_identity():
+    assert problem_identity(settings("Count")) == {"version": "1"}
+    assert problem_identity(settings()) == {}
+
+
+@pytest.mark.parametrize(
+    ("problem", "message"),
+    [
+        (ProblemSettings(factory="nowhere:Problem"), "No module named 'nowhere'"),
+        (ProblemSettings(factory="json"), "module:name"),
+        (ProblemSettings(factory="os:abort"), "signal 6"),
+        (ProblemSettings(factory="builtins:object"), "lacks random, breed, evaluate"),
+        (settings("Missing"), "no attribute 'Missing'"),
+        (settings("Broken"), "ValueError: no such channel: Pitch$"),
+        (settings("Count", cost=1), "unexpected keyword argument 'cost'"),
+    ],
+)
+def test_the_probe_says_why_a_problem_does_not_load(problem, message):
+    with pytest.raises(InvalidInput, match=f"^cannot load the problem {problem.factory}: .*{message}"):
+        problem_identity(problem)
+
+
+def test_only_differing_keys_are_named():
+    with pytest.raises(InvalidInput) as refusal:
+        check_identity({"same": "1", "a.csv": "x"}, {"same": "1", "a.csv": "y", "b.csv": "z"})
+    assert "'a.csv' is 'x' here and 'y' in the run; 'b.csv' is absent here" in str(refusal.value)
+    assert "same" not in str(refusal.value)

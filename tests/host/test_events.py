@@ -1,0 +1,43 @@
+import json
+from contextlib import closing
+
+from evoring.host import events
+from evoring.host.events import EventFile
+from tests.host.test_disk import files_limited_to
+
+
+def test_a_torn_line_spoils_no_other(tmp_path):
+    (path := tmp_path / "events.jsonl").write_bytes(b'{"time":1,"eve')
+    with closing(EventFile(path, lambda: 5.0)) as log:
+        log("restart", lives={1: 2}, message="a\nb")
+    assert path.read_text().splitlines()[1:] == ['{"time":5.0,"event":"restart","lives":{"1":2},"message":"a\\nb"}']
+
+
+def test_nothing_makes_it_raise(tmp_path):
+    with closing(EventFile(path := tmp_path / "events.jsonl")) as log:
+        log("odd", error=ValueError("x"), value=float("nan"))
+        log("odder", text="\ud800")
+    assert [json.loads(line)["event"] for line in path.read_text().splitlines()] == ["odd", "odder"]
+    EventFile(path / "below-a-file")("lost")
+
+
+def test_events_wait_out_a_full_disk(tmp_path):
+    with closing(EventFile(path := tmp_path / "events.jsonl", lambda: 1)) as log:
+        with files_limited_to(40):
+            for n in range(3):
+                log("e", n=n)
+        log("e", n=3)
+    first, torn, *rest = path.read_text().splitlines()
+    assert [json.loads(line)["n"] for line in (first, *rest)] == [0, 1, 2, 3]
+    assert not torn.endswith("}")
+
+
+def test_rotation_keeps_the_newest_events_in_bounded_room(tmp_path, monkeypatch):
+    monkeypatch.setattr(events, "ROTATE_BYTES", 500)
+    with closing(EventFile(tmp_path / "events.jsonl")) as log:
+        for n in range(1000):
+            log("e", n=n)
+    oldest_first = sorted(tmp_path.iterdir(), reverse=True)
+    numbers = [json.loads(line)["n"] for path in oldest_first for line in path.read_text().splitlines()]
+    assert len(oldest_first) == 4 and 20 < len(numbers) < 60
+    assert numbers == list(range(1000 - len(numbers), 1000))

@@ -1,0 +1,60 @@
+import subprocess
+import sys
+from contextlib import closing
+
+import pytest
+
+from evoring.host.folder import DataFolder
+from evoring.model.errors import InvalidInput
+
+HOLDER = """
+import pathlib, subprocess, sys
+from evoring.host.folder import DataFolder
+DataFolder(pathlib.Path(sys.argv[1]), "run", 3).claim()
+subprocess.Popen(["cat"], close_fds=False)
+print(flush=True)
+import time; time.sleep(600)
+"""
+
+
+def test_nothing_is_made_before_the_claim(tmp_path):
+    path = tmp_path / "a" / "b"
+    with closing(DataFolder(path, "run/é", 3)) as folder:
+        assert folder.is_fresh and not path.parent.exists()
+        folder.claim()
+    with closing(DataFolder(path, "run/é", 3)) as folder:
+        assert not folder.is_fresh
+
+
+@pytest.mark.parametrize(("run", "peer", "message"), [("other", 3, "another run"), ("run", 4, "peer 3, not peer 4")])
+def test_anothers_folder_is_refused_even_if_it_appears_late(tmp_path, run, peer, message):
+    late = DataFolder(tmp_path / "data", run, peer)
+    with closing(DataFolder(tmp_path / "data", "run", 3)) as folder:
+        folder.claim()
+    for attempt in (late.claim, lambda: DataFolder(tmp_path / "data", run, peer)):
+        with pytest.raises(InvalidInput, match=message):
+            attempt()
+    assert [path.name for path in folder.path.iterdir()] == ["evoring-v1.peer-3.run-run"]
+
+
+def test_a_later_format_and_a_file_are_refused(tmp_path):
+    (label := tmp_path / "evoring-v2.whatever").touch()
+    with pytest.raises(InvalidInput, match="has format 2"):
+        DataFolder(tmp_path, "run", 3)
+    with pytest.raises(InvalidInput, match="Not a directory"):
+        DataFolder(label, "run", 3)
+
+
+def test_the_lock_ends_with_its_process_though_a_child_lives_on(tmp_path):
+    with subprocess.Popen(
+        [sys.executable, "-c", HOLDER, tmp_path], stdin=subprocess.PIPE, stdout=subprocess.PIPE
+    ) as one:
+        try:
+            one.stdout.readline()
+            with pytest.raises(InvalidInput, match="in use"):
+                DataFolder(tmp_path, "run", 3)
+        finally:
+            one.kill()
+            one.wait()
+        with closing(DataFolder(tmp_path, "run", 3)) as folder:
+            assert not folder.is_fresh

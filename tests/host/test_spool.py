@@ -1,0 +1,54 @@
+import os
+import random
+
+import msgspec
+
+from evoring import Result
+from evoring.host.evaluator import spool
+from evoring.host.evaluator.protocol import Scored
+from evoring.host.evaluator.spool import Spool, SpoolWriter, read_entries
+from evoring.model.record import seal
+
+
+def write(folder, numbers):
+    writer = SpoolWriter(os.fsencode(Spool(folder).new_stem()))
+    records = [seal(n.to_bytes(16), b"1", (), Result(n, bytes(100))) for n in numbers]
+    for record in records:
+        writer.append(msgspec.msgpack.encode(Scored(0, record, 0.0)))
+    return records
+
+
+def test_the_spool_is_bounded_and_keeps_an_unbroken_tail(tmp_path, monkeypatch):
+    monkeypatch.setattr(spool, "FILE_BYTES", 2000)
+    records = write(tmp_path, range(1000))
+    salvaged = Spool(tmp_path).salvage()
+    assert len(salvaged) > 10 and salvaged == records[-len(salvaged) :]
+    assert sum(path.stat().st_size for path in tmp_path.iterdir()) < 4400
+
+
+def test_entries_are_kept_for_seconds(tmp_path, monkeypatch):
+    clock = iter(range(0, 10**12, 10**8))
+    monkeypatch.setattr(spool, "time", type("Clock", (), {"monotonic_ns": lambda: next(clock)}))
+    records = write(tmp_path, range(1001))
+    assert Spool(tmp_path).salvage() == records[-52:]
+
+
+def test_only_the_previous_process_is_salvaged(tmp_path):
+    write(tmp_path, [1, 2])
+    (tmp_path / "notes.txt").touch()
+    assert write(tmp_path, [3]) == Spool(tmp_path).salvage()
+
+
+def test_damage_never_gives_a_wrong_record(tmp_path):
+    records = write(tmp_path, range(8))
+    content = next(tmp_path.iterdir()).read_bytes()
+    rng = random.Random(1)
+    counts = set()
+    for _ in range(5000):
+        damaged = bytearray(content[: rng.choice([len(content), rng.randrange(1, len(content))])])
+        for _ in range(rng.randrange(3)):
+            damaged[rng.randrange(len(damaged))] = rng.randrange(256)
+        found = [record for _, record in read_entries(bytes(damaged))]
+        assert all(record in records for record in found)
+        counts.add(len(found))
+    assert counts == set(range(9))
