@@ -18,7 +18,7 @@ from evoring.peer.storage.archive import read_all
 from evoring.proving import aged, describe
 from evoring.proving.check import Report, check
 from evoring.proving.clients import Clients
-from evoring.proving.history import History, Holdings, Mark, NotApplied, Operation, Usage
+from evoring.proving.history import Call, History, Holdings, Mark, NotApplied, Operation, Usage
 from evoring.proving.scenario import Scenario
 from evoring.proving.schedule import Action, expand
 from evoring.proving.sim.loop import Stuck
@@ -52,6 +52,12 @@ class Simulation:
     @property
     def passed(self) -> bool:
         return not self.errors and self.report.passed
+
+    @property
+    def best(self) -> views.Ranked | None:
+        """The last best that a client read, which is the audit's."""
+        reads = (call for call in reversed(self.history.all(Call)) if call.operation == "best" and call.candidates)
+        return next((views.Ranked(*call.candidates[0]) for call in reads), None)
 
     @property
     def failure(self) -> str:

@@ -1,0 +1,140 @@
+"""Every shipped scenario, a fixed random sample, and every scenario that ever failed.
+
+The checker judges the promises. `EXPECTED` adds what a trap is about, where keeping the promises does not show that the
+ring avoided it, or that the scenario reached it at all.
+"""
+
+from collections import Counter
+from pathlib import Path
+
+import pytest
+
+from evoring.proving.generate import generate
+from evoring.proving.history import Call, Evaluation, Event, Exit, Mark
+from evoring.proving.scenario import load, shipped_names
+from evoring.proving.sim import simulate
+from evoring.proving.sim.timeline import timeline
+
+NAMED = [name for name in shipped_names() if not name.startswith("kestrel")]
+REGRESSIONS = sorted((Path(__file__).parent / "regressions").glob("*.toml"))
+
+
+def passing(scenario):
+    run = simulate(scenario)
+    assert run.passed, "\n".join([run.failure, *timeline(run)[-200:], *run.errors])
+    return run
+
+
+def events(run, name):
+    return [event for event in run.history.all(Event) if event.event == name]
+
+
+def healed_s(run):
+    return run.zero_s + run.scenario.duration_s
+
+
+def finished_s(run):
+    return min(event.time for event in events(run, "finished"))
+
+
+def accused(run):
+    return Counter(event.fields["peer"] for event in events(run, "peer_down"))
+
+
+def outcomes(run):
+    """What each peer's latest process said first."""
+    first_reports = {event.pid: event for event in reversed(events(run, "restart"))}
+    return {event.peer: event.fields["outcome"] for _, event in sorted(first_reports.items())}
+
+
+def evaluations(run, begin_s, end_s):
+    return [each for each in run.history.all(Evaluation) if begin_s < each.end - run.zero_s < end_s]
+
+
+def exercised(*promises):
+    return lambda run: all(run.report[promise].outcome == "kept" for promise in promises)
+
+
+def one_twin_gave_way(run):
+    return [(exit.peer, exit.how) for exit in run.history.all(Exit)] == [(2, "exited")]
+
+
+def served_soon_after_the_cut(run):
+    inside = {peer for peer in accused(run)}
+    soon = (call for call in run.history.all(Call) if call.operation == "best" and 11 < call.begin - run.zero_s < 20)
+    return len(inside) >= 23 and {call.status for call in soon if call.peer not in inside} == {200}
+
+
+def hardly_evaluated_twice(run):
+    ids = [each.id for each in evaluations(run, 0, run.scenario.duration_s)]
+    return len(set(ids)) >= 0.99 * len(ids)
+
+
+def all_done_before_the_heal(run):
+    return (
+        len({event.peer for event in events(run, "done") if event.time < healed_s(run) - 5}) == run.scenario.ring.peers
+    )
+
+
+def waited_after_the_wipe(run):
+    return not evaluations(run, 8.1, run.scenario.duration_s + run.scenario.settle_s)
+
+
+EXPECTED = {
+    "calm": [lambda run: not accused(run) and len(events(run, "token_replaced")) <= 1],
+    "starved-peer": [lambda run: set(accused(run)) <= {2}],
+    "one-way-loss": [lambda run: set(accused(run)) <= {1, 4} and accused(run).total() <= 12],
+    "accuse-and-refute": [lambda run: not accused(run)],
+    "silent-arc": [served_soon_after_the_cut],
+    "new-address": [lambda run: [outcomes(run)[peer] for peer in (0, 1, 3)] == ["resumed", "recovered", "resumed"]],
+    "twin": [one_twin_gave_way],
+    "twin-across-a-pause": [one_twin_gave_way],
+    "power-cut": [lambda run: sum(8 < e.time - run.zero_s < 20 for e in events(run, "voting")) == 10],
+    "slow-evaluations": [lambda run: len({e.id for e in evaluations(run, 0, 50)}) == len(evaluations(run, 0, 50))],
+    "space-runs-out": [lambda run: finished_s(run) < healed_s(run) + run.scenario.settle_s],
+    "side-of-one": [exercised("P7")],
+    "outbox-behind-a-bad-link": [
+        lambda run: sum(e.peer == 0 and 10 < e.time - run.zero_s < 25 for e in events(run, "archived")) > 10
+    ],
+    "best-holders-die": [exercised("P4")],
+    "every-kind-of-disk": [
+        lambda run: [outcomes(run)[peer] for peer in range(3)] == ["resumed", "recovered", "recovered"]
+    ],
+    "every-copy-gone": [lambda run: outcomes(run)[0] == "lost"],
+    "forked-history": [lambda run: sum(e.peer == 0 for e in events(run, "restart")) >= 3],
+    "cut-off-then-wiped": [lambda run: outcomes(run)[2] == "recovered"],
+    "half-made-copy": [lambda run: outcomes(run)[0] == "recovered"],
+    "confirmed-then-wiped": [exercised("P4")],
+    "wiped-ring": [waited_after_the_wipe],
+    "mass-rejoin": [hardly_evaluated_twice, lambda run: "mass_rejoin" in [m.name for m in run.history.all(Mark)]],
+    "half-split": [all_done_before_the_heal, lambda run: finished_s(run) > healed_s(run)],
+    "minority-has-every-done": [all_done_before_the_heal, lambda run: finished_s(run) > healed_s(run)],
+    "token-holder-dies": [exercised("P2")],
+    "token-and-watchers-die": [exercised("P6")],
+    "never-returns": [lambda run: finished_s(run) > events(run, "retired")[0].time > healed_s(run)],
+    "retired-peer-returns": [lambda run: finished_s(run) < healed_s(run) and events(run, "late_result")],
+    "finish-under-churn": [lambda run: finished_s(run) < healed_s(run)],
+    "rolling-restart": [lambda run: set(outcomes(run).values()) == {"resumed"}],
+    "paused-peer": [hardly_evaluated_twice],
+}
+
+
+@pytest.mark.parametrize("name", NAMED)
+def test_named_scenario(name):
+    run = passing(load(name))
+    for expectation in EXPECTED.get(name, ()):
+        assert expectation(run), "\n".join(timeline(run))
+
+
+def test_every_expectation_has_its_scenario():
+    assert set(EXPECTED) <= set(NAMED)
+
+
+@pytest.mark.parametrize("seed", range(30))
+def test_random_scenario(seed):
+    passing(generate(seed, 1, 12))
+
+
+@pytest.mark.parametrize("file", REGRESSIONS, ids=lambda file: file.stem)
+def test_scenario_that_once_failed(file):
+    passing(load(file))
