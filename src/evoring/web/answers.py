@@ -20,6 +20,10 @@ class Refused(EvoringError):
         self.headers = headers or {}
 
 
+def overloaded(reason: str) -> Refused:
+    return Refused(429, f"{reason}; ask another peer", {"Retry-After": "1"})
+
+
 def answer(body: bytes, content_type: str, status: int = 200) -> web.Response:
     return web.Response(body=body, status=status, headers={"Content-Type": content_type, **_HEADERS})
 

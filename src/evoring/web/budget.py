@@ -7,16 +7,17 @@ a connection that waits is not read, and TCP holds its client back.
 
 import asyncio
 import contextlib
+import heapq
+import itertools
 import time
 import types
-from collections import deque
 from collections.abc import Coroutine, Generator, Iterator
 from typing import Any, TypeVar
 
 T = TypeVar("T")
 
 _SAVE_UP_S = 0.005  # waking for a few turns at a time is cheaper than waking for each
-_TURNS_AT_ONCE = 32
+_TURNS_AT_ONCE = 8
 
 
 class Budget:
@@ -28,7 +29,8 @@ class Budget:
         self._burst_s = burst_s
         self._balance_s = burst_s
         self._settled_at = self._loop.time()
-        self._waiting: deque[tuple[asyncio.Future[None], float]] = deque()
+        self._waiting: list[tuple[float, int, asyncio.Future[None]]] = []
+        self._tickets = itertools.count()
 
     def charge(self, seconds: float) -> None:
         self._balance_s -= seconds
@@ -45,19 +47,22 @@ class Budget:
     def is_open(self) -> bool:
         return not self._waiting and self._settle() > 0
 
-    async def turn(self, price_s: float, *, ahead: bool = False) -> None:
-        """Wait until there is time to spend, and pay `price_s` in advance."""
-        if self.is_open():
-            self.charge(price_s)
-        else:
-            await self.queue(price_s, ahead=ahead)
+    async def turn(self, price_s: float, *, ahead: bool = False, patience_s: float | None = None) -> None:
+        """Wait until there is time to spend, and pay `price_s` in advance. Raises TimeoutError after `patience_s`."""
+        if not self.is_open():
+            rank = -self._loop.time() if ahead else self._loop.time()
+            async with asyncio.timeout(patience_s):
+                await self.queue(rank)
+                while self._settle() <= 0:  # those who were woken first have spent it
+                    await self.queue(rank)
+        self.charge(price_s)
 
-    def queue(self, price_s: float, *, ahead: bool = False) -> asyncio.Future[None]:
-        """A place in the line. Cancelling it gives it up."""
+    def queue(self, rank: float | None = None) -> asyncio.Future[None]:
+        """A place in the line, which is ordered by time of arrival. Cancelling it gives it up."""
         place = self._loop.create_future()
-        self._waiting.insert(0 if ahead else len(self._waiting), (place, price_s))
-        if len(self._waiting) == 1:
-            self._loop.call_soon(self._give_turns)
+        if not self._waiting:
+            self._loop.call_soon(self._wake)
+        heapq.heappush(self._waiting, (self._loop.time() if rank is None else rank, next(self._tickets), place))
         return place
 
     @types.coroutine
@@ -84,15 +89,13 @@ class Budget:
         self._settled_at = now
         return self._balance_s
 
-    def _give_turns(self, most: int = 1) -> None:
-        """What turns really cost is known only a pass of the loop later, so their number grows from one."""
+    def _wake(self) -> None:
         if self._settle() <= 0:
-            self._loop.call_later(_SAVE_UP_S - self._balance_s / self._share, self._give_turns)
+            self._loop.call_later(_SAVE_UP_S - self._balance_s / self._share, self._wake)
             return
-        for _ in range(min(most, len(self._waiting))):
-            place, price_s = self._waiting.popleft()
+        for _ in range(min(_TURNS_AT_ONCE, len(self._waiting))):
+            place = heapq.heappop(self._waiting)[-1]
             if not place.cancelled():
-                self.charge(price_s)
                 place.set_result(None)
         if self._waiting:
-            self._loop.call_soon(self._give_turns, min(2 * most, _TURNS_AT_ONCE))
+            self._loop.call_soon(self._wake)

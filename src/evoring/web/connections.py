@@ -13,6 +13,7 @@ from typing import Any, cast
 
 from evoring.web import limits
 from evoring.web.access import is_loopback
+from evoring.web.answers import overloaded
 from evoring.web.budget import Budget
 
 _TLS_HANDSHAKE = b"\x16"
@@ -42,6 +43,13 @@ class Connection(asyncio.BufferedProtocol):
         self.trusted = True
         self.budget = budget
         self._deadline.cancel()
+
+    async def turn(self) -> None:
+        """A request's turn. Being refused takes none, since a connection can be refused only once in each wait."""
+        try:
+            await self.budget.turn(limits.REQUEST_PRICE_S, patience_s=limits.TURN_WAIT_S)
+        except TimeoutError:
+            raise overloaded("this peer gets more requests than it has time for") from None
 
     def begin_request(self) -> None:
         self._head_bytes = None
@@ -88,7 +96,7 @@ class Connection(asyncio.BufferedProtocol):
                 self._pause("head")
         if "budget" not in self._pauses and not self.budget.is_open():
             self._pause("budget")
-            self.budget.queue(0).add_done_callback(lambda _: self._resume("budget"))
+            self.budget.queue().add_done_callback(lambda _: self._resume("budget"))
 
     def pause_writing(self) -> None:
         self._http.pause_writing()

@@ -153,7 +153,7 @@ def _is_local(request: web.BaseRequest) -> bool:
 async def _read_json(request: web.BaseRequest, shape: type[T]) -> T:
     body = await _read_body(request)
     if (connection := cast(Connection | None, request.transport)) is not None:
-        await connection.budget.turn(0)  # uploads end together, long after their first turn
+        await connection.turn()  # uploads end together, long after their first turn
     try:
         return msgspec.json.decode(body.removeprefix(codecs.BOM_UTF8), type=shape)
     except RecursionError:

@@ -7,7 +7,6 @@ import hmac
 import logging
 import socket
 import ssl
-import time
 from collections.abc import AsyncIterator
 from typing import TYPE_CHECKING, cast
 
@@ -17,7 +16,7 @@ from evoring.model.errors import EvoringError
 from evoring.model.search import Run
 from evoring.web import limits
 from evoring.web.access import viewing_key
-from evoring.web.answers import Refused, refusal
+from evoring.web.answers import Refused, overloaded, refusal
 from evoring.web.budget import Budget
 from evoring.web.connections import Connection, Door
 from evoring.web.routes import Routes, send
@@ -30,7 +29,6 @@ _log = logging.getLogger(__name__)
 
 _SHUTDOWN_S = 0.5
 _DRAIN_S = 5.0
-_RETRY_SOON = {"Retry-After": "1"}
 
 
 @contextlib.asynccontextmanager
@@ -99,18 +97,25 @@ class _Gate:
             return web.Response()  # the client has left
         connection.begin_request()
         try:
-            refused = self._check_access(request, connection)
-            if refused is None:
-                connection.trust(self._budget)
-                connection.busy = True
-            arrived = time.monotonic()
-            await connection.budget.turn(limits.REQUEST_PRICE_S)
-            refused = refused or self._check_load(waited_s=time.monotonic() - arrived)
+            refused = await self._admit(request, connection)
             return await connection.budget.meter(self._answer(request, refused))
         except ConnectionError:
             return web.Response()
         finally:
             connection.end_request(body_was_read=request.content.is_eof())
+
+    async def _admit(self, request: web.BaseRequest, connection: Connection) -> Refused | None:
+        refused = self._check_access(request, connection)
+        if refused is None:
+            connection.trust(self._budget)
+            connection.busy = True
+        try:
+            await connection.turn()
+        except Refused as no_turn:
+            return refused or no_turn.with_traceback(None)
+        if refused is None and self._in_flight >= limits.REQUESTS_IN_FLIGHT:
+            return overloaded(f"this peer is serving {self._in_flight} requests, which is its limit")
+        return refused
 
     def _check_access(self, request: web.BaseRequest, connection: Connection) -> Refused | None:
         if not connection.private:
@@ -126,13 +131,6 @@ class _Gate:
             return Refused(401, message, {"WWW-Authenticate": "Bearer"})
         if request.method not in ("GET", "HEAD"):
             return Refused(403, "the dashboard's key only reads; this needs the run's api_token")
-        return None
-
-    def _check_load(self, waited_s: float) -> Refused | None:
-        if waited_s > limits.TURN_WAIT_S:
-            return Refused(429, "this peer gets more requests than it has time for; ask another", _RETRY_SOON)
-        if self._in_flight >= limits.REQUESTS_IN_FLIGHT:
-            return Refused(429, f"this peer is serving {self._in_flight} requests, its limit; ask another", _RETRY_SOON)
         return None
 
     async def _answer(self, request: web.BaseRequest, refused: Refused | None) -> web.StreamResponse:
