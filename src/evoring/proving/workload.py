@@ -19,11 +19,15 @@ import time
 from collections.abc import Callable, Sequence
 from pathlib import Path
 from random import Random
-from typing import Any, Literal
+from typing import Annotated, Any, Literal
 
 import msgspec
+from msgspec import Meta
 
+from evoring.model import limits
 from evoring.model.candidate import Candidate, Result, Structure, structure_id
+from evoring.model.search import Count, Seconds
+from evoring.proving.faults import Share
 from evoring.proving.history import Child, Evaluation, Item, Recipe, Writer
 
 FACTORY = "evoring.proving.workload:Workload"
@@ -35,17 +39,17 @@ _KINDS = ("fill", "new", "pool")
 class Shape(msgspec.Struct, frozen=True, forbid_unknown_fields=True, kw_only=True):
     """What the problem is like. The defaults are those of `kestrel`."""
 
-    cost_s: float = 0.8
-    fill_cost_s: float = 0.0005  # of a structure from `random`
-    weights_bytes: int = 25_000
-    members: int = 800  # of all the islands of one peer
-    enter_share: float = 0.25  # of new children
-    rediscover_share: float = 0.3
-    pool_size: int = 10_000
-    failure_share: float = 0.0  # of structures; these fail every time
-    noise: float = 0.0  # the spread of fitness between evaluations of one structure
+    cost_s: Seconds = 0.8
+    fill_cost_s: Seconds = 0.0005  # of a structure from `random`
+    weights_bytes: Annotated[int, Meta(ge=0, le=limits.WEIGHTS_BYTES)] = 25_000
+    members: Count = 800  # of all the islands of one peer
+    enter_share: Annotated[float, Meta(gt=0, le=1)] = 0.25  # of new children
+    rediscover_share: Share = 0.3
+    pool_size: Count = 10_000
+    failure_share: Share = 0.0  # of structures; these fail every time
+    noise: Annotated[float, Meta(ge=0, le=1e6)] = 0.0  # the spread of fitness between evaluations of one structure
     minimize: bool = False
-    space: int = 0  # how many structures there are; 0: no end
+    space: Annotated[int, Meta(ge=0, le=2**53)] = 0  # how many structures there are; 0: no end
 
 
 class PlannedFailure(Exception):

@@ -74,12 +74,13 @@ def _wiped_out(facts: Facts, earlier: Call, later: Call) -> bool:
 
 def majority_wiped(facts: Facts, begin: float, end: float) -> bool:
     """Whether at one moment of the span a majority had lost what its disks held, and not yet caught up again."""
-    spans = [list(_blank_spans(facts, peer)) for peer in range(facts.peers)]
+    spans = [list(blank_spans(facts, peer)) for peer in range(facts.peers)]
     moments = [begin, *(first for own in spans for first, _ in own if begin < first <= end)]
     return any(sum(any(a <= at <= b for a, b in own) for own in spans) >= facts.majority for at in moments)
 
 
-def _blank_spans(facts: Facts, peer: int) -> Iterator[tuple[float, float]]:
+def blank_spans(facts: Facts, peer: int) -> Iterator[tuple[float, float]]:
+    """When the peer had lost what its disk held, and had not caught up again."""
     processes = facts.machines.of_peer[peer]
     for index, process in enumerate(processes):
         later = processes[index + 1 :]

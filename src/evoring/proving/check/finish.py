@@ -6,13 +6,14 @@ from itertools import pairwise
 from math import inf
 
 from evoring.proving.check.archive import acknowledgements
+from evoring.proving.check.best import blank_spans
 from evoring.proving.check.facts import Facts
 from evoring.proving.check.machines import Process
 from evoring.proving.check.verdict import Breach, Verdict, verdict
 from evoring.proving.history import Evaluation, Event, Listing
 
 # The longest time from the first answer to the last poll until the finish is declared.
-POLL_S = 10.0
+POLL_S = 5.0
 # A peer that is cut off may wait this long for answers, on top of two evaluations, before it goes on alone.
 CARRY_ON_S = 10.0
 
@@ -28,8 +29,12 @@ def can_vote(facts: Facts, time: float) -> bool:
     up = [process for peer in range(facts.peers) if (process := facts.machines.running(peer, time, time))]
     unretired = [peer for peer in range(facts.peers) if facts.retired.get(peer, inf) > time]
     absent = sum(not facts.machines.running(peer, time, time) for peer in unretired)
-    voters = sum(process.first("voting") <= time for process in up)
-    return voters >= facts.majority or (len(up) >= facts.majority and absent <= len(unretired) // 10)
+    if sum(process.first("voting") <= time for process in up) >= facts.majority:
+        return True
+    # If those who are absent and those who lost their disks make a majority, the absent alone may know something.
+    blank = sum(any(begin <= time <= end for begin, end in blank_spans(facts, process.peer)) for process in up)
+    enough = len(up) >= facts.majority and absent <= len(unretired) // 10
+    return enough and (absent == 0 or absent + blank < facts.majority)
 
 
 def must_finish(facts: Facts) -> bool:
@@ -149,7 +154,7 @@ def unarchived(facts: Facts, made: list[Evaluation]) -> Iterator[Breach]:
     for each in made:
         if each.fitness is None or each.fitness * facts.sign <= bar or each.id in present or each.kind == "submitted":
             continue
-        process = facts.machines.named[each.peer, each.pid]
+        process = facts.machines.that_logged(each.peer, each.pid, each.begin)
         kept = each in process.evaluations[: facts.kept[process]]
         if kept and each.peer not in facts.retired and facts.machines.running(each.peer, listing.time, listing.time):
             message = f"found {each.id} with fitness {each.fitness} at {facts.when(each.end)} and kept it"

@@ -116,7 +116,7 @@ def _passed_over(facts: Facts, children: list[Child], kept: dict[str, Evaluation
     dropped = forgone = 0
     for of_id in bred.values():
         passed = [child for child in of_id if _went_on(facts, child)]
-        claims = [(c.time, facts.machines.named[c.peer, c.pid].end) for c in of_id if c not in passed]
+        claims = [(c.time, facts.machines.that_logged(c.peer, c.pid, c.time).end) for c in of_id if c not in passed]
         if any(all(not begin - QUEUE_S <= child.time <= end + LAPSE_S for begin, end in claims) for child in passed):
             dropped += 1
         elif passed:
@@ -125,7 +125,7 @@ def _passed_over(facts: Facts, children: list[Child], kept: dict[str, Evaluation
 
 
 def _went_on(facts: Facts, child: Child) -> bool:
-    process = facts.machines.named[child.peer, child.pid]
+    process = facts.machines.that_logged(child.peer, child.pid, child.time)
     kept = facts.kept[process]
     if kept < QUEUE_EVALUATIONS:
         return False

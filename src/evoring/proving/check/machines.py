@@ -1,9 +1,12 @@
 """Which processes ran when, and what each peer's disk still held."""
 
 from collections import defaultdict
+from collections.abc import Iterator
 from dataclasses import dataclass, field
 from math import inf
 from operator import attrgetter
+
+from msgspec.structs import replace
 
 from evoring.proving.history import Evaluation, Event, Exit, History, Launch, Usage
 
@@ -31,8 +34,8 @@ class Process:
     @property
     def life(self) -> int | None:
         """The name that later restart reports know this process by."""
-        named = self.events.get("boot") or self.events.get("restart")
-        return int(named[0].fields["life"]) if named else None
+        named = self.events.get("restart") or self.events.get("boot")
+        return int(named[-1].fields["life"]) if named else None
 
     def first(self, *names: str) -> float:
         """When it first logged one of these events; infinity if it never did."""
@@ -41,22 +44,27 @@ class Process:
 
 class Machines:
     def __init__(self, history: History, peers: int) -> None:
-        self.processes = [Process(launch) for launch in sorted(history.all(Launch), key=attrgetter("time"))]
-        self.of_peer: list[list[Process]] = [[] for _ in range(peers)]
-        self.named = {(process.peer, process.launch.pid): process for process in self.processes}
-        for process in self.processes:
-            self.of_peer[process.peer].append(process)
+        named = {(launch.peer, launch.pid): Process(launch) for launch in history.all(Launch)}
         for exit in sorted(history.all(Exit), key=attrgetter("time"), reverse=True):
-            self.named[exit.peer, exit.pid].exit = exit
+            named[exit.peer, exit.pid].exit = exit
         for event in sorted(history.all(Event), key=attrgetter("time")):
-            self.named[event.peer, event.pid].events.setdefault(event.event, []).append(event)
+            named[event.peer, event.pid].events.setdefault(event.event, []).append(event)
         for sample in sorted(history.all(Usage), key=attrgetter("time")):
-            self.named[sample.peer, sample.pid].usage.append(sample)
+            named[sample.peer, sample.pid].usage.append(sample)
         evaluations = defaultdict(list)
         for evaluation in history.all(Evaluation):
             evaluations[evaluation.peer, evaluation.pid].append(evaluation)
         for name, own in evaluations.items():
-            self.named[name].evaluations = sorted(own, key=attrgetter("end"))
+            named[name].evaluations = sorted(own, key=attrgetter("end"))
+        self._lives = {name: list(_split_at_rebuilds(process)) for name, process in named.items()}
+        self.processes = sorted((life for lives in self._lives.values() for life in lives), key=attrgetter("begin"))
+        self.of_peer: list[list[Process]] = [[] for _ in range(peers)]
+        for process in self.processes:
+            self.of_peer[process.peer].append(process)
+
+    def that_logged(self, peer: int, pid: int, time: float) -> Process:
+        lives = self._lives[peer, pid]
+        return next((life for life in lives if time <= life.end), lives[-1])
 
     def running(self, peer: int, begin: float, end: float) -> Process | None:
         """The process of this peer that was up for the whole span, if there is one."""
@@ -86,3 +94,21 @@ class Machines:
             at = launch.copied_at  # whatever happened to the disk after the copy is undone
         # A twin has its own disk, and it may be either process that wrote or that answers.
         return not any(self.has_twin(p) for p in self.of_peer[peer] if p.begin <= at and first <= p.end)
+
+
+def _split_at_rebuilds(process: Process) -> Iterator[Process]:
+    """A running peer that finds its database damaged starts afresh inside its process. That is a restart too."""
+    for rebuilt in process.events.get("disk_rebuilt", []):
+        time, launch = rebuilt.time, process.launch
+        if process.first("restart") > time:
+            continue
+        before = Process(launch, Exit(time, launch.peer, launch.pid, "exited"))
+        after = Process(replace(launch, time=time, disk="damaged"), process.exit)
+        for event in (event for events in process.events.values() for event in events):
+            (before if event.time <= time else after).events.setdefault(event.event, []).append(event)
+        for evaluation in process.evaluations:
+            (before if evaluation.begin <= time else after).evaluations.append(evaluation)
+        before.usage = [sample for sample in process.usage if sample.time <= time]  # some counters start again
+        yield before
+        process = after
+    yield process

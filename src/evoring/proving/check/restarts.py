@@ -5,8 +5,10 @@ that it lacks. A state that is too old is a breach if the peer kept quiet about 
 """
 
 from collections.abc import Iterator
+from math import inf
 from typing import NamedTuple
 
+from evoring.peer.copies.manifest import LIVES_KEPT
 from evoring.proving.check.best import majority_wiped
 from evoring.proving.check.facts import Facts
 from evoring.proving.check.machines import Process
@@ -40,9 +42,10 @@ def restarts(facts: Facts) -> Iterator[tuple[Process, Event, list[Rollback]]]:
             holds: dict[Process, int] | None = None
             for report in process.events.get("restart", ()):
                 counts = {earlier: held(report, earlier) for earlier in had}
-                # A report forgets the oldest lives first, so those before the first that it names are in the state.
-                named = next((earlier.begin for earlier, n in counts.items() if n is not None), facts.began)
-                holds = {e: had[e] if n is None and e.begin < named else n or 0 for e, n in counts.items()}
+                # A report with no room for more lives leaves out the oldest, whose work is in the state all the same.
+                named = (earlier.begin for earlier, n in counts.items() if n is not None)
+                horizon = next(named, facts.began) if len(report.fields["lives"]) >= LIVES_KEPT else facts.began
+                holds = {e: had[e] if n is None and e.begin < horizon else n or 0 for e, n in counts.items()}
                 yield process, report, [Rollback(e, holds[e], had[e]) for e in had if holds[e] < had[e]]
             had = (had if holds is None else holds) | {process: len(process.evaluations)}
 
@@ -142,13 +145,13 @@ def _can_tell(facts: Facts, other: int, first: float, last: float, process: Proc
 
 def _overstated(facts: Facts, process: Process, call: Call) -> Iterator[Breach]:
     """Hold a report against the islands. An island only ever drops its worst member, so a result that the report
-    counts is either there or no better than the worst of a full island."""
+    counts is either there or outdone by a whole population."""
     reports = [report for report in process.events.get("restart", ()) if report.time < call.begin]
     if not reports or reports[-1] is not process.events["restart"][-1]:
         return
     members = {id[: facts.id_digits] for island in call.islands for id, _ in island}
-    full = (island for island in call.islands if len(island) >= facts.setup.population)
-    floor = max((min(fitness * facts.sign for _, fitness in island) for island in full), default=float("-inf"))
+    scores = sorted((fitness * facts.sign for island in call.islands for _, fitness in island), reverse=True)
+    floor = scores[facts.setup.population - 1] if len(scores) >= facts.setup.population else -inf
     for earlier in facts.machines.of_peer[process.peer]:
         for each in earlier.evaluations[: 0 if earlier is process else held(reports[-1], earlier) or 0]:
             entered = each.fitness is not None and each.kind in ("new", "fill") and each.fitness * facts.sign > floor

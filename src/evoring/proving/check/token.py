@@ -6,6 +6,7 @@ silence than those 22 s is a breach, on any side of a partition, if a peer there
 
 from collections.abc import Iterator
 from itertools import pairwise
+from math import inf
 from typing import NamedTuple
 
 from evoring.proving.check.facts import Facts
@@ -72,15 +73,16 @@ def replacement_times_s(facts: Facts) -> list[float]:
     Time in which the replacing peer was not yet there, or was stalled, is left out.
     """
     seen, times = signs(facts), []
+    first_pulse = min((event.time for event in facts.events("token_pulse")), default=inf)
     for index, event in enumerate(seen):
-        if event.event != "token_replaced" or index == 0:
+        if event.event != "token_replaced" or event.time <= first_pulse:
             continue
         side = next(side for side in facts.conditions.sides(event.time) if event.peer in side)
         earlier = (seen[back] for back in range(index - 1, -1, -1))
         last = next((e.time for e in earlier if e.peer in side or _together(facts, e, event.peer)), facts.began)
-        since = max(last, facts.machines.named[event.peer, event.pid].begin)
+        since = max(last, facts.machines.that_logged(event.peer, event.pid, event.time).begin)
         times.append(event.time - since - facts.conditions.stalled_s(event.peer, since, event.time))
-    return times
+    return [time_s for time_s in times if time_s > PULSE_S]  # any sooner, and there was a token
 
 
 def _together(facts: Facts, sign: Event, peer: int) -> bool:
