@@ -71,8 +71,11 @@ class Saboteur:
         return found
 
     def _token_holder(self) -> Sequence[int]:
-        pulses = (event for event in reversed(self._stage.history.all(history.Event)) if event.event == "token_pulse")
-        return [event.peer for event, _ in zip(pulses, range(1), strict=False)]
+        """Between two holders, or while the token is lost, the one that last pulsed."""
+        peers = ((machine.id, process.peer) for machine in self._machines for process in machine.processes)
+        holders = [id for id, peer in peers if peer and peer.boot.token.held]
+        pulses = [event.peer for event in self._stage.history.all(history.Event) if event.event == "token_pulse"]
+        return [self._rng.choice(holders)] if holders else pulses[-1:]
 
     def _best_holders(self) -> Sequence[int]:
         sign = self._stage.run.problem.sign

@@ -21,7 +21,6 @@ def watching(clock: Clock) -> Iterator[None]:
     def look(*_: object) -> None:
         nonlocal seen_s
         if clock.now == seen_s > 0:  # at 0 the disks are still being aged
-            clock.halted = True
             raise Stuck(f"{LOOK_EVERY_CPU_S:g} s of CPU have passed without a wait")
         seen_s = clock.now
 

@@ -26,11 +26,13 @@ from evoring.proving.sim.machine import Machine
 from evoring.proving.sim.network import Tap
 from evoring.proving.sim.saboteur import Saboteur
 from evoring.proving.sim.stage import Stage
+from evoring.proving.sim.watchdog import watching
 
 START_WITHIN_S = 60.0
 REPAIR_BEFORE_AUDIT_S = 3.0
 USAGE_EVERY_S = 10.0
-STORM_EVENTS = 100_000  # in one virtual second, plus a tenth of this for each peer
+STORM_S = 0.1
+STORM_EVENTS = 50_000  # within STORM_S, plus a hundredth of this for each peer
 GC_THRESHOLD = 100_000
 
 
@@ -104,10 +106,11 @@ class _World:
         stage.history.add(describe.setup(stage.scenario, "simulated"))
         stage.loop.create_task(self._direct()).add_done_callback(self._halt)
         stage.loop.call_soon(self._watch_for_storms, 0)
-        try:
-            stage.clock.run()
-        except Stuck as error:
-            stage.fail("the ring", error)
+        with watching(stage.clock):
+            try:
+                stage.clock.run()
+            except Stuck as error:
+                stage.fail("the ring", error)
         self._close()
         return Simulation(stage.scenario, stage.history, stage.errors, self._zero_s, stage.now(), stage.clock.serial)
 
@@ -117,9 +120,9 @@ class _World:
     def _watch_for_storms(self, serial_before: int) -> None:
         """Virtual time would crawl for hours through a message loop or a timer that is always due."""
         clock = self._stage.clock
-        if clock.serial - serial_before > STORM_EVENTS * (1 + len(self._machines) / 10):
-            raise Stuck(f"a storm of {clock.serial - serial_before} timers and messages within a second")
-        self._stage.loop.call_later(1.0, self._watch_for_storms, clock.serial)
+        if clock.serial - serial_before > STORM_EVENTS * (1 + len(self._machines) / 100):
+            raise Stuck(f"a storm of {clock.serial - serial_before} timers and messages within {STORM_S} s")
+        self._stage.loop.call_later(STORM_S, self._watch_for_storms, clock.serial)
 
     def _mark(self, name: Any) -> None:
         self._stage.history.add(Mark(self._stage.now(), name))
