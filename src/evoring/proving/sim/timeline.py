@@ -13,7 +13,7 @@ from evoring.proving.sim.world import Simulation
 
 Line = tuple[float, tuple[int, ...], str]  # when, which peers, what
 
-_ROUTINE_EVENTS = {"boot", "token_pulse", "archived", "voting", "started", "stopping", "evaluation_failed"}
+_MILESTONES = {"restart", "peer_down", "token_replaced", "disk_error", "disk_rebuilt", "retired", "done", "finished"}
 _OPERATOR = {"start", "stop", "retire", "stop_rules"}
 _PEERS_NAMED = 12
 
@@ -57,7 +57,7 @@ def _story(simulation: Simulation) -> Iterator[Line]:
     for skipped in record.all(history.NotApplied):
         yield skipped.time, (), f"NOT APPLIED: {skipped.what}: {skipped.why}"
     for event in record.all(history.Event):
-        if event.event not in _ROUTINE_EVENTS:
+        if event.event in _MILESTONES:
             yield event.time, (event.peer,), _event(event, brief=True)
     for call in record.all(history.Call):
         if call.operation in _OPERATOR and call.status != history.NO_ANSWER:
@@ -71,7 +71,7 @@ def _story(simulation: Simulation) -> Iterator[Line]:
 
 def _details(record: history.History, peers: Collection[int]) -> Iterator[Line]:
     for event in record.all(history.Event):
-        if event.peer in peers and (event.event in _ROUTINE_EVENTS or event.event == "restart"):
+        if event.peer in peers and (event.event not in _MILESTONES or event.event == "restart"):
             yield event.time, (event.peer,), _event(event, brief=False)
     for evaluation in record.all(history.Evaluation):
         if evaluation.peer in peers:

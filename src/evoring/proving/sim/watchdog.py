@@ -7,11 +7,9 @@ from collections.abc import Iterator
 
 from evoring.proving.sim.loop import Clock, Stuck
 
-LOOK_EVERY_CPU_S = 20.0
-
 
 @contextlib.contextmanager
-def watching(clock: Clock) -> Iterator[None]:
+def watching(clock: Clock, patience_cpu_s: float) -> Iterator[None]:
     """Raises Stuck inside a peer that uses much CPU while no virtual time passes. It changes no run that passes."""
     if threading.current_thread() is not threading.main_thread():  # no other gets signals
         yield
@@ -21,11 +19,11 @@ def watching(clock: Clock) -> Iterator[None]:
     def look(*_: object) -> None:
         nonlocal seen_s
         if clock.now == seen_s > 0:  # at 0 the disks are still being aged
-            raise Stuck(f"{LOOK_EVERY_CPU_S:g} s of CPU have passed without a wait")
+            raise Stuck(f"{patience_cpu_s:g} s of CPU have passed without a wait")
         seen_s = clock.now
 
     handler = signal.signal(signal.SIGVTALRM, look)
-    signal.setitimer(signal.ITIMER_VIRTUAL, LOOK_EVERY_CPU_S, LOOK_EVERY_CPU_S)
+    signal.setitimer(signal.ITIMER_VIRTUAL, patience_cpu_s, patience_cpu_s)
     try:
         yield
     finally:

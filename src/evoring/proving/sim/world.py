@@ -106,7 +106,7 @@ class _World:
         stage.history.add(describe.setup(stage.scenario, "simulated"))
         stage.loop.create_task(self._direct()).add_done_callback(self._halt)
         stage.loop.call_soon(self._watch_for_storms, 0)
-        with watching(stage.clock):
+        with watching(stage.clock, 5 + len(self._machines) / 10):
             try:
                 stage.clock.run()
             except Stuck as error:
