@@ -154,7 +154,7 @@ async def test_odd_but_usable_results(tmp_path, capfd):
             "Result((np := __import__('numpy')).float32(0.5), memoryview(np.ones(2)), {'n': np.int64(3)})",
             "print('chatter' * 9) or Result(os.write(1, b'\\0\\1\\2'))",
             "fork_and_exit()",
-            "os.kill(os.getpid(), 15) or Result(6)",
+            "os.kill(os.getpid(), 15) or os.kill(os.getpid(), 2) or Result(6)",
             f"Result(7, bytes({limits.WEIGHTS_BYTES}))",
         )
         assert [output.record.fitness for output in outputs] == [0.5, 3, 5, 6, 7]

@@ -10,7 +10,7 @@ from evoring.host.network import door, streams
 from evoring.host.network.addresses import parse_address
 from evoring.host.network.door import Refused
 from evoring.host.network.envelope import Kind, StreamCipher
-from evoring.host.network.sockets import open_endpoint
+from evoring.host.network.sockets import check_reach, open_endpoint
 from evoring.host.network.transport import open_network
 from evoring.launch.addresses import reserve
 from evoring.model import limits
@@ -73,7 +73,7 @@ async def test_payloads_arrive_whole(size):
 @on_uvloop
 async def test_one_connection_serves_many_payloads_and_sending_never_raises():
     async with node() as one, node(machine="rack-1") as other:
-        for address in ("", "nonsense", "localhost:0", "[::1]:1", "a..b:1"):
+        for address in ("", "nonsense", "localhost:0", other.address.replace("127.0.0.1", "[::1]")):
             one.send(address, b"x")
             one.send(address, LARGE)
         one.send(other.address, bytes(limits.MESSAGE_BYTES + 1))
@@ -306,3 +306,24 @@ def test_a_wildcard_is_never_advertised(monkeypatch, free_address):
         open_endpoint("0.0.0.0:0")
     with pytest.raises(InvalidInput, match="--advertise must be an address that other peers can reach"):
         open_endpoint("127.0.0.1:0", "0.0.0.0:7000")
+
+
+@pytest.mark.parametrize(("seed", "message"), [("192.0.2.1:1", "loopback address 127.0.1.1"), ("[::1]:1", "IPv4")])
+def test_a_listen_address_that_cannot_reach_its_seeds_is_refused(seed, message):
+    with pytest.raises(InvalidInput, match=message):
+        check_reach("node7:1", parse_address("127.0.1.1:1"), [parse_address(seed)])
+
+
+@pytest.mark.parametrize("turns", range(6))
+@on_uvloop
+async def test_a_connection_can_be_dropped_at_any_stage(turns):
+    async with node() as one, node() as other:
+        descriptors = len(os.listdir("/proc/self/fd"))
+        one.send(other.address, LARGE)
+        for _ in range(turns):
+            await asyncio.sleep(0)
+        one._dialer.close()
+        one.send(other.address, LARGE + b"again")
+        await until(lambda: LARGE + b"again" in other.got)
+        await until(lambda: len(os.listdir("/proc/self/fd")) == descriptors + 2)
+        assert one.hang_ups == []

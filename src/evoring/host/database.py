@@ -2,6 +2,7 @@
 
 import contextlib
 import sqlite3
+import time
 from collections.abc import Callable, Sequence
 from pathlib import Path
 from typing import NamedTuple
@@ -17,14 +18,14 @@ _SETTINGS = (
     # With the lock kept, the WAL's index lives in this process and not in a mapped file, where a full disk is SIGBUS.
     # It also keeps out a second connection, with which SQLite before 3.51.3 can corrupt a WAL.
     "locking_mode = EXCLUSIVE",
-    "page_size = 16384",
     "synchronous = FULL",
     "secure_delete = OFF",  # Debian's default would write zeros over every evicted member
     "temp_store = MEMORY",
     "cache_size = -2048",  # KiB
 )
-_WAL_SETTINGS = ("journal_mode = WAL", "wal_autocheckpoint = 1024", f"journal_size_limit = {32 * 1024 * 1024}")
+_WAL_SETTINGS = ("journal_mode = WAL", "wal_autocheckpoint = 4096", f"journal_size_limit = {32 * 1024 * 1024}")
 _WRITE_VERSION_OFFSET = 18
+_CHECKPOINT_RETRY_S = 10.0
 
 
 class Outcome(NamedTuple):
@@ -42,6 +43,7 @@ class Database:
         self._prepare = prepare
         self._connection: sqlite3.Connection | None = None
         self._shares_transactions = True
+        self._next_checkpoint = 0.0
 
     def read(self, work: Work) -> Outcome:
         try:
@@ -123,11 +125,17 @@ class Database:
         try:
             if self._connection is not None:
                 self._connection.rollback()
-                # Writing the WAL back lets it start over, which may be all the room that a full disk has.
-                with contextlib.suppress(sqlite3.Error, UnicodeDecodeError):
-                    self._connection.execute("PRAGMA wal_checkpoint(RESTART)").fetchall()
+                self._make_room(self._connection)
         except sqlite3.Error:
             self.close()
+
+    def _make_room(self, connection: sqlite3.Connection) -> None:
+        """Writing the WAL back lets it start over, which may be all the room that a full disk has."""
+        if time.monotonic() >= self._next_checkpoint:
+            try:
+                connection.execute("PRAGMA wal_checkpoint(RESTART)").fetchall()
+            except (sqlite3.Error, UnicodeDecodeError):
+                self._next_checkpoint = time.monotonic() + _CHECKPOINT_RETRY_S
 
     def _connect(self) -> sqlite3.Connection:
         if self._connection is None:

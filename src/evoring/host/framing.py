@@ -19,9 +19,9 @@ class Deframer:
     def buffered_bytes(self) -> int:
         return len(self._partial)
 
-    def feed(self, data: bytes, limit_bytes: int) -> list[memoryview]:
+    def feed(self, data: bytes | memoryview, limit_bytes: int) -> list[memoryview]:
         """The frames that `data` completes. They are views, so a frame that arrives whole is never copied."""
-        stream: bytes | bytearray = data
+        stream: bytes | bytearray | memoryview = data
         if self._partial:
             self._partial += data
             stream = self._partial

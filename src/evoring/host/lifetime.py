@@ -4,9 +4,10 @@ import asyncio
 import contextlib
 import gc
 import importlib
+import os
 import signal
 import time
-from collections.abc import Callable
+from collections.abc import Callable, Coroutine
 from random import Random
 from typing import Any
 
@@ -15,10 +16,11 @@ from evoring.host.evaluator.pool import WorkerPool
 from evoring.host.evaluator.probe import check_identity
 from evoring.host.events import EventFile
 from evoring.host.folder import DATABASE, EVENTS, OUT_OF_SPACE, SPOOL
+from evoring.host.network.addresses import Address
 from evoring.host.network.door import Door, Refused
 from evoring.host.network.transport import SocketNetwork, open_network
 from evoring.host.premises import PeerOptions, Premises
-from evoring.model.errors import InvalidInput
+from evoring.model.errors import InvalidInput, Unsure
 from evoring.model.search import Run
 from evoring.peer.api import PeerApi
 from evoring.peer.peer import Peer
@@ -61,6 +63,7 @@ class Lifetime:
             ports = self._adapt(Ports(network, disk, pool, Random(), time.time, self._log))
             peer = Peer(self._run, self._options.id, ports, self._options.join)
             gc.freeze()
+            self._greet(network)
             await self._serve(peer, network)
 
     async def _qualify(self, door: Door) -> None:
@@ -85,6 +88,11 @@ class Lifetime:
             _unless_full(self._log.open, f"cannot write events to {self._options.events}")
         _unless_full(self._premises.folder.claim, f"cannot use {self._premises.folder.path} as the data folder")
 
+    def _greet(self, network: SocketNetwork) -> None:
+        if os.isatty(1):
+            http = Address(*self._premises.http.getsockname()[:2])
+            print(f"Peer {self._options.id} listens for peers at {network.address} and for clients at {http}.")
+
     async def _serve(self, peer: Peer, network: SocketNetwork) -> None:
         """However it ends, the peer gets to save its state."""
         running = asyncio.create_task(peer.run())
@@ -98,7 +106,9 @@ class Lifetime:
             )
         finally:
             peer.shut_down()
-            await asyncio.wait_for(running, SHUTDOWN_S)
+            if not (await asyncio.wait([running], timeout=SHUTDOWN_S))[0]:
+                raise Unsure(f"the peer could not save its state within {SHUTDOWN_S:g} s; is its disk stuck?")
+            running.result()
 
     async def _serve_http(self, peer: Peer) -> None:
         """Importing aiohttp takes as long as all the rest, so it waits until the first evaluation should be under way.
@@ -133,7 +143,7 @@ class Lifetime:
         loop.default_exception_handler(context)
 
 
-async def _first_of(*coroutines: Any) -> None:
+async def _first_of(*coroutines: Coroutine[Any, Any, object]) -> None:
     """Run them until one returns or raises, and cancel the rest."""
     tasks = [asyncio.create_task(coroutine) for coroutine in coroutines]
     try:

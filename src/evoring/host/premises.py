@@ -9,7 +9,7 @@ from socket import socket
 from evoring.host.evaluator.child import WorkerProcess
 from evoring.host.folder import DataFolder
 from evoring.host.network.sockets import Endpoint, listen_on, open_endpoint
-from evoring.model.errors import InvalidInput
+from evoring.model.errors import InvalidInput, Unsure
 from evoring.model.search import Run
 
 EVALUATORS = 1024
@@ -50,7 +50,10 @@ def take_premises(run: Run, options: PeerOptions, held: ExitStack) -> Premises:
     environment = {"EVORING_PEER": str(options.id), "EVORING_PEER_PID": str(os.getpid())}
     workers = []
     for _ in range(options.evaluators):
-        workers.append(WorkerProcess(run.problem, environment))
+        try:
+            workers.append(WorkerProcess(run.problem, environment))
+        except OSError as error:
+            raise Unsure(f"cannot start an evaluator process: {error.strerror}") from None
         held.callback(workers[-1].close)
     return Premises(folder, endpoint, http, workers)
 

@@ -22,7 +22,7 @@ DESCRIPTORS = 16384  # enough for every connection that the network allows; the 
 
 
 def run_peer(run: Run, options: PeerOptions, adapt: "Callable[[Ports], Ports]" = lambda ports: ports) -> None:
-    """Returns after SIGTERM or SIGINT. Raises an EvoringError if starting again would not help.
+    """Returns after SIGTERM or SIGINT. Raises Unsure if another start may help, any other EvoringError if not.
 
     `adapt` may wrap the ports, as a drill does to inject faults. It is called inside the running loop.
     """

@@ -2,6 +2,7 @@
 
 import contextlib
 import fcntl
+import mmap
 import os
 import select
 import signal
@@ -16,12 +17,12 @@ import msgspec
 from evoring.host.evaluator import protocol
 from evoring.host.framing import Deframer, FrameTooLong
 from evoring.model import limits
-from evoring.model.errors import InvalidInput
+from evoring.model.errors import InvalidInput, Unsure
 from evoring.model.search import ProblemSettings
 
 LOAD_TIMEOUT_S = 600.0  # or the timeout of an evaluation, if that is longer
 _READ_BYTES = 512 * 1024
-_ONE_THREAD = dict.fromkeys(
+ONE_THREAD = dict.fromkeys(
     ("OMP_NUM_THREADS", "OPENBLAS_NUM_THREADS", "MKL_NUM_THREADS", "BLIS_NUM_THREADS", "NUMEXPR_NUM_THREADS"), "1"
 )
 _STANDARD_ERROR = 2
@@ -40,6 +41,7 @@ class WorkerProcess:
         self.environment = environment
         self.hung_up = False
         self._outgoing = bytearray()
+        self._incoming = memoryview(mmap.mmap(-1, _READ_BYTES, mmap.MAP_PRIVATE))  # resident only as far as used
         self._deframer = Deframer()
         with contextlib.ExitStack() as ours, contextlib.ExitStack() as theirs:
             self.stream, their_stream = socket.socketpair()
@@ -63,7 +65,7 @@ class WorkerProcess:
                 stdout=_STANDARD_ERROR,
                 pass_fds=descriptors,
                 process_group=0,
-                env={**os.environ, **_ONE_THREAD, **environment},
+                env={**os.environ, **ONE_THREAD, **environment},
             )
             fcntl.fcntl(their_lifeline, fcntl.F_SETOWN, -self._process.pid)
             fcntl.fcntl(their_lifeline, fcntl.F_SETSIG, signal.SIGKILL)
@@ -104,9 +106,11 @@ class WorkerProcess:
         """All that has arrived. Never blocks."""
         replies: list[protocol.Reply] = []
         try:
-            while data := self.stream.recv(_READ_BYTES):
-                replies += map(protocol.decode_reply, self._deframer.feed(data, limits.MESSAGE_BYTES))
-            self.hung_up = True
+            size = _READ_BYTES
+            while size == _READ_BYTES:
+                size = self.stream.recv_into(self._incoming)
+                replies += map(protocol.decode_reply, self._deframer.feed(self._incoming[:size], limits.MESSAGE_BYTES))
+            self.hung_up |= size == 0
         except BlockingIOError:
             pass
         except (ConnectionError, FrameTooLong, msgspec.DecodeError, UnicodeDecodeError):
@@ -154,6 +158,8 @@ class WorkerProcess:
             if ended:
                 self.close()
                 reason = f"its process {self.reap()}"
+                if self._process.returncode in (-signal.SIGKILL, -signal.SIGTERM):  # no fault of the problem's
+                    raise Unsure(str(cannot_load(self.settings, reason)))
                 break
         raise cannot_load(self.settings, reason)
 

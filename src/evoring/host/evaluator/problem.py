@@ -9,6 +9,7 @@ import sys
 import traceback
 from collections.abc import Mapping, Sequence
 from functools import reduce
+from pathlib import Path
 from random import Random
 from typing import Any
 
@@ -58,6 +59,10 @@ def load(settings: ProblemSettings) -> Problem:
     problem: Problem = factory(**settings.options)
     if missing := [name for name in ("random", "breed", "evaluate") if not callable(getattr(problem, name, None))]:
         raise InvalidInput(f"it lacks {', '.join(missing)}; a problem has the methods random, breed and evaluate")
+    if settings.seed_from:
+        from evoring.results.seeding import Seeded  # most runs need not load the code that reads exports
+
+        return Seeded(problem, Path(settings.seed_from))
     return problem
 
 

@@ -8,6 +8,7 @@ import socket
 import sys
 import time
 from collections import deque
+from functools import partial
 from typing import NoReturn
 
 from evoring.host.evaluator import problem, protocol
@@ -85,7 +86,8 @@ class LeakWatch:
         if self._share_of_interval < 1:
             return False
         self._share_of_interval = 0.0
-        resident_bytes = int(os.pread(self._statm, 128, 0).split()[1]) * os.sysconf("SC_PAGE_SIZE")
+        _, resident, mapped_files, *_ = os.pread(self._statm, 128, 0).split()  # mapped data sets are no leak
+        resident_bytes = (int(resident) - int(mapped_files)) * os.sysconf("SC_PAGE_SIZE")
         self._limit_bytes = self._limit_bytes or 2 * resident_bytes + LEAK_SLACK_BYTES
         return resident_bytes > self._limit_bytes
 
@@ -184,8 +186,9 @@ def _leave_signals_to_the_peer() -> None:
 
     Unlike SIG_IGN, a handler does not pass to programs that user code starts, and forks get the default back.
     """
-    signal.signal(signal.SIGTERM, lambda *_: None)
-    os.register_at_fork(after_in_child=lambda: signal.signal(signal.SIGTERM, signal.SIG_DFL))
+    for number in (signal.SIGTERM, signal.SIGINT):
+        default = signal.signal(number, lambda *_: None)
+        os.register_at_fork(after_in_child=partial(signal.signal, number, default))
 
 
 def _load_and_work(channel: Channel) -> None:

@@ -39,10 +39,9 @@ def open_endpoint(listen: str, advertise: str | None = None, join: Sequence[str]
     with contextlib.ExitStack() as opened:
         listener, datagrams = (opened.enter_context(bound) for bound in _bind_both(wanted))
         bound = Address(*listener.getsockname()[:2])
-        for seed in seeds:
-            _check_reach(listen, bound, seed)
+        check_reach(listen, bound, seeds)
         if advertised is None:
-            advertised = Address(_outward_ip(listener.family, seeds), bound.port) if bound.is_wildcard else bound
+            advertised = _outward_address(listener.family, bound.port, seeds) if bound.is_wildcard else bound
         opened.pop_all()
     return Endpoint(datagrams, listener, advertised, tuple(join))
 
@@ -96,21 +95,36 @@ def _cannot_listen(option: str, address: Address, error: OSError | UnicodeError)
     return InvalidInput(f"cannot listen on {address} ({option}): {reason}")
 
 
-def _check_reach(listen: str, bound: Address, seed: Address) -> None:
-    if bound.ip is not None and seed.ip is not None and bound.ip.version != seed.ip.version:
-        raise InvalidInput(f"--listen {listen} is IPv{bound.ip.version} and cannot reach --join {seed}")
+def check_reach(listen: str, bound: Address, seeds: Sequence[Address]) -> None:
+    """Such a peer would only ever hear silence. Many machines give their own name a loopback address."""
+    for seed in seeds:
+        if bound.ip is not None and seed.ip is not None and bound.ip.version != seed.ip.version:
+            raise InvalidInput(f"--listen {listen} is IPv{bound.ip.version} and cannot reach --join {seed}")
+    if bound.is_loopback and seeds and all(map(_is_remote, seeds[:ROUTES_TRIED])):
+        raise InvalidInput(
+            f"--listen {listen} is the loopback address {bound.host} and cannot reach --join {seeds[0]}; "
+            "listen on this machine's network address, or on 0.0.0.0"
+        )
 
 
-def _outward_ip(family: socket.AddressFamily, seeds: Sequence[Address]) -> str:
+def _is_remote(address: Address) -> bool:
+    try:
+        found = socket.getaddrinfo(*address, type=socket.SOCK_DGRAM)
+    except (OSError, UnicodeError):
+        return False
+    return not any(Address(str(resolved[0]), 0).is_loopback for *_, resolved in found)
+
+
+def _outward_address(family: socket.AddressFamily, port: int, seeds: Sequence[Address]) -> Address:
     """The address from which this machine reaches the others, or else that of its own name."""
     routes = []
-    for target in (*seeds[:ROUTES_TRIED], Address(socket.gethostname(), 1)):
+    for target in (*seeds[:ROUTES_TRIED], Address(socket.gethostname(), port)):
         with contextlib.suppress(OSError, UnicodeError), socket.socket(family, socket.SOCK_DGRAM) as probe:
             probe.connect(target)  # asks the routing table; nothing is sent
-            route = Address(*probe.getsockname()[:2])
+            route = Address(probe.getsockname()[0], port)
             if not route.is_loopback:
-                return route.host
-            routes.append(route.host)
-    if routes and seeds and all(seed.is_loopback or seed.host == "localhost" for seed in seeds):
+                return route
+            routes.append(route)
+    if routes and seeds and not any(map(_is_remote, seeds[:ROUTES_TRIED])):
         return routes[0]
     raise InvalidInput("--listen names no host and none can be inferred; add --advertise HOST:PORT for the other peers")

@@ -36,6 +36,7 @@ ALL_QUEUES_BYTES = limits.MESSAGE_BYTES
 ALL_PARTIAL_FRAMES_BYTES = 2 * limits.MESSAGE_BYTES
 
 HELLO_BYTES = OVERHEAD_BYTES + StreamCipher.KEY_BYTES
+_IP_BIND_ADDRESS_NO_PORT = 24  # Python 3.11 has no name for it
 
 
 class Dialer:
@@ -86,6 +87,7 @@ class _Link(asyncio.Protocol):
         self._cipher = StreamCipher(self._key)
         self._transport: asyncio.Transport | None = None
         self._early = bytearray()
+        self._is_dialing = True
         self._connecting = asyncio.get_running_loop().create_task(self._connect(target))
 
     @property
@@ -104,7 +106,8 @@ class _Link(asyncio.Protocol):
 
     def drop(self) -> None:
         self._end(None)
-        self._connecting.cancel()
+        if self._is_dialing:  # later, uvloop and the socket object would each close the descriptor
+            self._connecting.cancel()
 
     def connection_made(self, transport: asyncio.BaseTransport) -> None:
         self._transport = cast(asyncio.Transport, transport)
@@ -146,8 +149,9 @@ class _Link(asyncio.Protocol):
                 _prepare_to_dial(connection, self._dialer.local_ip)
                 async with asyncio.timeout(CONNECT_S):
                     await loop.sock_connect(connection, target)
-                await loop.create_connection(lambda: self, sock=connection)
                 opened.pop_all()
+            self._is_dialing = False
+            await loop.create_connection(lambda: self, sock=connection)
         except OSError as error:
             self._end(error)
 
@@ -170,9 +174,6 @@ def _prepare_to_dial(connection: socket.socket, local_ip: str) -> None:
     connection.setsockopt(socket.IPPROTO_IP, _IP_BIND_ADDRESS_NO_PORT, 1)
     connection.setsockopt(socket.IPPROTO_TCP, socket.TCP_USER_TIMEOUT, int(UNACKNOWLEDGED_S * 1000))
     connection.bind((local_ip, 0))
-
-
-_IP_BIND_ADDRESS_NO_PORT = 24  # Python 3.11 has no name for it
 
 
 class Listener:

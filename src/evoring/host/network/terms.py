@@ -1,7 +1,7 @@
 """What two peers must agree on before they talk, in a form that fits one datagram and lets a difference be named.
 
 The terms go into the ring's key, so peers that disagree cannot even read each other. Stop rules are not among them, as
-they change during a run, and neither is the problem's directory, which may differ between machines.
+they change during a run, and neither are paths, which may differ between machines.
 """
 
 import hashlib
@@ -36,7 +36,7 @@ def terms_of(run: Run) -> Terms:
         **_dotted("archive", msgspec.structs.asdict(run.archive)),
         "identity": run.identity,
     }
-    del settings["problem.directory"]
+    del settings["problem.directory"], settings["problem.seed_from"]
     marks = sorted(mark for table in _marks(run).values() for mark in table.values())
     values = {name: _brief(value) for name, value in settings.items()}
     return Terms(values, b"".join(marks) if len(marks) <= _MARKS else b"")

@@ -1,0 +1,136 @@
+"""`evoring peer` as a process. Whole rings, and the usual mistakes, are tested in tests/ring."""
+
+import contextlib
+import json
+import os
+import signal
+import subprocess
+import sys
+import urllib.error
+import urllib.request
+from pathlib import Path
+
+import pytest
+
+from evoring.launch.addresses import reserve
+from evoring.model.files import create_run, write_run
+from evoring.model.search import IslandSettings, Search, StopRules
+from tests.host.support import is_alive, settings, wait_for
+
+
+class OnePeer:
+    def __init__(self, folder, held, stop=None):
+        self.data, self.log, self.held = folder / "data", folder / "evaluations", held
+        problem = settings("Count", log=str(self.log))
+        search = Search(problem=problem, islands=IslandSettings(population=5), stop=stop or StopRules())
+        self.run = create_run(search, 1, {"version": "1"})
+        write_run(self.run, run_file := folder / "run.toml")
+        listen, self.http = (f"127.0.0.1:{reserve('127.0.0.1', 0, held)}" for _ in range(2))
+        self.command = [sys.executable, "-m", "evoring", "peer", run_file, "--data", self.data]
+        self.command += ["--listen", listen, "--http", self.http]
+
+    def launch(self, *options, id=0, prefix=()):
+        command = [*prefix, *self.command, "--id", str(id), *options]
+        process = self.held.enter_context(subprocess.Popen(command, stderr=subprocess.PIPE, text=True))
+        self.held.callback(process.kill)
+        return process
+
+    def ask(self, path, method="GET"):
+        headers = {"Authorization": f"Bearer {self.run.api_token}"}
+        request = urllib.request.Request(f"http://{self.http}/v1/{path}", method=method, headers=headers)
+        try:
+            with urllib.request.build_opener(urllib.request.ProxyHandler({})).open(request, timeout=30) as answer:
+                return json.loads(answer.read() or "{}") or True
+        except (urllib.error.URLError, ConnectionError):
+            return None
+
+    def start(self):
+        wait_for(lambda: self.ask("start", "POST"))
+
+    def evaluations(self):
+        return [line.split() for line in self.log.read_text().splitlines()] if self.log.exists() else []
+
+    def events(self, name, path=None):
+        lines = (path or self.data / "events.jsonl").read_text().splitlines()
+        return [event for event in map(json.loads, lines) if event["event"] == name]
+
+
+@pytest.fixture
+def held():
+    with contextlib.ExitStack() as stack:
+        yield stack
+
+
+@pytest.mark.parametrize("signal_number", [signal.SIGTERM, signal.SIGINT])
+def test_a_signal_ends_the_peer_and_its_workers_quietly(tmp_path, held, signal_number):
+    one = OnePeer(tmp_path, held)
+    process = one.launch("--evaluators", "2", "--events", events := tmp_path / "logs" / "events")
+    one.start()
+    wait_for(lambda: len({worker for _, _, worker in one.evaluations()}) == 2)
+    assert {(peer, pid) for peer, pid, _ in one.evaluations()} == {("0", str(process.pid))}
+    assert "numpy" not in Path(f"/proc/{process.pid}/maps").read_text()
+    process.send_signal(signal_number)
+    assert (process.communicate(timeout=60)[1], process.returncode) == ("", 0)
+    assert not any(is_alive(worker) for _, _, worker in one.evaluations())
+    assert one.events("restart", events)[0]["outcome"] == "new"
+    assert not (one.data / "events.jsonl").exists()
+
+
+def test_sigkill_loses_only_the_evaluation_in_flight(tmp_path, held):
+    one = OnePeer(tmp_path, held)
+    process = one.launch()
+    one.start()
+    wait_for(lambda: len(one.evaluations()) >= 40)
+    process.kill()
+    process.wait()
+    wait_for(lambda: not is_alive(one.evaluations()[0][2]))
+    done = len(one.evaluations())
+    one.launch()
+    report = wait_for(lambda: one.events("restart")[1:])[0]
+    assert report["outcome"] == "resumed" and done - 1 <= report["evaluations"] <= done
+
+
+def test_a_batch_job_exits_after_the_finish(tmp_path, held):
+    one = OnePeer(tmp_path, held, StopRules(evaluations=10))
+    process = one.launch("--exit-when-finished")
+    one.start()
+    assert process.wait(60) == 0
+    assert one.events("finished")
+
+
+def test_a_database_of_garbage_is_rebuilt(tmp_path, held):
+    one = OnePeer(tmp_path, held)
+    one.data.mkdir()
+    (one.data / "peer.db").write_bytes(os.urandom(100_000))
+    one.launch()
+    one.start()
+    wait_for(lambda: one.ask("best"))
+    assert one.events("disk_rebuilt")
+
+
+def test_a_peer_outlasts_a_disk_that_is_full_from_the_start(tmp_path, held):
+    one = OnePeer(tmp_path, held)
+    process = one.launch(prefix=["prlimit", "--fsize=100:unlimited"])
+    wait_for(lambda: one.ask("peer"))
+    for pid in (process.pid, *Path(f"/proc/{process.pid}/task/{process.pid}/children").read_text().split()):
+        subprocess.run(["prlimit", "--fsize=unlimited", f"--pid={pid}"], check=True)
+    one.start()
+    wait_for(lambda: one.ask("best"))
+    assert '"disk_error"' in (one.data / "events.jsonl").read_text()
+
+
+@pytest.mark.parametrize(
+    ("id", "options", "message"),
+    [
+        (1, [], "--id must be 0 to 0"),
+        (0, ["--evaluators", "0"], "--evaluators must be"),
+        (0, ["--join", "node7"], "--join must be HOST:PORT"),
+        (0, ["--events", "."], "cannot write events to .: Is a directory"),
+    ],
+)
+def test_a_wrong_option_is_one_line_and_stores_nothing(tmp_path, held, id, options, message):
+    one = OnePeer(tmp_path, held)
+    process = one.launch(*options, id=id)
+    (line,) = process.communicate(timeout=60)[1].splitlines()
+    assert message in line and process.returncode == 2
+    assert not one.data.exists()
