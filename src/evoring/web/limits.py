@@ -19,6 +19,13 @@ REQUEST_PRICE_S = 50e-6
 READ_PRICE_S = 15e-6
 BYTE_PRICE_S = 2e-9
 
+# Prices of the work that a request causes in the peer's other tasks and on its disk. Measured on a real ring.
+LOOKUP_PRICE_S = 150e-6
+POLLED_PEER_PRICE_S = 60e-6
+ROW_PRICE_S = 3e-6
+SUBMIT_PRICE_S = 500e-6
+SUBMIT_BYTE_PRICE_S = 0.3e-6
+
 TURN_WAIT_S = 1.0  # a request that has waited this long for its turn is refused
 STRANGER_S = 10.0  # from connecting to showing a token
 IDLE_S = 75.0

@@ -11,11 +11,13 @@ from aiohttp import web
 from aiohttp.http import HttpProcessingError
 
 from evoring.model import limits as model_limits
+from evoring.model import views
 from evoring.model.candidate import Structure
-from evoring.model.errors import InvalidInput
+from evoring.model.errors import InvalidInput, NotFound
 from evoring.model.search import Run, StopRules
 from evoring.web import dashboard, limits
 from evoring.web.answers import Refused, answer, as_json
+from evoring.web.budget import Budget
 from evoring.web.connections import Connection
 
 if TYPE_CHECKING:
@@ -25,6 +27,8 @@ T = TypeVar("T")
 Handler = Callable[[web.BaseRequest], Awaitable[web.StreamResponse]]
 
 _DEFAULT_TOP_K = 10
+_POLL_FAN_OUT = 24
+_USUAL_PAGE_ROWS = 2000
 
 
 class _Submission(msgspec.Struct, forbid_unknown_fields=True):
@@ -32,8 +36,10 @@ class _Submission(msgspec.Struct, forbid_unknown_fields=True):
 
 
 class Routes:
-    def __init__(self, api: "PeerApi", run: Run) -> None:
+    def __init__(self, api: "PeerApi", run: Run, budget: Budget) -> None:
         self._api = api
+        self._budget = budget
+        self._poll_price_s = min(run.peers, _POLL_FAN_OUT) * limits.POLLED_PEER_PRICE_S
         self._run = run
         self._weights_slots = asyncio.Semaphore(limits.WEIGHTS_IN_FLIGHT)
         # A * stands for the third part of the path.
@@ -81,22 +87,26 @@ class Routes:
 
     async def _top(self, request: web.BaseRequest) -> web.StreamResponse:
         k = _number("k", request.query.get("k", str(_DEFAULT_TOP_K)), 1, model_limits.TOP_K)
-        return as_json(await self._api.top(k))
+        return await self._listing(self._api.top(k), rows=k)
 
     async def _page(self, request: web.BaseRequest) -> web.StreamResponse:
-        return as_json(await self._api.page(request.query.get("after") or None))
+        self._budget.charge(self._poll_price_s)
+        return await self._listing(self._api.page(request.query.get("after") or None), rows=_USUAL_PAGE_ROWS)
 
     async def _get(self, request: web.BaseRequest) -> web.StreamResponse:
-        return as_json(await self._api.get(_subject(request), local=_is_local(request)))
+        return as_json(await self._look_up(self._api.get, request))
 
     async def _weights(self, request: web.BaseRequest) -> web.StreamResponse:
         # Weights can be large, so the slot is held until they have left this process.
         async with self._weights_slots:
-            weights = await self._api.weights(_subject(request), local=_is_local(request))
+            await _take_turn(request)
+            weights = await self._look_up(self._api.weights, request)
+            self._budget.charge(limits.LOOKUP_PRICE_S + len(weights) * limits.BYTE_PRICE_S)
             return await send(request, answer(weights, "application/octet-stream"))
 
     async def _submit(self, request: web.BaseRequest) -> web.StreamResponse:
         submission = await _read_json(request, _Submission)
+        self._budget.charge(limits.SUBMIT_PRICE_S + request.content.total_bytes * limits.SUBMIT_BYTE_PRICE_S)
         return as_json(await self._api.submit(submission.structure))
 
     async def _set_stop_rules(self, request: web.BaseRequest) -> web.StreamResponse:
@@ -106,6 +116,25 @@ class Routes:
     async def _retire(self, request: web.BaseRequest) -> web.StreamResponse:
         await self._api.retire(_number("a peer's id", _subject(request), 0, self._run.peers - 1))
         return as_json({})
+
+    async def _listing(self, listing: Awaitable[views.Top], rows: int) -> web.StreamResponse:
+        """Paid in advance for `rows`, or hundreds would be under way before the first was charged."""
+        self._budget.charge(rows * limits.ROW_PRICE_S)
+        try:
+            listed = await listing
+        finally:
+            self._budget.charge(-rows * limits.ROW_PRICE_S)
+        self._budget.charge(len(listed.candidates) * limits.ROW_PRICE_S)
+        return as_json(listed)
+
+    async def _look_up(self, call: Callable[[str, bool], Awaitable[T]], request: web.BaseRequest) -> T:
+        local = _is_local(request)
+        self._budget.charge(limits.LOOKUP_PRICE_S)
+        try:
+            return await call(_subject(request), local)
+        except NotFound:
+            self._budget.charge(0 if local else self._poll_price_s)
+            raise
 
 
 async def send(request: web.BaseRequest, response: web.StreamResponse) -> web.StreamResponse:
@@ -133,6 +162,12 @@ def _plain(call: Callable[[], Awaitable[object]]) -> Handler:
     return handle
 
 
+async def _take_turn(request: web.BaseRequest) -> None:
+    """Once more after a long wait, since many such waits can end together."""
+    if (connection := cast(Connection | None, request.transport)) is not None:
+        await connection.turn()
+
+
 def _subject(request: web.BaseRequest) -> str:
     return request.path.split("/")[3]
 
@@ -152,8 +187,7 @@ def _is_local(request: web.BaseRequest) -> bool:
 
 async def _read_json(request: web.BaseRequest, shape: type[T]) -> T:
     body = await _read_body(request)
-    if (connection := cast(Connection | None, request.transport)) is not None:
-        await connection.turn()  # uploads end together, long after their first turn
+    await _take_turn(request)
     try:
         return msgspec.json.decode(body.removeprefix(codecs.BOM_UTF8), type=shape)
     except RecursionError:

@@ -45,7 +45,7 @@ async def serve(api: "PeerApi", run: Run, sock: socket.socket) -> AsyncIterator[
         return authority().server_context(local_ip)
 
     door = Door(tls_for)
-    server = web.Server(_Gate(Routes(api, run), run, door).handle)
+    server = web.Server(_Gate(api, run, door).handle)
     with sock:
         sock.setblocking(False)
         sock.listen(limits.BACKLOG)
@@ -84,12 +84,12 @@ class _Parser(web.RequestHandler):
 
 
 class _Gate:
-    def __init__(self, routes: Routes, run: Run, door: Door) -> None:
-        self._routes = routes
+    def __init__(self, api: "PeerApi", run: Run, door: Door) -> None:
         self._door = door
         self._token = run.api_token.encode()
         self._viewing_key = viewing_key(run.api_token).encode()
         self._budget = Budget(limits.CLIENTS_SHARE, limits.BURST_S)
+        self._routes = Routes(api, run, self._budget)
         self._in_flight = 0
 
     async def handle(self, request: web.BaseRequest) -> web.StreamResponse:

@@ -5,6 +5,7 @@ const REFRESH_MS = 3000;
 const TOP_REFRESH_MS = 30000;
 const TIMEOUT_MS = 10000;
 const ROWS = 8;
+const IDS_SHOWN = 20;
 const RESTORED_FROM = { resumed: "its own disk", recovered: "an earlier state", lost: "nothing" };
 
 const key = new URLSearchParams(location.search).get("key");
@@ -45,9 +46,14 @@ function showStatus(status) {
   showFigure("copies", count(status.missing_copies), `the archive keeps ${status.copies} of each`);
   const left = remaining === null ? "no end foreseen" : `about ${duration(remaining)} left`;
   showFigure("elapsed", duration(status.elapsed_s), status.state === "running" ? left : status.state);
-  byId("obstacles").replaceChildren(
-    ...status.obstacles.map(({ message, remedy }) => html("li", {}, message, html("span", { class: "quiet" }, remedy))),
-  );
+  byId("obstacles").replaceChildren(...status.obstacles.map(obstacleItem));
+}
+
+function obstacleItem({ message, peers, remedy }) {
+  const more = peers.length > IDS_SHOWN ? ` and ${count(peers.length - IDS_SHOWN)} more` : "";
+  const ids = peers.length ? ` Ids: ${peers.slice(0, IDS_SHOWN).join(", ")}${more}.` : "";
+  const advice = remedy.split("`").map((part, index) => (index % 2 ? html("code", {}, part) : part));
+  return html("li", {}, message, ids, html("span", { class: "quiet" }, ...advice));
 }
 
 function showRestarts(members) {
