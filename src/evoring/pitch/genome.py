@@ -8,7 +8,7 @@ import msgspec
 from msgspec import Meta
 from msgspec.structs import replace
 
-from evoring.model.candidate import Structure
+from evoring.model.candidate import Structure, canonical
 from evoring.model.errors import InvalidInput
 from evoring.pitch.net.cells import CELLS
 from evoring.pitch.net.design import MAX_INPUTS, MAX_LAGS, MAX_LAYERS, MAX_UNITS, Design, Layer
@@ -16,7 +16,8 @@ from evoring.pitch.options import hint
 
 MAX_BRED_WEIGHTS = 8000  # a submitted structure may have more
 RATES = (0.0005, 0.001, 0.002, 0.004, 0.008, 0.016)
-RIDGES = (0.0001, 0.0003, 0.001, 0.003, 0.01, 0.03, 0.1, 0.3)
+RIDGES = (0.0003, 0.001, 0.003, 0.01, 0.03, 0.1, 0.3, 1.0, 3.0)
+DROPOUTS = (0.0, 0.1, 0.2, 0.4)
 _SIZES = (8, 12, 16, 20, 24, 32)
 
 
@@ -25,6 +26,7 @@ class Genome(Design, frozen=True):
 
     rate: Annotated[float, Meta(gt=0, le=0.1)] = 0.008
     ridge: Annotated[float, Meta(ge=1e-5, le=100)] = 0.01
+    dropout: Annotated[float, Meta(ge=0, lt=1)] = 0.1
     seed: Annotated[int, Meta(ge=0, le=2**53)] = 0
     parent: str | None = None
 
@@ -43,6 +45,7 @@ class Breeder:
             _add_or_drop_layer: 0.5,
             _change_rate: 1,
             _change_ridge: 1,
+            _change_dropout: 0.5,
         }
 
     def parse(self, structure: Structure) -> Genome:
@@ -52,6 +55,8 @@ class Breeder:
                 raise InvalidInput(f"the flights have no usable channel {name!r}{hint(name, self._channels)}")
         if len(set(genome.inputs)) < len(genome.inputs):
             raise InvalidInput("the structure names an input twice")
+        if self._target not in genome.inputs:
+            raise InvalidInput(f"the structure's inputs must include the target, {self._target!r}")
         return genome
 
     def random(self, rng: Random) -> Genome:
@@ -61,7 +66,7 @@ class Breeder:
             inputs = self._ordered(rng.sample(self._channels, count))
             genome = Genome(inputs, rng.randint(1, 4), layers, rng.choice(RATES[3:]), rng.choice(RIDGES[2:]))
             if genome.weight_count <= MAX_BRED_WEIGHTS:
-                return replace(genome, seed=rng.getrandbits(32))
+                return replace(genome, dropout=rng.choice(DROPOUTS), seed=rng.getrandbits(32))
 
     def breed(self, parent_id: str, structure: Structure, mate: Structure, rng: Random) -> Genome:
         """A variation of one parent, whose weights it will inherit. The mate lends only its choice of inputs."""
@@ -88,14 +93,14 @@ class Breeder:
         return replace(genome, inputs=self._ordered([name for name in genome.inputs if name not in dropped]))
 
     def _ordered(self, names: Sequence[str]) -> tuple[str, ...]:
-        """The target, which a bred network always reads, then the others in the flights' order."""
+        """The target, which every network reads, then the others in the flights' order."""
         others = [name for name in self._channels if name in names and name != self._target]
         return (self._target, *others)[:MAX_INPUTS]
 
 
 def _convert(structure: Structure) -> Genome:
     try:
-        return msgspec.convert(structure, Genome)
+        return msgspec.json.decode(canonical(structure), type=Genome)  # 2.0 is 2, as in the id
     except msgspec.ValidationError as error:
         example = '{"inputs": ["Pitch"], "lags": 2, "layers": [{"cell": "gru", "size": 16}]}'
         raise InvalidInput(f"not a pitch network: {error}. The smallest looks like {example}") from None
@@ -143,6 +148,10 @@ def _change_rate(genome: Genome, rng: Random) -> Genome:
 
 def _change_ridge(genome: Genome, rng: Random) -> Genome:
     return replace(genome, ridge=_neighbour(RIDGES, genome.ridge, rng))
+
+
+def _change_dropout(genome: Genome, rng: Random) -> Genome:
+    return replace(genome, dropout=_neighbour(DROPOUTS, genome.dropout, rng))
 
 
 def _neighbour(ladder: Sequence[float], value: float, rng: Random) -> float:

@@ -2,12 +2,16 @@
 
 import time
 from collections.abc import Sequence
+from functools import cached_property
+from pathlib import Path
 from random import Random
 
 import msgspec
 import numpy as np
 
 from evoring.model.candidate import Candidate, Result, Structure
+from evoring.model.errors import InvalidInput
+from evoring.pitch.baselines import ridge_regression
 from evoring.pitch.data import source
 from evoring.pitch.effort import Effort
 from evoring.pitch.genome import Breeder, Genome
@@ -17,7 +21,6 @@ from evoring.pitch.net.training import Errors, descend, normal_equations, score,
 from evoring.pitch.options import parse_options
 
 VERSION = "1"  # changes whenever the same structure would get another fitness
-DECAY = 0.1
 TRUST = 0.3
 
 
@@ -48,9 +51,34 @@ class PitchProblem:
         time.sleep(max(0.0, began + self.options.sleep_s - time.monotonic()))
         return result
 
+    def rescore(self, candidate: Candidate) -> Result:
+        """The fitness of a candidate's weights as they are, with no training."""
+        self._breeder.parse(candidate.structure)
+        network = Network.decode(candidate.weights)
+        if (network.task.target, network.task.horizon) != (self.data.task.target, self.data.task.horizon):
+            raise InvalidInput(f"this network predicts {network.task.target}, {network.task.horizon} ahead")
+        return self._result(network)
+
+    def assess(self, candidate: Candidate) -> dict[str, float]:
+        errors = self.test_errors(candidate.weights)
+        baselines = {"test_persistence_mse": errors.persistence, "test_ridge_mse": self._ridge_errors.model}
+        return {"test_mse": errors.model, **baselines, "test_skill": errors.skill}
+
+    @staticmethod
+    def export(candidate: Candidate, folder: Path) -> None:
+        from evoring.pitch.net.portable import write_numpy, write_onnx
+
+        network = Network.decode(candidate.weights)
+        write_numpy(network, folder / "network.npz")
+        write_onnx(network, folder / "network.onnx")
+
     def test_errors(self, weights: bytes) -> Errors:
         """How a candidate does on the test flights, which no evaluation reads. `.skill` compares with fitness."""
         return score(Network.decode(weights), self.data, self.data.windows("test"))
+
+    @cached_property
+    def _ridge_errors(self) -> Errors:
+        return score(ridge_regression(self.data), self.data, self.data.windows("test"))
 
     def _train(self, genome: Genome, parent: Network | None) -> Network:
         rng = np.random.default_rng(genome.seed)
@@ -58,14 +86,19 @@ class PitchProblem:
         initialise(network, rng)
         if parent:
             inherit(network, parent)
-        descend(network, self.data, self._effort.steps(genome, len(self._validation)), genome.rate, DECAY, rng)
+        descend(network, self.data, self._effort.steps(genome, len(self._validation)), genome.rate, genome.dropout, rng)
         equations = normal_equations(network, self.data, self.data.random_windows(self._effort.readout_windows, rng))
         solve_readout(network, equations, genome.ridge, TRUST if parent else 0.0)
         return network
 
     def _result(self, network: Network) -> Result:
         errors = score(network, self.data, self._validation)
-        metrics = {"validation_mse": errors.model, "persistence_mse": errors.persistence}
+        metrics = {
+            "validation_skill": errors.skill,
+            "doubt": errors.doubt,
+            "validation_mse": errors.model,
+            "validation_persistence_mse": errors.persistence,
+        }
         return Result(errors.skill, network.encode(), metrics | {"weights": float(len(network.flat))})
 
 

@@ -6,6 +6,8 @@ next change in pitch is linear in the sensors, part is not, and part cannot be f
 flight model of any real type.
 """
 
+from pathlib import Path
+
 import numpy as np
 
 from evoring.pitch.arrays import Floats
@@ -23,6 +25,15 @@ def fly(seed: int, flights: int) -> dict[str, Floats]:
         name: (values + noise * rng.standard_normal(values.shape)).T.astype(np.float32)
         for name, (values, noise) in sensors.items()
     }
+
+
+def write_logs(folder: Path, seed: int, flights: int) -> None:
+    sensors = fly(seed, flights)
+    folder.mkdir(parents=True, exist_ok=True)
+    for flight in range(flights):
+        table = np.column_stack([np.arange(ROWS), *(values[flight] for values in sensors.values())])
+        with (folder / f"flight-{flight + 1:03}.csv").open("x") as file:
+            np.savetxt(file, table, "%.6g", ",", header=",".join(["Time", *sensors]), comments="")
 
 
 def _motion(rng: np.random.Generator, flights: int) -> dict[str, Floats]:

@@ -10,18 +10,18 @@ from evoring.model.errors import InvalidInput
 _SUFFIXES = (".csv", ".tsv")
 
 
-def find_logs(entries: str | Sequence[str]) -> dict[str, Path]:
+def find_logs(entries: str | Sequence[str], keep_missing: bool = False) -> dict[str, Path]:
     """By name: the path below the folder that all share, so that it is the same wherever a machine keeps them."""
     paths = {
         os.path.abspath(path): path
         for entry in ([entries] if isinstance(entries, str) else entries)
-        for path in _expand(Path(entry).expanduser())
+        for path in _expand(Path(entry).expanduser(), keep_missing)
     }
     shared = os.path.commonpath([os.path.dirname(path) for path in paths])
     return {os.path.relpath(path, shared): paths[path] for path in sorted(paths)}
 
 
-def _expand(entry: Path) -> list[Path]:
+def _expand(entry: Path, keep_missing: bool) -> list[Path]:
     if entry.is_file():
         return [entry]
     if entry.is_dir():
@@ -32,6 +32,6 @@ def _expand(entry: Path) -> list[Path]:
             raise InvalidInput(f"there is no .csv file in {entry.absolute()}")
     else:
         found = [Path(name) for name in glob.glob(str(entry), recursive=True) if os.path.isfile(name)]
-        if not found:
+        if not found and not keep_missing:
             raise InvalidInput(f"there is no flight log at {entry.absolute()}")
-    return found
+    return found or [entry]

@@ -12,7 +12,7 @@ from evoring.model.errors import InvalidInput
 from evoring.pitch.arrays import Floats, Mask
 from evoring.pitch.data.dataset import Stretch
 from evoring.pitch.logs.clock import DATE_NAMES, TIME_NAMES, Clock, read_clock
-from evoring.pitch.logs.numbers import read_numbers
+from evoring.pitch.logs.numbers import EMPTY, read_numbers
 from evoring.pitch.logs.table import read_table
 from evoring.pitch.options import hint
 
@@ -32,6 +32,9 @@ class Log(NamedTuple):
         """[row, name], with NaN for a column that this log lacks."""
         absent = np.full(len(next(iter(self.columns.values()))), np.nan, np.float32)
         return np.stack([self.columns.get(name.casefold(), absent) for name in names], axis=1)
+
+    def is_empty(self, name: str) -> bool:
+        return self.rejected.get(name.casefold()) == EMPTY
 
     def require(self, name: str) -> None:
         if name.casefold() in self.rejected:

@@ -8,6 +8,7 @@ import polars as pl
 from evoring.model.errors import InvalidInput
 from evoring.pitch.arrays import Floats
 
+EMPTY = "is empty"
 _LARGEST = 1e15  # recorders write the largest float for a missing value, and its square would overflow
 _SPACES = "[ '\u00a0\u202f\u2009\u2019]"
 _MINUS = "\u2212"
@@ -30,7 +31,7 @@ def read_numbers(cells: pl.DataFrame) -> Numbers:
     for column in values:
         name, unread = column.name, leftovers.get(column.name, pl.Series())
         if not column.count() and not cells[name].count():
-            found.rejected[name] = "is empty"
+            found.rejected[name] = EMPTY
         elif len(unread) > max(1, len(cells) // 100) or not column.count():
             example = unread[0] if len(unread) else cells[name].drop_nulls()[0]
             found.rejected[name] = f"holds text, such as {example[:40]!r}"

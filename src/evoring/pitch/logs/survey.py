@@ -17,7 +17,7 @@ from evoring.model.errors import InvalidInput
 from evoring.pitch.arrays import Floats
 from evoring.pitch.data.dataset import SPLITS, WINDOW, Dataset, Layout, Split, Stretch, measure
 from evoring.pitch.logs.log import Log, read_log
-from evoring.pitch.net.design import Task
+from evoring.pitch.net.design import Task, same_rate
 from evoring.pitch.options import DataOptions, hint
 
 _SHARES: dict[Split, float] = {"training": 0.6, "validation": 0.2, "test": 0.2}
@@ -37,6 +37,7 @@ class FileReport(msgspec.Struct):
 class _Flight(NamedTuple):
     report: FileReport
     columns: list[str]
+    empty: list[str]  # other columns, with no value at all
     filled: list[int]  # values in each column
     lengths: list[int]  # of its stretches, which lie one after another in the scratch file
     offset: int
@@ -133,7 +134,8 @@ class Survey:
         self._scratch.write(table.data)
         varying = np.fmax.reduce(table) > np.fmin.reduce(table)
         filled = (varying * (~np.isnan(table)).sum(axis=0)).tolist()
-        return _Flight(report, columns, filled, lengths, offset, log.step_s, log.digest(columns, stretches))
+        empty = list(filter(log.is_empty, log.rejected))
+        return _Flight(report, columns, empty, filled, lengths, offset, log.step_s, log.digest(columns, stretches))
 
     def _drop_misfits(self) -> float | None:
         """A copy could land in another split than its original, and rows at another rate mean another horizon."""
@@ -158,19 +160,23 @@ class Survey:
         return self.flights[name].report
 
     def _channels(self) -> list[str]:
-        """The target, then those asked for, or else all that are alive in half of the training rows."""
+        """The target, then those asked for, or else all that the logs share and that live in the training flights."""
         target = self._options.target.casefold()
         training = [flight for flight in self.flights.values() if flight.report.split in (None, "training")]
         filled: Counter[str] = Counter()
         for flight in training:
             filled.update(dict(zip(flight.columns, flight.filled, strict=True)))
         enough = sum(flight.report.usable_rows for flight in training) / 2
-        chosen = [name for name in sorted(filled) if self._options.channels or filled[name] >= enough]
-        seen = {name for flight in self.flights.values() for name in flight.columns}
-        reasons = self._rejected | dict.fromkeys(seen, "is missing or constant in most training rows")
-        unused = sorted(reasons.keys() - {target, *chosen}) if not self._options.channels else []
-        self.unused_channels = {self._spelling[name]: reasons[name] for name in unused}
-        return [target, *(name for name in chosen if name != target)]
+        readable = Counter(name for flight in self.flights.values() for name in (*flight.columns, *flight.empty))
+        reasons = self._rejected | dict.fromkeys(filled, "is missing or constant in most training rows")
+        chosen = set(filled)
+        if not self._options.channels:
+            alive = {name for name in filled if filled[name] >= enough}
+            chosen = {name for name in alive if readable[name] >= 0.9 * len(self.flights)}
+            reasons |= dict.fromkeys(alive, "is absent from, or text in, more than a tenth of the logs")
+            unused = sorted(reasons.keys() - {target, *chosen})
+            self.unused_channels = {self._spelling[name]: reasons[name] for name in unused}
+        return [target, *sorted(chosen - {target})]
 
     def _table(self, flight: _Flight, names: list[str]) -> Floats:
         self._scratch.seek(flight.offset)
@@ -180,7 +186,3 @@ class Survey:
         present = [at for at, name in enumerate(names) if name in flight.columns]
         table[:, present] = stored[:, [flight.columns.index(names[at]) for at in present]]
         return table
-
-
-def same_rate(step_s: float | None, other_s: float | None) -> bool:
-    return not (step_s and other_s) or 0.8 < step_s / other_s < 1.25

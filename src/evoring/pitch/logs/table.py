@@ -13,6 +13,7 @@ from evoring.pitch.options import hint
 FILE_BYTES = 512 * 1024 * 1024
 _COLUMNS = 2000
 _HEADER_LINES = 100
+_CELLS_LOST = 4  # a last row that lacks as many is cut off, in whatever order the columns now stand
 _SEPARATORS = ",;\t|"
 _OVERFLOW = "\n"  # no column of a header line can have this name
 
@@ -71,7 +72,7 @@ def _header(lines: list[str], target: str) -> tuple[int, str, list[str]]:
         (
             index,
             separator,
-            [name.strip() for name in next(csv.reader([line], delimiter=separator, skipinitialspace=True))],
+            [" ".join(name.split()) for name in next(csv.reader([line], delimiter=separator, skipinitialspace=True))],
         )
         for index, line in enumerate(lines)
         if len(line) < csv.field_size_limit()
@@ -110,11 +111,14 @@ def _without_overflow(cells: pl.DataFrame, separator: str, notes: list[str]) -> 
 
 
 def _without_cut_rows(cells: pl.DataFrame, notes: list[str]) -> pl.DataFrame:
-    """A spreadsheet pads a cut-off row with empty cells, so the sign of one is that it stops before the row above."""
-    ends = [max((at for at, cell in enumerate(row) if cell), default=-1) for row in cells.tail(4).iter_rows()]
+    """A spreadsheet pads a cut-off row with empty cells, so the sign of one is what it lacks of the row above."""
+    filled = [{at for at, cell in enumerate(row) if cell} for row in cells.tail(4).iter_rows()]
     cut = 0
-    while len(ends) > 1 and ends.pop() < ends[-1]:
+    while len(filled) > 1:
+        last, above = filled.pop(), filled[-1]
+        if max(last, default=-1) >= max(above, default=-1) and len(above - last) < _CELLS_LOST:
+            break
         cut += 1
     if cut:
-        notes.append("the last row is cut off, and left out")
+        notes.append("the last row is incomplete, and left out")
     return cells.head(len(cells) - cut)

@@ -14,7 +14,7 @@ MAX_LAGS = 8
 MAX_LAYERS = 3
 MAX_UNITS = 128
 MAX_INPUTS = 128
-CLIP = 8.0  # in standard deviations; a heading that wraps round or a sensor's spike must not swamp the rest
+CLIP = 4.0  # in standard deviations; a heading that wraps round or a sensor's spike must not swamp the rest
 
 
 class Layer(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
@@ -64,6 +64,10 @@ class Task(msgspec.Struct, frozen=True):
     horizon: int
     change_spread: float
     step_s: float | None  # between rows, if the logs tell
+
+
+def same_rate(step_s: float | None, other_s: float | None) -> bool:
+    return not (step_s and other_s) or 0.8 < step_s / other_s < 1.25
 
 
 def features(rows: Floats, scales: Floats, lags: int) -> Floats:

@@ -15,6 +15,8 @@ from evoring.pitch.arrays import Floats, Mask
 from evoring.pitch.net.cells import CELLS, Backward
 from evoring.pitch.net.design import Design, Scale, Task, features
 
+HUBER = 1.5
+
 
 class _Encoded(msgspec.Struct, frozen=True):
     version: Literal[1]
@@ -64,11 +66,16 @@ class Network:
         return self._read_out(self.signals(rows))
 
     def gradient(self, rows: Floats, wanted: Floats, scored: Mask) -> tuple[float, Floats]:
-        """The mean squared error of `change` over the scored rows, and its gradient."""
+        """The mean loss of `change` over the scored rows, and its gradient.
+
+        The loss is the squared error up to HUBER and linear beyond: a few jolts hold most of a real flight's
+        squared error, and a network must not learn them by heart.
+        """
         signals, traces = self._forward(rows)
         error = (self._read_out(signals) - wanted) * scored
         count = int(scored.sum())
-        d_change = error * (2 / count)
+        bounded = np.clip(error, -HUBER, HUBER)
+        d_change = bounded * (2 / count)
         flat = np.empty_like(self.flat)
         gradient = self.named(flat)
         gradient["readout"][:-1] = np.concatenate([d_change.ravel() @ _flat(signal) for signal in signals])
@@ -85,7 +92,7 @@ class Network:
                 gradient[f"{name}_{index}"].reshape(value.shape)[:] = value
             if index:
                 from_above = _flat(self.weights[f"input_{index}"]).T @ d_drive
-        return float((error**2).sum() / count), flat
+        return float((bounded * (2 * error - bounded)).sum() / count), flat
 
     def _forward(self, rows: Floats) -> tuple[list[Floats], list[tuple[Floats, Backward]]]:
         signals, traces = [features(rows, self.scaling, self.design.lags)], []

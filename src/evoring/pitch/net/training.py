@@ -9,6 +9,7 @@ from evoring.pitch.data.dataset import WARM_UP, Dataset
 from evoring.pitch.net.network import Network
 
 BATCH = 16
+DECAY = 1.0
 
 
 class Errors(NamedTuple):
@@ -16,6 +17,7 @@ class Errors(NamedTuple):
 
     model: float
     persistence: float
+    doubt: float = 0.0  # the standard error of `skill`, from how it varies between windows
 
     @property
     def skill(self) -> float:
@@ -23,18 +25,24 @@ class Errors(NamedTuple):
         return 1 - self.model / self.persistence
 
 
-def descend(network: Network, data: Dataset, steps: int, rate: float, decay: float, rng: np.random.Generator) -> None:
-    """AdamW on random training windows. The rate falls to zero, so that the last steps add little noise."""
+def descend(network: Network, data: Dataset, steps: int, rate: float, dropout: float, rng: np.random.Generator) -> None:
+    """AdamW on random training windows. The rate falls to zero, so that the last steps add little noise.
+
+    In each window a share `dropout` of the inputs is missing, so that the network leans on no one sensor.
+    """
+    droppable = np.array([name != network.task.target for name in network.design.inputs])
     first, second = np.zeros_like(network.flat), np.zeros_like(network.flat)
     step_sizes = np.full_like(network.flat, rate)
     network.named(step_sizes)["readout"][:] *= 0.2  # it starts near its optimum, and moves the output directly
     for step in range(1, steps + 1):
-        _, gradient = network.gradient(*data.batch(data.random_windows(BATCH, rng), network.design.inputs))
+        rows, wanted, scored = data.batch(data.random_windows(BATCH, rng), network.design.inputs)
+        rows[:, droppable & (rng.random(rows.shape[1:]) < dropout)] = np.nan
+        _, gradient = network.gradient(rows, wanted, scored)
         gradient /= max(1.0, float(np.linalg.norm(gradient)))
         first += 0.1 * (gradient - first)
         second += 0.01 * (gradient**2 - second)
         direction = first / (1 - 0.9**step) / (np.sqrt(second / (1 - 0.99**step)) + 1e-6)
-        network.flat -= step_sizes * (1 - (step - 1) / steps) * (direction + decay * network.flat)
+        network.flat -= step_sizes * (1 - (step - 1) / steps) * (direction + DECAY * network.flat)
 
 
 def normal_equations(network: Network, data: Dataset, windows: Ints) -> tuple[Floats, Floats]:
@@ -59,11 +67,11 @@ def solve_readout(network: Network, equations: tuple[Floats, Floats], ridge: flo
 
 
 def score(network: Network, data: Dataset, windows: Ints) -> Errors:
-    model = persistence = count = 0.0
+    parts = []
     for rows, wanted, scored in data.batches(windows, network.design.inputs):
-        truth = wanted[scored].astype(np.float64) * data.task.change_spread
-        predicted = network.change(rows)[scored].astype(np.float64) * network.task.change_spread
-        model += float(((predicted - truth) ** 2).sum())
-        persistence += float((truth**2).sum())
-        count += len(truth)
-    return Errors(model / count, persistence / count)
+        truth = wanted.astype(np.float64) * data.task.change_spread
+        error = network.change(rows).astype(np.float64) * network.task.change_spread - truth
+        parts.append(np.stack([(scored * values).sum(axis=0) for values in (error**2, truth**2, 1)]))
+    model, persistence, rows_scored = np.concatenate(parts, axis=1)  # sums, by window
+    scatter = np.linalg.norm(model - persistence * model.sum() / persistence.sum()) / persistence.sum()
+    return Errors(float(model.sum() / rows_scored.sum()), float(persistence.sum() / rows_scored.sum()), float(scatter))

@@ -1,0 +1,74 @@
+"""`evoring export`."""
+
+from pathlib import Path
+from typing import Annotated
+
+import msgspec
+from cyclopts import Parameter, validators
+
+from evoring.cli.target import ANY, Json, RunFile, Target
+from evoring.cli.terminal import print_json, say, warn
+from evoring.launch.folder import RingFolder
+from evoring.results.collect import from_disks, from_ring
+from evoring.results.export import destination, write_export
+from evoring.results.folder import Exported
+
+Disks = Annotated[
+    tuple[Path, ...],
+    Parameter(consume_multiple=True, help="Read these --data folders of stopped peers, and ask no ring."),
+]
+
+
+def export(
+    run_file: RunFile = None,
+    /,
+    *,
+    out: Path | None = None,
+    top: Annotated[int, Parameter(name=("--top", "-k"), validator=validators.Number(gte=1, lte=1000))] = 5,
+    data: Disks = (),
+    target: Target = ANY,
+    json: Json = False,
+) -> None:
+    """
+    Parameters
+    ----------
+    out
+        A new folder. Default: export, or export-2 if that exists, and so on.
+    top
+        How many of the best candidates to write, with their weights.
+    """
+    run, out = target.load_run(run_file), destination(out)
+    if disks := stopped_disks(target, run.peers, data):
+        collected = from_disks(run, disks, top)
+    else:
+        with target.connect(run_file, usual_wait_s=10.0) as client:
+            collected = from_ring(client, top)
+    manifest = write_export(run, collected, top, out)
+    if json:
+        print_json({"path": str(out)} | msgspec.structs.asdict(manifest))
+    else:
+        say(f"Wrote {out}: the best {len(manifest.candidates)} of {manifest.archive_entries:,} archive entries.\n")
+        say(_table(manifest.candidates))
+    notes = [*manifest.notes, *(note for entry in manifest.candidates for note in entry.notes)]
+    for entry in manifest.candidates:
+        if entry.rescored is not None and not entry.reproduces:
+            notes.append(f"candidate {entry.rank} was archived at {entry.fitness!r} and now scores {entry.rescored!r}")
+    for note in dict.fromkeys(notes):
+        warn(note)
+
+
+def stopped_disks(target: Target, peers: int, given: tuple[Path, ...]) -> list[Path]:
+    """The folders to read in place of asking the ring, if any."""
+    if given or target.at or not target.dir or RingFolder(target.dir).any_running():
+        return list(given)
+    return [RingFolder(target.dir).data(peer) for peer in range(peers)]
+
+
+def _table(entries: list[Exported]) -> str:
+    lines = [f"{'rank':>4}  {'id':<32}  {'fitness':>12}  {'scored again':>12}"]
+    for entry in entries:
+        again = "no" if entry.rescored is None else f"{entry.rescored:.6g}"
+        lines.append(f"{entry.rank:>4}  {entry.id}  {entry.fitness:>12.6g}  {again:>12}")
+    figures = entries[0].metrics | entries[0].assessment
+    lines += ["", "The best:"] if figures else []
+    return "\n".join(lines + [f"  {name:<28} {value:.6g}" for name, value in figures.items()])

@@ -1,0 +1,70 @@
+"""`evoring plot`."""
+
+import contextlib
+from pathlib import Path
+
+from evoring.cli.export import Disks, stopped_disks
+from evoring.cli.target import ANY, RunFile, Target
+from evoring.cli.terminal import say, warn
+from evoring.model.errors import EvoringError, InvalidInput, NotFound
+from evoring.model.search import ProblemSettings, Run
+from evoring.results import figures
+from evoring.results.collect import from_disks, history_from_disks
+from evoring.results.extras import require
+from evoring.results.seeding import without_seeds
+
+
+def plot(
+    run_file: RunFile = None,
+    /,
+    *,
+    out: Path = Path("plot.png"),
+    log: Path | None = None,
+    data: Disks = (),
+    target: Target = ANY,
+) -> None:
+    """
+    Parameters
+    ----------
+    out
+        A .png, .svg or .pdf file.
+    log
+        The flight on which to show the best pitch network. Default: one of the run's test flights.
+    """
+    require("plot", "plotting")
+    run, weights = target.load_run(run_file), b""
+    is_pitch = run.problem.factory == ProblemSettings().factory
+    if log and not is_pitch:
+        raise InvalidInput(f"--log is for the pitch problem, and this run's is {run.problem.factory}")
+    if disks := stopped_disks(target, run.peers, data):
+        history = history_from_disks(run, disks)
+        if is_pitch:
+            weights = next((best.weights for best in from_disks(run, disks, 1).candidates), b"")
+    else:
+        with target.connect(run_file, usual_wait_s=10.0) as client, contextlib.suppress(NotFound):
+            history = client.ring().history
+            if is_pitch:
+                weights = client.weights(client.best().id)
+    figures.save([figures.progress(history), *(_pitch_panels(run, weights, log) if weights else [])], out)
+    say(f"Wrote {out}.")
+
+
+def _pitch_panels(run: Run, weights: bytes, log: Path | None) -> list[figures.Panel]:
+    from evoring.host.evaluator.probe import check_identity
+    from evoring.pitch import PitchProblem
+    from evoring.pitch.forecast import forecast_log, forecast_test_flight
+    from evoring.pitch.net.network import Network
+
+    network = Network.decode(weights)
+    if log:
+        forecast, _ = forecast_log(network, log, run.problem.options.get("time"), allow_missing=False)
+    else:
+        try:
+            with contextlib.chdir(run.problem.directory or "."):
+                problem = PitchProblem(**run.problem.options)
+            check_identity(problem.identity, without_seeds(run.identity))
+        except EvoringError as error:
+            warn(f"no prediction is drawn, as {error}. --log names a flight to draw")
+            return []
+        forecast = forecast_test_flight(network, problem.data)
+    return [forecast.draw_flight, forecast.draw_changes]

@@ -1,0 +1,85 @@
+"""`evoring predict`."""
+
+import csv
+import math
+import sys
+from contextlib import nullcontext
+from pathlib import Path
+from typing import TYPE_CHECKING, TextIO
+
+from evoring.cli.terminal import plain, warn
+from evoring.model.errors import InvalidInput
+from evoring.results import figures
+from evoring.results.folder import read_candidate, read_manifest
+
+if TYPE_CHECKING:
+    from evoring.pitch.forecast import Forecast
+
+
+def predict(
+    export: Path,
+    log: Path,
+    /,
+    *,
+    out: Path | None = None,
+    plot: Path | None = None,
+    rank: int = 1,
+    time: str | None = None,
+    allow_missing: bool = False,
+) -> None:
+    """
+    Parameters
+    ----------
+    export
+        The folder that `evoring export` wrote.
+    log
+        A flight log.
+    out
+        Where to write the predictions, as CSV. Default: standard output.
+    plot
+        Also draw them, into this .png, .svg or .pdf file.
+    rank
+        Which of the export's networks.
+    time
+        The column of times. Default: as in the search.
+    allow_missing
+        Take a channel that the log lacks as average.
+    """
+    from evoring.pitch.forecast import forecast_log
+    from evoring.pitch.net.network import Network
+
+    manifest = read_manifest(export)
+    if not 1 <= rank <= len(manifest.candidates):
+        raise InvalidInput(f"{export} holds the ranks 1 to {len(manifest.candidates)}, not {rank}")
+    network = Network.decode(read_candidate(export, manifest.candidates[rank - 1]).weights)
+    time = manifest.problem.options.get("time") if time is None else time
+    forecast, flight = forecast_log(network, log, time, allow_missing)
+    if out and out.exists() and out.samefile(log):
+        raise InvalidInput(f"--out would replace the log {log} itself")
+    if plot:
+        figures.save([forecast.draw_flight, forecast.draw_changes], plot)
+    try:
+        with out.open("w", newline="", encoding="utf-8") if out else nullcontext(sys.stdout) as file:
+            _write(file, forecast, [None] * len(forecast.present) if flight.times is None else flight.times.to_list())
+    except BrokenPipeError:
+        raise
+    except OSError as error:
+        raise InvalidInput(f"cannot write {out or 'the predictions'}: {error.strerror}") from None
+    for note in flight.notes:
+        warn(f"{log}: {note}")
+    if errors := forecast.errors:
+        warn(f"mean squared error {errors.model:.4g}; persistence has {errors.persistence:.4g}")
+
+
+def _write(file: TextIO, forecast: "Forecast", times: list[str | None]) -> None:
+    table = csv.writer(file, lineterminator="\n")
+    table.writerow(["row", "time", "present", "predicted", "actual"])
+    values = zip(forecast.present.tolist(), forecast.predicted.tolist(), forecast.actual.tolist(), strict=True)
+    for row, (time, numbers) in enumerate(zip(times, values, strict=True), 1):
+        table.writerow([row, _inert(time or ""), *("" if math.isnan(each) else f"{each:.7g}" for each in numbers)])
+
+
+def _inert(text: str) -> str:
+    """A log's text must not become a formula in a spreadsheet, or a command in a terminal."""
+    is_formula = text.startswith(("=", "+", "-", "@")) and not text[1:].replace(".", "").isdecimal()
+    return "'" * is_formula + plain(text).replace(";", ",")

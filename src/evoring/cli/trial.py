@@ -1,0 +1,67 @@
+"""`evoring try`."""
+
+import statistics
+from pathlib import Path
+from typing import Annotated
+
+from cyclopts import Parameter, validators
+
+from evoring.cli.target import Json
+from evoring.cli.terminal import print_json, say
+from evoring.model.errors import EvaluationFailed
+from evoring.model.files import load_search
+from evoring.model.search import Search
+from evoring.results.trial import Attempt, Trial, run_trial
+
+
+def trial(
+    search_file: Path | None = None,
+    /,
+    *,
+    count: Annotated[int, Parameter(name=("--count", "-n"), validator=validators.Number(gte=1, lte=10_000))] = 8,
+    seed: int = 0,
+    json: Json = False,
+) -> None:
+    """
+    Parameters
+    ----------
+    search_file
+        The search. Default: the built-in pitch problem.
+    count
+        How many evaluations: half of random structures, half of bred ones.
+    seed
+        Another seed tries other structures.
+    """
+    search = load_search(search_file) if search_file else Search()
+    found = run_trial(search.problem, count, seed, (lambda _: None) if json else _show)
+    print_json(found) if json else say(_summary(found, search))
+    if failed := [attempt for attempt in found.attempts if attempt.error]:
+        raise EvaluationFailed(f"{len(failed)} of {count} failed; the first: {failed[0].error}")
+
+
+def _show(attempt: Attempt) -> None:
+    outcome = f"failed: {attempt.error}" if attempt.error else f"fitness {attempt.fitness:.6g}"
+    say(f"{attempt.origin:<6} {attempt.seconds:>9.3f} s {attempt.size_bytes:>10,} bytes  {outcome}")
+
+
+def _summary(found: Trial, search: Search) -> str:
+    good = [attempt for attempt in found.attempts if not attempt.error]
+    failed = [attempt for attempt in found.attempts if attempt.error]
+    lines = ["", f"Loading    {found.load_s:.2f} s, at every start of a peer"]
+    if good:
+        seconds = [attempt.seconds for attempt in good]
+        size = statistics.fmean(attempt.size_bytes for attempt in good)
+        islands_mb = size * search.islands.count * search.islands.population / 1e6
+        differences = dict.fromkeys(text for attempt in good for text in attempt.differences or ())
+        repeated = sum(attempt.differences is not None for attempt in good)
+        repeats = f"no: {'; '.join(differences)}" if differences else f"yes, {repeated} of them in another process"
+        lines += [
+            f"Cost       {statistics.fmean(seconds):.3g} s an evaluation, at most {max(seconds):.3g} s "
+            f"(the timeout is {search.problem.timeout_s:g} s)",
+            f"Size       {size:,.0f} bytes a candidate, so {islands_mb:,.1f} MB of islands a peer",
+            f"Memory     {found.memory_bytes / 1e6:,.0f} MB an evaluator",
+            f"Distinct   {len({attempt.id for attempt in good})} of {len(good)} structures",
+            f"Repeats    {repeats}",
+        ]
+    lines.append(f"Errors     {len(failed) or 'none'}")
+    return "\n".join(lines + (["", failed[0].traceback.rstrip()] if failed and failed[0].traceback else []))

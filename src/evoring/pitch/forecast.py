@@ -1,0 +1,109 @@
+"""Applying a network to one flight."""
+
+from collections.abc import Sequence
+from pathlib import Path
+from typing import TYPE_CHECKING, NamedTuple
+
+import numpy as np
+
+from evoring.model.errors import InvalidInput
+from evoring.pitch.arrays import Floats
+from evoring.pitch.data.dataset import WARM_UP, WINDOW, Dataset, Stretch, tile
+from evoring.pitch.net.design import Task, same_rate
+from evoring.pitch.net.network import Network
+from evoring.pitch.net.training import Errors
+
+if TYPE_CHECKING:
+    from matplotlib.axes import Axes
+
+    from evoring.pitch.logs.log import Log
+
+_WINDOWS_AT_ONCE = 256
+_DETAIL_ROWS = 120
+
+
+class Forecast(NamedTuple):
+    """One value for each row of the flight, NaN where there is none."""
+
+    task: Task
+    present: Floats
+    predicted: Floats  # at this row, for `horizon` rows later
+    actual: Floats  # what came `horizon` rows later
+
+    @property
+    def errors(self) -> Errors | None:
+        scored = ~np.isnan(self.predicted + self.actual)
+        if not scored.any():
+            return None
+        actual = self.actual[scored].astype(np.float64)
+        return Errors(*(float(np.mean((guess[scored] - actual) ** 2)) for guess in (self.predicted, self.present)))
+
+    def draw_flight(self, axes: "Axes") -> None:
+        rows = np.arange(len(self.present)) + self.task.horizon
+        axes.plot(rows, self.actual, color="black", linewidth=1.2, label="true")
+        axes.plot(rows, self.predicted, color="tab:orange", linewidth=0.7, label="predicted")
+        score = f": squared error {e.model:.3g}, persistence {e.persistence:.3g}" if (e := self.errors) else ""
+        axes.set(title=f"{self.task.target}, {self.task.horizon} ahead{score}", xlabel="row", ylabel=self.task.target)
+        axes.legend(loc="upper right")
+
+    def draw_changes(self, axes: "Axes") -> None:
+        """Over a whole flight any forecast looks perfect. The changes show what the network really knows."""
+        change = self.actual - self.present
+        first = int(np.convolve(np.nan_to_num(change) ** 2, np.ones(min(_DETAIL_ROWS, len(change))), "valid").argmax())
+        rows = np.arange(first, min(first + _DETAIL_ROWS, len(change)))
+        axes.plot(rows, change[rows], color="black", linewidth=1.2, label="true")
+        axes.plot(rows, (self.predicted - self.present)[rows], color="tab:orange", label="predicted")
+        axes.set(title="The liveliest part, as changes; persistence predicts 0", xlabel="row", ylabel="change")
+        axes.legend(loc="upper right")
+
+
+def forecast(network: Network, rows: Floats, stretches: Sequence[Stretch]) -> Forecast:
+    """`rows` is [row, input]. Windows lie where they do in scoring, with more for the rows whose future is unknown."""
+    task = network.task
+    present = rows[:, network.design.inputs.index(task.target)]
+    predicted, actual = np.full_like(present, np.nan), np.full_like(present, np.nan)
+    padded = np.pad(rows, ((0, WINDOW), (0, 0)))  # a short stretch's window overruns it, to no effect on earlier rows
+    time = np.arange(WINDOW)[:, None]
+    for first, end in stretches:
+        actual[first : max(first, end - task.horizon)] = present[first + task.horizon : end]
+        for windows in (tile([(first, end)], 0)[-1 - task.horizon :], tile([(first, end)], task.horizon)):
+            for part in np.array_split(windows, range(_WINDOWS_AT_ONCE, len(windows), _WINDOWS_AT_ONCE)):
+                if len(part):
+                    at = time + part[:, 0]
+                    new = (time >= part[:, 1]) & (at < end)
+                    predicted[at[new]] = present[at[new]] + network.change(padded[at])[new] * task.change_spread
+    return Forecast(task, present, predicted, actual)
+
+
+def forecast_test_flight(network: Network, data: Dataset) -> Forecast:
+    first, end = max(data.layout.stretches["test"], key=lambda stretch: stretch[1] - stretch[0])
+    columns = [data.channels.index(name) for name in network.design.inputs]
+    return forecast(network, data.rows[first:end, columns], [(0, end - first)])
+
+
+def forecast_log(network: Network, path: Path, time: str | None, allow_missing: bool) -> tuple[Forecast, "Log"]:
+    from evoring.pitch.logs.log import read_log  # the parser is slow to import
+
+    try:
+        log = read_log(path, network.task.target, time)
+        for name in network.design.inputs:
+            _check_input(log, name, allow_missing)
+        if not same_rate(log.step_s, network.task.step_s):
+            raise InvalidInput(
+                f"its rows are {log.step_s:g} s apart, and the training flights' {network.task.step_s:g} s"
+            )
+        if not any(end - first > WARM_UP for first, end in log.stretches):
+            raise InvalidInput(f"it has no {WARM_UP + 1} rows in a row with {network.task.target} and no gap in time")
+    except InvalidInput as error:
+        raise InvalidInput(f"{path}: {error}") from None
+    return forecast(network, log.table(network.design.inputs), log.stretches), log
+
+
+def _check_input(log: "Log", name: str, allow_missing: bool) -> None:
+    try:
+        log.require(name)
+    except InvalidInput as error:
+        # A sensor that is silent for a whole flight is routine. A column that is absent or garbled is a mistake.
+        if not allow_missing and not log.is_empty(name):
+            raise InvalidInput(f"{error}. The network reads {name!r}; --allow-missing predicts without it") from None
+        log.notes.append(f"{error}, so the network takes it as average")

@@ -1,0 +1,87 @@
+"""A network as one ONNX graph, from raw sensor rows to the predicted target."""
+
+from collections.abc import Mapping
+from typing import Any
+
+import numpy as np
+import onnx
+from onnx import TensorProto, helper, numpy_helper
+
+from evoring.pitch.net.design import CLIP
+from evoring.pitch.net.network import Network
+
+_OPSET = helper.make_opsetid("", 17)
+_OPERATORS: dict[str, tuple[str, dict[str, Any]]] = {
+    "elman": ("RNN", {}),
+    "gru": ("GRU", {"linear_before_reset": 1}),
+    "lstm": ("LSTM", {}),
+}
+
+
+class _Graph:
+    def __init__(self) -> None:
+        self.nodes: list[onnx.NodeProto] = []
+        self.constants: list[TensorProto] = []
+
+    def add(self, operator: str, *inputs: object, output: str = "", **attributes: Any) -> str:
+        """An input is the name of a value, or else a constant: a list or an int of indices, or floats."""
+        names = [each if isinstance(each, str) else self._constant(each) for each in inputs]
+        output = output or f"{operator}_{len(self.nodes)}"
+        self.nodes.append(helper.make_node(operator, names, [output], **attributes))
+        return output
+
+    def _constant(self, value: object) -> str:
+        array = np.asarray(value, np.int64 if isinstance(value, list | int) else np.float32)
+        self.constants.append(numpy_helper.from_array(array, f"constant_{len(self.constants)}"))
+        return self.constants[-1].name
+
+
+def to_onnx(network: Network, metadata: Mapping[str, str]) -> bytes:
+    graph, design = _Graph(), network.design
+    signals = [_features(graph, graph.add("Transpose", "rows", perm=[1, 0, 2]), network)]
+    for index, layer in enumerate(design.layers):
+        weights, recurrent, bias = (network.weights[f"{name}_{index}"] for name in ("input", "recurrent", "bias"))
+        operator, attributes = _OPERATORS[layer.cell]
+        states = graph.add(
+            operator,
+            signals[-1],
+            weights.reshape(1, bias.size, -1),
+            recurrent.reshape(1, bias.size, -1),
+            np.pad(bias.reshape(1, -1), ((0, 0), (0, bias.size))),  # ONNX has a second bias, on the recurrent side
+            hidden_size=layer.size,
+            **attributes,
+        )
+        signals.append(graph.add("Squeeze", states, [1]))
+    readout = network.weights["readout"] * network.task.change_spread
+    seen = graph.add("Transpose", graph.add("Concat", *signals, axis=2), perm=[1, 0, 2])
+    graph.add("Add", graph.add("MatMul", seen, readout[:-1]), readout[-1], output="change")
+    present = graph.add("Gather", "rows", design.inputs.index(network.task.target), axis=2)
+    graph.add("Add", present, "change", output="prediction")
+
+    rows = helper.make_tensor_value_info("rows", TensorProto.FLOAT, ["batch", "time", len(design.inputs)])
+    outputs = [
+        helper.make_tensor_value_info(name, TensorProto.FLOAT, ["batch", "time"]) for name in ("prediction", "change")
+    ]
+    whole = helper.make_graph(graph.nodes, "pitch", [rows], outputs, graph.constants)
+    model = helper.make_model_gen_version(whole, opset_imports=[_OPSET], producer_name="evoring")
+    helper.set_model_props(model, dict(metadata))
+    onnx.checker.check_model(model, full_check=True)
+    return bytes(model.SerializeToString())
+
+
+def _features(graph: _Graph, rows: str, network: Network) -> str:
+    """As `design.features`."""
+
+    def tamed(values: str) -> str:
+        return graph.add("Clip", graph.add("Where", graph.add("IsNaN", values), 0.0, values), -CLIP, CLIP)
+
+    def delayed(values: str, filler: float) -> str:
+        return graph.add("Slice", graph.add("Pad", values, [1, 0, 0, 0, 0, 0], filler), [0], [-1], [0])
+
+    mean, spread, step_spread = network.scaling.T
+    parts = [tamed(graph.add("Div", graph.add("Sub", rows, mean), spread))]
+    if network.design.lags:
+        parts.append(tamed(graph.add("Div", graph.add("Sub", rows, delayed(rows, np.nan)), step_spread)))
+    while len(parts) <= network.design.lags:
+        parts.append(delayed(parts[-1], 0.0))
+    return graph.add("Concat", *parts, axis=2)

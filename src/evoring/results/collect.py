@@ -1,0 +1,126 @@
+"""Gathering the whole archive: from a running ring, or from the disks of one that has stopped."""
+
+import shutil
+import sqlite3
+import tempfile
+from collections.abc import Iterator, Sequence
+from concurrent.futures import ThreadPoolExecutor
+from contextlib import closing, contextmanager, suppress
+from pathlib import Path
+from typing import NamedTuple
+
+from msgspec.structs import replace
+
+from evoring.client import Client
+from evoring.host.folder import DATABASE
+from evoring.model.candidate import Candidate
+from evoring.model.errors import InvalidInput, NotFound, Unsure
+from evoring.model.record import Record
+from evoring.model.search import Run
+from evoring.model.views import Ranked, Sample
+from evoring.peer.finish import ledger
+from evoring.peer.storage import archive, meta
+from evoring.peer.storage.salvage import salvage
+
+_READERS = 4
+
+
+class Collected(NamedTuple):
+    """Best first. Only the first few have their weights."""
+
+    candidates: list[Candidate]
+    notes: list[str]  # what may be missing
+
+
+def from_ring(client: Client, top: int) -> Collected:
+    pages = list(client.pages())
+    unread = []
+
+    def describe(listed: Ranked) -> Candidate:
+        try:
+            entry = client.get(listed.id)
+        except (NotFound, Unsure):
+            unread.append(listed.id)
+            return Candidate(listed.id, None, listed.fitness)
+        return Candidate(entry.id, entry.structure, entry.fitness, b"", entry.metrics, tuple(entry.parents))
+
+    with ThreadPoolExecutor(_READERS) as readers:
+        ranked = _ranked(list(readers.map(describe, (each for page in pages for each in page.candidates))), client.run)
+    for rank, candidate in enumerate(ranked[:top]):
+        if candidate.id in unread:
+            raise Unsure(f"no holder of candidate {candidate.id}, which ranks {rank + 1}, answers; try again")
+        ranked[rank] = replace(candidate, weights=client.weights(candidate.id))
+    notes = [f"entries whose holders stopped answering are listed with no structure: {len(unread)}"] if unread else []
+    if unreachable := max(page.unreachable for page in pages):
+        notes.append(f"{unreachable} of the peers did not answer; entries that only they hold are missing")
+    return Collected(ranked, notes)
+
+
+def from_disks(run: Run, folders: Sequence[Path], top: int) -> Collected:
+    """The union of the peers' archives. Their folders are left exactly as they are."""
+    found: dict[bytes, Candidate] = {}
+    best: dict[bytes, Record] = {}
+    notes: list[str] = []
+    databases = _databases(run, folders)
+    for database in databases:
+        for record in _records(database, notes):
+            known = found.get(record.id)
+            if known is None or record.fitness * run.problem.sign > known.fitness * run.problem.sign:
+                found[record.id] = replace(record.candidate(), weights=b"")
+                best[record.id] = record
+                if len(best) > top:
+                    del best[bytes.fromhex(_ranked([found[id] for id in best], run)[-1].id)]
+    if len(databases) < run.peers:
+        notes.append(f"the disks of {len(databases)} of {run.peers} peers were read; what only others hold is missing")
+    return Collected(_ranked(list((found | {id: each.candidate() for id, each in best.items()}).values()), run), notes)
+
+
+def history_from_disks(run: Run, folders: Sequence[Path]) -> list[Sample]:
+    """Every peer keeps the run's progress; the one that saw the most has the best account."""
+    histories: list[list[Sample]] = [[]]
+    for database in _databases(run, folders):
+        with suppress(OSError, sqlite3.Error), untouched(database) as connection:
+            if sheet := meta.get(connection, ledger.KEY, ledger.Sheet):
+                histories.append(sheet.history)
+    return max(histories, key=lambda history: (history[-1].evaluations if history else -1, len(history)))
+
+
+def _databases(run: Run, folders: Sequence[Path]) -> list[Path]:
+    for folder in folders:
+        if any(not label.name.endswith(run.run_id) for label in folder.glob("evoring-v*.run-*")):
+            raise InvalidInput(f"the data folder {folder} belongs to another run")
+    if databases := [folder / DATABASE for folder in folders if (folder / DATABASE).is_file()]:
+        return databases
+    raise InvalidInput(f"there is no {DATABASE} in {', '.join(map(str, folders[:3]))}")
+
+
+@contextmanager
+def untouched(database: Path) -> Iterator[sqlite3.Connection]:
+    """Even to read, SQLite would write beside a database; and a killed peer's last commits are only in its log."""
+    log = database.with_name(database.name + "-wal")
+    with tempfile.TemporaryDirectory() as scratch:
+        if log.exists() and log.stat().st_size:
+            shutil.copyfile(log, Path(scratch, log.name))
+            connection = sqlite3.connect(shutil.copyfile(database, Path(scratch, database.name)))
+        else:
+            connection = sqlite3.connect(database.absolute().as_uri() + "?immutable=1", uri=True)
+        with closing(connection):
+            yield connection
+
+
+def _records(database: Path, notes: list[str]) -> Iterator[Record]:
+    try:
+        with untouched(database) as connection:
+            try:
+                yield from archive.read_all(connection)
+            except (sqlite3.Error, UnicodeDecodeError):
+                notes.append(f"{database} is damaged; only its intact entries were read")
+                with closing(sqlite3.connect("")) as rescued:
+                    salvage(connection, rescued)
+                    yield from archive.read_all(rescued)
+    except (OSError, sqlite3.Error) as error:
+        notes.append(f"{database} cannot be read: {error}")
+
+
+def _ranked(candidates: list[Candidate], run: Run) -> list[Candidate]:
+    return sorted(candidates, key=lambda each: (-each.fitness * run.problem.sign, each.id))

@@ -1,0 +1,85 @@
+"""Writing an export. It appears whole or not at all, and never replaces anything."""
+
+import csv
+import itertools
+import json
+import os
+import subprocess
+import sys
+import tempfile
+from collections import Counter
+from collections.abc import Sequence
+from pathlib import Path
+
+from evoring.host.evaluator.child import LOAD_TIMEOUT_S, ONE_THREAD
+from evoring.model.candidate import Candidate
+from evoring.model.errors import InvalidInput, NotFound
+from evoring.model.search import Run
+from evoring.results.collect import Collected
+from evoring.results.folder import Manifest, read_manifest, write_candidate, write_manifest
+
+_METRIC_COLUMNS = 200
+
+
+def destination(asked: Path | None) -> Path:
+    if asked is None:
+        names = (Path("export" if number == 1 else f"export-{number}") for number in itertools.count(1))
+        return next(path for path in names if not os.path.lexists(path))
+    if os.path.lexists(asked) and not (os.path.isdir(asked) and not os.listdir(asked)):
+        raise InvalidInput(f"{asked} exists, and an export never replaces anything; give another --out")
+    return asked
+
+
+def write_export(run: Run, collected: Collected, top: int, out: Path) -> Manifest:
+    if not collected.candidates:
+        raise NotFound("; ".join(["the archive is empty, so there is nothing to export", *collected.notes]))
+    out = out.resolve()
+    try:
+        out.parent.mkdir(parents=True, exist_ok=True)
+        with tempfile.TemporaryDirectory(dir=out.parent, prefix=".evoring-") as scratch:
+            draft = Path(scratch, "export")
+            draft.mkdir()
+            _write_table(draft / "archive.csv", collected.candidates)
+            best = [write_candidate(draft, rank, each) for rank, each in enumerate(collected.candidates[:top], 1)]
+            entries = len(collected.candidates)
+            write_manifest(draft, Manifest(run.run_id, run.problem, run.identity, entries, best, collected.notes))
+            manifest = _inspect(draft, LOAD_TIMEOUT_S + len(best) * run.problem.timeout_s)
+            draft.rename(out)
+    except OSError as error:
+        raise InvalidInput(f"cannot write {out}: {error.strerror}") from None
+    return manifest
+
+
+def _inspect(export: Path, timeout_s: float) -> Manifest:
+    """A fresh process has nothing but the files, as any later user of them. It adds its findings to the manifest."""
+    command = [sys.executable, "-P", "-m", "evoring.results.inspector", str(export)]
+    try:
+        status = subprocess.run(
+            command, stdin=subprocess.DEVNULL, stdout=2, env={**os.environ, **ONE_THREAD}, timeout=min(timeout_s, 1e6)
+        ).returncode
+        failure = f"ended with status {status}" if status else ""
+    except subprocess.TimeoutExpired:
+        failure = f"took more than {timeout_s:.0f} s"
+    manifest = read_manifest(export)
+    if failure:
+        manifest.notes.append(f"the process that scores the candidates again {failure}")
+        write_manifest(export, manifest)
+    return manifest
+
+
+def _write_table(path: Path, candidates: Sequence[Candidate]) -> None:
+    counts = Counter(name for candidate in candidates for name in candidate.metrics)
+    metrics = sorted(name for name, _ in counts.most_common(_METRIC_COLUMNS))
+    with path.open("w", newline="", encoding="ascii") as file:
+        table = csv.writer(file)
+        table.writerow(
+            ["rank", "id", "fitness", *(f"metrics.{_inert(name)[1:-1]}" for name in metrics), "parents", "structure"]
+        )
+        for rank, each in enumerate(candidates, 1):
+            figures = (each.metrics.get(name, "") for name in metrics)
+            table.writerow([rank, each.id, each.fitness, *figures, " ".join(each.parents), _inert(each.structure)])
+
+
+def _inert(value: object) -> str:
+    """JSON never begins as a formula does. A spreadsheet that splits at semicolons must find none inside it."""
+    return json.dumps(value, sort_keys=True).replace(";", "\\u003b")

@@ -1,0 +1,42 @@
+"""Plots, drawn with matplotlib and no display."""
+
+from collections.abc import Callable, Sequence
+from pathlib import Path
+from typing import TYPE_CHECKING, TypeAlias
+
+from evoring.model.errors import InvalidInput
+from evoring.model.views import Sample
+from evoring.results.extras import require
+
+if TYPE_CHECKING:
+    from matplotlib.axes import Axes
+
+Panel: TypeAlias = Callable[["Axes"], None]
+
+
+def save(panels: Sequence[Panel], path: Path) -> None:
+    require("plot", "plotting")
+    from matplotlib import rc_context
+    from matplotlib.figure import Figure
+
+    with rc_context({"text.parse_math": False, "axes.grid": True, "grid.alpha": 0.3}):  # a $ in a name is no formula
+        figure = Figure(figsize=(10, 3.2 * len(panels)), layout="constrained")
+        for row, panel in enumerate(panels, 1):
+            panel(figure.add_subplot(len(panels), 1, row))
+        try:
+            figure.savefig(path, dpi=120, format=path.suffix[1:] or "png")
+        except (OSError, ValueError) as error:
+            raise InvalidInput(f"cannot write {path}: {getattr(error, 'strerror', error)}") from None
+
+
+def progress(history: Sequence[Sample]) -> Panel:
+    points = [(sample.evaluations, sample.best) for sample in history if sample.best is not None]
+
+    def draw(axes: "Axes") -> None:
+        axes.set(title="Progress of the search", xlabel="evaluations", ylabel="best fitness")
+        if points:
+            axes.step(*zip(*points, strict=True), where="post", marker=".")
+        else:
+            axes.text(0.5, 0.5, "no best has been recorded yet", ha="center", transform=axes.transAxes)
+
+    return draw

@@ -1,0 +1,105 @@
+"""The folder of an export.
+
+export.json       the manifest
+archive.csv       every entry of the archive, best first
+1/, 2/, ...       the best candidates by rank: structure.json, weights.bin, and what the problem adds
+"""
+
+import hashlib
+import math
+from pathlib import Path
+
+import msgspec
+
+from evoring.model.candidate import Candidate, Structure
+from evoring.model.errors import InvalidInput
+from evoring.model.search import ProblemSettings
+
+FORMAT = 1
+MANIFEST = "export.json"
+WEIGHTS = "weights.bin"
+_TOLERANCE = 1e-5  # another BLAS kernel moves a float32 result in about its seventh digit
+
+
+class Exported(msgspec.Struct):
+    rank: int
+    id: str
+    fitness: float
+    structure: Structure
+    metrics: dict[str, float]
+    parents: tuple[str, ...]
+    weights_sha256: str
+    rescored: float | None = None  # its fitness when scored again in a fresh process
+    assessment: dict[str, float] = {}  # on data that the search never saw
+    notes: list[str] = []
+
+    @property
+    def reproduces(self) -> bool:
+        return self.rescored is not None and math.isclose(
+            self.rescored, self.fitness, rel_tol=_TOLERANCE, abs_tol=_TOLERANCE / 10
+        )
+
+
+class Manifest(msgspec.Struct):
+    """It holds no secret and no token."""
+
+    run_id: str
+    problem: ProblemSettings
+    identity: dict[str, str]
+    archive_entries: int
+    candidates: list[Exported]
+    notes: list[str]
+    format: int = FORMAT
+
+
+class _Version(msgspec.Struct):
+    format: int
+
+
+def write_candidate(export: Path, rank: int, candidate: Candidate) -> Exported:
+    folder = export / str(rank)
+    folder.mkdir()
+    (folder / "structure.json").write_bytes(_readable(candidate.structure))
+    (folder / WEIGHTS).write_bytes(candidate.weights)
+    digest = hashlib.sha256(candidate.weights).hexdigest()
+    return Exported(
+        rank, candidate.id, candidate.fitness, candidate.structure, candidate.metrics, candidate.parents, digest
+    )
+
+
+def read_candidate(export: Path, entry: Exported) -> Candidate:
+    path = export / str(entry.rank) / WEIGHTS
+    weights = _read(path)
+    if hashlib.sha256(weights).hexdigest() != entry.weights_sha256:
+        raise InvalidInput(f"{path} is damaged or was changed: its checksum is not the one in {MANIFEST}")
+    return Candidate(entry.id, entry.structure, entry.fitness, weights, entry.metrics, entry.parents)
+
+
+def write_manifest(export: Path, manifest: Manifest) -> None:
+    draft = export / f".{MANIFEST}"
+    draft.write_bytes(_readable(manifest))
+    draft.replace(export / MANIFEST)
+
+
+def read_manifest(export: Path) -> Manifest:
+    path = export / MANIFEST
+    if not path.is_file():
+        raise InvalidInput(f"{export} is not the folder of an export: it has no {MANIFEST}")
+    content = _read(path)
+    try:
+        if (found := msgspec.json.decode(content, type=_Version).format) != FORMAT:
+            raise InvalidInput(f"{path} has format {found}, and this evoring reads format {FORMAT}")
+        return msgspec.json.decode(content, type=Manifest)
+    except (msgspec.DecodeError, RecursionError, UnicodeError) as error:
+        raise InvalidInput(f"{path} is damaged: {error}") from None
+
+
+def _readable(value: object) -> bytes:
+    return msgspec.json.format(msgspec.json.encode(value)) + b"\n"
+
+
+def _read(path: Path) -> bytes:
+    try:
+        return path.read_bytes()
+    except OSError as error:
+        raise InvalidInput(f"cannot read {path}: {error.strerror}") from None

@@ -1,0 +1,74 @@
+"""The fresh process that runs the problem's code on an export: it scores each candidate again and adds files.
+
+Nothing that goes wrong here costs the export; it becomes a note in the manifest.
+"""
+
+import math
+import pkgutil
+import sys
+from collections.abc import Iterator
+from contextlib import contextmanager, suppress
+from pathlib import Path
+from typing import Any
+
+from msgspec.structs import replace
+
+from evoring.host.evaluator.probe import check_identity
+from evoring.host.evaluator.problem import describe, identity_of, load
+from evoring.model.candidate import Candidate, canonical
+from evoring.model.errors import InvalidInput
+from evoring.results.folder import Manifest, read_candidate, read_manifest, write_manifest
+from evoring.results.seeding import without_seeds
+
+
+def inspect(export: Path) -> None:
+    manifest = read_manifest(export)
+    problem = writer = None
+    with _noting(manifest.notes, "not scored again"):
+        problem = _the_runs_problem(manifest)
+    with suppress(Exception):  # a static method needs no data, so it works where the problem does not load
+        writer = (problem or pkgutil.resolve_name(manifest.problem.factory)).export
+    for entry in manifest.candidates:
+        candidate = read_candidate(export, entry)
+        if problem:
+            with _noting(entry.notes, "not scored again"):
+                entry.rescored = _finite(_rescore(problem, candidate))
+            with _noting(entry.notes, "not assessed"):
+                figures = problem.assess(candidate) if hasattr(problem, "assess") else {}
+                entry.assessment = {str(name): _finite(value) for name, value in figures.items()}
+        if writer:
+            with _noting(entry.notes, "files are missing"):
+                writer(candidate, export / str(entry.rank))
+        write_manifest(export, manifest)
+
+
+def _the_runs_problem(manifest: Manifest) -> Any:
+    problem = load(replace(manifest.problem, seed_from=""))
+    check_identity(identity_of(problem), without_seeds(manifest.identity))
+    return problem
+
+
+def _rescore(problem: Any, candidate: Candidate) -> Any:
+    if hasattr(problem, "rescore"):
+        return problem.rescore(candidate).fitness
+    if any(parent.encode() in canonical(candidate.structure) for parent in candidate.parents):
+        raise InvalidInput("it inherits from a parent, so the problem needs a `rescore` method")
+    return problem.evaluate(candidate.structure, []).fitness
+
+
+def _finite(value: Any) -> float:
+    if not math.isfinite(value):
+        raise InvalidInput(f"the problem gave {value}")
+    return float(value)
+
+
+@contextmanager
+def _noting(notes: list[str], consequence: str) -> Iterator[None]:
+    try:
+        yield
+    except Exception as error:
+        notes.append(f"{consequence}: {describe(error)[0]}")
+
+
+if __name__ == "__main__":
+    inspect(Path(sys.argv.pop()))  # user modules may parse arguments on import

@@ -1,0 +1,56 @@
+"""Starting a run from the candidates of an export.
+
+The seeds enter through the problem's own interface, so the ring needs to know nothing of them. Their old fitness
+is not believed: the data or the problem may have changed.
+"""
+
+import hashlib
+from collections.abc import Mapping, Sequence
+from pathlib import Path
+from random import Random
+
+from evoring.model.candidate import Candidate, Problem, Result, Structure, canonical
+from evoring.model.errors import InvalidInput
+from evoring.results.folder import read_candidate, read_manifest
+
+IDENTITY_KEY = "seed_from"
+_CHILDREN = 0.5  # of the islands' first members; the rest are random, or the run could only refine the old one
+
+
+def without_seeds(identity: Mapping[str, str]) -> dict[str, str]:
+    """The identity of the problem alone."""
+    return {key: text for key, text in identity.items() if key != IDENTITY_KEY}
+
+
+class Seeded:
+    def __init__(self, problem: Problem, export: Path) -> None:
+        self._problem = problem
+        entries = read_manifest(export).candidates
+        if not entries:
+            raise InvalidInput(f"the export {export} holds no candidates")
+        self._seeds = [read_candidate(export, entry) for entry in entries]
+        self._by_structure = {canonical(seed.structure): seed for seed in self._seeds}
+        self._not_offered = self._seeds[::-1]
+        digest = hashlib.sha256("".join(entry.id + entry.weights_sha256 for entry in entries).encode()).hexdigest()
+        self.identity = {**getattr(problem, "identity", {}), IDENTITY_KEY: digest[:16]}
+
+    def random(self, rng: Random) -> Structure:
+        if self._not_offered:
+            return self._not_offered.pop().structure  # every peer offers it, and the claims let one evaluate it
+        if rng.random() < _CHILDREN:
+            ranks = sorted(rng.choices(range(len(self._seeds)), k=2))
+            return self._problem.breed([self._seeds[rank] for rank in ranks], rng)
+        return self._problem.random(rng)
+
+    def breed(self, parents: Sequence[Candidate], rng: Random) -> Structure:
+        return self._problem.breed(parents, rng)
+
+    def evaluate(self, structure: Structure, parents: Sequence[Candidate]) -> Result:
+        encoded = canonical(structure)
+        if encoded in self._by_structure and hasattr(self._problem, "rescore"):
+            result: Result = self._problem.rescore(self._by_structure[encoded])
+            return result
+        # To the ring a seed's child is a random structure, with no parents. But one that inherits names its parent.
+        return self._problem.evaluate(
+            structure, parents or [seed for seed in self._seeds if seed.id.encode() in encoded]
+        )

@@ -1,0 +1,114 @@
+"""A few evaluations in a real evaluator process, and the first of them again in another."""
+
+import asyncio
+import itertools
+import resource
+import tempfile
+import time
+from collections.abc import AsyncIterator, Callable
+from contextlib import asynccontextmanager, closing
+from pathlib import Path
+from random import Random
+
+import msgspec
+
+from evoring.host.evaluator.child import WorkerProcess
+from evoring.host.evaluator.pool import WorkerPool
+from evoring.model.record import Record
+from evoring.model.search import ProblemSettings
+from evoring.peer.ports import Bred, Breed, Evaluate, Evaluated, Failed, Job, Output
+
+_REPEATS = 2  # of random structures, and as many of bred ones
+
+
+class Attempt(msgspec.Struct):
+    origin: str  # "random" or "breed"
+    id: str | None = None
+    fitness: float | None = None
+    seconds: float = 0.0
+    size_bytes: int = 0
+    error: str | None = None
+    traceback: str = ""
+    differences: list[str] | None = None  # from a second go in another process; None if there was none
+
+
+class Trial(msgspec.Struct):
+    load_s: float
+    memory_bytes: int  # the most that an evaluator held
+    attempts: list[Attempt]
+
+
+class _Step(msgspec.Struct):
+    attempt: Attempt
+    breeding: Breed
+    evaluation: Evaluate
+    record: Record
+
+
+async def _try_problem(settings: ProblemSettings, count: int, seed: int, show: Callable[[Attempt], None]) -> Trial:
+    rng, numbers, began = Random(seed), itertools.count(), time.monotonic()
+    attempts: list[Attempt] = []
+    steps: list[_Step] = []
+    async with _evaluator(settings) as pool:
+        load_s = time.monotonic() - began
+        for index in range(count):
+            chosen = rng.sample(steps * (1 + (len(steps) == 1)), 2) if steps and 2 * index >= count else []
+            parents = tuple(sorted((step.record for step in chosen), key=lambda each: -each.fitness * settings.sign))
+            attempts.append(Attempt("breed" if parents else "random"))
+            if step := await _attempt(
+                pool, attempts[-1], Breed(next(numbers), rng.getrandbits(64), parents), next(numbers)
+            ):
+                steps.append(step)
+            show(attempts[-1])
+    async with _evaluator(settings) as pool:
+        for origin in ("breed", "random"):  # in another order, which shows state that leaks between evaluations
+            for step in [step for step in steps if step.attempt.origin == origin][:_REPEATS]:
+                step.attempt.differences = await _differences(pool, step)
+    return Trial(load_s, 1024 * resource.getrusage(resource.RUSAGE_CHILDREN).ru_maxrss, attempts)
+
+
+async def _attempt(pool: WorkerPool, attempt: Attempt, breeding: Breed, job: int) -> _Step | None:
+    output = await _do(pool, breeding)
+    if isinstance(output, Bred):
+        attempt.id = output.id.hex()
+        evaluation = Evaluate(job, output.id, output.structure, breeding.parents, urgent=True)
+        output = await _do(pool, evaluation)
+        if isinstance(output, Evaluated):
+            attempt.fitness, attempt.size_bytes = output.record.fitness, len(output.record.body)
+            attempt.seconds = output.seconds
+            return _Step(attempt, breeding, evaluation, output.record)
+    assert isinstance(output, Failed)
+    attempt.error, attempt.traceback, attempt.seconds = output.error, output.traceback, output.seconds
+    return None
+
+
+async def _differences(pool: WorkerPool, step: _Step) -> list[str]:
+    differences = []
+    bred = await _do(pool, step.breeding)
+    if not (isinstance(bred, Bred) and bred.id == step.record.id):
+        differences.append(f"{step.attempt.origin} gave another structure from the same rng")
+    again = await _do(pool, step.evaluation)
+    if not isinstance(again, Evaluated):
+        differences.append("the second evaluation failed")
+    elif again.record.fitness != step.record.fitness:
+        differences.append(f"the fitness was {step.record.fitness!r}, then {again.record.fitness!r}")
+    elif again.record.open().weights != step.record.open().weights:
+        differences.append("the weights differ")
+    return differences
+
+
+async def _do(pool: WorkerPool, job: Job) -> Output:
+    pool.submit([job])
+    return (await pool.outputs())[0]
+
+
+@asynccontextmanager
+async def _evaluator(settings: ProblemSettings) -> AsyncIterator[WorkerPool]:
+    with tempfile.TemporaryDirectory() as spool, closing(WorkerProcess(settings, {})) as process:
+        identity = process.wait_until_loaded()
+        with closing(WorkerPool([process], identity, Path(spool))) as pool:
+            yield pool
+
+
+def run_trial(settings: ProblemSettings, count: int, seed: int, show: Callable[[Attempt], None]) -> Trial:
+    return asyncio.run(_try_problem(settings, count, seed, show))

@@ -1,0 +1,136 @@
+import subprocess
+import sys
+import time
+from random import Random
+
+import numpy as np
+import pytest
+
+from evoring import Candidate
+from evoring.model.errors import InvalidInput
+from evoring.pitch import PitchProblem
+from evoring.pitch.data.dataset import WARM_UP, WINDOW, tile
+from evoring.pitch.effort import Effort
+from evoring.pitch.forecast import forecast
+from evoring.pitch.genome import MAX_BRED_WEIGHTS, Breeder
+from evoring.pitch.net.network import Network
+from evoring.pitch.net.training import score
+from tests.pitch.support import evaluated, search
+
+SMALL = {"inputs": ["Pitch", "Elevator", "IAS"], "lags": 2, "layers": [{"cell": "gru", "size": 8}]}
+
+
+@pytest.fixture(scope="module")
+def problem():
+    return PitchProblem(flights=6)
+
+
+def test_a_result_repeats_in_another_instance_however_slow_the_machine(problem):
+    parent = evaluated(problem, SMALL)
+    structure = problem.breed([parent, parent], Random(0))
+    assert structure["parent"] == parent.id
+    slowed = PitchProblem(flights=6, burn_s=0.1, sleep_s=0.2)
+    began, began_cpu = time.monotonic(), time.process_time()
+    assert slowed.evaluate(structure, [parent]) == problem.evaluate(structure, [parent])
+    assert time.monotonic() - began >= 0.2
+    assert time.process_time() - began_cpu >= 0.1
+
+
+def test_a_child_gains_from_the_parent_that_it_names_and_from_no_other(problem):
+    parent = evaluated(problem, SMALL)
+    child = SMALL | {"parent": parent.id, "seed": 1}
+    orphan = problem.evaluate(child, [])
+    assert problem.evaluate(child, [parent]).fitness > orphan.fitness
+    assert problem.evaluate(child, [Candidate("0" * 32, SMALL, 1.0, parent.weights)]) == orphan
+
+
+def test_cost_buys_training(problem):
+    design = Breeder(problem.data.channels, "Pitch").parse(SMALL)
+    assert Effort(2).steps(design, 100) > 30 * Effort(0.05).steps(design, 100) > 0
+
+
+def test_breeding_varies_every_part_and_stays_valid(problem):
+    rng, breeder = Random(0), Breeder(problem.data.channels, "Pitch")
+    lineage = [Candidate("0" * 32, problem.random(rng), 0.0)]
+    for _ in range(1000):
+        lineage.append(Candidate("0" * 32, problem.breed([lineage[-1], rng.choice(lineage)], rng), 0.0))
+    genomes = [breeder.parse(each.structure) for each in lineage]
+    assert max(genome.weight_count for genome in genomes) <= MAX_BRED_WEIGHTS
+    assert {layer.cell for genome in genomes for layer in genome.layers} == {"elman", "gru", "lstm"}
+    assert {len(genome.layers) for genome in genomes} == {1, 2, 3}
+    for part in ("inputs", "lags", "rate", "ridge", "dropout"):
+        assert len({getattr(genome, part) for genome in genomes}) > 2
+
+
+@pytest.mark.parametrize(
+    ("structure", "message"),
+    [
+        (None, "Expected `object`"),
+        ({"x": 1}, "unknown field `x`"),
+        (SMALL | {"inputs": ["Pitch", "Rol"]}, "no usable channel 'Rol'; the nearest is 'Roll'"),
+        (SMALL | {"inputs": ["Roll"]}, "must include the target"),
+        (SMALL | {"inputs": ["Pitch", "Pitch"]}, "twice"),
+        (SMALL | {"layers": [{"cell": "gru", "size": 10**9}]}, "<= 128"),
+        (SMALL | {"layers": [{"cell": "transformer", "size": 4}]}, "transformer"),
+    ],
+)
+def test_nonsense_gets_a_clear_error(problem, structure, message):
+    with pytest.raises(InvalidInput, match=message):
+        problem.evaluate(structure, [])
+
+
+def test_whole_numbers_may_be_spelled_as_floats(problem):
+    spelled = SMALL | {"lags": 2.0, "layers": [{"cell": "gru", "size": 8.0}]}
+    assert problem.evaluate(spelled, []) == problem.evaluate(SMALL, [])
+
+
+@pytest.mark.parametrize(
+    ("options", "message"),
+    [
+        ({"cost": 1}, "no option 'cost'; the nearest is 'cost_s'"),
+        ({"cost_s": 0.001}, r">= 0.05 - at `cost_s`"),
+        ({"channels": ["Rol"]}, "nearest is 'Roll'"),
+        ({"data": "/no/such/folder"}, "no flight log at /no/such/folder"),
+    ],
+)
+def test_a_wrong_option_is_named(options, message):
+    with pytest.raises(InvalidInput, match=message):
+        PitchProblem(**options)
+
+
+def test_no_evaluation_reads_a_test_flight_and_no_training_a_validation_flight():
+    clean, poisoned = PitchProblem(flights=6), PitchProblem(flights=6)
+    for first, end in poisoned.data.layout.stretches["test"]:
+        poisoned.data.rows[first:end] = np.nan
+    assert search(poisoned, 4, population=2) == search(clean, 4, population=2)
+    for first, end in poisoned.data.layout.stretches["validation"]:
+        poisoned.data.rows[first:end] *= 2
+    assert poisoned.evaluate(SMALL, []).weights == clean.evaluate(SMALL, []).weights
+
+
+@pytest.mark.parametrize("horizon", [1, 10])
+@pytest.mark.parametrize("extra", [0, 1, 51, 52, 53, 500])
+def test_windows_score_each_row_once_and_stay_in_their_stretch(horizon, extra):
+    first, end = 7, 7 + WINDOW + horizon + extra
+    windows = tile([(first, end)], horizon)
+    scored = [row for start, skipped in windows for row in range(start + skipped, start + WINDOW)]
+    assert scored == list(range(first + WARM_UP, end - horizon))
+    assert windows[:, 0].min() == first
+
+
+@pytest.mark.parametrize("horizon", [1, 70])
+def test_a_forecast_has_the_error_that_scoring_finds(horizon):
+    problem = PitchProblem(flights=3, horizon=horizon)
+    data, network = problem.data, Network.decode(problem.evaluate(SMALL, []).weights)
+    ((first, end),) = data.layout.stretches["test"]
+    rows = data.rows[first:end, [data.channels.index(name) for name in SMALL["inputs"]]]
+    found = forecast(network, rows, [(0, len(rows))])
+    assert found.errors[:2] == pytest.approx(score(network, data, data.windows("test"))[:2], rel=1e-4)
+    assert list(np.flatnonzero(np.isnan(found.predicted))) == list(range(WARM_UP))
+
+
+def test_loading_imports_no_heavy_library():
+    script = "import sys; from evoring.pitch import PitchProblem; PitchProblem(); print(*sys.modules)"
+    loaded = subprocess.check_output([sys.executable, "-c", script], text=True).split()
+    assert "numpy" in loaded
+    assert not {"polars", "onnx", "onnxruntime", "matplotlib"} & set(loaded)

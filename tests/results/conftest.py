@@ -1,0 +1,1 @@
+from tests.pitch.conftest import cache  # noqa: F401

@@ -1,0 +1,205 @@
+"""Exports from disks that the tests write themselves; test_on_a_ring.py has real ones."""
+
+import csv
+import io
+import shutil
+import sqlite3
+from contextlib import closing
+from random import Random
+
+import msgspec
+import numpy as np
+import onnxruntime
+import pytest
+
+from evoring import Candidate, Result
+from evoring.host.evaluator.problem import load
+from evoring.model.candidate import canonical, structure_id
+from evoring.model.errors import EvoringError, InvalidInput
+from evoring.model.files import create_run, load_search, write_run
+from evoring.model.record import seal
+from evoring.model.search import ProblemSettings, Search
+from evoring.peer.storage import archive, schema
+from evoring.pitch import PitchProblem
+from evoring.pitch.data.dataset import WARM_UP, WINDOW
+from evoring.pitch.data.generated import write_logs
+from evoring.results import extras
+from evoring.results.collect import from_disks
+from evoring.results.folder import read_candidate, read_manifest
+from tests.pitch.support import evaluated, search
+from tests.ring.harness import ask, contents, evoring, refusal, write_search
+
+
+def record(candidate):
+    result = Result(candidate.fitness, candidate.weights, candidate.metrics)
+    parents = tuple(map(bytes.fromhex, candidate.parents))
+    return seal(bytes.fromhex(candidate.id), canonical(candidate.structure), parents, result)
+
+
+def stopped_ring(folder, search, identity, disks):
+    """Each disk is left as a kill leaves it, with its commits still in the log."""
+    folder.mkdir()
+    run = create_run(search, len(disks), identity)
+    write_run(run, folder / "run.toml")
+    for peer, candidates in enumerate(disks):
+        (folder / "live").mkdir()
+        with closing(sqlite3.connect(folder / "live" / "peer.db")) as connection:
+            connection.execute("PRAGMA journal_mode = WAL")
+            schema.create(connection)
+            archive.put(connection, map(record, candidates))
+            connection.commit()
+            shutil.copytree(folder / "live", folder / f"peer-{peer}")
+        shutil.rmtree(folder / "live")
+    return run
+
+
+def hill(x, fitness=None, **more):
+    return Candidate(structure_id({"x": x}).hex(), {"x": x}, fitness or -abs(x - 0.25), b"w%d" % x, **more)
+
+
+def hill_ring(tmp_path, disks, problem=""):
+    settings = load_search(write_search(tmp_path / "search", problem=problem))
+    return stopped_ring(tmp_path / "ring", settings, {"peak": "0.25"}, disks)
+
+
+def table(path):
+    return list(csv.DictReader(path.read_text().splitlines()))
+
+
+@pytest.mark.parametrize(("direction", "sign"), [("maximize", 1), ("minimize", -1)])
+def test_export_merges_the_disks_and_changes_none(tmp_path, direction, sign):
+    entries = [hill(x, -sign * (x - 0.25)) for x in range(1, 7)]
+    worse_twin = msgspec.structs.replace(entries[0], fitness=-sign * 50.0, weights=b"worse")
+    disks = [[worse_twin, *entries[3:]], entries[2::-1], [*entries[1:5], worse_twin]]
+    run = hill_ring(tmp_path, disks, f'direction = "{direction}"\noptions = {{sign = {sign}, sleep_s = 0}}')
+    before = contents(tmp_path / "ring")
+
+    assert evoring("export", "--dir", tmp_path / "ring", "--top", 2, cwd=tmp_path).stderr == ""
+    assert contents(tmp_path / "ring") == before
+    out = tmp_path / "export"
+    rows = table(out / "archive.csv")
+    assert [(row["id"], float(row["fitness"])) for row in rows] == [(each.id, each.fitness) for each in entries]
+    exported = read_manifest(out).candidates
+    assert [read_candidate(out, entry) for entry in exported] == entries[:2]
+    assert [entry.rescored for entry in exported] == [each.fitness for each in entries[:2]]
+    assert not any(key.encode() in data for key in (run.secret, run.api_token) for data in contents(out).values())
+    assert "never replaces" in refusal("export", "--dir", tmp_path / "ring", "--out", out)
+
+
+def test_a_fitness_that_does_not_repeat_is_reported(tmp_path):
+    hill_ring(tmp_path, [[hill(1, 7.0), hill(2)]])
+    warnings = evoring("export", "--dir", tmp_path / "ring", "--out", tmp_path / "out").stderr
+    assert warnings == "evoring: candidate 1 was archived at 7.0 and now scores -0.75\n"
+
+
+@pytest.mark.parametrize(
+    ("code", "cause"), [("import absent", "No module named"), ("import os; os._exit(9)", "status 9")]
+)
+def test_a_problem_that_no_longer_loads_does_not_cost_the_export(tmp_path, code, cause):
+    hill_ring(tmp_path, [[hill(1)]])
+    (tmp_path / "search" / "hill.py").write_text(code)
+    assert cause in evoring("export", "--dir", tmp_path / "ring", "--out", tmp_path / "out").stderr
+    assert (tmp_path / "out" / "1" / "weights.bin").read_bytes() == b"w1"
+
+
+def test_text_stays_text_in_the_table(tmp_path):
+    structure = "=1+1;=cmd()\n\x1b[2J"
+    hill_ring(tmp_path, [[Candidate(structure_id(structure).hex(), structure, 1.0, metrics={"=a;@b\x1b": 2.0})]])
+    done = evoring("export", "--dir", tmp_path / "ring", "--out", tmp_path / "out")
+    content = (tmp_path / "out" / "archive.csv").read_text()
+    assert "\x1b" not in content + done.stdout + done.stderr
+    for separator in ",;":
+        assert not any(
+            cell[:1] in tuple("=@+") for row in csv.reader(io.StringIO(content), delimiter=separator) for cell in row
+        )
+    assert msgspec.json.decode(table(tmp_path / "out" / "archive.csv")[0]["structure"]) == structure
+
+
+def test_damaged_missing_and_foreign_disks(tmp_path):
+    run = hill_ring(tmp_path, [[hill(1)], [hill(2)], [hill(3)]])
+    folders = [tmp_path / "ring" / f"peer-{peer}" for peer in range(3)]
+    (folders[0] / "peer.db-wal").unlink()
+    (folders[0] / "peer.db").write_bytes(b"rubbish" * 1000)
+    shutil.rmtree(folders[1])
+    candidates, (damaged, missing) = from_disks(run, folders, 5)
+    assert candidates == [hill(3)]
+    assert "peer-0/peer.db is damaged" in damaged
+    assert "2 of 3 peers" in missing
+    (folders[2] / "evoring-v1.peer-2.run-0123").touch()
+    assert "another run" in refusal("export", tmp_path / "ring" / "run.toml", "--data", *folders)
+
+
+def test_a_missing_extra_says_what_to_install(monkeypatch):
+    monkeypatch.setattr(extras, "find_spec", lambda name: None)
+    with pytest.raises(EvoringError, match="extra `onnx`: pip install onnx onnxruntime"):
+        extras.require("onnx", "this")
+
+
+@pytest.fixture(scope="module")
+def pitch(tmp_path_factory):
+    """A folder with logs, the disk of a short search on them, and its export."""
+    folder = tmp_path_factory.mktemp("pitch")
+    write_logs(folder / "logs", 1, 3)
+    options = {"data": str(folder / "logs"), "test": ["flight-003.csv"]}
+    with pytest.MonkeyPatch.context() as patch:
+        patch.setenv("XDG_CACHE_HOME", str(folder / "cache"))
+        problem = PitchProblem(**options)
+        settings = Search(problem=ProblemSettings(options=options))
+        stopped_ring(folder / "ring", settings, problem.identity, [search(problem, 12, population=3)])
+        assert evoring("export", "--dir", folder / "ring", "--out", folder / "export", "--top", 2).stderr == ""
+    return folder
+
+
+def test_predict_and_onnx_give_the_error_that_the_export_states(pitch, tmp_path):
+    log, entries = pitch / "logs" / "flight-003.csv", read_manifest(pitch / "export").candidates
+    assert [entry.reproduces for entry in entries] == [True, True]
+    evoring("predict", pitch / "export", log, "--out", tmp_path / "out.csv", "--plot", tmp_path / "out.png")
+    rows = np.genfromtxt(tmp_path / "out.csv", delimiter=",", names=True)
+    assert len(rows) == 900
+    error = np.nanmean((rows["predicted"] - rows["actual"]) ** 2)
+    assert error == pytest.approx(entries[0].assessment["test_mse"], rel=1e-4)
+    assert (tmp_path / "out.png").read_bytes().startswith(b"\x89PNG")
+
+    flight = np.genfromtxt(log, delimiter=",", names=True, deletechars="", replace_space=" ")
+    inputs = np.load(pitch / "export" / "1" / "network.npz")["inputs"]
+    window = np.stack([flight[name][:WINDOW] for name in inputs], axis=1).astype(np.float32)
+    session = onnxruntime.InferenceSession(pitch / "export" / "1" / "network.onnx")
+    (predicted,) = session.run(["prediction"], {"rows": window[None]})
+    np.testing.assert_allclose(predicted[0, WARM_UP:], rows["predicted"][WARM_UP:WINDOW], atol=1e-4)
+
+
+def test_predict_refuses_what_it_would_get_wrong(pitch, tmp_path):
+    log, export = tmp_path / "log.csv", shutil.copytree(pitch / "export", tmp_path / "export")
+    log.write_text("Time,Pitch\n" + "".join(f"{row},{row % 5}\n" for row in range(30)))
+    assert "log.csv: it has no column" in refusal("predict", export, log)
+    assert len(evoring("predict", export, log, "--allow-missing").stdout.splitlines()) == 31
+    log.write_text("Time,Pitch\n" + "".join(f"{row / 10},{row % 5}\n" for row in range(30)))
+    assert "0.1 s apart" in refusal("predict", export, log, "--allow-missing")
+    (export / "1" / "weights.bin").write_bytes((export / "2" / "weights.bin").read_bytes())
+    assert "damaged or was changed" in refusal("predict", export, log)
+    assert "not the folder of an export" in refusal("predict", tmp_path, log)
+
+
+def test_networks_are_exported_where_the_flights_are_not(pitch, tmp_path):
+    run_file = tmp_path / "run.toml"
+    run_file.write_text((pitch / "ring" / "run.toml").read_text().replace(str(pitch / "logs"), str(tmp_path / "gone")))
+    manifest = ask("export", run_file, "--data", pitch / "ring" / "peer-0", "--out", tmp_path / "out", "--top", 1)
+    assert "not scored again: there is no flight log" in manifest["notes"][0]
+    assert (tmp_path / "out" / "1" / "network.onnx").exists()
+
+
+def test_seeds_bring_their_weights_and_are_scored_on_the_new_flights(pitch):
+    settings = ProblemSettings(options={"flights": 3, "seed": 5}, seed_from=str(pitch / "export"))
+    seeded, plain, rng = load(settings), PitchProblem(flights=3, seed=5), Random(0)
+    seeds = [read_candidate(pitch / "export", entry) for entry in read_manifest(pitch / "export").candidates]
+    assert seeded.identity.keys() - plain.identity.keys() == {"seed_from"}
+    for seed in seeds:
+        again = evaluated(seeded, seeded.random(rng))
+        assert (again.id, again.weights) == (seed.id, seed.weights)
+        assert again.fitness == plain.rescore(seed).fitness != seed.fitness
+    later = [seeded.random(rng) for _ in range(30)]
+    assert {structure["parent"] for structure in later} == {None, *(seed.id for seed in seeds)}
+    child = next(structure for structure in later if structure["parent"])
+    assert seeded.evaluate(child, []) == plain.evaluate(child, seeds) != plain.evaluate(child, [])
+    with pytest.raises(InvalidInput, match="not the folder of an export"):
+        load(ProblemSettings(seed_from=str(pitch)))
