@@ -24,7 +24,7 @@ class Silence(NamedTuple):
 
 
 def signs(facts: Facts) -> list[Event]:
-    return sorted([*facts.events("token_pulse"), *facts.events("token_replaced")], key=lambda event: event.time)
+    return sorted([*facts.events("token_replaced"), *facts.events("token_pulse")], key=lambda event: event.time)
 
 
 def silences(facts: Facts) -> Iterator[Silence]:
