@@ -40,7 +40,8 @@ class Problem(Protocol):
     """A search problem.
 
     It may also have `identity`, a dict of strings such as its version or a hash of each data file.
-    A peer whose problem has another identity than the run's is refused.
+    A peer whose problem has another identity than the run's is refused. The optional methods `rescore`,
+    `assess` and `export` serve `evoring export`; see docs/problems.md.
     """
 
     def random(self, rng: Random) -> Structure: ...

@@ -22,6 +22,7 @@ class ProblemSettings(Section, frozen=True):
     direction: Literal["maximize", "minimize"] = "maximize"
     timeout_s: Seconds = 600.0
     options: dict[str, Any] = {}
+    seed_from: str = ""  # an export whose candidates seed the islands; a relative path counts from `directory`
     # The problem's code runs in this folder and imports from it. It may differ between machines; empty: no folder.
     directory: str = ""
 

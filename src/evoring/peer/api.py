@@ -1,0 +1,192 @@
+"""What clients can ask of a peer. HTTP and the simulator's clients both come through here."""
+
+import asyncio
+import functools
+from collections.abc import Awaitable, Callable, Coroutine
+from typing import Any, Concatenate, ParamSpec, TypeVar
+
+import msgspec
+
+from evoring.model import limits, views
+from evoring.model.candidate import Structure, parse_id, structure_id
+from evoring.model.errors import Conflict, EvaluationFailed, EvoringError, InvalidInput, NotFound, Unsure
+from evoring.model.record import Record
+from evoring.model.search import StopRules
+from evoring.peer import status
+from evoring.peer.archive.shelf import Rank
+from evoring.peer.boot import Boot
+from evoring.peer.peer import Peer
+from evoring.peer.ports import Failed
+from evoring.peer.quorum.facts import Start
+from evoring.peer.waiting import within
+
+P = ParamSpec("P")
+T = TypeVar("T")
+
+ACKNOWLEDGE_S = 10.0
+STATUS_BEST_S = 1.0
+
+
+def _in_the_boot(
+    method: Callable[Concatenate["PeerApi", P], Awaitable[T]],
+) -> Callable[Concatenate["PeerApi", P], Coroutine[Any, Any, T]]:
+    """Runs a request as a task of the boot, so that it ends with the boot and is never cut short by its client."""
+
+    @functools.wraps(method)
+    async def wrapper(api: "PeerApi", /, *args: P.args, **kwargs: P.kwargs) -> T:
+        if not api.boot.serving:
+            raise Unsure("this peer is starting or stopping")
+        task = api.boot.ctx.spawn(_caught(method(api, *args, **kwargs)))
+        await asyncio.wait([task])
+        if task.cancelled() or task.exception():
+            raise Unsure("this peer is stopping")
+        if isinstance(result := task.result(), EvoringError):
+            raise result
+        return result
+
+    return wrapper
+
+
+async def _caught(request: Awaitable[T]) -> T | EvoringError:
+    try:
+        return await request
+    except EvoringError as error:
+        return error
+
+
+class PeerApi:
+    def __init__(self, peer: Peer) -> None:
+        self._peer = peer
+        self._submits: dict[bytes, asyncio.Task[views.Acknowledged | EvoringError]] = {}
+
+    @property
+    def boot(self) -> Boot:
+        return self._peer.boot
+
+    @_in_the_boot
+    async def start(self) -> None:
+        await self.boot.decisions.start()
+
+    @_in_the_boot
+    async def stop(self) -> None:
+        await self.boot.decisions.stop()
+
+    @_in_the_boot
+    async def retire(self, peer: int) -> None:
+        await self.boot.decisions.retire(peer)
+
+    @_in_the_boot
+    async def set_stop_rules(self, rules: StopRules) -> None:
+        await self.boot.decisions.set_rules(rules)
+
+    @_in_the_boot
+    async def best(self) -> views.Best:
+        best = await self.boot.decisions.best()
+        if best is None:
+            raise NotFound("the archive is empty")
+        return views.Best(best.id.hex(), self._fitness(best.score), msgspec.json.decode(best.structure))
+
+    @_in_the_boot
+    async def top(self, k: int) -> views.Top:
+        if not 1 <= k <= limits.TOP_K:
+            raise InvalidInput(f"k must be from 1 to {limits.TOP_K}")
+        # The head is the register's best (P4). Entries above it are on some disk but not acknowledged yet.
+        for spare in (4, 64, limits.TOP_K):
+            ranks, unreachable = await self.boot.listing.top(k + spare)
+            best = await self.boot.decisions.best()
+            if best is None:
+                return views.Top([], unreachable)
+            head = (best.score, best.id)
+            below = [rank for rank in ranks if rank < head and rank[1] != best.id]
+            if len(below) >= k - 1 or len(ranks) < k + spare:
+                break
+        return views.Top(self._ranked([head, *below][:k]), unreachable)
+
+    @_in_the_boot
+    async def page(self, after: str | None) -> views.Page:
+        ranks, has_more, unreachable = await self.boot.listing.page(parse_id(after) if after else b"")
+        return views.Page(self._ranked(ranks), unreachable, ranks[-1][1].hex() if has_more else None)
+
+    @_in_the_boot
+    async def get(self, id: str, local: bool = False) -> views.Entry:
+        key, lookup = parse_id(id), self.boot.lookup
+        found = await (lookup.find_here(key) if local else lookup.find(key))
+        summary = found.summary
+        structure, parents = msgspec.json.decode(summary.structure), [parent.hex() for parent in summary.parents]
+        return views.Entry(key.hex(), summary.fitness, structure, summary.metrics, parents, sorted(found.holders))
+
+    @_in_the_boot
+    async def weights(self, id: str, local: bool = False) -> bytes:
+        key, lookup = parse_id(id), self.boot.lookup
+        record = await lookup.fetch_found(key, await (lookup.find_here(key) if local else lookup.find(key)))
+        return record.open().weights
+
+    @_in_the_boot
+    async def submit(self, structure: Structure) -> views.Acknowledged:
+        id = structure_id(structure)
+        self._refuse_if_stopping()
+        if id not in self._submits:
+            if len(self._submits) >= limits.SUBMITS_IN_FLIGHT:
+                raise Unsure(f"this peer already has {limits.SUBMITS_IN_FLIGHT} submits in flight; try another")
+            self._submits[id] = self.boot.ctx.spawn(_caught(self._submit(id, msgspec.json.encode(structure))))
+            self._submits[id].add_done_callback(lambda _: self._submits.pop(id))
+        if isinstance(result := await self._submits[id], EvoringError):
+            raise result
+        return result
+
+    async def status(self, read_best: bool = True) -> views.Status:
+        best = await within(STATUS_BEST_S, _caught(self.best())) if read_best else None
+        return status.of_ring(self.boot, views.Ranked(best.id, best.fitness) if isinstance(best, views.Best) else None)
+
+    async def this_peer(self) -> views.ThisPeer:
+        return status.of_peer(self.boot)
+
+    async def ring(self) -> views.Ring:
+        return status.of_members(self.boot)
+
+    async def islands(self) -> views.Islands:
+        islands = self.boot.state.islands
+        members = (islands.members(island) for island in range(islands.count))
+        return views.Islands([[views.Ranked(each.id.hex(), each.fitness) for each in island] for island in members])
+
+    async def _submit(self, id: bytes, structure: bytes) -> views.Acknowledged:
+        boot = self.boot
+        if not boot.writer.has_enough_peers():
+            raise Unsure(f"fewer than {boot.register.copies} peers can be reached, so nothing can be acknowledged")
+        record = boot.state.outbox.get(id)
+        if record is None and (found := await boot.lookup.find_nearby(id)):
+            record = await boot.lookup.fetch(id, found.holders)
+        self._refuse_if_stopping()
+        if record is None:
+            record = _succeeded(await boot.breeder.submit(id, structure))
+        holders = await within(ACKNOWLEDGE_S, asyncio.shield(boot.migration.send_with_receipt(record)))
+        if holders is None:
+            raise Unsure(f"{id.hex()} is evaluated, but does not have {boot.register.copies} copies yet; try again")
+        await self._show_if_record(record)
+        return views.Acknowledged(id.hex(), record.fitness, holders)
+
+    async def _show_if_record(self, record: Record) -> None:
+        """If no majority can be reached the submit is answered all the same: the entry is safe."""
+        shown = self.boot.token.best_score
+        if shown is None or record.fitness * self.boot.ctx.sign > shown:
+            await _caught(self.boot.decisions.best())
+
+    def _refuse_if_stopping(self) -> None:
+        if reason := self.boot.ending.reason():
+            raise Conflict(f"this peer takes no more submits: {reason}")
+        if self.boot.register.facts.start < Start.RUNNING:
+            raise Unsure("the run has not been started, as far as this peer knows")
+        if not self.boot.evolving:
+            raise Unsure("this peer is still restoring its islands")
+
+    def _fitness(self, score: float) -> float:
+        return score * self.boot.ctx.sign + 0.0
+
+    def _ranked(self, ranks: list[Rank]) -> list[views.Ranked]:
+        return [views.Ranked(id.hex(), self._fitness(score)) for score, id in ranks]
+
+
+def _succeeded(result: Record | Failed) -> Record:
+    if isinstance(result, Failed):
+        raise EvaluationFailed(f"the evaluation failed: {result.error}")
+    return result

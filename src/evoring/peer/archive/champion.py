@@ -1,0 +1,31 @@
+"""Every peer keeps a copy of the best entry, so that it outlives all of its usual holders."""
+
+import asyncio
+import contextlib
+
+from evoring.model.errors import NotFound, Unsure
+from evoring.model.record import Record
+from evoring.peer.archive.lookup import Lookup
+from evoring.peer.archive.shelf import Shelf
+from evoring.peer.context import Context
+from evoring.peer.quorum.register import Register
+from evoring.peer.ring.placement import segment_of
+
+KEY = "best"
+
+
+async def keep_the_best(ctx: Context, register: Register, lookup: Lookup, shelf: Shelf) -> None:
+    kept = lookup.best_record = await ctx.store.get(KEY, Record)
+    while True:
+        # Spread out, so that in a large ring records in quick succession cost one fetch and no holder is swamped.
+        await asyncio.sleep(ctx.rng.uniform(1.0, 2.0 + ctx.run.peers / 20))
+        best = register.facts.best
+        if best is None:
+            continue
+        if kept is None or (kept.fitness * ctx.sign, kept.id) < (best.score, best.id):
+            with contextlib.suppress(NotFound, Unsure):
+                fetched = await lookup.fetch(best.id, ctx.members.others(1))
+                kept = lookup.best_record = fetched or await lookup.fetch_found(best.id, await lookup.find(best.id))
+                await ctx.store.put(KEY, kept, patience_s=2.0)
+        if kept and ctx.members.owner(segment_of(kept.id, ctx.run.peers)) == ctx.me and shelf.score(kept.id) is None:
+            await shelf.put([kept])  # repair takes it from here

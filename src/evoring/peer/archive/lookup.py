@@ -1,0 +1,159 @@
+"""Finding one entry. The peers that should hold it are asked first; a miss is believed only after a poll."""
+
+import asyncio
+import itertools
+
+import msgspec
+
+from evoring.model.errors import NotFound, Unsure
+from evoring.model.record import Record
+from evoring.peer.archive.repair import Repair
+from evoring.peer.archive.shelf import Shelf
+from evoring.peer.context import Context
+from evoring.peer.quorum.poll import Poller, Question
+from evoring.peer.quorum.register import Register
+from evoring.peer.ring import peerset
+from evoring.peer.ring.placement import segment_of
+from evoring.peer.ring.rpc import Message, Request, transfer_timeout_s
+from evoring.peer.waiting import Bell, first_successes, now
+
+STRAGGLERS_S = 0.08
+ASK_S = 0.12
+FETCH_HEDGE_S = 0.3
+REFETCH_S = 2.0
+
+
+class Summary(Message, frozen=True):
+    """An entry without its weights."""
+
+    fitness: float
+    structure: bytes
+    metrics: dict[str, float]
+    parents: tuple[bytes, ...]
+
+
+class Describe(Request[list[Summary]], frozen=True):
+    traffic = "archive"
+    id: bytes
+
+
+class Fetch(Request[list[Record]], frozen=True):
+    traffic = "archive"
+    id: bytes
+
+
+class Sightings(Message, frozen=True):
+    holders: bytes
+    caught_up: bytes
+
+
+class WhoHolds(Question[Sightings], frozen=True):
+    id: bytes
+
+    def combine(self, answers: list[Sightings]) -> Sightings:
+        return Sightings(peerset.union(a.holders for a in answers), peerset.union(a.caught_up for a in answers))
+
+
+class Found(msgspec.Struct, frozen=True):
+    summary: Summary
+    holders: list[int]  # those with the best evaluation first
+
+
+class Lookup:
+    def __init__(self, ctx: Context, shelf: Shelf, register: Register, poller: Poller, repair: Repair) -> None:
+        self.best_record: Record | None = None  # every peer keeps the best, beside its shelf
+        self._ctx = ctx
+        self._shelf = shelf
+        self._register = register
+        self._poller = poller
+        self._repair = repair
+        ctx.rpc.serve(Describe, self._on_describe)
+        ctx.rpc.serve(Fetch, lambda request, _: self._here(request.id))
+        ctx.rpc.serve(WhoHolds, self._on_who_holds)
+        shelf.on_damaged = lambda id: ctx.spawn(self._fetch_again(id))
+
+    async def find(self, id: bytes) -> Found:
+        """Raises NotFound or Unsure."""
+        if found := await self.find_nearby(id):
+            return found
+        members = self._ctx.members
+        tally = await self._poller.poll(WhoHolds(id), lambda tally: bool(tally.answer.holders))
+        if holders := peerset.ids(peerset.unpack(tally.answer.holders)):
+            if found := await self._describe(id, holders[:8], tries=8):
+                return found
+            raise Unsure(f"the peers that hold {id.hex()} stopped answering")
+        if tally.answered.bit_count() < members.majority:
+            raise Unsure(f"only {tally.answered.bit_count()} of {members.size} peers answered; the others may hold it")
+        segment = segment_of(id, members.size)
+        usual = [members.order[(segment + step) % members.size] for step in range(self._register.copies)]
+        everyone_answered = tally.answered == peerset.everyone(members.size)
+        if not everyone_answered and not peerset.of(usual) & peerset.unpack(tally.answer.caught_up):
+            raise Unsure(f"peers {usual}, which would hold it, are down or still catching up")
+        unreachable = peerset.ids(peerset.everyone(members.size) & ~tally.answered)
+        raise NotFound(f"no reachable peer holds {id.hex()}", tuple(unreachable))
+
+    async def find_nearby(self, id: bytes) -> Found | None:
+        nearest = self._ctx.members.holders(segment_of(id, self._ctx.run.peers))
+        return await self._describe(id, list(itertools.islice(nearest, self._register.copies)), tries=1)
+
+    async def find_here(self, id: bytes) -> Found:
+        for record in await self._shelf.get([id]):
+            return Found(_summary(record), [self._ctx.me])
+        raise NotFound(f"peer {self._ctx.me} does not hold {id.hex()}")
+
+    async def fetch(self, id: bytes, holders: list[int]) -> Record | None:
+        async def fetch_from(peer: int) -> Record | None:
+            records = await self._ctx.rpc.call(peer, Fetch(id), transfer_timeout_s(2_000_000))
+            return records[0] if records and records[0].is_intact() else None
+
+        records = await first_successes((self._ctx.spawn(fetch_from(peer)) for peer in holders), 1, FETCH_HEDGE_S)
+        return records[0] if records else None
+
+    async def fetch_found(self, id: bytes, found: Found) -> Record:
+        if record := await self.fetch(id, found.holders):
+            return record
+        raise Unsure(f"the peers that hold {id.hex()} stopped answering")
+
+    async def _describe(self, id: bytes, peers: list[int], tries: int) -> Found | None:
+        calls = {peer: self._ctx.rpc.call(peer, Describe(id), ASK_S, tries) for peer in peers}
+        replied = Bell()
+        for call in calls.values():
+            call.add_done_callback(lambda _: replied.ring())
+        ends = now() + ASK_S * tries
+        found: dict[int, Summary] = {}
+        while await replied.wait(ends - now()):
+            found = {peer: reply[0] for peer, call in calls.items() if call.done() and (reply := call.result())}
+            if all(call.done() for call in calls.values()):
+                break
+            if found:
+                ends = min(ends, now() + STRAGGLERS_S)
+        holders = sorted(found, key=lambda peer: -found[peer].fitness * self._ctx.sign)
+        return Found(found[holders[0]], holders) if holders else None
+
+    async def _here(self, id: bytes) -> list[Record]:
+        best = self.best_record
+        if best is not None and best.id == id and self._shelf.lacks((best.fitness * self._ctx.sign, id)):
+            return [best]
+        return await self._shelf.get([id])
+
+    async def _on_describe(self, request: Describe, sender: int) -> list[Summary]:
+        return [_summary(record) for record in await self._here(request.id)]
+
+    def _on_who_holds(self, question: WhoHolds, sender: int) -> Sightings:
+        me = peerset.pack(1 << self._ctx.me)
+        holds = self._shelf.score(question.id) is not None or (self.best_record and self.best_record.id == question.id)
+        caught_up = self._repair.is_caught_up(segment_of(question.id, self._ctx.run.peers))
+        return Sightings(me if holds else b"", me if caught_up else b"")
+
+    async def _fetch_again(self, id: bytes) -> None:
+        """Neighbours believe that this peer still has the entry, so they would not offer it before their audit."""
+        for _ in range(30):
+            found = await self.find_nearby(id)
+            if found and (record := await self.fetch(id, found.holders)) and await self._shelf.put([record]):
+                return
+            await asyncio.sleep(REFETCH_S)
+
+
+def _summary(record: Record) -> Summary:
+    body = record.open()
+    return Summary(record.fitness, body.structure, body.metrics, body.parents)

@@ -1,0 +1,210 @@
+"""Keeps every entry on the first live peers of its segment (P1).
+
+Every holder, a spare one too, offers each segment's digests to those peers: at once when they change or reboot, and
+a little later when its own entries have changed. The receiver pulls what it lacks, best first. Pulling paces the
+transfer and lets two suppliers share it, and a peer that returns fetches only what is new.
+
+Spare copies stay, as a cache for the next outage, until space is needed. One is then dropped only if enough peers
+*nearer to the key* have just confirmed theirs, so two peers never drop a copy on each other's word.
+"""
+
+import asyncio
+import itertools
+from dataclasses import dataclass
+
+from evoring.model.record import Record
+from evoring.peer.archive.shelf import BUCKETS, Rank, Segment, Shelf, bucket_of
+from evoring.peer.archive.writes import Writer
+from evoring.peer.context import Context
+from evoring.peer.quorum.register import Register
+from evoring.peer.ring.rpc import Request, transfer_timeout_s
+from evoring.peer.waiting import Bell, now
+
+LOOK_EVERY_S = 2.0
+RETRY_S = 0.5
+NEW_ENTRIES_S = 10.0
+AUDIT_S = 300.0
+SHUN_S = 20.0
+PULL_BYTES = 2_000_000
+PULL_ENTRIES = 64
+PULL_TURN_S = 4.0
+
+
+class Offer(Request[int], frozen=True):
+    """Answered with how many of the sender's entries the receiver still lacks, or CANNOT_STORE."""
+
+    traffic = "repair"
+    segment: int
+    digests: list[int]
+
+
+class ListSegment(Request[list[Rank]], frozen=True):
+    traffic = "repair"
+    segment: int
+    buckets: list[int]
+
+
+class Pull(Request[list[Record]], frozen=True):
+    """Answered with those that the sender has, as far as PULL_BYTES allows."""
+
+    traffic = "repair"
+    ids: list[bytes]
+
+
+CANNOT_STORE = -1
+
+
+@dataclass(frozen=True)
+class Confirmation:
+    boot: int
+    digests: list[int]
+    best: Rank
+    time: float
+
+
+class Repair:
+    def __init__(self, ctx: Context, shelf: Shelf, register: Register, writer: Writer) -> None:
+        self._ctx = ctx
+        self._shelf = shelf
+        self._register = register
+        self._writer = writer
+        self._confirmed: dict[tuple[int, int], Confirmation] = {}  # by segment and peer
+        self._offering: set[tuple[int, int]] = set()
+        self._shunned: dict[int, float] = {}  # peers that cannot store, and until when
+        self._pulling: set[bytes] = set()
+        self._behind: dict[int, bool] = {}
+        self._offers_due = now() + 2 * LOOK_EVERY_S
+        self._bell = Bell()
+        ctx.members.listeners.append(lambda peer: self._bell.ring())
+        ctx.rpc.serve(Offer, self._on_offer)
+        ctx.rpc.serve(ListSegment, self._on_list)
+        ctx.rpc.serve(Pull, self._on_pull)
+
+    def missing_copies(self) -> int:
+        missing = 0
+        for index, segment in self._shelf.segments.items():
+            others = [peer for peer in self._targets(index) if peer != self._ctx.me]
+            unconfirmed = any(not self._confirmation(index, peer) for peer in others)
+            if unconfirmed or len(others) + 1 < self._register.copies:
+                missing += len(segment.entries)
+        return missing
+
+    def is_caught_up(self, index: int) -> bool:
+        """Whether this boot has had time to be offered the segment, and lacks nothing that it was offered."""
+        return self._register.voting and now() >= self._offers_due and not self._behind.get(index)
+
+    async def run(self) -> None:
+        self._ctx.spawn(self._make_room())
+        while True:
+            wanted = {(index, peer): None for index in self._shelf.segments for peer in self._targets(index)}
+            self._confirmed = {key: value for key, value in self._confirmed.items() if key in wanted}
+            for index, peer in wanted:
+                if peer != self._ctx.me and (index, peer) not in self._offering and self._is_due(index, peer):
+                    self._offering.add((index, peer))
+                    self._ctx.spawn(self._keep_supplied(index, peer))
+            if self._register.copies == 1 and self._shelf.ranking:
+                await self._offer_best(self._shelf.ranking[-1])
+            if await self._bell.wait(LOOK_EVERY_S):
+                await asyncio.sleep(0.02)  # changes come in bursts
+
+    async def hand_over(self) -> None:
+        """Before this process leaves for good: see that the others have all that it holds."""
+        pairs = [(index, peer) for index in self._shelf.segments for peer in self._targets(index)]
+        await asyncio.gather(*(self._ctx.spawn(self._supply(*pair)) for pair in pairs if pair[1] != self._ctx.me))
+
+    def _targets(self, index: int) -> list[int]:
+        able = (peer for peer in self._ctx.members.holders(index) if self._shunned.get(peer, 0.0) <= now())
+        return list(itertools.islice(able, self._register.copies))
+
+    def _confirmation(self, index: int, peer: int) -> Confirmation | None:
+        confirmed = self._confirmed.get((index, peer))
+        return confirmed if confirmed and confirmed.boot == self._ctx.members.boot_of(peer) else None
+
+    def _is_due(self, index: int, peer: int) -> bool:
+        confirmed = self._confirmation(index, peer)
+        if confirmed is None:
+            return True
+        changed = confirmed.digests != self._shelf.segments[index].digests
+        return now() - confirmed.time >= (NEW_ENTRIES_S if changed else AUDIT_S)
+
+    async def _keep_supplied(self, index: int, peer: int) -> None:
+        is_new_holder = self._confirmation(index, peer) is None
+        if await self._supply(index, peer):
+            if is_new_holder and (segment := self._shelf.segments.get(index)):
+                self._ctx.log("supplied", segment=index, holder=peer, entries=len(segment.entries))
+            confirmations = [c for other in self._targets(index) if (c := self._confirmation(index, other))]
+            if len(confirmations) + 1 >= self._register.copies:
+                await self._offer_best(min((each.best for each in confirmations), default=None))
+        else:
+            await asyncio.sleep(RETRY_S)
+            self._bell.ring()
+        self._offering.discard((index, peer))
+
+    async def _supply(self, index: int, peer: int) -> bool:
+        """Whether the peer now has all that was in the segment at the call."""
+        if (segment := self._shelf.segments.get(index)) is None:
+            return False
+        confirmation = Confirmation(self._ctx.members.boot_of(peer), list(segment.digests), max(segment.ranks()), now())
+        lacking = await self._ctx.rpc.call(peer, Offer(index, confirmation.digests), PULL_TURN_S / 2, tries=4)
+        if lacking == 0:
+            self._confirmed[index, peer] = confirmation
+        elif lacking in (CANNOT_STORE, None) and self._ctx.members.is_alive(peer):
+            self._shunned[peer] = now() + SHUN_S
+        return lacking == 0
+
+    async def _offer_best(self, rank: Rank | None) -> None:
+        best = self._register.facts.best
+        if rank is not None and (best is None or rank > (best.score, best.id)):
+            for record in await self._shelf.get([rank[1]]):
+                if record.fitness * self._ctx.sign == rank[0]:
+                    self._writer.offer(record)
+
+    async def _make_room(self) -> None:
+        members = self._ctx.members
+        while True:
+            await asyncio.sleep(NEW_ENTRIES_S)
+            for index in list(self._shelf.segments):
+                if self._shelf.size_bytes <= 2 * self._ctx.run.archive.disk_mb * 1e6:
+                    break
+                targets = self._targets(index)
+                farthest = max(((members.positions[peer] - index) % members.size for peer in targets), default=0)
+                is_spare = farthest < (members.positions[self._ctx.me] - index) % members.size
+                if is_spare and len(targets) == self._register.copies and index in self._shelf.segments:
+                    ranks = self._shelf.segments[index].ranks()
+                    if all(await asyncio.gather(*(self._ctx.spawn(self._supply(index, peer)) for peer in targets))):
+                        await self._shelf.drop(ranks)
+
+    async def _on_offer(self, offer: Offer, sender: int) -> int | None:
+        mine = self._shelf.segments.get(offer.segment) or Segment()
+        buckets = [bucket for bucket in range(BUCKETS) if mine.digests[bucket] != offer.digests[bucket]]
+        self._behind[offer.segment] = bool(buckets)
+        if not buckets:
+            return 0
+        listed = await self._ctx.rpc.call(sender, ListSegment(offer.segment, buckets), PULL_TURN_S)
+        if listed is None:
+            return None
+        lacking = sorted(filter(self._shelf.lacks, listed), reverse=True)
+        turn_ends = now() + PULL_TURN_S
+        while lacking and now() < turn_ends:
+            ids = list(itertools.islice((id for _, id in lacking if id not in self._pulling), PULL_ENTRIES))
+            if ids:
+                self._pulling.update(ids)
+                records = await self._ctx.rpc.call(sender, Pull(ids), transfer_timeout_s(PULL_BYTES))
+                stored = not records or await self._shelf.put(records)
+                self._pulling.difference_update(ids)
+                if not stored:
+                    return CANNOT_STORE
+                if not records:
+                    break
+            else:
+                await asyncio.sleep(0.05)  # another supplier is sending the rest
+            lacking = list(filter(self._shelf.lacks, lacking))
+        self._behind[offer.segment] = bool(lacking)
+        return len(lacking)
+
+    def _on_list(self, request: ListSegment, sender: int) -> list[Rank]:
+        segment = self._shelf.segments.get(request.segment) or Segment()
+        return [rank for rank in segment.ranks() if bucket_of(rank[1]) in request.buckets]
+
+    async def _on_pull(self, request: Pull, sender: int) -> list[Record]:
+        return await self._shelf.get(self._shelf.first_that_fit(request.ids, PULL_BYTES))

@@ -1,0 +1,195 @@
+"""Assembles the parts of one boot, and takes them through a start and a shutdown."""
+
+import asyncio
+import itertools
+from collections.abc import Sequence
+
+from evoring.model.record import Record
+from evoring.model.search import Run
+from evoring.peer.archive.bar import Bar
+from evoring.peer.archive.champion import keep_the_best
+from evoring.peer.archive.listing import Listing
+from evoring.peer.archive.lookup import Lookup
+from evoring.peer.archive.repair import Repair
+from evoring.peer.archive.shelf import Shelf
+from evoring.peer.archive.writes import Writer
+from evoring.peer.context import Context
+from evoring.peer.copies.holder import Holder
+from evoring.peer.copies.restart import Restart
+from evoring.peer.copies.sender import Sender
+from evoring.peer.copies.survey import Surveyor
+from evoring.peer.copies.vault import Vault
+from evoring.peer.evolve.breeder import Breeder
+from evoring.peer.evolve.claims import Claims
+from evoring.peer.evolve.migration import Migration
+from evoring.peer.evolve.state import State
+from evoring.peer.finish.ending import Ending
+from evoring.peer.finish.ledger import OUTCOMES, Ledger, Row
+from evoring.peer.finish.token import TokenRing
+from evoring.peer.ports import Ports
+from evoring.peer.quorum.catchup import CatchUp
+from evoring.peer.quorum.decisions import Decisions
+from evoring.peer.quorum.facts import Facts, Start
+from evoring.peer.quorum.poll import Poller
+from evoring.peer.quorum.register import Register
+from evoring.peer.ring.detector import Detector
+from evoring.peer.ring.news import NewsDesk
+from evoring.peer.waiting import Bell, now, within
+
+JOIN_S = 1.0
+FACTS_S = 0.5
+SAMPLE_EVERY_S = 2.0
+SAMPLES_PER_SAVE = 10
+DRAIN_S = 1.0
+FLUSH_S = 3.0
+
+
+class Boot:
+    def __init__(self, run: Run, me: int, ports: Ports, seeds: Sequence[str]) -> None:
+        ctx = self.ctx = Context(run, me, ports)
+        self.news = NewsDesk(ctx)
+        self.detector = Detector(ctx, self.news, seeds)
+
+        poller = Poller(ctx)
+        self.register = Register(ctx, poller, self.news)
+        self.catch_up = CatchUp(ctx, self.register, self.detector)
+        self.decisions = Decisions(ctx, self.register, self.detector)
+
+        self.shelf = Shelf(ctx)
+        self.bar = Bar(run)
+        self.shelf.on_added = self.bar.observe
+        self.writer = Writer(ctx, self.shelf, self.register)
+        self.repair = Repair(ctx, self.shelf, self.register, self.writer)
+        self.lookup = Lookup(ctx, self.shelf, self.register, poller, self.repair)
+        self.listing = Listing(ctx, self.shelf, self.register, poller)
+
+        self.ledger = Ledger(ctx, self.bar)
+        self.ledger.own_row = self._own_row
+        self.token = TokenRing(ctx, self.ledger, self.register)
+
+        self.state = State(ctx)
+        self.vault = Vault(ctx)
+        self.sender = Sender(ctx, self.vault, self.state.snapshot)
+        self.holder = Holder(ctx, self.vault, self.sender)
+        surveyor = Surveyor(ctx, self.vault, poller, self.ledger.heard_of)
+        self.restart = Restart(ctx, self.vault, surveyor, self.detector, self.state, self.sender)
+
+        self.claims = Claims(ctx, self.shelf, self.ledger.settled_claims)
+        self.ledger.listeners.append(self.claims.settle)
+        self.migration = Migration(ctx, self.state, self.bar, self.shelf, self.writer, self.register)
+        self.breeder = Breeder(ctx, ports.evaluator, self.state, self.sender, self.migration)
+        self.ending = Ending(ctx, self.register, self.ledger, self.state, self.breeder, self.sender)
+        self.migration.on_delivered = self.ending.look
+        self.token.on_pulse = lambda: ctx.spawn(self.ending.on_pulse())
+
+        self.serving = False
+        self.evolving = False
+        self._began = (now(), int(ctx.wall_clock()))
+        self._ticks = itertools.count()
+        self._facts_changed = Bell()
+        self.register.listeners.append(self._facts_changed.ring)
+
+    async def start(self, finished: asyncio.Event, salvaged: list[Record], disk_was_damaged: bool) -> None:
+        """Nothing is answered before the disk has been read, so an answer of "I hold nothing" is true."""
+        ctx = self.ctx
+        await ctx.store.open()
+        await self.detector.load()
+        ctx.log("boot", life=ctx.life, boot=ctx.members.mine.boot)
+        for part in (self.register, self.shelf, self.vault, self.ledger):
+            await part.load()
+        if ctx.store.damaged.is_set():
+            return
+        ctx.rpc.open(self.detector.hung_up)
+        self.serving = True
+        for work in (self.detector.run(), self.news.run(), self.catch_up.run(), self.ending.await_finish(finished)):
+            ctx.spawn(work)
+        ctx.spawn(self._start_search(salvaged, disk_was_damaged))
+        await within(JOIN_S, self.detector.joined.wait())
+        for work in (self.claims.run(), self.repair.run(), self.holder.run(), self.token.run(), self.shelf.scrub()):
+            ctx.spawn(work)
+        ctx.spawn(keep_the_best(ctx, self.register, self.lookup, self.shelf))
+
+    async def wind_down(self) -> None:
+        """Save everything, here and on the holders. An evaluation that takes long is left to the next boot."""
+        if self.evolving:
+            await within(DRAIN_S, self._drain())
+            await within(FLUSH_S, self.sender.flush())
+        if self.serving:
+            await within(DRAIN_S, self._save_the_rest())
+
+    async def _drain(self) -> None:
+        self.breeder.pause()
+        while self.breeder.is_evaluating or self.state.outbox:
+            await asyncio.sleep(0.05)
+
+    async def _save_the_rest(self) -> None:
+        await asyncio.gather(self.register.sync(), self.ledger.save(), self.claims.save(), self.news.save())
+
+    async def _start_search(self, salvaged: list[Record], disk_was_damaged: bool) -> None:
+        ctx, reporter = self.ctx, self.restart.reporter
+        if self.vault.of(ctx.me):
+            self.register.learn(Facts(start=Start.RUNNING))
+        while self.register.facts.start < Start.RUNNING or (self.catch_up.saw_waiting and not reporter.saw_waiting):
+            if self.catch_up.saw_waiting and not reporter.saw_waiting:
+                reporter.saw_waiting = True
+                reporter.report()
+            else:
+                await self._facts_changed.wait(0.25)
+        ctx.log("started")
+        self.ledger.set_running(not self.register.facts.finished)
+        if not reporter.saw_waiting:
+            await self.restart.restore(salvaged, disk_was_damaged)
+            ctx.spawn(self.restart.keep_asking())
+            await within(FACTS_S, self.catch_up.done.wait())  # an old disk may not know that this peer is done
+        self.evolving = self.migration.takes_migrants = True
+        if reporter.latest and reporter.latest.outcome == "lost":
+            ctx.spawn(self.migration.refill())
+        for work in (self.sender.run(), self.migration.run(), self.breeder.run(), self._keep_books()):
+            ctx.spawn(work)
+        await self.ending.report_done()
+        self.migration.takes_migrants = False
+
+    async def _keep_books(self) -> None:
+        reporter = self.restart.reporter
+        for turn in itertools.count(1):
+            await asyncio.sleep(SAMPLE_EVERY_S)
+            if reporter.saw_waiting and self.ledger.elapsed_s > 1.1 * (now() - self._began[0]) + 5:
+                # The run is older than this boot: the peers that said it was waiting had all lost their disks.
+                reporter.saw_waiting = False
+                reporter.report()
+            if not self.register.facts.finished:
+                self.ledger.record_sample(self.evaluations, self.token.best_score)
+            if turn % SAMPLES_PER_SAVE == 0 or (turn < SAMPLES_PER_SAVE and turn % 2 == 0):
+                self.ctx.spawn(self.ledger.save(patience_s=SAMPLE_EVERY_S))
+
+    @property
+    def evaluations(self) -> int:
+        """Ring-wide, as far as this peer has heard."""
+        own = self.ledger.rows.get(self.ctx.me)
+        return self.ledger.others_evaluations + (
+            own.evaluations if own and not self.evolving else self.state.evaluations
+        )
+
+    def _own_row(self) -> Row | None:
+        ctx, report = self.ctx, self.restart.reporter.latest
+        if report is None or not self.evolving:
+            return None
+        saved = self.sender.committed.manifest if self.sender.committed else None
+        home = self.shelf.segments.get(ctx.members.positions[ctx.me])
+        share_bytes = home.size_bytes * self.register.copies if home else 0
+        return Row(
+            peer=ctx.me,
+            boot=ctx.members.mine.boot,
+            tick=next(self._ticks),
+            life=ctx.life,
+            step=saved.version.step if saved else 0,
+            time=int(saved.head.stamp.time) if saved else self._began[1],
+            evaluations=self.state.evaluations,
+            failures=self.state.failures,
+            settled_claims=self.sender.settled_claims,
+            fill_percent=int(share_bytes / (ctx.run.archive.disk_mb * 1e4)),
+            missing_copies=self.repair.missing_copies(),
+            disk_fails=ctx.store.trouble is not None,
+            outcome=OUTCOMES.index(report.outcome),
+            started=self._began[1],
+        )

@@ -1,0 +1,32 @@
+"""What every part of one boot shares."""
+
+import asyncio
+from collections.abc import Callable, Coroutine
+from typing import Any, TypeVar
+
+from evoring.model.search import Run
+from evoring.peer.ports import Ports
+from evoring.peer.ring.members import Members
+from evoring.peer.ring.rpc import Rpc
+from evoring.peer.storage.store import Store
+
+T = TypeVar("T")
+
+
+class Context:
+    def __init__(self, run: Run, me: int, ports: Ports) -> None:
+        self.run = run
+        self.me = me
+        self.sign = run.problem.sign
+        self.rng = ports.rng
+        self.log = ports.log
+        self.wall_clock: Callable[[], float] = ports.wall_clock
+        self.life = ports.rng.getrandbits(48)  # names this boot for good; its boot id may be renumbered
+        self.tasks = asyncio.TaskGroup()
+        self.store = Store(ports.disk, ports.log)
+        self.members = Members(run.peers, me, ports.network.address, ports.network.host, ports.rng)
+        self.rpc = Rpc(ports.network, self.members, self.spawn, ports.rng)
+
+    def spawn(self, work: Coroutine[Any, Any, T]) -> asyncio.Task[T]:
+        """Every task belongs to the boot: it ends with it, and a bug in it stops the peer."""
+        return self.tasks.create_task(work)

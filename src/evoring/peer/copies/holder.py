@@ -1,0 +1,156 @@
+"""Holds copies of other peers' island state (P2).
+
+While a peer is down, its holders keep three copies alive among themselves. When it is up, a holder shows it every
+version that is not from its present life and keeps that version until the peer has absorbed it, so a fork is never
+lost unseen. After that a former stand-in keeps its copy as a cache for the next outage.
+"""
+
+import asyncio
+import functools
+import itertools
+from collections.abc import Awaitable
+
+from evoring.model.record import Record
+from evoring.peer.context import Context
+from evoring.peer.copies.manifest import Life, Manifest
+from evoring.peer.copies.sender import COPIES, SHUN_S, Sender
+from evoring.peer.copies.transfer import (
+    PULL_BYTES,
+    Delta,
+    GetManifest,
+    GetRecords,
+    Holding,
+    Stored,
+    Whole,
+    pull_records,
+)
+from evoring.peer.copies.vault import Vault
+from evoring.peer.ring.rpc import transfer_timeout_s
+from evoring.peer.waiting import Bell, now
+
+LOOK_EVERY_S = 2.0
+STALE_S = 5.0
+CACHED_OWNERS = 5
+SYNC_PATIENCE_S = 0.3
+
+
+class Holder:
+    def __init__(self, ctx: Context, vault: Vault, sender: Sender) -> None:
+        self._ctx = ctx
+        self._vault = vault
+        self._sender = sender
+        self._changing: set[int] = set()  # owners
+        self._tending: set[int] = set()
+        self._updated: dict[int, float] = {}  # when each owner's copy last changed
+        self._absorbed: dict[tuple[int, Life], int] = {}  # by which boot of the owner
+        self._passed_on: dict[int, set[tuple[int, int, Life]]] = {}  # for each owner: holder, its boot, version
+        self._shunned: dict[int, float] = {}
+        self._bell = Bell()
+        ctx.members.listeners.append(lambda peer: self._bell.ring())
+        ctx.rpc.serve(Delta, self._on_delta)
+        ctx.rpc.serve(Whole, lambda request, sender: self._store(request.owner, request.manifest, [], sender))
+        ctx.rpc.serve(GetManifest, self._on_get_manifest)
+        ctx.rpc.serve(GetRecords, self._on_get_records)
+
+    async def run(self) -> None:
+        while True:
+            if await self._bell.wait(LOOK_EVERY_S):
+                await asyncio.sleep(0.1)  # changes come in bursts
+            for owner, manifests in self._vault.manifests.items():
+                is_live_copy = len(manifests) == 1 and now() - self._updated.get(owner, -STALE_S) < STALE_S
+                if owner != self._ctx.me and owner not in self._tending and not is_live_copy:
+                    self._tending.add(owner)
+                    self._ctx.spawn(self._tend(owner))
+
+    async def _tend(self, owner: int) -> None:
+        if self._ctx.members.is_alive(owner):
+            self._passed_on.pop(owner, None)
+            await self._show(owner)
+        else:
+            await self._pass_on(owner)
+        self._tending.discard(owner)
+
+    async def _pass_on(self, owner: int) -> None:
+        members = self._ctx.members
+        able = (peer for peer in members.successors(owner) if self._shunned.get(peer, 0.0) <= now())
+        passed = self._passed_on.setdefault(owner, set())
+        for peer, manifest in itertools.product(itertools.islice(able, COPIES), self._vault.of(owner)):
+            mark = (peer, members.boot_of(peer), manifest.version)
+            if peer != self._ctx.me and mark not in passed and (owner, manifest.version) not in self._absorbed:
+                stored = await self._ctx.rpc.call(peer, Whole(owner, manifest), transfer_timeout_s(PULL_BYTES))
+                if stored == Stored.YES:
+                    passed.add(mark)
+                elif stored == Stored.CANNOT:
+                    self._shunned[peer] = now() + SHUN_S
+
+    async def _show(self, owner: int) -> None:
+        boot = self._ctx.members.boot_of(owner)
+        for manifest in self._vault.of(owner):
+            key = (owner, manifest.version)
+            if self._absorbed.get(key) != boot and await self._ctx.rpc.call(owner, Holding(manifest.version), 2.0, 4):
+                self._absorbed[key] = boot
+        held = {(other, each.version) for other in self._vault.manifests for each in self._vault.of(other)}
+        self._absorbed = {key: by for key, by in self._absorbed.items() if key in held}
+        versions = sorted((each.version for each in self._vault.of(owner)), key=lambda version: version.boot)
+        spent = [version for version in versions if self._absorbed.get((owner, version)) == boot]
+        if not self._is_least_useful_cache(owner):
+            spent = [version for version in spent if version != versions[-1]]
+        if spent and owner not in self._changing:
+            self._changing.add(owner)
+            await self._vault.discard(owner, spent)
+            self._changing.discard(owner)
+
+    def _is_least_useful_cache(self, owner: int) -> bool:
+        members = self._ctx.members
+        if len(self._vault.manifests) <= 1 + COPIES + CACHED_OWNERS:
+            return False
+        here = members.positions[self._ctx.me]
+        return owner == max(
+            (other for other in self._vault.manifests if members.is_alive(other)),
+            key=lambda other: (here - members.positions[other]) % members.size,
+        )
+
+    def _on_delta(self, delta: Delta, owner: int) -> Stored | Awaitable[Stored]:
+        version = delta.head.stamp.lineage.current
+        base = self._vault.manifests.get(owner, {}).get(version.life)
+        if base is not None and base.version.step >= version.step:
+            return Stored.YES
+        if base is None or base.version.step != delta.base:
+            return Stored.SEND_WHOLE
+        slots = list(base.slots)
+        for slot, ref in delta.slots.items():
+            slots[slot] = ref
+        return self._store(owner, Manifest(delta.head, slots), delta.records, owner)
+
+    async def _store(self, owner: int, manifest: Manifest, records: list[Record], source: int) -> Stored:
+        if owner in self._changing or owner == self._ctx.me:
+            return Stored.NOT_YET
+        if any(held.covers(manifest.version) for held in self._vault.of(owner)):
+            return Stored.YES
+        self._changing.add(owner)
+        records = [record for record in records if record.is_intact()]
+        lacking = self._vault.lacking(owner, manifest.refs()).difference(record.ref for record in records)
+        stage = functools.partial(self._vault.stage, owner)
+        absent = await pull_records(self._ctx, source, owner, sorted(lacking), stage)
+        # Another holder's copy may be damaged and yet be the only one; the owner's is whole, or it has moved on.
+        complete = absent is not None and (not absent or (source != owner and not self._vault.of(owner)))
+        saved = complete and await self._vault.save(owner, manifest, records, SYNC_PATIENCE_S)
+        self._changing.discard(owner)
+        if saved:
+            self._updated[owner] = now()
+            return Stored.YES
+        return Stored.CANNOT if self._ctx.store.trouble else Stored.NOT_YET
+
+    def _on_get_manifest(self, request: GetManifest, sender: int) -> list[Manifest]:
+        return [manifest for manifest in self._vault.of(request.owner) if manifest.version.life == request.life]
+
+    async def _on_get_records(self, request: GetRecords, sender: int) -> list[Record] | None:
+        if request.owner != self._ctx.me:
+            return await self._vault.read(request.owner, request.refs, PULL_BYTES)
+        available = self._sender.records_for(sender)
+        records, room = [], PULL_BYTES
+        for ref in request.refs:
+            if room > 0 and ref in available:
+                records.append(available[ref])
+                room -= len(available[ref].body)
+        return records

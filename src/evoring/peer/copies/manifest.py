@@ -1,0 +1,96 @@
+"""One version of a peer's island state, and how versions relate.
+
+Each process of a peer is a *life*. A state descends from a line of lives, and from several lines if histories have
+forked and been merged. One version *covers* another if it holds all of its work; if neither covers the other, they
+are a fork. The lineage is a version vector, cut to the last few lives.
+"""
+
+import msgspec
+
+from evoring.model.record import Record
+from evoring.peer.ring.rpc import Message
+
+LIVES_KEPT = 16
+EMPTY_SLOT = b""
+
+
+class Life(Message, frozen=True):
+    life: int
+    boot: int  # orders the lives
+    step: int  # grows with every commit
+    evaluations: int  # made in this life
+
+
+class Lineage(Message, frozen=True):
+    current: Life
+    earlier: tuple[Life, ...] = ()  # oldest first
+    horizon: int = 0  # lives up to this boot are no longer listed
+    evaluations_before: int = 0  # theirs
+
+    @property
+    def evaluations(self) -> int:
+        return self.evaluations_before + sum(life.evaluations for life in (*self.earlier, self.current))
+
+    def includes(self, other: Life) -> bool:
+        for life in (self.current, *self.earlier):
+            if life.life == other.life:
+                return life.step >= other.step
+        return other.boot <= self.horizon
+
+    def absorb(self, other: "Lineage") -> "Lineage":
+        """Keep the current life, and descend from `other` too."""
+        horizon, before = max((self.horizon, self.evaluations_before), (other.horizon, other.evaluations_before))
+        by_step = sorted((*self.earlier, *other.earlier, other.current), key=lambda life: life.step)
+        latest = {life.life: life for life in by_step if life.life != self.current.life}
+        lives = sorted(latest.values(), key=lambda life: life.boot)
+        lives = [life for life in lives if life.boot > horizon or life is other.current]
+        for life in lives[:-LIVES_KEPT]:
+            horizon, before = max(horizon, life.boot), before + life.evaluations
+        return Lineage(self.current, tuple(lives[-LIVES_KEPT:]), horizon, before)
+
+
+class Waiting(Message, frozen=True):
+    """A child that has been bred but not evaluated."""
+
+    id: bytes
+    structure: bytes
+    parents: tuple[bytes, ...]  # refs
+    island: int
+
+
+class Stamp(Message, frozen=True):
+    lineage: Lineage
+    time: float  # wall clock, when this was the peer's current state
+    holders: tuple[int, ...]  # who it was being copied to
+
+
+class Head(Message, frozen=True):
+    stamp: Stamp
+    failures: int
+    outbox: tuple[bytes, ...]  # refs
+    waiting: tuple[Waiting, ...]
+
+
+class Manifest(Message, frozen=True):
+    head: Head
+    slots: list[bytes]  # each member's ref, island after island
+
+    @property
+    def version(self) -> Life:
+        return self.head.stamp.lineage.current
+
+    def covers(self, version: Life) -> bool:
+        return self.head.stamp.lineage.includes(version)
+
+    def refs(self) -> set[bytes]:
+        refs = {*self.slots, *self.head.outbox, *(ref for child in self.head.waiting for ref in child.parents)}
+        refs.discard(EMPTY_SLOT)
+        return refs
+
+
+class Snapshot(msgspec.Struct, frozen=True):
+    """A manifest with its candidates. Nothing in it changes."""
+
+    manifest: Manifest
+    records: dict[bytes, Record]  # by ref
+    settled_claims: int = 0  # every claim of this boot with a lower number has its result in here, or was refused

@@ -1,0 +1,139 @@
+"""Weighs what a restarted peer has found out, and words its report (P2).
+
+`resumed` is the only outcome that claims that nothing was lost, so it needs proof: the state came from an undamaged
+disk, and a majority, with one of the peers that it was being copied to, knows of nothing newer.
+"""
+
+import datetime
+from dataclasses import dataclass
+from typing import Literal
+
+import msgspec
+
+from evoring.model.views import Outcome, RestartReport
+from evoring.peer.context import Context
+from evoring.peer.copies.manifest import Stamp
+from evoring.peer.copies.survey import Copy, Heard, Surveyed, newer
+from evoring.peer.evolve.state import State
+from evoring.peer.ring import peerset
+
+COPY_LAG_S = 5.0
+
+
+class Evidence:
+    def __init__(self, ctx: Context) -> None:
+        self.on_disk: list[Stamp] = []
+        self.disk_was_damaged = False
+        self.disk_is_behind = False
+        self.copies: list[Copy] = []  # of earlier lives
+        self.heard: Heard | None = None
+        self._ctx = ctx
+        self._answered = 1 << ctx.me
+        self._holders = 0  # who has shown a copy, of whatever life
+
+    def add(self, surveyed: Surveyed) -> None:
+        life = self._ctx.life
+        answered = peerset.unpack(surveyed.answered)
+        self._answered |= answered
+        self._holders |= peerset.of({copy.holder for copy in surveyed.copies})
+        self.copies = [copy for copy in self.copies if not peerset.has(answered, copy.holder)]
+        self.copies += [copy for copy in surveyed.copies if copy.stamp.lineage.current.life != life]
+        if surveyed.heard and surveyed.heard.version.life != life:
+            self.heard = newer(self.heard, surveyed.heard)
+
+    def vouches_for(self, stamp: Stamp) -> bool:
+        """Whether enough peers have answered that a newer version would have shown."""
+        members = self._ctx.members
+        if self._answered == peerset.everyone(members.size):
+            return True
+        has_witness = not stamp.holders or bool(peerset.of(stamp.holders) & self._holders)
+        return self._answered.bit_count() >= members.majority and has_witness
+
+    def is_conclusive(self) -> bool:
+        """Whether waiting longer is unlikely to turn up anything newer."""
+        members = self._ctx.members
+        if self._answered == peerset.everyone(members.size):
+            return True
+        stamps = [*self.on_disk, *(copy.stamp for copy in self.copies)]
+        newest = max(stamps, key=lambda stamp: (stamp.lineage.current.boot, stamp.lineage.current.step), default=None)
+        if newest is None or not self.vouches_for(newest):
+            return False
+        if self.heard and not newest.lineage.includes(self.heard.version):
+            same_life = self.heard.version.life == newest.lineage.current.life
+            if not same_life or self.heard.time - newest.time > COPY_LAG_S:
+                return False
+        return all(peerset.has(self._answered, peer) or not members.is_alive(peer) for peer in newest.holders)
+
+
+@dataclass(frozen=True)
+class Absorbed:
+    stamp: Stamp
+    source: Literal["disk", "copy"]
+    holder: int
+
+
+class Reporter:
+    def __init__(self, ctx: Context, state: State, evidence: Evidence) -> None:
+        self.latest: RestartReport | None = None
+        self.saw_waiting = False
+        self._ctx = ctx
+        self._state = state
+        self._evidence = evidence
+        self._newest: Absorbed | None = None
+        self._forks = -1
+        self._unreadable = 0
+
+    def note_absorbed(self, stamp: Stamp, source: Literal["disk", "copy"], holder: int, unreadable: int) -> None:
+        self._forks += 1
+        self._unreadable += unreadable
+        known = self._newest.stamp if self._newest else None
+        if known is None or stamp.time > known.time or stamp.lineage.includes(known.lineage.current):
+            self._newest = Absorbed(stamp, source, holder)
+
+    def report(self) -> None:
+        """Log the report, if it says anything new."""
+        lineage, newest = self._state.lineage, self._newest
+        outcome, message = self._judge()
+        report = RestartReport(
+            outcome=outcome,
+            state_time=newest.stamp.time if newest else None,
+            evaluations=lineage.evaluations - lineage.current.evaluations,
+            message=message,
+            life=self._ctx.life,
+            lives={life.life: life.evaluations for life in lineage.earlier},
+            source=newest.source if newest else None,
+        )
+        if report != self.latest:
+            self.latest = report
+            self._ctx.log("restart", **msgspec.structs.asdict(report))
+
+    def _judge(self) -> tuple[Outcome, str]:
+        evidence, newest = self._evidence, self._newest
+        heard = evidence.heard
+        last_heard = f" The ring last heard from this peer at {_clock(heard.time)}." if heard else ""
+        if newest is None and self.saw_waiting:
+            return "new", "First start."
+        if newest is None:
+            return "lost", (
+                f"Warning: no copy of this peer's state was found, so it is lost (or the peer joined late).{last_heard}"
+                " Its islands are refilled from the archive."
+            )
+        when = _clock(newest.stamp.time)
+        merged = f" {self._forks} other version(s) of its history were merged in." if self._forks else ""
+        if newest.source == "copy":
+            disk = "damaged" if evidence.disk_was_damaged else "old" if evidence.on_disk else "empty"
+            origin = f"This peer's disk was {disk}. Its islands come from a copy on peer {newest.holder}"
+        elif evidence.disk_was_damaged:
+            origin = "This peer's disk was damaged. Its islands come from what could be read, and from copies"
+        elif evidence.disk_is_behind or (heard and not self._state.lineage.includes(heard.version)):
+            origin = "This peer's disk is old, and no newer copy was found. Its islands come from that disk"
+        elif not evidence.vouches_for(newest.stamp):
+            origin = "Too few peers answer to confirm that this peer's disk is current. Its islands come from that disk"
+        else:
+            return "resumed", f"Resumed from this peer's own disk, as of {when}.{merged}"
+        unreadable = f" {self._unreadable} candidate(s) could not be read." if self._unreadable else ""
+        return "recovered", f"Warning: {origin}, as of {when}. Any later work is lost.{last_heard}{unreadable}{merged}"
+
+
+def _clock(unix_s: float) -> str:
+    return datetime.datetime.fromtimestamp(unix_s, datetime.UTC).strftime("%Y-%m-%d %H:%M:%S UTC")

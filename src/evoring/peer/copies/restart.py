@@ -1,0 +1,165 @@
+"""Gets this peer's islands back at a start, and says truthfully how that went (P2).
+
+An old disk looks just like a good one, so every start asks the ring. The peer waits only seconds for silent holders
+and then carries on with the best that it has. It keeps asking, and whenever a version turns up that its state does
+not cover, it merges that fork and reports again.
+"""
+
+import asyncio
+import itertools
+from typing import Literal
+
+from evoring.model.record import Record
+from evoring.peer.context import Context
+from evoring.peer.copies.manifest import Life, Manifest, Snapshot, Stamp
+from evoring.peer.copies.report import Evidence, Reporter
+from evoring.peer.copies.sender import Sender
+from evoring.peer.copies.survey import Surveyor
+from evoring.peer.copies.transfer import GetManifest, Holding, pull_records
+from evoring.peer.copies.vault import Vault
+from evoring.peer.evolve.state import State
+from evoring.peer.ring.detector import Detector
+from evoring.peer.waiting import now, within
+
+PATIENCE_WITH_DISK_S = 3.0
+PATIENCE_WITHOUT_S = 8.0
+ASK_AGAIN_S = 0.3
+
+
+class Restart:
+    def __init__(
+        self, ctx: Context, vault: Vault, surveyor: Surveyor, detector: Detector, state: State, sender: Sender
+    ) -> None:
+        self.evidence = Evidence(ctx)
+        self.reporter = Reporter(ctx, state, self.evidence)
+        self._ctx = ctx
+        self._vault = vault
+        self._surveyor = surveyor
+        self._detector = detector
+        self._state = state
+        self._sender = sender
+        self._absorbing = asyncio.Lock()
+        ctx.rpc.serve(Holding, self._on_holding)
+
+    async def restore(self, salvaged: list[Record], disk_was_damaged: bool) -> None:
+        own = self._vault.of(self._ctx.me)
+        self.evidence.on_disk = [manifest.head.stamp for manifest in own]
+        self.evidence.disk_was_damaged = disk_was_damaged
+        on_disk = self._ctx.spawn(self._read_disk(own))
+        await within(PATIENCE_WITH_DISK_S if own else PATIENCE_WITHOUT_S, self._survey_until_sure())
+        for snapshot in await on_disk:
+            if not any(_is_ahead(copy.stamp, snapshot.manifest.version) for copy in self.evidence.copies):
+                await self._absorb_disk(snapshot, salvaged)
+        deadline = now() + PATIENCE_WITHOUT_S
+        while not await self._absorb_copies() and now() < deadline:
+            await asyncio.sleep(ASK_AGAIN_S)
+            await self._survey(by_myself=True)
+        for snapshot in await on_disk:
+            if not self._state.lineage.includes(snapshot.manifest.version):
+                await self._absorb_disk(snapshot, salvaged)
+        self._report()
+
+    async def keep_asking(self) -> None:
+        """Until the ring has settled whether anything newer exists."""
+        for attempt in itertools.count():
+            if self.evidence.is_conclusive():
+                return
+            await asyncio.sleep(min(1.0 + attempt, 30.0))
+            if len(self._ctx.members.alive()) > 1:
+                await self._survey(by_myself=attempt % 4 == 3)
+                async with self._absorbing:
+                    await self._absorb_copies()
+                    self._report()
+
+    def _report(self) -> None:
+        self.evidence.disk_is_behind = self._detector.disk_is_behind
+        self.reporter.report()
+
+    async def _survey_until_sure(self) -> None:
+        await self._detector.joined.wait()
+        for attempt in itertools.count():
+            await self._survey(by_myself=attempt % 4 == 3)
+            if self.evidence.is_conclusive():
+                return
+            await asyncio.sleep(ASK_AGAIN_S)
+
+    async def _survey(self, by_myself: bool) -> None:
+        if surveyed := await self._surveyor.survey(by_myself):
+            self.evidence.add(surveyed)
+
+    async def _read_disk(self, manifests: list[Manifest]) -> list[Snapshot]:
+        snapshots = []
+        for manifest in sorted(manifests, key=lambda manifest: -manifest.version.boot):
+            records = await self._vault.read(self._ctx.me, sorted(manifest.refs())) or []
+            snapshots.append(Snapshot(manifest, {record.ref: record for record in records}))
+        return snapshots
+
+    async def _absorb_disk(self, snapshot: Snapshot, salvaged: list[Record]) -> None:
+        if snapshot.manifest.refs() - snapshot.records.keys():
+            self.evidence.disk_was_damaged = True
+            await self._complete(snapshot, list(dict.fromkeys(copy.holder for copy in self.evidence.copies)))
+        self._absorb(snapshot, "disk", self._ctx.me)
+        self._state.take_salvaged(snapshot.manifest, salvaged)
+
+    async def _absorb_copies(self) -> bool:
+        """Newest first. Whether the state now covers every copy whose holder is still there."""
+        covered = True
+        for copy in sorted(self.evidence.copies, key=lambda copy: _age(copy.stamp.lineage.current), reverse=True):
+            version = copy.stamp.lineage.current
+            if not self._state.lineage.includes(version) and self._ctx.members.is_alive(copy.holder):
+                covered &= await self._absorb_copy(copy.holder, version)
+        return covered
+
+    async def _absorb_copy(self, holder: int, version: Life) -> bool:
+        me = self._ctx.me
+        manifests = await self._ctx.rpc.call(holder, GetManifest(me, version.life), 1.0, tries=2)
+        if not manifests:
+            return manifests is not None
+        (manifest,) = manifests
+        refs = manifest.refs()
+        on_disk = await self._vault.read(me, sorted(refs - self._vault.lacking(me, refs))) or []
+        snapshot = Snapshot(manifest, {record.ref: record for record in on_disk})
+        others = [copy.holder for copy in self.evidence.copies if self._ctx.members.is_alive(copy.holder)]
+        if holder not in await self._complete(snapshot, list(dict.fromkeys([holder, *others]))):
+            return False
+        self._absorb(snapshot, "copy", holder)
+        return True
+
+    async def _complete(self, snapshot: Snapshot, holders: list[int]) -> list[int]:
+        """Fetch the candidates that the snapshot lacks. Gives the holders that did not break off."""
+
+        async def keep(records: list[Record]) -> bool:
+            snapshot.records.update((record.ref, record) for record in records)
+            return True
+
+        refs, answered = snapshot.manifest.refs(), []
+        for holder in holders:
+            lacking = sorted(refs - snapshot.records.keys())
+            if await pull_records(self._ctx, holder, self._ctx.me, lacking, keep) is not None:
+                answered.append(holder)
+        return answered if refs - snapshot.records.keys() else holders
+
+    def _absorb(self, snapshot: Snapshot, source: Literal["disk", "copy"], holder: int) -> None:
+        self._state.absorb(snapshot)
+        unreadable = len(snapshot.manifest.refs() - snapshot.records.keys())
+        self.reporter.note_absorbed(snapshot.manifest.head.stamp, source, holder, unreadable)
+
+    async def _on_holding(self, request: Holding, sender: int) -> bool | None:
+        if self.reporter.latest is None:
+            return None
+        async with self._absorbing:
+            if not self._state.lineage.includes(request.version):
+                await self._absorb_copy(sender, request.version)
+                self._report()
+        saved = self._sender.committed
+        if saved is not None and saved.manifest.covers(request.version):
+            return True
+        return self._state.lineage.includes(request.version) and await self._sender.commit()
+
+
+def _is_ahead(stamp: Stamp, version: Life) -> bool:
+    return stamp.lineage.current != version and stamp.lineage.includes(version)
+
+
+def _age(version: Life) -> tuple[int, int]:
+    return version.boot, version.step

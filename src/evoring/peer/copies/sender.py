@@ -1,0 +1,135 @@
+"""Commits this peer's state to its own disk after each batch of results, and keeps copies on its successors (P2).
+
+A holder is sent what changed since the version that it last confirmed. Only committed versions are sent, so an intact
+disk is never behind a copy, unless the disk is too slow or too full to keep up.
+"""
+
+import asyncio
+import itertools
+from collections.abc import Callable
+
+from evoring.model.record import Record
+from evoring.peer.context import Context
+from evoring.peer.copies.manifest import Snapshot
+from evoring.peer.copies.transfer import Delta, Stored, Whole
+from evoring.peer.copies.vault import Vault
+from evoring.peer.ring.rpc import transfer_timeout_s
+from evoring.peer.waiting import Bell, now, resolve
+
+COPIES = 3
+DELTA_EVERY_S = 2.0
+COMMIT_WAIT_S = 0.5
+DELTA_BYTES = 8_000_000  # more than this is pulled in batches
+SHUN_S = 30.0
+LAGGING_S = 6.0
+
+
+class Sender:
+    def __init__(self, ctx: Context, vault: Vault, take_snapshot: Callable[[tuple[int, ...]], Snapshot]) -> None:
+        self.committed: Snapshot | None = None
+        self.settled_claims = 0  # as in the newest version that is safe on another peer
+        self._ctx = ctx
+        self._vault = vault
+        self._take_snapshot = take_snapshot
+        self._committed_at = float("-inf")
+        self._dirty = Bell()
+        self._commit_waiters: list[asyncio.Future[bool]] = []
+        self._confirmed: dict[int, tuple[Snapshot, float]] = {}
+        self._sending: dict[int, tuple[Snapshot, asyncio.Task[None]]] = {}
+        self._shunned: dict[int, float] = {}
+
+    def changed(self) -> None:
+        self._dirty.ring()
+
+    def commit(self) -> asyncio.Future[bool]:
+        """Ends when the state as it is now is synced here, or could not be."""
+        self._commit_waiters.append(asyncio.get_running_loop().create_future())
+        self._dirty.ring()
+        return self._commit_waiters[-1]
+
+    def fresh_copies(self) -> int:
+        return sum(now() - when < LAGGING_S for _, when in self._confirmed.values())
+
+    def records_for(self, holder: int) -> dict[bytes, Record]:
+        """The candidates of the version that this holder is being sent."""
+        snapshot = self._sending[holder][0] if holder in self._sending else self.committed
+        return snapshot.records if snapshot else {}
+
+    async def run(self) -> None:
+        self._ctx.spawn(self._commit_for_ever())
+        while True:
+            next_round = now() + DELTA_EVERY_S
+            await self._send_round()
+            await asyncio.sleep(next_round - now())
+
+    async def flush(self) -> None:
+        """Bring the disk and every holder up to the present."""
+        await self.commit()
+        for _ in range(2):  # the first round skips holders that are still busy with an older version
+            await self._send_round()
+            if self._sending:
+                await asyncio.wait([task for _, task in self._sending.values()])
+
+    async def _commit_for_ever(self) -> None:
+        me = self._ctx.me
+        while True:
+            await self._dirty.wait(3600)
+            waiters, self._commit_waiters = self._commit_waiters, []
+            snapshot, began = self._take_snapshot(tuple(self._holders())), now()
+            new = [snapshot.records[ref] for ref in sorted(self._vault.lacking(me, set(snapshot.records)))]
+            saved = await self._vault.save(me, snapshot.manifest, new)
+            if saved:
+                self.committed, self._committed_at = snapshot, began
+                if self._ctx.run.peers == 1:
+                    self.settled_claims = snapshot.settled_claims
+            for waiter in waiters:
+                resolve(waiter, saved)
+            if not saved:
+                await asyncio.sleep(COMMIT_WAIT_S)
+
+    def _holders(self) -> list[int]:
+        able = (peer for peer in self._ctx.members.successors(self._ctx.me) if self._shunned.get(peer, 0.0) <= now())
+        holders = list(itertools.islice(able, COPIES))
+        if holders and all(self._is_lagging(peer) for peer in holders):
+            holders += itertools.islice(able, 1)
+        return holders
+
+    def _is_lagging(self, peer: int) -> bool:
+        return peer in self._confirmed and now() - self._confirmed[peer][1] > LAGGING_S
+
+    async def _send_round(self) -> None:
+        # A state that has not changed is committed all the same, to show that it is still current.
+        if now() - self._committed_at > DELTA_EVERY_S / 2:
+            await asyncio.wait([self.commit()], timeout=COMMIT_WAIT_S)
+        holders = self._holders()
+        snapshot = self.committed
+        if snapshot is None or now() - self._committed_at > DELTA_EVERY_S:
+            snapshot = self._take_snapshot(tuple(holders))
+        self._confirmed = {peer: self._confirmed[peer] for peer in holders if peer in self._confirmed}
+        for peer in holders:
+            if peer not in self._sending:
+                self._sending[peer] = (snapshot, self._ctx.spawn(self._send(peer, snapshot)))
+
+    async def _send(self, holder: int, snapshot: Snapshot) -> None:
+        rpc, began = self._ctx.rpc, now()
+        stored: Stored | None = Stored.SEND_WHOLE
+        if holder in self._confirmed:
+            delta = _delta(self._confirmed[holder][0], snapshot)
+            if (size := sum(len(record.body) for record in delta.records)) <= DELTA_BYTES:
+                stored = await rpc.call(holder, delta, transfer_timeout_s(size) / 3, tries=1 if size else 3)
+        if stored == Stored.SEND_WHOLE:
+            size = sum(len(record.body) for record in snapshot.records.values())
+            stored = await rpc.call(holder, Whole(self._ctx.me, snapshot.manifest), transfer_timeout_s(size // 20))
+        if stored == Stored.YES:
+            self._confirmed[holder] = (snapshot, began)
+            self.settled_claims = max(self.settled_claims, snapshot.settled_claims)
+        elif stored == Stored.CANNOT:
+            self._shunned[holder] = now() + SHUN_S
+        del self._sending[holder]
+
+
+def _delta(base: Snapshot, snapshot: Snapshot) -> Delta:
+    pairs = enumerate(zip(base.manifest.slots, snapshot.manifest.slots, strict=True))
+    slots = {slot: ref for slot, (old, ref) in pairs if ref != old}
+    records = [snapshot.records[ref] for ref in sorted(snapshot.records.keys() - base.records.keys())]
+    return Delta(snapshot.manifest.head, base.manifest.version.step, slots, records)

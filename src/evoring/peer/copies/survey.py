@@ -1,0 +1,90 @@
+"""Asks the ring what it knows of one peer's state. A hub holds one poll for all the peers that are asking."""
+
+from collections.abc import Callable
+
+from evoring.peer.context import Context
+from evoring.peer.copies.manifest import Life, Stamp
+from evoring.peer.copies.vault import Vault
+from evoring.peer.quorum.poll import Poller, Question, Tally
+from evoring.peer.ring import peerset
+from evoring.peer.ring.hubs import Hub, ask_hub
+from evoring.peer.ring.rpc import Message, Request
+from evoring.peer.waiting import SharedRounds
+
+
+class Copy(Message, frozen=True):
+    owner: int
+    holder: int
+    stamp: Stamp
+
+
+class Heard(Message, frozen=True):
+    """The newest saved version that a peer has told the ledger of."""
+
+    version: Life
+    time: float
+
+
+class Findings(Message, frozen=True):
+    copies: list[Copy]
+    heard: dict[int, Heard]
+
+
+class FindCopies(Question[Findings], frozen=True):
+    owners: bytes
+
+    def combine(self, answers: list[Findings]) -> Findings:
+        heard: dict[int, Heard] = {}
+        for answer in answers:
+            for owner, news in answer.heard.items():
+                heard[owner] = newer(heard.get(owner), news)
+        return Findings(list(dict.fromkeys(copy for answer in answers for copy in answer.copies)), heard)
+
+
+class Surveyed(Message, frozen=True):
+    answered: bytes
+    copies: list[Copy]
+    heard: Heard | None
+
+
+class SurveyForMe(Request[Surveyed], frozen=True):
+    pass
+
+
+def newer(one: Heard | None, other: Heard) -> Heard:
+    return max(one or other, other, key=lambda heard: (heard.version.boot, heard.version.step))
+
+
+class Surveyor:
+    def __init__(self, ctx: Context, vault: Vault, poller: Poller, heard_of: Callable[[int], Heard | None]) -> None:
+        self._ctx = ctx
+        self._vault = vault
+        self._poller = poller
+        self._heard_of = heard_of
+        self._rounds = SharedRounds(ctx.spawn, self._poll, spacing_s=0.05 + ctx.run.peers / 3000)
+        ctx.rpc.serve(FindCopies, self._on_find)
+        ctx.rpc.serve(SurveyForMe, self._on_survey)
+
+    async def survey(self, by_myself: bool) -> Surveyed | None:
+        """`by_myself` is for a second try: the hub may not reach a holder that this peer does."""
+        if by_myself:
+            return await self._on_survey(SurveyForMe(), self._ctx.me)
+        return await ask_hub(self._ctx, Hub.COPIES, SurveyForMe(), 0.8 + self._ctx.run.peers / 600, timeout_s=5.0)
+
+    async def _on_survey(self, request: SurveyForMe, sender: int) -> Surveyed:
+        tally = await self._rounds.join(sender)
+        copies = [copy for copy in tally.answer.copies if copy.owner == sender]
+        return Surveyed(peerset.pack(tally.answered), copies, tally.answer.heard.get(sender))
+
+    async def _poll(self, owners: list[int]) -> Tally[Findings]:
+        return await self._poller.poll(FindCopies(peerset.pack(peerset.of(set(owners)))))
+
+    def _on_find(self, question: FindCopies, sender: int) -> Findings:
+        me, owners = self._ctx.me, peerset.unpack(question.owners)
+        held = [owner for owner in self._vault.manifests if peerset.has(owners, owner) and owner != me]
+        copies = [Copy(owner, me, manifest.head.stamp) for owner in held for manifest in self._vault.of(owner)]
+        # When hundreds ask at once, each is vouched for by its holders and a few others, to keep answers small.
+        known = peerset.ids(owners)
+        if len(known) > 8:
+            known = held + self._ctx.rng.sample(known, 4)
+        return Findings(copies, {owner: heard for owner in known if (heard := self._heard_of(owner))})

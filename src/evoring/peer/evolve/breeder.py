@@ -1,0 +1,211 @@
+"""The steady-state loop: pick parents, breed, claim, evaluate, insert, commit.
+
+More than a second of work is always under way, so the evaluator waits neither for a claim nor for the disk.
+"""
+
+import asyncio
+import itertools
+import math
+from collections.abc import Callable
+
+from evoring.model.record import Record
+from evoring.peer.context import Context
+from evoring.peer.copies.manifest import Waiting
+from evoring.peer.copies.sender import Sender
+from evoring.peer.evolve.claims import Claim, Verdict
+from evoring.peer.evolve.idset import IdSet
+from evoring.peer.evolve.migration import Migration
+from evoring.peer.evolve.state import Child, State
+from evoring.peer.ports import WITHDRAWN, Bred, Breed, Evaluate, Evaluated, Evaluator, Failed, Job, PeerStopped
+from evoring.peer.ring.placement import segment_of
+from evoring.peer.waiting import now, resolve
+
+AHEAD_S = 1.5
+AHEAD_JOBS = 4
+MAX_AHEAD_JOBS = 256
+LOW_S = 0.4
+CLAIM_S = 0.25
+CLAIM_PATIENCE_S = 5.0
+REPEATS_BEFORE_TRYING_BOTH = 100  # in a row: `breed` has converged, or `random` cannot fill the islands
+REPEATS_BEFORE_GIVING_UP = 2000
+FAILURES_AT_FIRST = 50  # in a row, with no success in this boot
+FAILURES_LATER = 500
+
+
+class Breeder:
+    def __init__(self, ctx: Context, evaluator: Evaluator, state: State, sender: Sender, migration: Migration) -> None:
+        self.allowance: Callable[[], float] = lambda: math.inf  # how many more evaluations may be begun
+        self.on_progress: Callable[[], None] = lambda: None
+        self.exhausted = False
+        self._ctx = ctx
+        self._evaluator = evaluator
+        self._state = state
+        self._sender = sender
+        self._migration = migration
+        self._tried = IdSet(512)  # spares the owners of popular structures
+        self._breeding: dict[int, tuple[int, tuple[Record, ...]]] = {}  # by job: island and parents
+        self._evaluating: dict[int, Child] = {}
+        self._submitted: dict[int, asyncio.Future[Record | Failed]] = {}
+        self._unsent: list[Job] = []
+        self._next_island = itertools.cycle(range(state.islands.count))
+        self._cost_s = 1.0
+        self._repeats = 0
+        self._failures = 0
+        self._last_failure: Failed | None = None
+        self._has_succeeded = False
+        self._paused = False
+
+    @property
+    def in_flight(self) -> bool:
+        return bool(self._state.children or self._breeding or self._submitted)
+
+    @property
+    def is_evaluating(self) -> bool:
+        return bool(self._evaluating or self._submitted)
+
+    async def run(self) -> None:
+        for record in self._state.salvaged:
+            self._migration.consider(record)
+        while True:
+            self.feed()
+            evaluations = self._state.evaluations
+            for output in await self._evaluator.outputs():
+                if output.job in self._breeding:
+                    self._on_bred(output)
+                elif not isinstance(output, Bred):
+                    self._on_evaluated(output)
+            if self._state.evaluations != evaluations:
+                self._sender.changed()
+            self.raise_if_failing(FAILURES_LATER if self._has_succeeded else FAILURES_AT_FIRST)
+            self.on_progress()
+
+    def submit(self, id: bytes, structure: bytes) -> asyncio.Future[Record | Failed]:
+        """Evaluate for a client, ahead of everything else. The result goes to the outbox whatever its rank."""
+        job = self._state.new_number()
+        self._submitted[job] = asyncio.get_running_loop().create_future()
+        self._evaluator.submit([Evaluate(job, id, structure, (), urgent=True)])
+        return self._submitted[job]
+
+    def withdraw(self) -> None:
+        """Give up the children that have not begun."""
+        self._send()
+        self._evaluator.withdraw()
+
+    def pause(self) -> None:
+        """Begin nothing more, but keep the waiting children for the next boot."""
+        self._paused = True
+        self.withdraw()
+
+    def raise_if_failing(self, limit: int) -> None:
+        if self._last_failure is not None and self._failures >= limit:
+            raise PeerStopped(
+                f"the last {self._failures} evaluations all failed, so this peer stops. The last error:\n"
+                f"{self._last_failure.traceback or self._last_failure.error}"
+            )
+
+    def feed(self) -> None:
+        state = self._state
+        while state.inherited:
+            self._ctx.spawn(self._claim(state.inherited.pop(0)))
+        ahead = min(AHEAD_JOBS + math.ceil(AHEAD_S / self._cost_s), MAX_AHEAD_JOBS, 8 + len(state.islands.slots) // 4)
+        room = min(ahead * self._evaluator.slots, 0 if self._paused else self.allowance())
+        while len(self._breeding) + len(state.children) < room:
+            island, job = next(self._next_island), state.new_number()
+            size = state.islands.size(island)
+            at_random = size < state.islands.population
+            if self._repeats > REPEATS_BEFORE_TRYING_BOTH and size:
+                at_random = self._ctx.rng.random() < 0.5
+            parents = () if at_random else state.islands.parents(island)
+            self._breeding[job] = (island, parents)
+            self._unsent.append(Breed(job, self._ctx.rng.getrandbits(63), parents))
+        self._send()
+
+    def _send(self) -> None:
+        if self._unsent:
+            jobs, self._unsent = self._unsent, []
+            self._evaluator.submit(jobs)
+
+    def _on_bred(self, output: Bred | Evaluated | Failed) -> None:
+        island, parents = self._breeding.pop(output.job)
+        if isinstance(output, Failed):
+            self._note_failure(None, output)
+        elif isinstance(output, Bred):
+            state, id = self._state, output.id
+            if id in state.children or id in state.islands or self._tried.touch(id):
+                self._note_repeat()
+            else:
+                waiting = Waiting(id, output.structure, tuple(parent.ref for parent in parents), island)
+                self._ctx.spawn(self._claim(state.add_child(waiting, parents)))
+
+    async def _claim(self, child: Child) -> None:
+        id = child.waiting.id
+        verdict = await self._ask_owner(Claim(id, self._ctx.members.mine.boot, child.number))
+        if self._paused:
+            return
+        if verdict == Verdict.GRANTED and len(self._evaluating) < self.allowance():
+            self._repeats = 0
+            self._evaluating[child.number] = child
+            self._unsent.append(Evaluate(child.number, id, child.waiting.structure, child.parents))
+        else:
+            del self._state.children[id]
+            if verdict == Verdict.KNOWN:
+                self._tried.add(id)
+            if verdict != Verdict.GRANTED:
+                self._note_repeat()
+            self.on_progress()
+        # Otherwise the job goes with the next batch, which saves a system call for each.
+        queued = len(self._evaluating) - len(self._unsent) - self._evaluator.slots
+        if queued * self._cost_s < LOW_S * self._evaluator.slots or queued <= self._evaluator.slots:
+            self.feed()
+
+    async def _ask_owner(self, claim: Claim) -> Verdict:
+        """A claim that nobody answers counts as granted: better a repeat than an idle evaluator."""
+        members, began = self._ctx.members, now()
+        while True:
+            for peer in list(itertools.islice(members.clockwise(segment_of(claim.id, members.size)), 3)):
+                verdict = await self._ctx.rpc.call(peer, claim, CLAIM_S)
+                if verdict is not None and verdict != Verdict.NOT_THE_OWNER:
+                    return verdict
+            is_idle = len(self._evaluating) < self._evaluator.slots
+            if now() - began > (2 * CLAIM_S if is_idle else CLAIM_PATIENCE_S):
+                return Verdict.GRANTED
+            await asyncio.sleep(CLAIM_S / 2)
+
+    def _on_evaluated(self, output: Evaluated | Failed) -> None:
+        state = self._state
+        if (client := self._submitted.pop(output.job, None)) is not None:
+            state.count_evaluation(failed=isinstance(output, Failed))
+            if isinstance(output, Evaluated):
+                self._migration.send(output.record, must_stay=True)
+            else:
+                self._ctx.log("evaluation_failed", id=None, error=output.error, traceback=output.traceback)
+            resolve(client, output.record if isinstance(output, Evaluated) else output)
+            return
+        if (child := self._evaluating.pop(output.job, None)) is None:
+            return  # a job from before the database was rebuilt
+        id = child.waiting.id
+        withdrawn = isinstance(output, Failed) and output.error == WITHDRAWN
+        if not (withdrawn and self._paused):
+            del state.children[id]
+        if withdrawn:
+            return
+        self._tried.add(id)
+        self._cost_s += (max(output.seconds, 1e-4) - self._cost_s) * (0.5 if output.seconds > self._cost_s else 0.2)
+        state.count_evaluation(failed=isinstance(output, Failed))
+        if isinstance(output, Failed):
+            self._note_failure(id, output)
+        else:
+            self._failures, self._has_succeeded = 0, True
+            state.islands.add(child.waiting.island, output.record)
+            self._migration.consider(output.record)
+            self._migration.now_and_then()
+
+    def _note_repeat(self) -> None:
+        self._repeats += 1
+        self.exhausted |= self._repeats > REPEATS_BEFORE_GIVING_UP
+
+    def _note_failure(self, id: bytes | None, failure: Failed) -> None:
+        if failure.error != WITHDRAWN:
+            self._failures += 1
+            self._last_failure = failure
+            self._ctx.log("evaluation_failed", id=id and id.hex(), error=failure.error, traceback=failure.traceback)

@@ -1,0 +1,77 @@
+"""A peer's islands: steady-state populations in which a better newcomer replaces the worst member.
+
+An id is on at most one of them, so a migrant that arrives twice is held once.
+"""
+
+import bisect
+from random import Random
+
+from evoring.model.record import Record
+from evoring.model.search import IslandSettings
+from evoring.peer.copies.manifest import EMPTY_SLOT
+
+
+class Islands:
+    def __init__(self, settings: IslandSettings, sign: float, rng: Random) -> None:
+        self.count = settings.count
+        self.population = settings.population
+        self.slots = [EMPTY_SLOT] * (settings.count * settings.population)  # refs, island after island
+        self.records: dict[bytes, Record] = {}  # by ref
+        self._tournament = settings.tournament
+        self._sign = sign
+        self._rng = rng
+        self._ids: set[bytes] = set()
+        self._rankings: list[list[tuple[float, int]]] = [[] for _ in range(settings.count)]  # score, slot; worst first
+
+    def __contains__(self, id: bytes) -> bool:
+        return id in self._ids
+
+    def size(self, island: int) -> int:
+        return len(self._rankings[island])
+
+    def members(self, island: int) -> list[Record]:
+        """Best first."""
+        return [self.records[self.slots[slot]] for _, slot in reversed(self._rankings[island])]
+
+    def add(self, island: int, record: Record) -> bool:
+        ranking, score = self._rankings[island], record.fitness * self._sign
+        if record.id in self._ids:
+            return False
+        if len(ranking) < self.population:
+            slot = island * self.population + len(ranking)
+        elif score >= ranking[0][0]:  # a tie enters, so that a population can drift across a plateau
+            _, slot = ranking.pop(0)
+            self._ids.remove(self.records.pop(self.slots[slot]).id)
+        else:
+            return False
+        self._ids.add(record.id)
+        self.slots[slot] = ref = record.ref
+        self.records[ref] = record
+        bisect.insort(ranking, (score, slot))
+        return True
+
+    def add_migrant(self, record: Record) -> bool:
+        first = self._rng.randrange(self.count)
+        return self.add(min(range(self.count), key=lambda i: (self.size(i), (i - first) % self.count)), record)
+
+    def parents(self, island: int) -> tuple[Record, Record]:
+        """Two tournament winners, the better first."""
+        ranking = self._rankings[island]
+        places = sorted((self._winner(island), self._winner(island)))
+        return self.records[self.slots[ranking[places[1]][1]]], self.records[self.slots[ranking[places[0]][1]]]
+
+    def exchange(self) -> None:
+        """Two islands swap a tournament winner each."""
+        settled = [island for island in range(self.count) if self._rankings[island]]
+        if len(settled) >= 2:
+            one, other = self._rng.sample(settled, 2)
+            score, slot = self._rankings[one].pop(self._winner(one))
+            other_score, other_slot = self._rankings[other].pop(self._winner(other))
+            self.slots[slot], self.slots[other_slot] = self.slots[other_slot], self.slots[slot]
+            bisect.insort(self._rankings[one], (other_score, slot))
+            bisect.insort(self._rankings[other], (score, other_slot))
+
+    def _winner(self, island: int) -> int:
+        # The largest of k uniform draws is one draw to the power 1/k.
+        size = len(self._rankings[island])
+        return min(size - 1, int(size * self._rng.random() ** (1 / self._tournament)))

@@ -1,0 +1,106 @@
+"""All of a peer's search that must survive a crash: islands, waiting children, the outbox and the counts.
+
+Random state is not part of it. Each boot draws a new stream, so no stream is replayed after a rollback.
+"""
+
+from dataclasses import dataclass
+
+import msgspec
+
+from evoring.model.record import Record
+from evoring.peer.context import Context
+from evoring.peer.copies.manifest import Head, Life, Lineage, Manifest, Snapshot, Stamp, Waiting
+from evoring.peer.evolve.islands import Islands
+
+OUTBOX_ENTRIES = 256
+
+
+@dataclass(slots=True)
+class Child:
+    number: int  # of its jobs and its claim; grows within a boot
+    parents: tuple[Record, ...]
+    waiting: Waiting
+
+
+class State:
+    def __init__(self, ctx: Context) -> None:
+        self.islands = Islands(ctx.run.islands, ctx.sign, ctx.rng)
+        self.children: dict[bytes, Child] = {}  # by id
+        self.inherited: list[Child] = []  # children of earlier lives that this one has not taken up yet
+        self.salvaged: list[Record] = []  # results of the last life that have not met the bar yet
+        self.outbox: dict[bytes, Record] = {}  # by id
+        self.failures = 0
+        self.evaluations = 0
+        self._ctx = ctx
+        self._lineage = Lineage(Life(ctx.life, 0, 0, 0))
+        self._step = 0
+        self._made = 0
+        self._next_number = ctx.rng.getrandbits(15) << 16  # an evaluator may outlive a boot, and finish its jobs
+
+    @property
+    def lineage(self) -> Lineage:
+        current = Life(self._ctx.life, self._ctx.members.mine.boot, self._step, self._made)
+        return msgspec.structs.replace(self._lineage, current=current)
+
+    def new_number(self) -> int:
+        self._next_number += 1
+        return self._next_number
+
+    def add_child(self, waiting: Waiting, parents: tuple[Record, ...]) -> Child:
+        child = self.children[waiting.id] = Child(self.new_number(), parents, waiting)
+        return child
+
+    def count_evaluation(self, failed: bool) -> None:
+        self._made += 1
+        self.evaluations += 1
+        self.failures += failed
+
+    def post(self, record: Record, must_stay: bool = False) -> None:
+        """A peer that is cut off raises its own bar: a full outbox keeps the best."""
+        self.outbox[record.id] = record
+        if len(self.outbox) > OUTBOX_ENTRIES and not must_stay:
+            del self.outbox[min(self.outbox.values(), key=lambda each: each.fitness * self._ctx.sign).id]
+
+    def snapshot(self, holders: tuple[int, ...]) -> Snapshot:
+        self._step += 1
+        records = self.islands.records.copy()
+        outbox = {record.ref: record for record in self.outbox.values()}
+        records.update(outbox)
+        for child in self.children.values():
+            records.update(zip(child.waiting.parents, child.parents, strict=True))
+        stamp = Stamp(self.lineage, self._ctx.wall_clock(), holders)
+        head = Head(stamp, self.failures, tuple(outbox), tuple(child.waiting for child in self.children.values()))
+        settled = next((child.number for child in self.children.values()), self._next_number + 1)
+        return Snapshot(Manifest(head, list(self.islands.slots)), records, settled)
+
+    def absorb(self, snapshot: Snapshot) -> None:
+        """Take in a version of this peer's state: the one that it resumes from, or a fork."""
+        head, records = snapshot.manifest.head, snapshot.records
+        self._descend_from(head.stamp.lineage)
+        self.failures = max(self.failures, head.failures)
+        for slot, ref in enumerate(snapshot.manifest.slots):
+            if ref in records:
+                self.islands.add(slot // self.islands.population, records[ref])
+        for ref in head.outbox:
+            if ref in records:
+                self.post(records[ref], must_stay=True)
+        for waiting in head.waiting:
+            is_new = waiting.id not in self.children and waiting.id not in self.islands
+            if is_new and all(ref in records for ref in waiting.parents):
+                self.inherited.append(self.add_child(waiting, tuple(records[ref] for ref in waiting.parents)))
+
+    def take_salvaged(self, manifest: Manifest, results: list[Record]) -> None:
+        """Results that the last life's evaluator finished after its last commit count as that life's."""
+        waiting = {child.id for child in manifest.head.waiting}
+        fresh = {record.id: record for record in results if record.id in waiting and record.id in self.children}
+        for id, record in fresh.items():
+            self.islands.add(self.children.pop(id).waiting.island, record)
+            self.salvaged.append(record)
+        self.inherited = [child for child in self.inherited if child.waiting.id not in fresh]
+        last = manifest.version
+        later = Life(last.life, last.boot, last.step + bool(fresh), last.evaluations + len(fresh))
+        self._descend_from(msgspec.structs.replace(manifest.head.stamp.lineage, current=later))
+
+    def _descend_from(self, lineage: Lineage) -> None:
+        self._lineage = self.lineage.absorb(lineage)
+        self.evaluations = self._lineage.evaluations

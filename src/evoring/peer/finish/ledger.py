@@ -1,0 +1,142 @@
+"""The ledger: each peer's progress, the time run so far and the bar's sample. Ledgers merge in any order.
+
+Nothing here is needed for a right answer; what is (done, retired, the stop, the best) is in the register's facts.
+"""
+
+import typing
+from collections import deque
+from collections.abc import Callable
+
+from evoring.model.views import Outcome
+from evoring.peer.archive.bar import Bar
+from evoring.peer.archive.shelf import Rank
+from evoring.peer.context import Context
+from evoring.peer.copies.manifest import Life
+from evoring.peer.copies.survey import Heard
+from evoring.peer.ring.rpc import Message
+from evoring.peer.waiting import now
+
+KEY = "ledger"
+OUTCOMES: tuple[Outcome, ...] = typing.get_args(Outcome)
+HISTORY_SAMPLES = 300
+RATE_WINDOW_S = 60.0
+
+
+class Row(Message, frozen=True, gc=False):
+    peer: int
+    boot: int
+    tick: int  # grows within a boot
+    life: int
+    step: int  # of the last commit
+    time: int  # Unix seconds, of that commit
+    evaluations: int
+    failures: int
+    settled_claims: int
+    fill_percent: int
+    missing_copies: int
+    disk_fails: bool
+    outcome: int  # index into OUTCOMES
+    started: int  # Unix seconds
+
+
+class Sample(Message, frozen=True):
+    elapsed_s: float
+    evaluations: int
+    best_score: float | None
+
+
+class Sheet(Message, frozen=True):
+    """A ledger as it is sent and saved. The token's has no history."""
+
+    rows: list[Row]
+    elapsed_s: float
+    bar_sample: list[Rank]
+    history: list[Sample]
+
+
+class Ledger:
+    def __init__(self, ctx: Context, bar: Bar) -> None:
+        self.rows: dict[int, Row] = {}
+        self.history: list[Sample] = []
+        self.own_row: Callable[[], Row | None] = lambda: None
+        self.listeners: list[Callable[[], None]] = []
+        self.others_evaluations = 0
+        self._ctx = ctx
+        self._bar = bar
+        self._elapsed_s = 0.0
+        self._running_since: float | None = None
+        self._recent: deque[tuple[float, int]] = deque()
+
+    @property
+    def elapsed_s(self) -> float:
+        """Counted by each peer's monotonic clock, so time during which the whole ring was down is left out."""
+        return self._elapsed_s + (0.0 if self._running_since is None else now() - self._running_since)
+
+    @property
+    def evaluations_per_minute(self) -> float:
+        if len(self._recent) < 2 or self._recent[-1][0] <= self._recent[0][0]:
+            return 0.0
+        (began, before), (_, after) = self._recent[0], self._recent[-1]
+        return max(0.0, 60 * (after - before) / (self._recent[-1][0] - began))
+
+    def set_running(self, running: bool) -> None:
+        self._elapsed_s, self._running_since = self.elapsed_s, now() if running else None
+
+    def heard_of(self, peer: int) -> Heard | None:
+        row = self.rows.get(peer)
+        return Heard(Life(row.life, row.boot, row.step, 0), row.time) if row else None
+
+    def settled_claims(self, peer: int) -> tuple[int, int]:
+        row = self.rows.get(peer)
+        return (row.boot, row.settled_claims) if row else (0, 0)
+
+    def sheet(self, with_history: bool = False) -> Sheet:
+        if row := self.own_row():
+            self.rows[row.peer] = row
+        history = list(self.history) if with_history else []
+        return Sheet(list(self.rows.values()), self.elapsed_s, list(self._bar.sample), history)
+
+    def merge(self, sheet: Sheet) -> None:
+        rows = self.rows
+        for row in sheet.rows:
+            known = rows.get(row.peer)
+            if known is None or row.boot > known.boot or (row.boot == known.boot and row.tick > known.tick):
+                rows[row.peer] = row
+        if own := self.own_row():
+            rows[own.peer] = own
+        total = sum(row.evaluations for row in rows.values())
+        self.others_evaluations = total - (rows[self._ctx.me].evaluations if self._ctx.me in rows else 0)
+        self._elapsed_s += max(0.0, sheet.elapsed_s - self.elapsed_s)
+        if sheet.bar_sample != self._bar.sample:
+            self._bar.merge(sheet.bar_sample)
+        alive = self._ctx.members.is_alive
+        self._bar.fill = max((row.fill_percent for row in rows.values() if alive(row.peer)), default=0) / 100
+        if sheet.history:
+            self._merge_history(sheet.history)
+        for listener in self.listeners:
+            listener()
+
+    def record_sample(self, evaluations: int, best_score: float | None) -> None:
+        self._recent.append((now(), evaluations))
+        while now() - self._recent[0][0] > RATE_WINDOW_S and len(self._recent) > 2:
+            self._recent.popleft()
+        sample = Sample(self.elapsed_s, evaluations, best_score)
+        if len(self.history) > 1 and sample.elapsed_s - self.history[-2].elapsed_s < sample.elapsed_s / HISTORY_SAMPLES:
+            self.history[-1] = sample
+        else:
+            self.history.append(sample)
+        if len(self.history) > 2 * HISTORY_SAMPLES:
+            self._merge_history([])
+
+    async def load(self) -> None:
+        if sheet := await self._ctx.store.get(KEY, Sheet):
+            self.merge(sheet)
+
+    async def save(self, patience_s: float = 0.0) -> None:
+        await self._ctx.store.put(KEY, self.sheet(with_history=True), patience_s)
+
+    def _merge_history(self, other: list[Sample]) -> None:
+        """Keeps one sample in each of HISTORY_SAMPLES equal spans of the run."""
+        samples = sorted([*self.history, *other], key=lambda sample: sample.elapsed_s)
+        span_s = samples[-1].elapsed_s / HISTORY_SAMPLES or 1.0
+        self.history = list({int(sample.elapsed_s / span_s): sample for sample in samples}.values())

@@ -1,0 +1,197 @@
+"""The token, which carries the ledger round the ring and whose holder may finish the run (P6).
+
+The token only decides *who does the work*; every decision still needs a majority. So a second token is harmless, and
+a lost one can be replaced eagerly:
+
+- A peer that passed the token sends it again when its successor goes down. A copy that is behind is dropped by the
+  first peer that has seen the token travel further.
+- The holder broadcasts a pulse. When pulses stop, a staggered timer makes a new generation. The highest identity wins,
+  and a lower token is merged into the ledger of the peer that stops it.
+"""
+
+import asyncio
+import itertools
+from collections.abc import Callable
+
+from evoring.peer.context import Context
+from evoring.peer.finish.ledger import Ledger, Sheet
+from evoring.peer.quorum.facts import Facts
+from evoring.peer.quorum.register import Register
+from evoring.peer.ring.rpc import Message, Request
+from evoring.peer.waiting import Bell, now
+
+LAP_S = 1.5
+HOP_S = 0.01  # at least, so that in a large ring a lap is longer and each peer's share of the bytes stays the same
+PASS_S = 0.5
+PULSE_S = 1.5
+SILENCE_S = 4.5
+STAGGER_S = 0.4
+STAGGERED_PEERS = 4
+
+Identity = tuple[int, int, int]  # generation, and the peer and boot that made it
+
+
+class Mark(Message, frozen=True):
+    identity: Identity
+    travel: int  # ring positions, whether their peers were up or not
+    hops: int
+    pulses: int
+
+
+class Token(Request[bool], frozen=True):
+    mark: Mark
+    sheet: Sheet
+    facts: Facts
+
+
+class Pulse(Request[None], frozen=True):
+    mark: Mark
+    best_score: float | None  # the last that was settled
+
+
+class Exchange(Request[Sheet], frozen=True):
+    """For a peer that the token has not visited: it has just started, or sits behind a bad link."""
+
+    sheet: Sheet
+
+
+class TokenRing:
+    def __init__(self, ctx: Context, ledger: Ledger, register: Register) -> None:
+        self.on_pulse: Callable[[], object] = lambda: None  # the holder's duty
+        self.seen = Mark((0, 0, 0), 0, 0, 0)  # the newest sign of the highest token
+        self.last_holder: int | None = None
+        self.last_seen: float | None = None  # wall clock
+        self.best_score: float | None = None
+        self.held: Mark | None = None
+        self._ctx = ctx
+        self._ledger = ledger
+        self._register = register
+        self._visited = self.seen  # the token when it was last here
+        self._passed_to: int | None = None
+        self._heard_at = self._pulsed_at = self._visited_at = now()
+        self._arrived = Bell()
+        ctx.members.listeners.append(self._on_change)
+        ctx.rpc.serve(Token, self._on_token)
+        ctx.rpc.serve(Pulse, self._on_pulse)
+        ctx.rpc.serve(Exchange, self._on_exchange)
+
+    @property
+    def silence_s(self) -> float:
+        return now() - self._heard_at
+
+    @property
+    def lap_s(self) -> float:
+        return max(LAP_S, HOP_S * len(self._ctx.members.alive()))
+
+    async def run(self) -> None:
+        self._ctx.spawn(self._watch())
+        self._ctx.spawn(self._keep_in_touch())
+        while True:
+            await self._arrived.wait(3600)
+            if (mark := self.held) is None:
+                continue
+            hold_ends = now() + self.lap_s / len(self._ctx.members.alive())
+            mark = self._pulse_if_due(mark)
+            await asyncio.sleep(hold_ends - now())
+            await self._pass(mark)
+
+    async def _pass(self, mark: Mark) -> None:
+        members, arrived = self._ctx.members, self.held
+        here, tried = members.positions[self._ctx.me], set()
+        while self.held is arrived and mark.identity == self.seen.identity:
+            willing = (p for p in members.clockwise(here + 1) if p not in tried and p not in members.suspects)
+            peer = next(willing, self._ctx.me)
+            distance = (members.positions[peer] - here - 1) % members.size + 1
+            onward = Mark(mark.identity, mark.travel + distance, mark.hops + 1, mark.pulses)
+            if await self._ctx.rpc.call(peer, Token(onward, self._ledger.sheet(), self._register.facts), PASS_S):
+                self._passed_to, self._visited = peer, max(self._visited, mark, key=_progress)
+                break
+            tried.add(peer)
+            mark = self._pulse_if_due(mark)
+        if self.held is arrived:
+            self.held = None
+
+    def _pulse_if_due(self, mark: Mark) -> Mark:
+        if now() - self._pulsed_at < PULSE_S or mark.identity != self.seen.identity:
+            return mark
+        mark = Mark(mark.identity, mark.travel, mark.hops, max(mark.pulses, self.seen.pulses) + 1)
+        self._see(mark, self._ctx.me)
+        self._ctx.log("token_pulse", generation=mark.identity[0], hops=mark.hops)
+        best = self._register.last_settled.best
+        self._note_best(best.score if best else None)
+        self._ctx.rpc.tell(self._ctx.members.alive(), Pulse(mark, self.best_score))
+        self.on_pulse()
+        return mark
+
+    def _on_token(self, token: Token, sender: int) -> bool:
+        self._register.learn(token.facts)
+        self._ledger.merge(token.sheet)
+        self._visited_at = now()
+        if token.mark.identity >= self.seen.identity and _progress(token.mark) > _progress(self._visited):
+            self._take(token.mark)
+        return True
+
+    def _take(self, mark: Mark) -> None:
+        self._see(mark, self._ctx.me)
+        self.held = self._visited = mark
+        self._passed_to = None
+        self._arrived.ring()
+
+    def _on_pulse(self, pulse: Pulse, sender: int) -> None:
+        self._note_best(pulse.best_score)
+        if pulse.mark.identity >= self.seen.identity:
+            self._see(pulse.mark, sender)
+
+    def _note_best(self, score: float | None) -> None:
+        self.best_score = max((each for each in (score, self.best_score) if each is not None), default=None)
+
+    def _see(self, mark: Mark, holder: int) -> None:
+        if (mark.identity, mark.pulses) > (self.seen.identity, self.seen.pulses):
+            self._pulsed_at = now()
+        elif _progress(mark) <= _progress(self.seen):
+            return
+        self.seen, self.last_holder, self.last_seen = mark, holder, self._ctx.wall_clock()
+        self._heard_at = now()
+
+    def _on_change(self, peer: int) -> None:
+        if peer == self._passed_to and self.held is None and _progress(self.seen) <= _progress(self._visited):
+            self.held, self._passed_to = self._visited, None
+            self._arrived.ring()
+
+    async def _watch(self) -> None:
+        members, rng = self._ctx.members, self._ctx.rng
+        while True:
+            await asyncio.sleep(max(0.0, SILENCE_S - self.silence_s))
+            heard_at = self._heard_at
+            if self.silence_s >= SILENCE_S - 1e-3:
+                first = list(itertools.islice(members.clockwise(0), STAGGERED_PEERS))
+                turn = first.index(self._ctx.me) if self._ctx.me in first else STAGGERED_PEERS + 3 * rng.random()
+                # Also lets a peer that was paused read the pulses that are waiting for it.
+                await asyncio.sleep(STAGGER_S * (turn + 0.25))
+                if self._heard_at == heard_at:
+                    self.replace()
+
+    def replace(self) -> None:
+        generation = self.seen.identity[0] + 1
+        identity = (generation, self._ctx.me, self._ctx.members.mine.boot)
+        self._take(Mark(identity, self._ctx.members.positions[self._ctx.me], 0, 0))
+        self._pulsed_at = float("-inf")
+        self._ctx.log("token_replaced", generation=generation)
+
+    async def _keep_in_touch(self) -> None:
+        has_history = False
+        while True:
+            if not has_history or now() - self._visited_at > 3 * self.lap_s:
+                for peer in self._ctx.members.others(1):
+                    if sheet := await self._ctx.rpc.call(peer, Exchange(self._ledger.sheet()), 2.0):
+                        self._ledger.merge(sheet)
+                        has_history = True
+            await asyncio.sleep(2 * self.lap_s if has_history else 1.0)
+
+    def _on_exchange(self, request: Exchange, sender: int) -> Sheet:
+        self._ledger.merge(request.sheet)
+        return self._ledger.sheet(with_history=True)
+
+
+def _progress(mark: Mark) -> tuple[Identity, int]:
+    return mark.identity, mark.travel

@@ -1,0 +1,123 @@
+"""What clients ask of the register: the best, and the operator's decisions. Each is durable once answered."""
+
+import asyncio
+
+from evoring.model.errors import Conflict, InvalidInput, Unsure
+from evoring.model.search import StopRules
+from evoring.peer.context import Context
+from evoring.peer.quorum.facts import Champion, Facts, Rules, Start
+from evoring.peer.quorum.register import Register, Settled
+from evoring.peer.ring import peerset
+from evoring.peer.ring.detector import Detector
+from evoring.peer.ring.hubs import Hub, ask_hub
+from evoring.peer.ring.rpc import Message, Request
+from evoring.peer.waiting import SharedRounds
+
+READ_SPACING_S = 0.1
+READ_HEDGE_S = 0.2
+START_BALLOTS = 20
+
+
+class Reading(Message, frozen=True):
+    sure: bool
+    best: Champion | None
+
+
+class ReadBest(Request[Reading], frozen=True):
+    offer: Champion | None
+
+
+class Decisions:
+    def __init__(self, ctx: Context, register: Register, detector: Detector) -> None:
+        self._ctx = ctx
+        self._detector = detector
+        self._register = register
+        self._reads = SharedRounds(ctx.spawn, self._read, READ_SPACING_S)
+        self._forwarded = SharedRounds(ctx.spawn, self._forward, READ_SPACING_S / 10)
+        ctx.rpc.serve(ReadBest, self._on_read)
+
+    async def best(self) -> Champion | None:
+        reading = await self._forwarded.join(None)
+        if reading is None or not reading.sure:
+            raise self.no_majority()
+        return reading.best
+
+    async def start(self) -> None:
+        register = self._register
+        if (await self._settle()).start < Start.RUNNING:
+            await self._await_voters()
+            register.learn(Facts(start=Start.PROPOSED))
+            await self._settle()
+            register.learn(Facts(start=Start.RUNNING))
+            await self._settle()
+
+    async def stop(self) -> None:
+        if (await self._settle()).start < Start.RUNNING:
+            raise Conflict("the run has not been started")
+        if not self._register.facts.stop_reason:
+            self._register.learn(Facts(stop_reason="an operator asked for the stop"))
+        await self._settle()
+
+    async def set_rules(self, rules: StopRules) -> None:
+        facts = await self._settle()
+        if facts.stop_reason or facts.finished:
+            raise Conflict(f"the run has already ended: {facts.stop_reason or 'every peer is done'}")
+        version = facts.rules.version + 1 if facts.rules else 1
+        self._register.learn(Facts(rules=Rules(version, self._ctx.rng.getrandbits(62), rules)))
+        await self._settle()
+
+    async def retire(self, peer: int) -> None:
+        members = self._ctx.members
+        if not 0 <= peer < members.size:
+            raise InvalidInput(f"there is no peer {peer}; this ring has peers 0 to {members.size - 1}")
+        if not peerset.has(self._register.facts.unretired(members.size), peer):
+            await self._settle()
+            return
+        if await self._detector.anyone_reaches(peer):
+            raise Conflict(f"peer {peer} is up; only a peer that is down can be retired")
+        await self._settle()
+        self._ctx.log("retired", peer=peer)
+        self._register.learn(Facts(retired=peerset.pack(1 << peer)))
+        await self._settle()
+
+    def no_majority(self) -> Unsure:
+        members = self._ctx.members
+        up = len(members.alive())
+        if up < members.majority:
+            return Unsure(f"this peer reaches {up} of {members.size} peers, and needs {members.majority} to be sure")
+        return Unsure(f"fewer than {members.majority} peers voted; some are down, or catching up after a restart")
+
+    async def _await_voters(self) -> None:
+        """A peer that is up should see the run waiting, or it would have to report its state as lost."""
+        size = self._ctx.members.size
+        for attempt in range(START_BALLOTS):
+            tally = await self._register.ballot(thorough=True, retry=True)
+            voted = peerset.unpack(tally.answer.voted)
+            wanted = self._register.facts.unretired(size).bit_count()
+            if tally.answered.bit_count() < wanted - wanted // 10 and self._register.facts.start == Start.WAITING:
+                raise Unsure(f"{tally.answered.bit_count()} of {size} peers are up; the start needs nine in ten")
+            if voted == tally.answered or attempt == START_BALLOTS - 1:
+                return
+            await asyncio.sleep(0.1)
+
+    async def _settle(self) -> Facts:
+        settled = await self._register.settle()
+        if settled is None:
+            raise self.no_majority()
+        return settled.facts
+
+    async def _forward(self, wishes: list[None]) -> Reading | None:
+        if len(self._ctx.members.alive()) < self._ctx.members.majority:
+            return None
+        reading = await ask_hub(self._ctx, Hub.BEST, ReadBest(self._register.facts.best), READ_HEDGE_S, timeout_s=4.0)
+        if reading is not None and not reading.sure:  # the hub may be on the wrong side of a bad link
+            reading = await self._on_read(ReadBest(None), self._ctx.me)
+        return reading
+
+    async def _on_read(self, request: ReadBest, sender: int) -> Reading:
+        self._register.learn(Facts(best=request.offer))
+        settled = await self._reads.join(None)
+        return Reading(settled is not None, settled.facts.best if settled else None)
+
+    async def _read(self, wishes: list[None]) -> Settled | None:
+        return await self._register.settle(brief=True)

@@ -1,0 +1,1 @@
+"""Who is where and who is up: placement, calls between peers, presence and failure detection."""

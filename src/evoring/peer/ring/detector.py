@@ -1,0 +1,215 @@
+"""Finds out who is up: joining, heartbeats, accusations, refutations and twins.
+
+Each peer pings its next live successor, and checks any peer that fails a call or hangs up. Only a reply is proof
+of life, since a request may have come over a one-way link. A peer that fails the check is *silent* for this peer.
+It is accused before the ring only if a witness cannot reach it either and none can. So a peer that is deaf or
+starved accuses nobody, and since a peer falls silent only once, accusing and refuting cannot loop.
+"""
+
+import asyncio
+import itertools
+from collections.abc import Sequence
+
+from evoring.peer.context import Context
+from evoring.peer.ring.members import Presence
+from evoring.peer.ring.news import NewsDesk
+from evoring.peer.ring.rpc import ANYONE, Message, Request
+from evoring.peer.waiting import now
+
+HEARTBEAT_S = 1.0
+PING_S = 0.35
+PINGS_BEFORE_SILENT = 5
+WITNESSES = 4
+
+
+class Pong(Message, frozen=True):
+    mine: Presence
+    yours: Presence | None  # as it stood before the ping
+    digest: int
+
+
+class Ping(Request[Pong], frozen=True):
+    mine: Presence
+    yours: Presence | None
+
+
+class PingFor(Request[bool], frozen=True):
+    """Can you reach this boot?"""
+
+    row: Presence
+
+
+class Detector:
+    def __init__(self, ctx: Context, news: NewsDesk, seeds: Sequence[str]) -> None:
+        self.joined = asyncio.Event()  # this peer has had another's table
+        self.twin: Presence | None = None
+        self.twin_found = asyncio.Event()
+        self.disk_is_behind = False  # the ring knows a boot of this peer that its disk does not
+        self._ctx = ctx
+        self._members = ctx.members
+        self._news = news
+        self._seeds = [seed for seed in seeds if seed != ctx.members.mine.address]
+        self._boot_on_disk = 0
+        self._own_boots: set[int] = set()
+        self._probing: set[int] = set()
+        self._syncing = False
+        self._checking_twin = False
+        self._swept = float("-inf")
+        ctx.members.on_contradiction = self._on_contradiction
+        ctx.members.on_doubt = self._doubt
+        ctx.rpc.on_sign_of_life = self._probe
+        ctx.rpc.serve(Ping, self._on_ping)
+        ctx.rpc.serve(PingFor, lambda request, _: self._reaches(request.row, tries=1))
+
+    async def load(self) -> None:
+        self._boot_on_disk = await self._news.load()
+        self._renumber(self._boot_on_disk)
+        await self._news.save()
+        if self._members.size == 1:
+            self.joined.set()
+
+    def hung_up(self, address: str) -> None:
+        for row in self._members.table():
+            if row.address == address:
+                self._doubt(row.peer, pings=1)
+
+    async def anyone_reaches(self, peer: int) -> bool:
+        row = self._members.rows[peer]
+        return peer == self._ctx.me or (row is not None and await self._is_live(row))
+
+    async def run(self) -> None:
+        self._ctx.spawn(self._look_for_the_absent())
+        width = 1
+        while True:
+            after_me = self._members.clockwise(self._members.positions[self._ctx.me] + 1)
+            watched = [peer for peer in itertools.islice(after_me, width) if peer != self._ctx.me]
+            answered = await asyncio.gather(*(self._greet(peer) for peer in watched))
+            if any(answered) or len(watched) < width:
+                width = 1
+                await asyncio.sleep(HEARTBEAT_S)
+            else:
+                width *= 4  # so that a run of 300 silent peers takes five rounds, not 300
+
+    async def _look_for_the_absent(self) -> None:
+        """Absent peers are probed for ever, so that splits heal. A random peer's digest shows missed news."""
+        rng, members = self._ctx.rng, self._members
+        for turn in itertools.count():
+            lonely = not self.joined.is_set() or len(members.alive()) < members.majority
+            if self._seeds and (lonely or (turn % 8 == 0 and len(members.alive()) < members.size)):
+                for seed in rng.sample(self._seeds, min(len(self._seeds), 4 if lonely else 1)):
+                    self._ctx.spawn(self._greet(ANYONE, seed))
+            here, gap = members.positions[self._ctx.me], members.positions[members.next_alive()]
+            if skipped := (gap - here - 1) % members.size:
+                self._probe(members.order[(here + 1 + turn % skipped) % members.size])
+            if members.silent:
+                self._probe(rng.choice(list(members.silent)))
+            for _ in range(3 if lonely else turn % 2):
+                self._probe(rng.randrange(members.size))
+            await asyncio.sleep(HEARTBEAT_S / 4 if lonely and turn < 40 else HEARTBEAT_S)
+
+    def _probe(self, peer: int) -> None:
+        async def probe() -> None:
+            await self._greet(peer, tries=2)
+            self._probing.discard(peer)
+
+        if peer != self._ctx.me and peer not in self._probing and self._members.rows[peer]:
+            self._probing.add(peer)
+            self._ctx.spawn(probe())
+
+    async def _greet(self, peer: int, address: str | None = None, tries: int = 1) -> bool:
+        """Ping a peer, and act on what the reply shows."""
+        members = self._members
+        ping = Ping(members.mine, None if peer == ANYONE else members.rows[peer])
+        # A peer that is not believed alive is given longer: it may be on a slow link.
+        timeout_s = PING_S if address is None and members.is_alive(peer) else 3 * PING_S
+        pong = await self._ctx.rpc.call(peer, ping, timeout_s, tries, address)
+        if pong is None:
+            return False
+        peer = pong.mine.peer
+        was_alive, was_silent = members.is_alive(peer), peer in members.silent
+        members.merge([pong.mine, pong.yours] if pong.yours else [pong.mine])
+        if peer == self._ctx.me:
+            return True
+        members.set_silent(peer, False)
+        if was_silent and now() - self._swept > 2 * HEARTBEAT_S:
+            self._swept = now()
+            for other in list(members.silent):
+                self._probe(other)
+        if not self._syncing and (pong.digest != members.digest or not self.joined.is_set()):
+            self._syncing = True
+            self._ctx.spawn(self._sync(peer, at_once=not (was_alive and self.joined.is_set())))
+        return True
+
+    async def _sync(self, peer: int, at_once: bool) -> None:
+        if not at_once:  # most differences are news that is still on its way
+            await asyncio.sleep(HEARTBEAT_S / 2)
+            pong = await self._ctx.rpc.call(peer, Ping(self._members.mine, None), 3 * PING_S)
+            at_once = pong is not None and pong.digest != self._members.digest
+        if at_once and await self._news.sync_with(peer) and not self.joined.is_set():
+            self.joined.set()
+            self._news.announce(self._members.mine)
+        self._syncing = False
+
+    def _on_ping(self, ping: Ping, sender: int) -> Pong:
+        yours = self._members.rows[sender]
+        self._members.merge([ping.mine, ping.yours] if ping.yours else [ping.mine])
+        return Pong(self._members.mine, yours, self._members.digest)
+
+    def _doubt(self, peer: int, pings: int = PINGS_BEFORE_SILENT) -> None:
+        row = self._members.rows[peer]
+        if row and peer != self._ctx.me and self._members.is_alive(peer) and peer not in self._members.suspects:
+            self._members.suspects.add(peer)
+            self._ctx.spawn(self._check(row, pings))
+
+    async def _check(self, row: Presence, pings: int) -> None:
+        members = self._members
+        if not await self._greet(row.peer, tries=pings) and members.is_alive(row.peer):
+            testimony = await self._ask_witnesses(row)
+            in_haste = pings < PINGS_BEFORE_SILENT
+            if members.rows[row.peer] == row and not (in_haste and True in testimony):
+                members.set_silent(row.peer, True)
+                if False in testimony and True not in testimony:
+                    members.merge([row.accused()])
+                    self._news.announce(row.accused())
+                    self._ctx.log("peer_down", peer=row.peer)
+        members.suspects.discard(row.peer)
+
+    async def _ask_witnesses(self, row: Presence) -> list[bool | None]:
+        # Those who answered lately are on this side of any split; random ones guard against a shared bad link.
+        candidates = [*list(self._ctx.rpc.recently_answered)[-2:], *self._members.others(WITNESSES)]
+        witnesses = [peer for peer in dict.fromkeys(candidates) if peer not in (row.peer, self._ctx.me)][:WITNESSES]
+        return await asyncio.gather(*(self._ctx.rpc.call(peer, PingFor(row), PING_S, tries=2) for peer in witnesses))
+
+    async def _reaches(self, row: Presence, tries: int) -> bool:
+        pong = await self._ctx.rpc.call(ANYONE, Ping(self._members.mine, None), PING_S, tries, row.address)
+        return pong is not None and pong.mine.peer == row.peer and pong.mine.boot >= row.boot
+
+    async def _is_live(self, row: Presence) -> bool:
+        return await self._reaches(row, tries=3) or True in await self._ask_witnesses(row)
+
+    def _on_contradiction(self, row: Presence) -> None:
+        mine = self._members.mine
+        if row.boot > self._boot_on_disk and row.boot not in self._own_boots:
+            self.disk_is_behind = True
+        if row.boot == mine.boot and row.version > mine.version:
+            self._members.refute(row)
+            self._news.announce(self._members.mine)
+        elif row.boot > mine.boot and (not self.joined.is_set() or row.address == mine.address):
+            self._renumber(row.boot)  # a process that has just started takes the id over
+        elif row.boot > mine.boot and not self._checking_twin:
+            self._checking_twin = True
+            self._ctx.spawn(self._check_twin(row))
+
+    async def _check_twin(self, row: Presence) -> None:
+        if await self._is_live(row):
+            self.twin = row
+            self.twin_found.set()
+            return
+        self._renumber(max(row.boot, self._members.mine.boot))
+        self._checking_twin = False
+
+    def _renumber(self, above: int) -> None:
+        self._members.renumber(above)
+        self._own_boots.add(self._members.mine.boot)
+        if self.joined.is_set():
+            self._news.announce(self._members.mine)

@@ -1,0 +1,103 @@
+"""Spreads changes of presence: by broadcast at once, and by comparing whole tables when that was missed.
+
+Broadcasts go through a hub, which batches them, so 600 peers coming back cost some tens of broadcasts and not 600.
+"""
+
+import asyncio
+
+from evoring.peer.context import Context
+from evoring.peer.ring.hubs import Hub, ask_hub
+from evoring.peer.ring.members import Presence
+from evoring.peer.ring.rpc import Request
+from evoring.peer.waiting import Bell, now
+
+BATCH_S = 0.1
+ROWS_PER_DATAGRAM = 16
+SAVE_EVERY_S = 10.0
+KEY = "members"
+
+
+class Announce(Request[bool], frozen=True):
+    rows: list[Presence]
+
+
+class News(Request[None], frozen=True):
+    rows: list[Presence]
+
+
+class SyncTable(Request[list[Presence]], frozen=True):
+    """Answered with the rows in which the receiver's table differs."""
+
+    rows: list[Presence]
+
+
+class NewsDesk:
+    def __init__(self, ctx: Context) -> None:
+        self._ctx = ctx
+        self._members = ctx.members
+        self._unsent: dict[int, None] = {}
+        self._bell = Bell()
+        self._saved_digest = 0
+        ctx.rpc.serve(Announce, self._on_announce)
+        ctx.rpc.serve(News, lambda news, _: self._members.merge(news.rows))
+        ctx.rpc.serve(SyncTable, self._on_sync)
+
+    async def load(self) -> int:
+        """Take the saved table, and give the boot that this disk last saw (0 if none)."""
+        rows = await self._ctx.store.get(KEY, list[Presence]) or []
+        self._members.merge(row for row in rows if row.peer != self._ctx.me)
+        return next((row.boot for row in rows if row.peer == self._ctx.me), 0)
+
+    async def save(self, patience_s: float = 0.0) -> bool:
+        digest = self._members.digest
+        if digest != self._saved_digest:
+            if not await self._ctx.store.put(KEY, self._members.table(), patience_s):
+                return False
+            self._saved_digest = digest
+        return True
+
+    def announce(self, row: Presence) -> None:
+        self._ctx.spawn(ask_hub(self._ctx, Hub.NEWS, Announce([row]), hedge_s=0.3, timeout_s=1.0))
+
+    async def sync_with(self, peer: int) -> bool:
+        rows = await self._ctx.rpc.call(peer, SyncTable(self._members.table()), 3.0)
+        self._merge_table(rows or [])
+        return rows is not None
+
+    async def run(self) -> None:
+        save_at = now() + SAVE_EVERY_S
+        while True:
+            if await self._bell.wait(SAVE_EVERY_S):
+                self._broadcast()
+                await asyncio.sleep(BATCH_S)
+            if now() >= save_at:
+                save_at = now() + SAVE_EVERY_S
+                self._ctx.spawn(self.save(patience_s=2.0))
+
+    def _broadcast(self) -> None:
+        rows = [row for peer in self._unsent if (row := self._members.rows[peer])]
+        self._unsent = {}
+        # The accused are told too, so that they can refute.
+        audience = [*self._members.alive(), *(row.peer for row in rows if not row.up)]
+        for start in range(0, len(rows), ROWS_PER_DATAGRAM):
+            self._ctx.rpc.tell(audience, News(rows[start : start + ROWS_PER_DATAGRAM]))
+
+    def _on_announce(self, request: Announce, sender: int) -> bool:
+        self._members.merge(request.rows)
+        self._unsent.update(dict.fromkeys(row.peer for row in request.rows))
+        self._bell.ring()
+        return True
+
+    def _on_sync(self, request: SyncTable, sender: int) -> list[Presence]:
+        theirs = {row.peer: row for row in request.rows}
+        different = [row for row in self._members.table() if theirs.get(row.peer) != row]
+        self._merge_table(request.rows)
+        return different
+
+    def _merge_table(self, rows: list[Presence]) -> None:
+        # After a split each side's table accuses the other's peers, who would be slow to hear of it.
+        accused = [row for row in rows if not row.up and self._members.is_alive(row.peer)]
+        self._members.merge(rows)
+        for row in accused:
+            if self._members.rows[row.peer] == row:
+                self._ctx.rpc.tell([row.peer], News([row]))

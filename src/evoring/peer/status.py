@@ -1,0 +1,149 @@
+"""Describes this peer, and the ring as this peer knows it, for people. It asks nobody."""
+
+import itertools
+import math
+from collections.abc import Iterator
+
+from evoring.model import views
+from evoring.peer.boot import Boot
+from evoring.peer.copies.sender import COPIES
+from evoring.peer.finish.ledger import OUTCOMES
+from evoring.peer.quorum.facts import Start
+from evoring.peer.ring import peerset
+
+TOKEN_OVERDUE_S = 20.0
+
+
+def of_peer(boot: Boot) -> views.ThisPeer:
+    ctx = boot.ctx
+    return views.ThisPeer(
+        id=ctx.me,
+        boot=ctx.members.mine.boot,
+        voting=boot.serving and boot.register.voting,
+        holds_token=boot.token.held is not None,
+        evaluations=boot.state.evaluations,
+        failures=boot.state.failures,
+        done=boot.ending.done,
+        successors=list(itertools.islice(ctx.members.successors(ctx.me), COPIES)),
+        restart=boot.restart.reporter.latest,
+        outbox=len(boot.state.outbox),
+        archive_entries=len(boot.shelf.ranking),
+        archive_bytes=boot.shelf.size_bytes,
+        missing_copies=boot.repair.missing_copies(),
+        state_copies=boot.sender.fresh_copies(),
+        sent_bytes=dict(ctx.rpc.sent_bytes),
+        sent_messages=ctx.rpc.sent_messages,
+    )
+
+
+def of_ring(boot: Boot, best: views.Ranked | None) -> views.Status:
+    ctx, facts, token = boot.ctx, boot.register.facts, boot.token
+    members, rows, bar = ctx.members, boot.ledger.sheet().rows, boot.bar.score
+    return views.Status(
+        state="finished" if facts.finished else "running" if facts.start == Start.RUNNING else "waiting",
+        peer=ctx.me,
+        peers=members.size,
+        up=len(members.alive()),
+        down=[peer for peer in range(members.size) if not members.is_alive(peer)],
+        not_done=peerset.ids(facts.awaited(members.size)),
+        retired=peerset.ids(peerset.unpack(facts.retired)),
+        evaluations=boot.evaluations,
+        failures=sum(row.failures for row in rows),
+        evaluations_per_minute=0.0 if facts.finished else boot.ledger.evaluations_per_minute,
+        elapsed_s=boot.ledger.elapsed_s,
+        remaining_s=_remaining_s(boot),
+        direction=ctx.run.problem.direction,
+        stop=boot.ending.rules,
+        stop_reason=_stop_reason(boot),
+        copies=boot.register.copies,
+        missing_copies=sum(row.missing_copies for row in rows if members.is_alive(row.peer)),
+        bar=bar * ctx.sign if bar is not None and math.isfinite(bar) else None,
+        token=views.TokenSighting(token.seen.identity[0], token.seen.hops, token.last_holder, token.last_seen),
+        best=best,
+        obstacles=list(_obstacles(boot)),
+    )
+
+
+def of_members(boot: Boot) -> views.Ring:
+    members, facts, sign = boot.ctx.members, boot.register.facts, boot.ctx.sign
+    rows = {row.peer: row for row in boot.ledger.sheet().rows}
+    done, retired = peerset.unpack(facts.done), peerset.unpack(facts.retired)
+
+    def member(peer: int) -> views.Member:
+        presence, row = members.rows[peer], rows.get(peer)
+        return views.Member(
+            id=peer,
+            address=presence.address if presence else None,
+            up=members.is_alive(peer),
+            done=peerset.has(done, peer),
+            retired=peerset.has(retired, peer),
+            evaluations=row.evaluations if row else 0,
+            missing_copies=row.missing_copies if row else 0,
+            outcome=OUTCOMES[row.outcome] if row else None,
+            started=row.started if row else None,
+        )
+
+    history = [
+        views.Sample(each.elapsed_s, each.evaluations, None if each.best_score is None else each.best_score * sign)
+        for each in boot.ledger.history
+    ]
+    return views.Ring([member(peer) for peer in members.order], history)
+
+
+def _stop_reason(boot: Boot) -> str | None:
+    facts = boot.register.facts
+    if facts.stop_reason:
+        return facts.stop_reason
+    if facts.exhausted:
+        return "the search space has run out: no new structure could be bred"
+    return None if facts.awaited(boot.ctx.run.peers) else "every peer has made its evaluations"
+
+
+def _remaining_s(boot: Boot) -> float | None:
+    rules, ledger, facts = boot.ending.rules, boot.ledger, boot.register.facts
+    if facts.finished or facts.stop_reason:
+        return 0.0
+    totals = [rules.evaluations, rules.evaluations_per_peer and rules.evaluations_per_peer * boot.ctx.run.peers]
+    rate = ledger.evaluations_per_minute / 60
+    estimates = [(total - boot.evaluations) / rate for total in totals if total and rate]
+    if rules.duration_s:
+        estimates.append(rules.duration_s - ledger.elapsed_s)
+    return max(0.0, min(estimates)) if estimates else None
+
+
+def _obstacles(boot: Boot) -> Iterator[views.Obstacle]:
+    members, facts = boot.ctx.members, boot.register.facts
+    size, up = members.size, len(members.alive())
+    down = [peer for peer in peerset.ids(facts.unretired(size)) if not members.is_alive(peer)]
+    restart = "Start their ids with `evoring peer`, on any machine."
+    if up < members.majority:
+        message = f"This peer reaches {up} of {size} peers. Reading the best and finishing need {members.majority}."
+        yield views.Obstacle("no_majority", message, down, f"Mend the network, or ask another peer. {restart}")
+    elif not boot.register.voting and down:
+        message = "This peer does not vote yet. After many restarts at once, it must hear from more of the ring."
+        yield views.Obstacle("no_majority", message, down, restart)
+    if facts.start < Start.RUNNING:
+        yield views.Obstacle("not_started", "The run is waiting to be started.", [], "Run `evoring start`.")
+        return
+    full = [row.peer for row in boot.ledger.rows.values() if row.disk_fails and members.is_alive(row.peer)]
+    if full:
+        yield views.Obstacle("disk", "Some disks are full or failing.", full, "Free space there, or move those ids.")
+    if up < boot.register.copies:
+        message = f"Results wait in outboxes until {boot.register.copies} peers can be reached."
+        yield views.Obstacle("few_copies", message, down, restart)
+    if not facts.finished:
+        yield from _obstacles_to_finishing(boot, down)
+
+
+def _obstacles_to_finishing(boot: Boot, down: list[int]) -> Iterator[views.Obstacle]:
+    facts = boot.register.facts
+    awaited = peerset.ids(facts.awaited(boot.ctx.run.peers))
+    if boot.token.silence_s > TOKEN_OVERDUE_S:
+        message = f"No token has been seen for {boot.token.silence_s:.0f} s."
+        yield views.Obstacle("no_token", message, [], "It is replaced by itself; check this peer's network and load.")
+    if gone := [peer for peer in down if peer in awaited]:
+        remedy = f"Start their ids on any machine, or give up on one for good with `evoring retire`, as for {gone[0]}."
+        yield views.Obstacle("down", "Peers are down, and the run cannot finish without them.", gone, remedy)
+    if (facts.stop_reason or facts.done) and (working := [peer for peer in awaited if peer not in down]):
+        remedy = "Wait." if facts.stop_reason else "Wait, or end their search with `evoring stop`."
+        yield views.Obstacle("not_done", "Peers are still evaluating or archiving their last results.", working, remedy)

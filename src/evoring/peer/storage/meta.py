@@ -1,0 +1,36 @@
+"""Small named values, each encoded as MessagePack. A damaged one reads as absent."""
+
+import sqlite3
+import zlib
+from typing import Any
+
+import msgspec
+
+
+def put(connection: sqlite3.Connection, key: str, value: object) -> None:
+    encoded = msgspec.msgpack.encode(value)
+    connection.execute(
+        "INSERT INTO meta VALUES (?, ?, ?)"
+        " ON CONFLICT (key) DO UPDATE SET checksum = excluded.checksum, value = excluded.value",
+        (key, _checksum(key, encoded), encoded),
+    )
+
+
+def get(connection: sqlite3.Connection, key: str, kind: Any) -> Any:
+    row = connection.execute("SELECT checksum, value FROM meta WHERE key = ?", (key,)).fetchone()
+    if row is None or not isinstance(row[1], bytes) or row[0] != _checksum(key, row[1]):
+        return None
+    return msgspec.msgpack.decode(row[1], type=kind)
+
+
+def delete(connection: sqlite3.Connection, key: str) -> None:
+    connection.execute("DELETE FROM meta WHERE key = ?", (key,))
+
+
+def keys(connection: sqlite3.Connection, prefix: str) -> list[str]:
+    rows = connection.execute("SELECT key FROM meta ORDER BY key")
+    return [key for (key,) in rows if isinstance(key, str) and key.startswith(prefix)]
+
+
+def _checksum(key: str, encoded: bytes) -> int:
+    return zlib.crc32(encoded, zlib.crc32(key.encode()))

@@ -1,0 +1,31 @@
+"""The tables of a peer's database. Every row carries a checksum of its own."""
+
+import sqlite3
+
+from evoring.peer.ports import PeerStopped
+
+VERSION = 1
+
+_TABLES = {
+    "meta": "key TEXT PRIMARY KEY, checksum INTEGER, value BLOB",
+    "archive": "id BLOB UNIQUE, fitness REAL, size INTEGER, label_checksum INTEGER, checksum INTEGER, body BLOB",
+    "blobs": "owner INTEGER, ref BLOB, fitness REAL, body BLOB, UNIQUE (owner, ref)",
+}
+
+
+def is_current(connection: sqlite3.Connection) -> bool:
+    (found,) = connection.execute("PRAGMA user_version").fetchone()
+    # A number far ahead is a flipped bit, not a later release.
+    if VERSION < found < 100:
+        raise PeerStopped(f"this folder was written by a later evoring (database format {found}); upgrade evoring")
+    return bool(found == VERSION)
+
+
+def create(connection: sqlite3.Connection) -> None:
+    if is_current(connection):
+        return
+    for table, columns in _TABLES.items():
+        connection.execute(f"CREATE TABLE IF NOT EXISTS {table} ({columns})")
+    # Lets a start read the archive's labels without touching its weights.
+    connection.execute("CREATE INDEX IF NOT EXISTS labels ON archive (id, fitness, size, label_checksum)")
+    connection.execute(f"PRAGMA user_version = {VERSION}")

@@ -1,0 +1,108 @@
+"""The ways in which protocol code waits."""
+
+import asyncio
+from collections.abc import Awaitable, Callable, Coroutine, Iterable
+from typing import Any, Generic, TypeVar
+
+T = TypeVar("T")
+Wish = TypeVar("Wish")
+
+Spawn = Callable[[Coroutine[Any, Any, T]], asyncio.Task[T]]
+
+
+def now() -> float:
+    """Monotonic seconds. Only progress depends on this clock, never a right answer."""
+    return asyncio.get_running_loop().time()
+
+
+def resolve(future: asyncio.Future[T], value: T) -> None:
+    if not future.done():
+        future.set_result(value)
+
+
+class Bell:
+    """Wakes one task. A ring while that task is busy is kept for its next wait."""
+
+    def __init__(self) -> None:
+        self._rung = False
+        self._waiter: asyncio.Future[None] | None = None
+
+    def ring(self) -> None:
+        self._rung = True
+        if self._waiter is not None:
+            resolve(self._waiter, None)
+
+    async def wait(self, timeout_s: float) -> bool:
+        """Whether the bell was rung before the time ran out."""
+        if not self._rung:
+            loop = asyncio.get_running_loop()
+            self._waiter = loop.create_future()
+            timer = loop.call_later(timeout_s, resolve, self._waiter, None)
+            try:
+                await self._waiter
+            finally:
+                timer.cancel()
+                self._waiter = None
+        rung, self._rung = self._rung, False
+        return rung
+
+
+async def within(timeout_s: float, awaitable: Awaitable[T]) -> T | None:
+    """The result, or None if it takes longer."""
+    try:
+        async with asyncio.timeout(timeout_s):
+            return await awaitable
+    except TimeoutError:
+        return None
+
+
+async def first_successes(attempts: Iterable[asyncio.Future[T | None]], needed: int, hedge_s: float) -> list[T]:
+    """Run `needed` attempts at once, and one more whenever one fails or none ends for `hedge_s`.
+
+    `attempts` starts each attempt as it is drawn, and None is a failure. Returns fewer than `needed` if they run
+    out. So a silent peer costs `hedge_s`, not a whole timeout.
+    """
+    unstarted = iter(attempts)
+    running: list[asyncio.Future[T | None]] = []
+    successes: list[T] = []
+    ended = Bell()
+    hedges = 0
+    while len(successes) < needed:
+        while len(running) + len(successes) < needed + hedges and (attempt := next(unstarted, None)) is not None:
+            attempt.add_done_callback(lambda _: ended.ring())
+            running.append(attempt)
+        if not running:
+            break
+        if not await ended.wait(hedge_s):
+            hedges += 1
+        for attempt in [attempt for attempt in running if attempt.done()]:
+            running.remove(attempt)
+            if not attempt.cancelled() and (result := attempt.result()) is not None:
+                successes.append(result)
+    return successes
+
+
+class SharedRounds(Generic[Wish, T]):
+    """Serves many callers with one round of work, which always begins after each of them has asked."""
+
+    def __init__(self, spawn: Spawn[None], work: Callable[[list[Wish]], Awaitable[T]], spacing_s: float) -> None:
+        self._spawn = spawn
+        self._work = work
+        self._spacing_s = spacing_s
+        self._queued: list[tuple[Wish, asyncio.Future[T]]] = []
+        self._next_start = float("-inf")
+
+    def join(self, wish: Wish) -> asyncio.Future[T]:
+        future: asyncio.Future[T] = asyncio.get_running_loop().create_future()
+        self._queued.append((wish, future))
+        if len(self._queued) == 1:
+            self._spawn(self._run_round())
+        return future
+
+    async def _run_round(self) -> None:
+        await asyncio.sleep(max(0.0, self._next_start - now()))
+        self._next_start = now() + self._spacing_s
+        served, self._queued = self._queued, []
+        result = await self._work([wish for wish, _ in served])
+        for _, future in served:
+            resolve(future, result)
