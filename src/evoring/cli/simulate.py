@@ -21,7 +21,8 @@ from evoring.model.errors import InvalidInput
 from evoring.proving import sim
 from evoring.proving.check import measure
 from evoring.proving.check.tables import measure_table, verdict_table
-from evoring.proving.generate import generate
+from evoring.proving.drill.variant import Variant
+from evoring.proving.generate import LAB_CHURN, generate
 from evoring.proving.scenario import Scenario, as_toml, load, shipped_names
 from evoring.proving.sim.campaign import Summary, run_all
 from evoring.proving.sim.timeline import MessageLog, timeline
@@ -75,8 +76,8 @@ def simulate(
     random: Positive | None = None,
     first_seed: Annotated[int | None, Parameter(alias="--seed", validator=validators.Number(gte=0, lt=2**62))] = None,
     seeds: Positive = 1,
-    peers: str = "1-40",
-    churn: Annotated[float, Parameter(validator=validators.Number(gt=0, lte=1))] = 0.03,
+    peers: str = "",
+    churn: Annotated[float | None, Parameter(validator=validators.Number(gt=0, lte=1))] = None,
     jobs: Positive | None = None,
     list_: Flag = False,
     json: Flag = False,
@@ -95,9 +96,9 @@ def simulate(
     seeds
         Run each given scenario with this many seeds.
     peers
-        The size of random rings, as in 600 or 1-40.
+        The size of the ring. For random ones it may be a range, and is 1-40 by default.
     churn
-        The share of peers that crash in a minute, in random rings of 100 or more.
+        The share of peers that crash in a minute, in random rings of 100 or more. The default is 0.03.
     jobs
         How many to run at once. The default is one for each core.
     list_
@@ -113,19 +114,22 @@ def simulate(
         raise InvalidInput("give either scenarios or --random N; `evoring simulate --list` shows the shipped ones")
     runs: Iterable[Scenario]
     if random:
-        fewest, most = _sizes(peers)
-        runs = (generate((first_seed or 0) + index, fewest, most, churn) for index in range(random))
+        if seeds > 1:
+            raise InvalidInput("--seeds is for given scenarios; each random one has its own seed")
+        sizes = _sizes(peers or "1-40")
+        runs = (generate((first_seed or 0) + index, *sizes, churn or LAB_CHURN) for index in range(random))
     else:
-        runs = [each for name in scenarios for each in _seeded(load(name), first_seed, seeds)]
+        if churn:
+            raise InvalidInput("--churn is for --random; a scenario file sets its own")
+        runs = [each for name in scenarios for each in _seeded(_resized(load(name), peers), first_seed, seeds)]
     total = random or len(scenarios) * seeds
     if detail != NO_DETAIL and (total > 1 or json):
         raise InvalidInput("the options for one run in detail need a single scenario and seed, and no --json")
     if total == 1 and not json:
         passed = _run_one(next(iter(runs)), detail)
     else:
-        replay = (
-            f"--random 1 --peers {peers}" + (f" --churn {churn}" if churn != 0.03 else "") if random else "SCENARIO"
-        )
+        replay = "--random 1" if random else "SCENARIO"
+        replay += (f" --peers {peers}" if peers else "") + (f" --churn {churn}" if churn else "")
         passed = _run_many(runs, total, min(total, jobs or len(os.sched_getaffinity(0))), replay, json)
     if not passed:
         sys.exit(1)
@@ -140,6 +144,15 @@ def _sizes(text: str) -> tuple[int, int]:
     if not 1 <= sizes[0] <= sizes[1] <= limits.PEERS:
         raise InvalidInput(f"--peers is a number or a range such as 1-40, within 1 to {limits.PEERS}; not {text!r}")
     return sizes
+
+
+def _resized(scenario: Scenario, peers: str) -> Scenario:
+    if not peers:
+        return scenario
+    fewest, most = _sizes(peers)
+    if fewest != most:
+        raise InvalidInput(f"--peers is one number for a given scenario, not {peers!r}")
+    return Variant(peers=most).of(scenario)
 
 
 def _seeded(scenario: Scenario, first_seed: int | None, seeds: int) -> list[Scenario]:

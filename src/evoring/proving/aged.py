@@ -1,13 +1,15 @@
-"""Gives a disk the archive that it would hold after weeks of search, before its peer is first launched."""
+"""Gives a disk the archive and the full claim set that it would hold after weeks of search."""
 
 import functools
 import sqlite3
 from collections.abc import Iterator
+from random import Random
 
 from evoring.model.candidate import Result, Structure, canonical, structure_id
 from evoring.model.record import Record, seal
+from evoring.peer.evolve import claims, idset
 from evoring.peer.ring.placement import ring_order, segment_of
-from evoring.peer.storage import archive, schema
+from evoring.peer.storage import archive, meta, schema
 from evoring.proving.scenario import RingSettings, Scenario
 from evoring.proving.workload import weights_of
 
@@ -19,6 +21,9 @@ def fill(connection: sqlite3.Connection, scenario: Scenario, peer: int) -> None:
     connection.execute("BEGIN")
     schema.create(connection)
     archive.put(connection, _records(scenario, peer), scenario.search.problem.sign)
+    rng = Random(f"claims/{peer}")
+    known = {bucket: rng.randbytes(idset.BUCKET_BYTES) for bucket in range(claims.KNOWN_BUCKETS)}
+    meta.put(connection, claims.KEY, known)
     connection.execute("COMMIT")
 
 

@@ -157,13 +157,13 @@ class Clients:
         own: tuple[Operation, ...] = ("best", "status", "peer", "islands")
         await _all(partial(self.call, peer, operation) for peer in live for operation in own)
 
-    async def audit_archive(self, live: Sequence[int]) -> None:
+    async def audit_archive(self, live: Sequence[int], most_weights: int = AUDIT_WEIGHTS) -> None:
         """List the whole archive through one of these peers, and read the weights back through any."""
         for peer in self._rng.sample(live, min(3, len(live))):
             if (listing := await self._list(peer)) is not None:
                 self._record(listing)
                 ids = [id for id, _ in listing.candidates]
-                sample = self._rng.sample(ids, min(len(ids), AUDIT_WEIGHTS))
+                sample = self._rng.sample(ids, min(len(ids), most_weights))
                 await _all(partial(self.call, self._rng.choice(live), "weights", id) for id in sample)
                 return
 

@@ -45,6 +45,8 @@ def condition(action: Action, victims: Peers, peers: int, now: float) -> history
         case Partition():
             cuts = severed(fault, victims, peers)
             sides = tuple(tuple(sorted(side)) for side in cuts[0])
+            if not all(sides):
+                return None
             item = history.Fault(now, key, "partition", sides=sides, one_way=len(cuts) == 1)
         case BadNetwork():
             delay_s = fault.delay_s + fault.jitter_s + (fault.reorder_s if fault.reorder else 0.0)

@@ -17,13 +17,14 @@ from evoring.proving.workload import Shape
 
 T = TypeVar("T")
 
+LAB_CHURN = 0.03  # the share of the peers that crash in a minute
 LARGE_RING = 100  # from here on a scenario is a lab's run with churn, not a storm of faults
 
 _RULES: tuple[Rule, ...] = ("random", "neighbours", "host", "token_holder", "best_holders", "everyone")
 _DISKS: tuple[DiskState, ...] = ("intact", "empty", "old", "damaged", "full")
 
 
-def generate(seed: int, fewest_peers: int = 1, most_peers: int = 40, churn_per_minute: float = 0.03) -> Scenario:
+def generate(seed: int, fewest_peers: int = 1, most_peers: int = 40, churn_per_minute: float = LAB_CHURN) -> Scenario:
     """`churn_per_minute` is for large rings; small ones draw their own, far higher."""
     rng = Random(f"generate/{seed}")
     # Small rings are drawn more often: they cost less, and a few faults bring them to the edge of a majority.

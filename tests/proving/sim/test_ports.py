@@ -77,6 +77,17 @@ def test_a_killed_process_gets_no_further_timer_and_its_clean_up_reaches_nothing
     assert (ticks, heard, world.errors) == ([1, "finally"], [], [])
 
 
+def test_timers_that_fell_due_in_a_pause_die_with_the_process(world):
+    fired = []
+    world.loop.create_task(tick([]))
+    world.loop.call_later(1, fired.append, "late")
+    world.run(0.5)
+    world.loop.pause()
+    world.run(2)
+    world.loop.kill()
+    assert fired == []
+
+
 def test_exceptions_that_nobody_handles_are_reported(world):
     async def fail(error):
         raise error

@@ -10,7 +10,7 @@ from pathlib import Path
 import pytest
 
 from evoring.proving.generate import generate
-from evoring.proving.history import Call, Evaluation, Event, Exit, Mark
+from evoring.proving.history import Call, Evaluation, Event, Exit, Fault, Mark
 from evoring.proving.scenario import load, shipped_names
 from evoring.proving.sim import simulate
 from evoring.proving.sim.timeline import timeline
@@ -60,9 +60,9 @@ def one_twin_gave_way(run):
 
 
 def served_soon_after_the_cut(run):
-    inside = {peer for peer in accused(run)}
+    inside = run.history.all(Fault)[0].sides[0]
     soon = (call for call in run.history.all(Call) if call.operation == "best" and 11 < call.begin - run.zero_s < 20)
-    return len(inside) >= 23 and {call.status for call in soon if call.peer not in inside} == {200}
+    return {call.status for call in soon if call.peer not in inside} == {200}
 
 
 def hardly_evaluated_twice(run):

@@ -5,10 +5,12 @@ import multiprocessing
 import time
 from collections.abc import Iterable, Iterator
 from concurrent.futures import FIRST_COMPLETED, Future, ProcessPoolExecutor, wait
+from concurrent.futures.process import BrokenProcessPool
 from itertools import islice
 
 import msgspec
 
+from evoring.model.errors import EvoringError
 from evoring.proving.scenario import Scenario
 from evoring.proving.sim.timeline import timeline
 from evoring.proving.sim.world import simulate
@@ -58,11 +60,17 @@ def run_all(scenarios: Iterable[Scenario], jobs: int) -> Iterator[Summary]:
                 return
             done, running = wait(running, return_when=FIRST_COMPLETED)
             yield from (future.result() for future in done)
+    except BrokenProcessPool:
+        raise EvoringError("a worker was killed, most likely for want of memory; try fewer --jobs") from None
     finally:
         pool.shutdown(cancel_futures=True)
 
 
 def _summarise_and_free(scenario: Scenario) -> Summary:
-    summary = summarise(scenario)
+    try:
+        summary = summarise(scenario)
+    except Exception as error:  # one scenario that trips the checker must not cost a campaign of thousands
+        failure = f"it could not be judged: {type(error).__name__}: {error}"
+        summary = Summary(scenario.name, scenario.seed, scenario.ring.peers, failure, {}, 0.0, 0.0, "", [])
     gc.collect()  # the collector cannot see how much memory the disks of dead peers hold
     return summary

@@ -1,6 +1,7 @@
 """The simulated evaluator. It calls the problem as a real worker does, and spends the cost in virtual time."""
 
 import asyncio
+import math
 from collections import deque
 from collections.abc import Callable, Sequence
 from random import Random
@@ -58,7 +59,7 @@ class Logged:
         fitness, now = None, self._now()
         try:
             result = self._problem.evaluate(structure, parents)
-            fitness = float(result.fitness)
+            fitness = float(result.fitness) if math.isfinite(result.fitness) else None
             return result
         finally:
             id, cost_s = structure_id(structure).hex(), self._cost_s

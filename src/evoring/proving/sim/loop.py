@@ -150,7 +150,6 @@ class Loop(asyncio.AbstractEventLoop):
         outer, running = self.clock.current, asyncio._get_running_loop()
         self.clock.current = self
         asyncio._set_running_loop(self)
-        self.ready.extend(event for event in self.held if type(event) is Event)
         for _ in range(TEARDOWN_ROUNDS):
             if not [task.cancel() for task in self._tasks if not task.done()]:
                 break

@@ -13,7 +13,7 @@ from evoring.proving.sim.world import Simulation
 
 Line = tuple[float, tuple[int, ...], str]  # when, which peers, what
 
-_MILESTONES = {"restart", "peer_down", "token_replaced", "disk_error", "disk_rebuilt", "retired", "done", "finished"}
+_MILESTONES = {"restart", "token_replaced", "disk_error", "disk_rebuilt", "retired", "done", "finished"}
 _OPERATOR = {"start", "stop", "retire", "stop_rules"}
 _PEERS_NAMED = 12
 
@@ -57,10 +57,15 @@ def _story(simulation: Simulation) -> Iterator[Line]:
     for skipped in record.all(history.NotApplied):
         yield skipped.time, (), f"NOT APPLIED: {skipped.what}: {skipped.why}"
     for event in record.all(history.Event):
-        if event.event in _MILESTONES:
+        if event.event == "peer_down":
+            yield event.time, (event.fields["peer"],), "accused of being down"
+        elif event.event in _MILESTONES:
             yield event.time, (event.peer,), _event(event, brief=True)
+    last_status: dict[tuple[str, str], int] = {}
     for call in record.all(history.Call):
-        if call.operation in _OPERATOR and call.status != history.NO_ANSWER:
+        asked = call.operation, call.argument
+        if call.operation in _OPERATOR and call.status not in (history.NO_ANSWER, last_status.get(asked)):
+            last_status[asked] = call.status if call.status != history.OK else history.NO_ANSWER
             yield call.end, (call.peer,), _call(call)
     for error in simulation.errors:
         yield simulation.ended_s, (), f"!! {error.splitlines()[0]}"
@@ -103,6 +108,7 @@ def _call(call: history.Call) -> str:
 
 
 def _names(peers: Collection[int]) -> str:
+    peers = set(peers)
     if len(peers) > _PEERS_NAMED:
         return f"{len(peers)} peers"
     return ",".join(map(str, sorted(peers)))

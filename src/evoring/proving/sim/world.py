@@ -17,7 +17,7 @@ from evoring.model.errors import EvoringError
 from evoring.peer.storage.archive import read_all
 from evoring.proving import aged, describe
 from evoring.proving.check import Report, check
-from evoring.proving.clients import Clients
+from evoring.proving.clients import AUDIT_WEIGHTS, Clients
 from evoring.proving.history import Call, History, Holdings, Mark, NotApplied, Operation, Usage
 from evoring.proving.scenario import Scenario
 from evoring.proving.schedule import Action, expand
@@ -152,7 +152,8 @@ class _World:
         await asyncio.sleep(REPAIR_BEFORE_AUDIT_S)
         self._mark("audit")
         await self._clients.audit_peers(live)
-        await self._clients.audit_archive(live)
+        # The checker can tell only the workload's weights.
+        await self._clients.audit_archive(live, AUDIT_WEIGHTS if stage.problem is None else 0)
         for peer in live:
             stage.history.add(Holdings(stage.now(), peer, _holdings(self._machines[peer].medium.connection)))
 
