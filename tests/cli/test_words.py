@@ -43,12 +43,12 @@ def test_a_healthy_run_says_how_fast_it_goes_and_when_it_ends():
 
 
 def test_trouble_is_named_with_what_helps():
-    obstacle = Obstacle("no_majority", "too few peers vote", [], "start their ids")
+    obstacle = Obstacle("no_majority", "too few peers vote", [3, 4], "start their ids")
     status = replace(HEALTHY, up=595, down=[3, 4, 5, 9, 11], retired=[11], missing_copies=12, obstacles=[obstacle])
     text = words.report(status, [member(1, "lost"), member(2, "recovered"), member(6, "recovered")], "link")
     for phrase in ("needs attention", "down: 3-5,9;", "retired: 11", "12 are missing", "peer 1 lost", "peers 2,6 went"):
         assert phrase in text
-    assert "too few peers vote\n  What helps: start their ids" in text
+    assert "too few peers vote (peers 3-4)\n  What helps: start their ids" in text
     assert "healthy" not in words.headline(replace(status, obstacles=[]))
 
 

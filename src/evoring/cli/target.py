@@ -3,6 +3,7 @@
 A command takes `run_file: RunFile = None, /, *, target: Target = ANY` and calls `target.connect(run_file)`.
 """
 
+import time
 from collections.abc import Iterator
 from contextlib import contextmanager
 from dataclasses import dataclass
@@ -47,6 +48,9 @@ class Target:
     @contextmanager
     def connect(self, run_file: str | None, usual_wait_s: float = 0.0) -> Iterator[Client]:
         patience_s = usual_wait_s if self.wait is None else self.wait
+        deadline = time.monotonic() + (self.wait or 0.0)
+        while self.dir and not self.at and time.monotonic() < deadline and not RingFolder(self.dir).all_whereabouts():
+            time.sleep(0.25)  # a batch job may still be queued
         with Client(self.load_run(run_file), self.addresses(), patience_s=patience_s) as client:
             try:
                 yield client

@@ -26,7 +26,8 @@ def report(status: Status, members: list[Member], link: str) -> str:
     }
     lines = [headline(status), "", _table(rows)]
     for obstacle in status.obstacles:
-        lines += ["", f"! {obstacle.message}"] + ([f"  What helps: {obstacle.remedy}"] if obstacle.remedy else [])
+        who = f" ({_named(obstacle.peers)})" if obstacle.peers else ""
+        lines += ["", f"! {obstacle.message}{who}", f"  What helps: {obstacle.remedy}"]
     return "\n".join(lines)
 
 
@@ -102,8 +103,9 @@ def _end(status: Status) -> str:
         return ""
     if status.stop_reason:
         return f"once these peers are done: {_ids(status.not_done)}" if status.not_done else "any moment now"
-    when = "" if status.remaining_s is None else f"in about {duration(status.remaining_s)}: "
-    return when + rules(status.stop)
+    if status.remaining_s is None:
+        return rules(status.stop)
+    return f"in about {duration(status.remaining_s)} (it stops {rules(status.stop)})"
 
 
 def _peers(status: Status) -> str:

@@ -40,7 +40,7 @@ class LocalRing:
                     if status.state == "waiting":
                         self._start(client, stop)
                         continue
-                    self._apply(client, status, stop)
+                    self._apply(client, stop)
                     if status.state == "finished":
                         self._await_spread()
                         return
@@ -73,17 +73,16 @@ class LocalRing:
             self._raise_refusal()
             time.sleep(POLL_S)
 
-    def _apply(self, client: Client, status: Status, stop: StopRules | None) -> None:
+    def _apply(self, client: Client, stop: StopRules | None) -> None:
         told = resume.told(self._folder)
         applied = told.stop if told else self._run.stop
         if stop is not None and stop != applied:
-            if status.state == "finished":
-                self._report("the run has finished, and stays so; new stop rules need a new --dir")
-                return
-            with suppress(Conflict):  # it finished just now
+            try:
                 client.set_stop_rules(stop)
-                resume.remember(self._folder, stop)
                 self._report("the search file's new stop rules now apply; peers that were done stay done")
+            except Conflict as error:
+                self._report(f"the search file's new stop rules come too late, as {error}")
+            resume.remember(self._folder, stop)
         elif not told:  # someone else ran `evoring start`
             resume.remember(self._folder, applied)
 

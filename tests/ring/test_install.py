@@ -1,0 +1,59 @@
+"""An installed evoring, away from its checkout, runs the main job and serves its dashboard."""
+
+import re
+import subprocess
+import sys
+import sysconfig
+import urllib.request
+from http.cookiejar import CookieJar
+from pathlib import Path
+
+import pytest
+
+from evoring.launch.folder import RingFolder
+from tests.ring.harness import Launcher, until
+
+CHECKOUT = Path(__file__).parents[2]
+
+
+def pip(*arguments):
+    subprocess.run([sys.executable, "-m", "pip", "--quiet", "--disable-pip-version-check", *arguments], check=True)
+
+
+@pytest.mark.parametrize("source", ["wheel", "git"])
+def test_an_install_runs_the_pitch_search_outside_the_checkout(tmp_path, monkeypatch, source):
+    if source == "wheel":
+        pip("wheel", "--no-deps", "--wheel-dir", tmp_path, CHECKOUT)
+        (package,) = tmp_path.glob("*.whl")
+    elif (CHECKOUT / ".git").exists():
+        package = f"git+{CHECKOUT.as_uri()}"
+    else:
+        pytest.skip("this is not a git checkout")
+    venv = tmp_path / "venv"
+    subprocess.run([sys.executable, "-m", "venv", "--without-pip", venv], check=True)
+    pip("--python", venv / "bin/python", "install", "--no-deps", package)
+    # The dependencies are borrowed. Python reads no .pth file there, so the checkout's own install stays unseen.
+    (installed,) = venv.glob("lib/*/site-packages")
+    (installed / "dependencies.pth").write_text(sysconfig.get_path("purelib"))
+    monkeypatch.chdir(tmp_path)
+    monkeypatch.delenv("PYTHONPATH", raising=False)
+    found = subprocess.check_output([venv / "bin/python", "-c", "import evoring; print(evoring.__file__)"], text=True)
+    assert Path(found.strip()).is_relative_to(installed)
+
+    Path("search.toml").write_text(
+        "[problem.options]\nflights = 3\n[islands]\npopulation = 2\n[stop]\nevaluations = 20"
+    )
+    command = [venv / "bin/evoring", "run", "search.toml", "--peers", "2", "--dir", "ring", "--keep-serving"]
+    launcher = Launcher(command, RingFolder(tmp_path / "ring"), tmp_path / "output")
+    try:
+        link = until(lambda: re.search(r"Serving until Ctrl-C: (\S+)", launcher.output), "the finish")[1]
+        assert "The best candidate" in launcher.output
+        handlers = urllib.request.ProxyHandler({}), urllib.request.HTTPCookieProcessor(CookieJar())
+        browser = urllib.request.build_opener(*handlers)
+        page = browser.open(link).read().decode()
+        assert "<title>" in page
+        for asset in re.findall(r'(?:src|href)="/?([\w/.-]+\.(?:js|css))"', page):
+            assert browser.open(f"{link.partition('?')[0]}{asset}").read()
+    finally:
+        launcher.kill()
+        launcher.kill_peers()
