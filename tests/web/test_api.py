@@ -1,3 +1,4 @@
+import inspect
 import json
 import logging
 import random
@@ -7,8 +8,9 @@ import pytest
 
 from evoring.client import dashboard_link
 from evoring.model.errors import Conflict, EvaluationFailed, InvalidInput, Unsure
+from evoring.peer.api import PeerApi
 from evoring.web.access import viewing_key
-from tests.web.fakes import read_answer
+from tests.web.fakes import FakeApi, read_answer
 
 ID = "00" * 16
 READS = ["/", "/metrics", "/v1/best", "/v1/top", "/v1/candidates", f"/v1/candidates/{ID}", "/v1/status", "/v1/ring"]
@@ -143,3 +145,11 @@ def test_damaged_requests_cause_no_bug_and_leave_no_log(served, caplog):
     assert {b"200", b"400", b"401"} <= statuses and b"500" not in statuses
     assert served.ask("GET", "/v1/best")[0] == 200
     assert not caplog.text
+
+
+def test_the_stand_in_has_the_calls_of_a_real_peer():
+    def calls(api):
+        methods = inspect.getmembers(api, inspect.iscoroutinefunction)
+        return {name: list(inspect.signature(method).parameters) for name, method in methods if name[0] != "_"}
+
+    assert "best" in calls(PeerApi) and calls(FakeApi) == calls(PeerApi)

@@ -1,5 +1,6 @@
 import asyncio
 import contextlib
+import select
 import time
 from concurrent.futures import ThreadPoolExecutor
 
@@ -90,6 +91,9 @@ def test_a_stalled_upload_is_refused(served, connect, monkeypatch):
 
 def test_stalled_downloads_hold_few_weights_and_not_for_long(served, connect, monkeypatch):
     monkeypatch.setattr(limits, "DOWNLOAD_S", 1.0)
+    # So much at once also overdraws the budget of time, which would hide the bound on slots.
+    monkeypatch.setattr(limits, "BYTE_PRICE_S", 0)
+    monkeypatch.setattr(limits, "TURN_WAIT_S", 60)
     served.api.blob = bytes(16_000_000)
     path = f"/v1/candidates/{next(iter(served.api.entries))}/weights"
     began = time.monotonic()
@@ -138,6 +142,16 @@ def test_costly_requests_get_their_share_of_the_loop_and_the_rest_are_refused():
         share = (loop_cpu_s(served) - before_s) / (time.monotonic() - began)
     assert statuses == {200, 429}
     assert share < 0.45
+
+
+def test_listings_are_paid_for_before_they_are_under_way(served, connect):
+    served.api.delay_s = 600
+    socks = [connect() for _ in range(40)]
+    for sock in socks:
+        sock.sendall(get(served, b"/v1/top?k=10000"))
+    answered, _, _ = select.select(socks, [], [], 20)
+    assert read_answer(answered[0])[0] == 429
+    assert 0 < len(served.api.calls) < 20
 
 
 def test_pipelined_strangers_get_a_bounded_share_and_delay_no_known_client(served, connect):

@@ -99,7 +99,7 @@ class Routes:
     async def _weights(self, request: web.BaseRequest) -> web.StreamResponse:
         # Weights can be large, so the slot is held until they have left this process.
         async with self._weights_slots:
-            await _take_turn(request)
+            await self._budget.turn(0)  # many waits for a slot can end together
             weights = await self._look_up(self._api.weights, request)
             self._budget.charge(limits.LOOKUP_PRICE_S + len(weights) * limits.BYTE_PRICE_S)
             return await send(request, answer(weights, "application/octet-stream"))
@@ -162,12 +162,6 @@ def _plain(call: Callable[[], Awaitable[object]]) -> Handler:
     return handle
 
 
-async def _take_turn(request: web.BaseRequest) -> None:
-    """Once more after a long wait, since many such waits can end together."""
-    if (connection := cast(Connection | None, request.transport)) is not None:
-        await connection.turn()
-
-
 def _subject(request: web.BaseRequest) -> str:
     return request.path.split("/")[3]
 
@@ -187,7 +181,8 @@ def _is_local(request: web.BaseRequest) -> bool:
 
 async def _read_json(request: web.BaseRequest, shape: type[T]) -> T:
     body = await _read_body(request)
-    await _take_turn(request)
+    if (connection := cast(Connection | None, request.transport)) is not None:
+        await connection.turn()  # uploads end together, long after their first turn
     try:
         return msgspec.json.decode(body.removeprefix(codecs.BOM_UTF8), type=shape)
     except RecursionError:
