@@ -10,7 +10,6 @@ import resource
 import signal
 import sqlite3
 import time
-from collections import Counter
 from collections.abc import Callable, Coroutine
 from pathlib import Path
 from typing import Any, NamedTuple, Self
@@ -35,7 +34,6 @@ from evoring.proving.schedule import Action, Cast, expand
 
 START_WITHIN_S = 120.0
 FILL_WITHIN_S = 600.0
-_MASS_REJOIN = 4  # peers launched at one moment
 
 Progress = Callable[[str], None]
 
@@ -159,7 +157,7 @@ class _Session:
         data = self._seats.data(peer)
         disks.wipe(data)
         data.mkdir()
-        with contextlib.closing(sqlite3.connect(data / DATABASE)) as connection:
+        with contextlib.closing(sqlite3.connect(data / DATABASE, isolation_level=None)) as connection:
             aged.fill(connection, self._scenario, peer)
 
     def _launch(self) -> None:
@@ -217,13 +215,8 @@ class _Session:
             self._record(history.Mark(zero, "measure_from"))
         if scenario.search.stop == StopRules() and not any(isinstance(fault, Stop) for fault in scenario.faults):
             self._record(history.Mark(zero + scenario.duration_s, "measure_until"))
-        launches: Counter[float] = Counter()
-        for action in self._actions:
-            if action.launches and action.at_s < scenario.duration_s and isinstance(action.victims, tuple):
-                launches[action.at_s] += len(action.victims)
-        for at_s, count in launches.most_common(1):
-            if count >= _MASS_REJOIN:
-                self._record(history.Mark(zero + at_s, "mass_rejoin"))
+        if (at_s := describe.mass_rejoin_s(scenario, self._actions)) is not None:
+            self._record(history.Mark(zero + at_s, "mass_rejoin"))
 
     async def _audit(self, began: float | None = None) -> None:
         self._progress("auditing")
