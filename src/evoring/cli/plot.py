@@ -3,6 +3,8 @@
 import contextlib
 from pathlib import Path
 
+from msgspec.structs import replace
+
 from evoring.cli.export import Disks, stopped_disks
 from evoring.cli.target import ANY, RunFile, Target
 from evoring.cli.terminal import say, warn
@@ -32,20 +34,22 @@ def plot(
         The flight on which to show the best pitch network. Default: one of the run's test flights.
     """
     require("plot", "plotting")
-    run, weights = target.load_run(run_file), b""
+    run, best, weights = target.load_run(run_file), None, b""
     is_pitch = run.problem.factory == ProblemSettings().factory
     if log and not is_pitch:
         raise InvalidInput(f"--log is for the pitch problem, and this run's is {run.problem.factory}")
     if disks := stopped_disks(target, run.peers, data):
         history = history_from_disks(run, disks)
-        if is_pitch:
-            weights = next((best.weights for best in from_disks(run, disks, 1).candidates), b"")
+        best, weights = next(((c.fitness, c.weights) for c in from_disks(run, disks, 1).candidates), (None, b""))
     else:
         with target.connect(run_file, usual_wait_s=10.0) as client, contextlib.suppress(NotFound):
             history = client.ring().history
-            if is_pitch:
-                weights = client.weights(client.best().id)
-    figures.save([figures.progress(history), *(_pitch_panels(run, weights, log) if weights else [])], out)
+            found = client.best()
+            best, weights = found.fitness, client.weights(found.id)
+    if history and best is not None:  # the last sample may be older than the last record
+        history.append(replace(history[-1], best=best))
+    panels = _pitch_panels(run, weights, log) if is_pitch and weights else []
+    figures.save([figures.progress(history), *panels], out)
     say(f"Wrote {out}.")
 
 

@@ -21,7 +21,7 @@ from evoring.pitch.net.training import Errors, descend, normal_equations, score,
 from evoring.pitch.options import parse_options
 
 VERSION = "1"  # changes whenever the same structure would get another fitness
-TRUST = 0.3
+_TRUST = 0.3
 
 
 class PitchProblem:
@@ -33,6 +33,7 @@ class PitchProblem:
         self.identity = {"pitch problem": VERSION} | self.data.layout.identity
         self._breeder = Breeder(self.data.channels, self.data.task.target)
         self._effort = Effort(self.options.cost_s)
+        self._training = self.data.windows("training")
         self._validation = self.data.windows("validation", self._effort.validation_windows)
 
     def random(self, rng: Random) -> Structure:
@@ -87,8 +88,12 @@ class PitchProblem:
         if parent:
             inherit(network, parent)
         descend(network, self.data, self._effort.steps(genome, len(self._validation)), genome.rate, genome.dropout, rng)
-        equations = normal_equations(network, self.data, self.data.random_windows(self._effort.readout_windows, rng))
-        solve_readout(network, equations, genome.ridge, TRUST if parent else 0.0)
+        # With few flights the readout is solved afresh on all of them, so that selection cannot shape it over the
+        # generations. With many, each child sees a sample, and what its ancestors saw is worth keeping.
+        is_sampled = len(self._training) > 1.25 * self._effort.readout_windows
+        windows = self.data.random_windows(self._effort.readout_windows, rng) if is_sampled else self._training
+        trust = _TRUST if parent and is_sampled else 0.0
+        solve_readout(network, normal_equations(network, self.data, windows), genome.ridge, trust)
         return network
 
     def _result(self, network: Network) -> Result:

@@ -77,12 +77,14 @@ def from_disks(run: Run, folders: Sequence[Path], top: int) -> Collected:
 
 def history_from_disks(run: Run, folders: Sequence[Path]) -> list[Sample]:
     """Every peer keeps the run's progress; the one that saw the most has the best account."""
-    histories: list[list[Sample]] = [[]]
+    histories: list[list[ledger.Sample]] = [[]]
     for database in _databases(run, folders):
         with suppress(OSError, sqlite3.Error), untouched(database) as connection:
             if sheet := meta.get(connection, ledger.KEY, ledger.Sheet):
                 histories.append(sheet.history)
-    return max(histories, key=lambda history: (history[-1].evaluations if history else -1, len(history)))
+    longest = max(histories, key=lambda history: (history[-1].evaluations if history else -1, len(history)))
+    sign = run.problem.sign
+    return [Sample(s.elapsed_s, s.evaluations, None if s.best_score is None else s.best_score * sign) for s in longest]
 
 
 def _databases(run: Run, folders: Sequence[Path]) -> list[Path]:

@@ -42,7 +42,7 @@ def read_table(path: Path, target: str) -> Table:
     except pl.exceptions.PolarsError as error:
         cause = str(error).splitlines()[0][:120]
         raise InvalidInput(f"it is not valid CSV; a quote may be unclosed ({cause})") from None
-    cells = cells.select(pl.all().str.strip_chars(" \t\0\xa0")).select(pl.when(pl.all() != "").then(pl.all()))
+    cells = cells.select(pl.all().str.strip_chars()).select(pl.when(pl.all() != "").then(pl.all()))
     cells = cells.filter(pl.any_horizontal(pl.all().is_not_null()))
     notes: list[str] = []
     cells = _without_cut_rows(_without_overflow(cells, separator, notes), notes)
@@ -61,7 +61,7 @@ def _text(path: Path) -> str:
     if content.startswith((b"PK\3\4", b"\xd0\xcf\x11\xe0", b"\x1f\x8b")):
         raise InvalidInput("it is a workbook or an archive; save or unpack it as CSV")
     wide = content.startswith((codecs.BOM_UTF16_LE, codecs.BOM_UTF16_BE))
-    text = content.decode("utf-16" if wide else "utf-8-sig", errors="replace")
+    text = content.decode("utf-16" if wide else "utf-8-sig", errors="replace").replace("\0", "")  # left by a power cut
     if not text or text.isspace():
         raise InvalidInput("it is empty")
     return text.replace("\r\n", "\n").replace("\r", "\n") if "\r" in text else text
