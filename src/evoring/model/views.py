@@ -55,6 +55,7 @@ class RestartReport(View, frozen=True):
     life: int  # names this process in `lives` of later reports
     lives: dict[int, int]  # for each recent earlier process, how many of its evaluations the state holds
     source: Literal["disk", "copy"] | None
+    unreadable: int = 0  # candidates of that state of which no intact copy has been found
 
 
 class ThisPeer(View, frozen=True):

@@ -142,6 +142,7 @@ class Boot:
             ctx.spawn(self.restart.keep_asking())
             await within(FACTS_S, self.catch_up.done.wait())  # an old disk may not know that this peer is done
         self.evolving = self.migration.takes_migrants = True
+        self.restart.on_absorbed = self.breeder.feed
         if reporter.latest and reporter.latest.outcome == "lost":
             ctx.spawn(self.migration.refill())
         for work in (self.sender.run(), self.migration.run(), self.breeder.run(), self._keep_books()):

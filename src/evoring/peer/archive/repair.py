@@ -17,6 +17,7 @@ from evoring.peer.archive.shelf import BUCKETS, Rank, Segment, Shelf, bucket_of
 from evoring.peer.archive.writes import Writer
 from evoring.peer.context import Context
 from evoring.peer.quorum.register import Register
+from evoring.peer.ring.placement import with_stand_ins
 from evoring.peer.ring.rpc import Request, transfer_timeout_s
 from evoring.peer.waiting import Bell, now
 
@@ -24,7 +25,6 @@ LOOK_EVERY_S = 2.0
 RETRY_S = 0.5
 NEW_ENTRIES_S = 10.0
 AUDIT_S = 300.0
-SHUN_S = 20.0
 PULL_BYTES = 2_000_000
 PULL_ENTRIES = 64
 PULL_TURN_S = 4.0
@@ -70,7 +70,7 @@ class Repair:
         self._writer = writer
         self._confirmed: dict[tuple[int, int], Confirmation] = {}  # by segment and peer
         self._offering: set[tuple[int, int]] = set()
-        self._shunned: dict[int, float] = {}  # peers that cannot store, and until when
+        self._refusing: dict[int, set[int]] = {}  # by segment: peers whose disks are full, or too slow to answer
         self._pulling: set[bytes] = set()
         self._behind: dict[int, bool] = {}
         self._offers_due = now() + 2 * LOOK_EVERY_S
@@ -84,8 +84,7 @@ class Repair:
         missing = 0
         for index, segment in self._shelf.segments.items():
             others = [peer for peer in self._targets(index) if peer != self._ctx.me]
-            unconfirmed = any(not self._confirmation(index, peer) for peer in others)
-            if unconfirmed or len(others) + 1 < self._register.copies:
+            if sum(self._confirmation(index, peer) is not None for peer in others) + 1 < self._register.copies:
                 missing += len(segment.entries)
         return missing
 
@@ -113,8 +112,7 @@ class Repair:
         await asyncio.gather(*(self._ctx.spawn(self._supply(*pair)) for pair in pairs if pair[1] != self._ctx.me))
 
     def _targets(self, index: int) -> list[int]:
-        able = (peer for peer in self._ctx.members.holders(index) if self._shunned.get(peer, 0.0) <= now())
-        return list(itertools.islice(able, self._register.copies))
+        return with_stand_ins(self._ctx.members.holders(index), self._register.copies, self._refusing.get(index, ()))
 
     def _confirmation(self, index: int, peer: int) -> Confirmation | None:
         confirmed = self._confirmed.get((index, peer))
@@ -148,8 +146,9 @@ class Repair:
         lacking = await self._ctx.rpc.call(peer, Offer(index, confirmation.digests), PULL_TURN_S / 2, tries=4)
         if lacking == 0:
             self._confirmed[index, peer] = confirmation
+            self._refusing.get(index, set()).discard(peer)
         elif lacking in (CANNOT_STORE, None) and self._ctx.members.is_alive(peer):
-            self._shunned[peer] = now() + SHUN_S
+            self._refusing.setdefault(index, set()).add(peer)
         return lacking == 0
 
     async def _offer_best(self, rank: Rank | None) -> None:
@@ -180,6 +179,8 @@ class Repair:
         self._behind[offer.segment] = bool(buckets)
         if not buckets:
             return 0
+        if self._ctx.store.has_just_failed:
+            return CANNOT_STORE
         listed = await self._ctx.rpc.call(sender, ListSegment(offer.segment, buckets), PULL_TURN_S)
         if listed is None:
             return None

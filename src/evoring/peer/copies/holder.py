@@ -13,7 +13,7 @@ from collections.abc import Awaitable
 from evoring.model.record import Record
 from evoring.peer.context import Context
 from evoring.peer.copies.manifest import Life, Manifest
-from evoring.peer.copies.sender import COPIES, SHUN_S, Sender
+from evoring.peer.copies.sender import COPIES, Sender
 from evoring.peer.copies.transfer import (
     PULL_BYTES,
     Delta,
@@ -25,6 +25,7 @@ from evoring.peer.copies.transfer import (
     pull_records,
 )
 from evoring.peer.copies.vault import Vault
+from evoring.peer.ring.placement import with_stand_ins
 from evoring.peer.ring.rpc import transfer_timeout_s
 from evoring.peer.waiting import Bell, now
 
@@ -44,7 +45,7 @@ class Holder:
         self._updated: dict[int, float] = {}  # when each owner's copy last changed
         self._absorbed: dict[tuple[int, Life], int] = {}  # by which boot of the owner
         self._passed_on: dict[int, set[tuple[int, int, Life]]] = {}  # for each owner: holder, its boot, version
-        self._shunned: dict[int, float] = {}
+        self._refusing: set[int] = set()
         self._bell = Bell()
         ctx.members.listeners.append(lambda peer: self._bell.ring())
         ctx.rpc.serve(Delta, self._on_delta)
@@ -72,16 +73,17 @@ class Holder:
 
     async def _pass_on(self, owner: int) -> None:
         members = self._ctx.members
-        able = (peer for peer in members.successors(owner) if self._shunned.get(peer, 0.0) <= now())
+        holders = with_stand_ins(members.successors(owner), COPIES, self._refusing)
         passed = self._passed_on.setdefault(owner, set())
-        for peer, manifest in itertools.product(itertools.islice(able, COPIES), self._vault.of(owner)):
+        for peer, manifest in itertools.product(holders, self._vault.of(owner)):
             mark = (peer, members.boot_of(peer), manifest.version)
             if peer != self._ctx.me and mark not in passed and (owner, manifest.version) not in self._absorbed:
                 stored = await self._ctx.rpc.call(peer, Whole(owner, manifest), transfer_timeout_s(PULL_BYTES))
                 if stored == Stored.YES:
                     passed.add(mark)
+                    self._refusing.discard(peer)
                 elif stored == Stored.CANNOT:
-                    self._shunned[peer] = now() + SHUN_S
+                    self._refusing.add(peer)
 
     async def _show(self, owner: int) -> None:
         boot = self._ctx.members.boot_of(owner)
@@ -127,6 +129,8 @@ class Holder:
             return Stored.NOT_YET
         if any(held.covers(manifest.version) for held in self._vault.of(owner)):
             return Stored.YES
+        if self._ctx.store.has_just_failed:
+            return Stored.CANNOT
         self._changing.add(owner)
         records = [record for record in records if record.is_intact()]
         lacking = self._vault.lacking(owner, manifest.refs()).difference(record.ref for record in records)

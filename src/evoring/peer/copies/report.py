@@ -76,16 +76,15 @@ class Reporter:
     def __init__(self, ctx: Context, state: State, evidence: Evidence) -> None:
         self.latest: RestartReport | None = None
         self.saw_waiting = False
+        self.unreadable = 0
         self._ctx = ctx
         self._state = state
         self._evidence = evidence
         self._newest: Absorbed | None = None
         self._forks = -1
-        self._unreadable = 0
 
-    def note_absorbed(self, stamp: Stamp, source: Literal["disk", "copy"], holder: int, unreadable: int) -> None:
+    def note_absorbed(self, stamp: Stamp, source: Literal["disk", "copy"], holder: int) -> None:
         self._forks += 1
-        self._unreadable += unreadable
         known = self._newest.stamp if self._newest else None
         if known is None or stamp.time > known.time or stamp.lineage.includes(known.lineage.current):
             self._newest = Absorbed(stamp, source, holder)
@@ -102,6 +101,7 @@ class Reporter:
             life=self._ctx.life,
             lives={life.life: life.evaluations for life in lineage.earlier},
             source=newest.source if newest else None,
+            unreadable=self.unreadable,
         )
         if report != self.latest:
             self.latest = report
@@ -123,7 +123,7 @@ class Reporter:
         if newest.source == "copy":
             disk = "damaged" if evidence.disk_was_damaged else "old" if evidence.on_disk else "empty"
             origin = f"This peer's disk was {disk}. Its islands come from a copy on peer {newest.holder}"
-        elif evidence.disk_was_damaged:
+        elif evidence.disk_was_damaged or self.unreadable:
             origin = "This peer's disk was damaged. Its islands come from what could be read, and from copies"
         elif evidence.disk_is_behind or (heard and not self._state.lineage.includes(heard.version)):
             origin = "This peer's disk is old, and no newer copy was found. Its islands come from that disk"
@@ -131,7 +131,7 @@ class Reporter:
             origin = "Too few peers answer to confirm that this peer's disk is current. Its islands come from that disk"
         else:
             return "resumed", f"Resumed from this peer's own disk, as of {when}.{merged}"
-        unreadable = f" {self._unreadable} candidate(s) could not be read." if self._unreadable else ""
+        unreadable = f" {self.unreadable} candidate(s) could not be read." if self.unreadable else ""
         return "recovered", f"Warning: {origin}, as of {when}. Any later work is lost.{last_heard}{unreadable}{merged}"
 
 

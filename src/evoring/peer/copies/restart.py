@@ -7,6 +7,7 @@ not cover, it merges that fork and reports again.
 
 import asyncio
 import itertools
+from collections.abc import Callable
 from typing import Literal
 
 from evoring.model.record import Record
@@ -32,6 +33,7 @@ class Restart:
     ) -> None:
         self.evidence = Evidence(ctx)
         self.reporter = Reporter(ctx, state, self.evidence)
+        self.on_absorbed: Callable[[], None] = lambda: None
         self._ctx = ctx
         self._vault = vault
         self._surveyor = surveyor
@@ -39,6 +41,8 @@ class Restart:
         self._state = state
         self._sender = sender
         self._absorbing = asyncio.Lock()
+        self._torn: list[Snapshot] = []  # absorbed without some of their candidates
+        sender.before_first_copy = self._mend_from
         ctx.rpc.serve(Holding, self._on_holding)
 
     async def restore(self, salvaged: list[Record], disk_was_damaged: bool) -> None:
@@ -141,12 +145,30 @@ class Restart:
 
     def _absorb(self, snapshot: Snapshot, source: Literal["disk", "copy"], holder: int) -> None:
         self._state.absorb(snapshot)
-        unreadable = len(snapshot.manifest.refs() - snapshot.records.keys())
-        self.reporter.note_absorbed(snapshot.manifest.head.stamp, source, holder, unreadable)
+        self._torn.append(snapshot)
+        self._count_unreadable()
+        self.reporter.note_absorbed(snapshot.manifest.head.stamp, source, holder)
+        self.on_absorbed()
+
+    async def _mend_from(self, holder: int) -> None:
+        """A holder that was away at the start may have what was unreadable. Ask before its copy is replaced."""
+        if self._torn:
+            async with self._absorbing:
+                for snapshot in self._torn:
+                    await self._complete(snapshot, [holder])
+                    self._state.absorb_members(snapshot)
+                self._count_unreadable()
+                self._report()
+
+    def _count_unreadable(self) -> None:
+        gaps = [(snapshot, len(snapshot.manifest.refs() - snapshot.records.keys())) for snapshot in self._torn]
+        self._torn = [snapshot for snapshot, gap in gaps if gap]
+        self.reporter.unreadable = sum(gap for _, gap in gaps)
 
     async def _on_holding(self, request: Holding, sender: int) -> bool | None:
         if self.reporter.latest is None:
             return None
+        await self._mend_from(sender)
         async with self._absorbing:
             if not self._state.lineage.includes(request.version):
                 await self._absorb_copy(sender, request.version)

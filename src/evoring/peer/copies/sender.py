@@ -6,13 +6,14 @@ disk is never behind a copy, unless the disk is too slow or too full to keep up.
 
 import asyncio
 import itertools
-from collections.abc import Callable
+from collections.abc import Awaitable, Callable
 
 from evoring.model.record import Record
 from evoring.peer.context import Context
 from evoring.peer.copies.manifest import Snapshot
 from evoring.peer.copies.transfer import Delta, Stored, Whole
 from evoring.peer.copies.vault import Vault
+from evoring.peer.ring.placement import with_stand_ins
 from evoring.peer.ring.rpc import transfer_timeout_s
 from evoring.peer.waiting import Bell, now, resolve
 
@@ -20,7 +21,6 @@ COPIES = 3
 DELTA_EVERY_S = 2.0
 COMMIT_WAIT_S = 0.5
 DELTA_BYTES = 8_000_000  # more than this is pulled in batches
-SHUN_S = 30.0
 LAGGING_S = 6.0
 
 
@@ -28,6 +28,7 @@ class Sender:
     def __init__(self, ctx: Context, vault: Vault, take_snapshot: Callable[[tuple[int, ...]], Snapshot]) -> None:
         self.committed: Snapshot | None = None
         self.settled_claims = 0  # as in the newest version that is safe on another peer
+        self.before_first_copy: Callable[[int], Awaitable[None]] = lambda holder: asyncio.sleep(0)
         self._ctx = ctx
         self._vault = vault
         self._take_snapshot = take_snapshot
@@ -36,7 +37,7 @@ class Sender:
         self._commit_waiters: list[asyncio.Future[bool]] = []
         self._confirmed: dict[int, tuple[Snapshot, float]] = {}
         self._sending: dict[int, tuple[Snapshot, asyncio.Task[None]]] = {}
-        self._shunned: dict[int, float] = {}
+        self._refusing: set[int] = set()
 
     def changed(self) -> None:
         self._dirty.ring()
@@ -88,10 +89,10 @@ class Sender:
                 await asyncio.sleep(COMMIT_WAIT_S)
 
     def _holders(self) -> list[int]:
-        able = (peer for peer in self._ctx.members.successors(self._ctx.me) if self._shunned.get(peer, 0.0) <= now())
-        holders = list(itertools.islice(able, COPIES))
+        successors = self._ctx.members.successors(self._ctx.me)
+        holders = with_stand_ins(successors, COPIES, self._refusing)
         if holders and all(self._is_lagging(peer) for peer in holders):
-            holders += itertools.islice(able, 1)
+            holders += itertools.islice(successors, 1)
         return holders
 
     def _is_lagging(self, peer: int) -> bool:
@@ -113,7 +114,9 @@ class Sender:
     async def _send(self, holder: int, snapshot: Snapshot) -> None:
         rpc, began = self._ctx.rpc, now()
         stored: Stored | None = Stored.SEND_WHOLE
-        if holder in self._confirmed:
+        if holder not in self._confirmed:
+            await self.before_first_copy(holder)
+        else:
             delta = _delta(self._confirmed[holder][0], snapshot)
             if (size := sum(len(record.body) for record in delta.records)) <= DELTA_BYTES:
                 stored = await rpc.call(holder, delta, transfer_timeout_s(size) / 3, tries=1 if size else 3)
@@ -123,8 +126,9 @@ class Sender:
         if stored == Stored.YES:
             self._confirmed[holder] = (snapshot, began)
             self.settled_claims = max(self.settled_claims, snapshot.settled_claims)
+            self._refusing.discard(holder)
         elif stored == Stored.CANNOT:
-            self._shunned[holder] = now() + SHUN_S
+            self._refusing.add(holder)
         del self._sending[holder]
 
 

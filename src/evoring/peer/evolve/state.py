@@ -78,16 +78,20 @@ class State:
         head, records = snapshot.manifest.head, snapshot.records
         self._descend_from(head.stamp.lineage)
         self.failures = max(self.failures, head.failures)
-        for slot, ref in enumerate(snapshot.manifest.slots):
-            if ref in records:
-                self.islands.add(slot // self.islands.population, records[ref])
-        for ref in head.outbox:
-            if ref in records:
-                self.post(records[ref], must_stay=True)
+        self.absorb_members(snapshot)
         for waiting in head.waiting:
             is_new = waiting.id not in self.children and waiting.id not in self.islands
             if is_new and all(ref in records for ref in waiting.parents):
                 self.inherited.append(self.add_child(waiting, tuple(records[ref] for ref in waiting.parents)))
+
+    def absorb_members(self, snapshot: Snapshot) -> None:
+        records = snapshot.records
+        for slot, ref in enumerate(snapshot.manifest.slots):
+            if ref in records:
+                self.islands.add(slot // self.islands.population, records[ref])
+        for ref in snapshot.manifest.head.outbox:
+            if ref in records:
+                self.post(records[ref], must_stay=True)
 
     def take_salvaged(self, manifest: Manifest, results: list[Record]) -> None:
         """Results that the last life's evaluator finished after its last commit count as that life's."""

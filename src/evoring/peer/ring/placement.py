@@ -7,6 +7,9 @@ position; while it is down, the next live peer clockwise stands in.
 import functools
 import itertools
 import math
+from collections.abc import Container, Iterator
+
+STAND_INS = 6
 
 
 @functools.cache
@@ -24,6 +27,16 @@ def ring_order(peers: int) -> list[int]:
 
 def segment_of(id: bytes, peers: int) -> int:
     return int.from_bytes(id[:8]) * peers >> 64
+
+
+def with_stand_ins(peers: Iterator[int], count: int, refusing: Container[int]) -> list[int]:
+    """The first `count`, and one more for each whose disk refuses. Those stay, so that their recovery is noticed."""
+    chosen: list[int] = []
+    for peer in peers:
+        chosen.append(peer)
+        if sum(each not in refusing for each in chosen) == count or len(chosen) == count + STAND_INS:
+            break
+    return chosen
 
 
 def majority(peers: int) -> int:

@@ -7,8 +7,11 @@ from typing import TypeVar
 
 from evoring.peer.ports import Disk, DiskDamaged, DiskError, EventLog
 from evoring.peer.storage import meta, schema
+from evoring.peer.waiting import now
 
 T = TypeVar("T")
+
+RETRY_S = 2.0
 
 
 class Store:
@@ -18,6 +21,12 @@ class Store:
         self._disk = disk
         self._log = log
         self._has_tables = False
+        self._failed_at = 0.0
+
+    @property
+    def has_just_failed(self) -> bool:
+        """If so, it is not worth fetching anything in order to write it."""
+        return self.trouble is not None and now() - self._failed_at < RETRY_S
 
     async def open(self) -> None:
         """On a disk that is empty and full this fails, and is tried again with each write."""
@@ -57,7 +66,7 @@ class Store:
         except DiskError as error:
             if self.trouble is None:
                 self._log("disk_error", error=str(error))
-            self.trouble = str(error)
+            self.trouble, self._failed_at = str(error), now()
         except (DiskDamaged, UnicodeDecodeError) as error:  # SQLite's own message may quote a damaged schema
             if not self.damaged.is_set():
                 self._log("disk_error", error=f"the database is damaged: {error}")
