@@ -123,6 +123,8 @@ class Boot:
             await asyncio.sleep(0.05)
 
     async def _save_the_rest(self) -> None:
+        if self.register.facts.finished and (best := self.register.facts.best):
+            self.ledger.record_sample(self.evaluations, best.score)
         await asyncio.gather(self.register.sync(), self.ledger.save(), self.claims.save(), self.news.save())
 
     async def _start_search(self, salvaged: list[Record], disk_was_damaged: bool) -> None:
@@ -158,7 +160,8 @@ class Boot:
                 # The run is older than this boot: the peers that said it was waiting had all lost their disks.
                 reporter.saw_waiting = False
                 reporter.report()
-            if not self.register.facts.finished:
+            last = self.ledger.history[-1] if self.ledger.history else None
+            if not (self.register.facts.finished and last and last.best_score == self.token.best_score):
                 self.ledger.record_sample(self.evaluations, self.token.best_score)
             if turn % SAMPLES_PER_SAVE == 0 or (turn < SAMPLES_PER_SAVE and turn % 2 == 0):
                 self.ctx.spawn(self.ledger.save(patience_s=SAMPLE_EVERY_S))

@@ -12,6 +12,7 @@ from evoring.peer.quorum.facts import Start
 from evoring.peer.ring import peerset
 
 TOKEN_OVERDUE_S = 20.0
+RESTART = "Start their ids on any machine, with `evoring launch --ids`."
 
 
 def of_peer(boot: Boot) -> views.ThisPeer:
@@ -115,13 +116,12 @@ def _obstacles(boot: Boot) -> Iterator[views.Obstacle]:
     members, facts = boot.ctx.members, boot.register.facts
     size, up = members.size, len(members.alive())
     down = [peer for peer in peerset.ids(facts.unretired(size)) if not members.is_alive(peer)]
-    restart = "Start their ids with `evoring peer`, on any machine."
     if up < members.majority:
         message = f"This peer reaches {up} of {size} peers. Reading the best and finishing need {members.majority}."
-        yield views.Obstacle("no_majority", message, down, f"Mend the network, or ask another peer. {restart}")
+        yield views.Obstacle("no_majority", message, down, f"Mend the network, or ask another peer. {RESTART}")
     elif not boot.register.voting and down:
         message = "This peer does not vote yet. After many restarts at once, it must hear from more of the ring."
-        yield views.Obstacle("no_majority", message, down, restart)
+        yield views.Obstacle("no_majority", message, down, RESTART)
     if facts.start < Start.RUNNING:
         yield views.Obstacle("not_started", "The run is waiting to be started.", [], "Run `evoring start`.")
         return
@@ -130,7 +130,7 @@ def _obstacles(boot: Boot) -> Iterator[views.Obstacle]:
         yield views.Obstacle("disk", "Some disks are full or failing.", full, "Free space there, or move those ids.")
     if up < boot.register.copies:
         message = f"Results wait in outboxes until {boot.register.copies} peers can be reached."
-        yield views.Obstacle("few_copies", message, down, restart)
+        yield views.Obstacle("few_copies", message, down, RESTART)
     if not facts.finished:
         yield from _obstacles_to_finishing(boot, down)
 
@@ -142,7 +142,7 @@ def _obstacles_to_finishing(boot: Boot, down: list[int]) -> Iterator[views.Obsta
         message = f"No token has been seen for {boot.token.silence_s:.0f} s."
         yield views.Obstacle("no_token", message, [], "It is replaced by itself; check this peer's network and load.")
     if gone := [peer for peer in down if peer in awaited]:
-        remedy = f"Start their ids on any machine, or give up on one for good with `evoring retire`, as for {gone[0]}."
+        remedy = f"{RESTART} Or give them up for good, with `evoring retire`."
         yield views.Obstacle("down", "Peers are down, and the run cannot finish without them.", gone, remedy)
     if (facts.stop_reason or facts.done) and (working := [peer for peer in awaited if peer not in down]):
         remedy = "Wait." if facts.stop_reason else "Wait, or end their search with `evoring stop`."

@@ -9,12 +9,13 @@ from collections.abc import Callable, Sequence
 from evoring.model.record import Record
 from evoring.peer.context import Context
 from evoring.peer.ring.placement import segment_of
-from evoring.peer.storage import archive
+from evoring.peer.storage import archive, schema
 
 Rank = tuple[float, bytes]  # score, id
 
 BUCKETS = 16
 ROW_OVERHEAD_BYTES = 200
+SCRUB_AFTER_S = 3.0  # the restart comes first
 SCRUB_BATCH = 32
 SCRUB_PAUSE_S = 0.1
 SCRUB_EVERY_S = 6 * 3600.0
@@ -106,11 +107,13 @@ class Shelf:
 
     async def scrub(self) -> None:
         """Read everything, best first, so that damage is found while other copies exist."""
+        await asyncio.sleep(SCRUB_AFTER_S)
         while True:
             ids = [id for _, id in reversed(self.ranking)]
             for start in range(0, len(ids), SCRUB_BATCH):
                 await self.get(ids[start : start + SCRUB_BATCH])
                 await asyncio.sleep(SCRUB_PAUSE_S)
+            await self._ctx.store.read(schema.verify)
             await asyncio.sleep(SCRUB_EVERY_S)
 
     def _entry(self, id: bytes) -> tuple[float, int] | None:

@@ -169,14 +169,19 @@ class TokenRing:
                 # Also lets a peer that was paused read the pulses that are waiting for it.
                 await asyncio.sleep(STAGGER_S * (turn + 0.25))
                 if self._heard_at == heard_at:
-                    self.replace()
+                    self._make("token_replaced" if self._register.facts.start else "token_made")
 
-    def replace(self) -> None:
+    def make_first(self) -> None:
+        """For the peer that starts the run, so that the ledger need not wait for a timer."""
+        if self.last_holder is None:
+            self._make("token_made")
+
+    def _make(self, event: str) -> None:
         generation = self.seen.identity[0] + 1
         identity = (generation, self._ctx.me, self._ctx.members.mine.boot)
         self._take(Mark(identity, self._ctx.members.positions[self._ctx.me], 0, 0))
         self._pulsed_at = float("-inf")
-        self._ctx.log("token_replaced", generation=generation)
+        self._ctx.log(event, generation=generation)
 
     async def _keep_in_touch(self) -> None:
         has_history = False

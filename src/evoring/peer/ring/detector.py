@@ -202,6 +202,7 @@ class Detector:
 
     async def _check_twin(self, row: Presence) -> None:
         if await self._is_live(row):
+            self._news.announce(row)  # it may know nobody else
             self.twin = row
             self.twin_found.set()
             return

@@ -19,7 +19,7 @@ def get(connection: sqlite3.Connection, owner: int, ref: bytes) -> Record | None
 
 
 def delete(connection: sqlite3.Connection, owner: int, refs: Iterable[bytes]) -> None:
-    connection.executemany("DELETE FROM blobs WHERE owner = ? AND ref = ?", [(owner, ref) for ref in refs])
+    connection.executemany("DELETE FROM blobs WHERE owner = ? AND ref = ?", [(owner, ref) for ref in sorted(refs)])
 
 
 def inventory(connection: sqlite3.Connection) -> dict[int, set[bytes]]:

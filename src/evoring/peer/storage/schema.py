@@ -21,6 +21,14 @@ def is_current(connection: sqlite3.Connection) -> bool:
     return bool(found == VERSION)
 
 
+def verify(connection: sqlite3.Connection) -> bool:
+    """Finds damage to SQLite's own structure, which can hide a row from one query and show it to another."""
+    (verdict,) = connection.execute("PRAGMA integrity_check(1)").fetchone()
+    if verdict != "ok":
+        raise sqlite3.DatabaseError(verdict)
+    return True
+
+
 def create(connection: sqlite3.Connection) -> None:
     if is_current(connection):
         return
