@@ -9,7 +9,9 @@ from evoring.proving.check.archive import acknowledgements
 from evoring.proving.check.best import blank_spans
 from evoring.proving.check.facts import Facts
 from evoring.proving.check.machines import Process
+from evoring.proving.check.restarts import torn_at
 from evoring.proving.check.verdict import Breach, Verdict, verdict
+from evoring.proving.check.work import held
 from evoring.proving.history import Evaluation, Event, Listing
 
 # The longest time from the first answer to the last poll until the finish is declared.
@@ -154,10 +156,17 @@ def unarchived(facts: Facts, made: list[Evaluation]) -> Iterator[Breach]:
     for each in made:
         if each.fitness is None or each.fitness * facts.sign <= bar or each.id in present or each.kind == "submitted":
             continue
-        process = facts.machines.that_logged(each.peer, each.pid, each.begin)
-        kept = each in process.evaluations[: facts.kept[process]]
-        if kept and each.peer not in facts.retired and facts.machines.running(each.peer, listing.time, listing.time):
+        last = facts.machines.running(each.peer, listing.time, listing.time)
+        if last and each.peer not in facts.retired and _in_state(facts, each, last):
             message = f"found {each.id} with fitness {each.fitness} at {facts.when(each.end)} and kept it"
             yield facts.breach(
                 listing.time, each.peer, f"{message}; it would rank in the top {rank}, but is not archived"
             )
+
+
+def _in_state(facts: Facts, evaluation: Evaluation, holder: Process) -> bool:
+    maker = facts.machines.that_logged(evaluation.peer, evaluation.pid, evaluation.begin)
+    if maker is holder:
+        return True
+    count = max((held(report, maker) or 0 for report in holder.events.get("restart", [])[-1:]), default=0)
+    return evaluation in maker.evaluations[:count] and evaluation.end > torn_at(facts, holder.peer)

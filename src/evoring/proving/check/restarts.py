@@ -51,7 +51,8 @@ def restarts(facts: Facts) -> Iterator[tuple[Process, Event, list[Rollback]]]:
 
 
 def check_restarts(facts: Facts) -> Verdict:
-    breaches = [breach for process in facts.machines.processes for breach in _unannounced(facts, process)]
+    kinds = (_unannounced, _needlessly_torn)
+    breaches = [breach for process in facts.machines.processes for kind in kinds for breach in kind(facts, process)]
     outcomes: dict[str, int] = {}
     excused = 0
     for process, report, rollbacks in restarts(facts):
@@ -97,13 +98,13 @@ def _fault(facts: Facts, process: Process, report: Event, rollback: Rollback) ->
     """Why a state that is too old, or none at all, is not acceptable here; None if it is."""
     peer, outcome, since = process.peer, report.fields["outcome"], rollback.since
     crash = min(rollback.process.end, process.begin)
-    if outcome == "new" and not majority_wiped(facts, since, report.time):
+    if outcome == "new" and not _could_not_know(facts, process, report, since):
         return "it started over"
     saved = since, since + FRESH_S + facts.conditions.stalled_s(peer, since, crash)
     could_save = saved[1] <= crash and not facts.conditions.suffers(peer, since, crash, "full_disk")
     if could_save and facts.machines.disk_keeps(peer, *saved, report.time):
         return "its own disk must have had them"
-    if (holder := _fresh_holder(facts, process, report, rollback)) is not None:
+    if (holder := _fresh_holder(facts, process, report, rollback.process, since)) is not None:
         return f"peer {holder} must have had a fresh copy, and could be reached"
     if outcome == "resumed" and (witness := _witness(facts, process, report, rollback)) is not None:
         return f"it did not say so, though peer {witness} knew of newer work and could be reached"
@@ -114,10 +115,19 @@ def _fault(facts: Facts, process: Process, report: Event, rollback: Rollback) ->
     return None
 
 
-def _fresh_holder(facts: Facts, process: Process, report: Event, rollback: Rollback) -> int | None:
-    peer, end = process.peer, min(rollback.process.end, process.begin)
+def _could_not_know(facts: Facts, process: Process, report: Event, since: float) -> bool:
+    """A wiped ring looks like a new one. But if the run then goes on with no new `start`, the peer must own up."""
+    corrected = process.events["restart"][-1].fields["outcome"] != "new"
+    started_again = any(call.end > process.begin for call in facts.calls("start"))
+    cut_short = process.end < process.first("started") + FRESH_S or process.first("started") == inf
+    return majority_wiped(facts, since, report.time) and (corrected or started_again or cut_short)
+
+
+def _fresh_holder(facts: Facts, process: Process, report: Event, crashed: Process, since: float) -> int | None:
+    """A peer in reach that must have a copy of the crashed process's state, made after `since`."""
+    peer, end = process.peer, min(crashed.end, process.begin)
     begin = end - COPY_S
-    if begin < rollback.since:
+    if begin < since:
         return None
     holders = facts.sure_holders(peer, facts.position[peer] + 1, STATE_COPIES, begin, end)
     return next((holder for holder in holders if _can_tell(facts, holder, begin, end, process, report)), None)
@@ -143,19 +153,37 @@ def _can_tell(facts: Facts, other: int, first: float, last: float, process: Proc
     )
 
 
+def torn_at(facts: Facts, peer: int) -> float:
+    """When the peer last said that it had found no intact copy of some candidates of its state."""
+    reports = (report for process in facts.machines.of_peer[peer] for report in process.events.get("restart", ())[-1:])
+    return max((report.time for report in reports if report.fields.get("unreadable")), default=-inf)
+
+
+def _needlessly_torn(facts: Facts, process: Process) -> Iterator[Breach]:
+    earlier = [other for other in facts.machines.of_peer[process.peer] if other.begin < process.begin]
+    for report in process.events.get("restart", ())[-1:]:
+        if not earlier or not report.fields.get("unreadable"):
+            return
+        holder = _fresh_holder(facts, process, report, earlier[-1], earlier[-1].first("restart"))
+        if holder is not None:
+            message = f"gave up {report.fields['unreadable']} candidates though peer {holder} must have had them"
+            yield facts.breach(report.time, process.peer, message)
+
+
 def _overstated(facts: Facts, process: Process, call: Call) -> Iterator[Breach]:
     """Hold a report against the islands. An island only ever drops its worst member, so a result that the report
     counts is either there or outdone by a whole population."""
     reports = [report for report in process.events.get("restart", ()) if report.time < call.begin]
     if not reports or reports[-1] is not process.events["restart"][-1]:
         return
+    torn = torn_at(facts, process.peer)
     members = {id[: facts.id_digits] for island in call.islands for id, _ in island}
     scores = sorted((fitness * facts.sign for island in call.islands for _, fitness in island), reverse=True)
     floor = scores[facts.setup.population - 1] if len(scores) >= facts.setup.population else -inf
     for earlier in facts.machines.of_peer[process.peer]:
         for each in earlier.evaluations[: 0 if earlier is process else held(reports[-1], earlier) or 0]:
             entered = each.fitness is not None and each.kind in ("new", "fill") and each.fitness * facts.sign > floor
-            if entered and each.id not in members:
+            if entered and each.id not in members and each.end > torn:
                 message = f"reported that it had kept {each.id}, from {facts.when(each.end)}, but its islands lack it"
                 yield facts.breach(call.end, process.peer, message)
                 return

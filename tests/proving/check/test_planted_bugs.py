@@ -1,0 +1,223 @@
+"""The checker catches real bugs. Each is planted in the real peer code, in a scenario that passes without it."""
+
+import asyncio
+import functools
+
+import pytest
+from msgspec.structs import replace
+
+from evoring.model.search import ArchiveSettings, IslandSettings, Search
+from evoring.peer.archive import listing
+from evoring.peer.archive.repair import Repair
+from evoring.peer.archive.shelf import Shelf
+from evoring.peer.archive.writes import Writer
+from evoring.peer.copies.report import Reporter
+from evoring.peer.copies.restart import Restart
+from evoring.peer.evolve.breeder import Breeder
+from evoring.peer.evolve.state import State
+from evoring.peer.finish.ending import Ending
+from evoring.peer.finish.token import TokenRing
+from evoring.peer.quorum.decisions import Decisions
+from evoring.peer.quorum.facts import Facts
+from evoring.peer.quorum.register import Ballot, Register, Settled
+from evoring.peer.ring import peerset
+from evoring.proving.faults import Choice, Kill, Partition, PowerLoss
+from evoring.proving.scenario import Load, Machines, RingSettings, load
+from evoring.proving.sim import simulate
+
+# Tiny islands set records often, and one peer is read fast enough to meet those that have reached only a few others.
+RACING_READS = {
+    "duration_s": 40.0,
+    "ring": RingSettings(peers=12),
+    "search": Search(islands=IslandSettings(count=1, population=1), archive=ArchiveSettings(size=5)),
+    "machines": Machines(latency_s=0.01, jitter_s=0.02),
+    "clients": Load(per_second=30, best=1, get=0, top=0, submit=0, zipf=10),
+}
+# The best rises on a bare majority. One of that majority is then wiped, and comes back among those who missed it.
+WIPED_VOTER = {
+    "duration_s": 30.0,
+    "ring": RingSettings(peers=5),
+    "clients": Load(per_second=10, best=0.7, get=0, top=0, submit=0.3, zipf=0),
+    "faults": (
+        Partition(at_s=0, for_s=15, victims=(3, 4)),
+        Kill(at_s=15, for_s=1, victims=(2,), disk="empty"),
+        Partition(at_s=15, victims=(0, 1)),
+    ),
+}
+LATE_RETURN = {"duration_s": 30.0, "faults": (Kill(at_s=20, for_s=2, victims=(1,), disk="empty"),)}
+# The restart comes just before the stop, so the audit sees the islands much as they were restored.
+LAST_RETURN = {"settle_s": 1.0, "faults": (Kill(at_s=9, victims=(1,), disk="empty"),)}
+SCENARIOS = {
+    "racing-reads": RACING_READS,
+    "wiped-voter": WIPED_VOTER,
+    "empty-disk": LATE_RETURN,
+    "empty-disk-at-the-end": LAST_RETURN,
+    "token-lost": {"duration_s": 30.0, "faults": (PowerLoss(at_s=3, victims=Choice(choose="token_holder", count=5)),)},
+}
+
+BUGS = {}
+
+
+def bug(promise, scenario, evidence):
+    def register(plant):
+        BUGS[plant.__name__] = (plant, promise, scenario, evidence)
+
+    return register
+
+
+@bug("P1", "calm", "3 distinct ones are due")
+def acknowledging_at_two_copies(patch):
+    patch(Register, "copies", 2)
+
+
+@bug("P1", "power-cut", "must have had it")
+def skipping_the_sync(patch):
+    """Entries are confirmed from a cache, which is written back 30 s later."""
+    put, get = Shelf.put, Shelf.get
+
+    async def write_back(shelf, records):
+        await asyncio.sleep(30)
+        await put(shelf, records)
+
+    async def put_in_cache(shelf, records):
+        for record in records:
+            vars(shelf).setdefault("cache", {})[record.id] = record
+            shelf._add(record.id, record.fitness, len(record.body))
+        shelf._ctx.spawn(write_back(shelf, records))
+        return True
+
+    async def get_from_cache(shelf, ids):
+        cache = vars(shelf).get("cache", {})
+        return [cache[id] for id in ids if id in cache] + await get(shelf, [id for id in ids if id not in cache])
+
+    patch(Shelf, "put", put_in_cache)
+    patch(Shelf, "get", get_from_cache)
+
+
+@bug("P2", "every-kind-of-disk", "reported `resumed` on its old disk")
+def resuming_silently_from_an_old_disk(patch):
+    survey, judge = Restart._survey_until_sure, Reporter._judge
+
+    async def survey_only_without_a_disk(restart):
+        if not restart.evidence.on_disk:
+            await survey(restart)
+
+    patch(Restart, "_survey_until_sure", survey_only_without_a_disk)
+    patch(Reporter, "_judge", lambda reporter: ("resumed", "") if reporter._evidence.on_disk else judge(reporter))
+
+
+@bug("P2", "empty-disk", "must have had a fresh copy")
+def saying_lost_without_asking(patch):
+    patch(Restart, "_survey_until_sure", lambda restart: asyncio.sleep(0))
+
+
+@bug("P2", "empty-disk-at-the-end", "its islands lack it")
+def reporting_a_state_that_was_not_loaded(patch):
+    absorb = State.absorb
+    patch(State, "absorb", lambda state, snapshot: absorb(state, replace(snapshot, records={})))
+
+
+@bug("P3", "calm", "times in one")
+def listing_every_replica(patch):
+    patch(listing, "_distinct", list)
+
+
+@bug("P4", "racing-reads", "although earlier")
+def reading_the_best_without_the_write_back(patch):
+    async def read_only(decisions, wishes):
+        register = decisions._register
+        ballot = Ballot(decisions._ctx.members.boots_digest, [], Facts(), False)
+        tally = await register._poller.poll(ballot, register.carries)
+        return Settled(tally.answer.facts or Facts(), 0) if register.carries(tally) else None
+
+    patch(Decisions, "_read", read_only)
+
+
+@bug("P4", "wiped-voter", "although earlier")
+def voting_before_catching_up(patch):
+    vote = Register._vote
+
+    def vote_at_once(register, *arguments, **keywords):
+        votes = vote(register, *arguments, **keywords)
+        return replace(votes, voted=votes.agreed)
+
+    patch(Register, "_vote", vote_at_once)
+
+
+def declare_when(patch, is_time):
+    on_pulse = Ending.on_pulse
+
+    async def declare(ending):
+        register = ending._register
+        if not register.facts.finished and is_time(register.facts.awaited(ending._ctx.run.peers), ending._ctx.members):
+            ending._declared = True
+            ending._ctx.log("finished", declared=True)
+            register.learn(Facts(finished=True))
+        await on_pulse(ending)
+
+    patch(Ending, "on_pulse", declare)
+
+
+@bug("P5", "never-returns", "neither done nor retired")
+def not_waiting_for_peers_that_are_down(patch):
+    declare_when(patch, lambda awaited, members: not awaited & peerset.of(members.alive()))
+
+
+@bug("P5", "calm", "never finished")
+def never_finishing(patch):
+    patch(Ending, "on_pulse", lambda ending: ending._register.settle(thorough=True))
+
+
+@bug("P6", "token-lost", "had no token")
+def never_replacing_the_token(patch):
+    """The first token is made. It is never sent again, and no other is made."""
+    once = iter([TokenRing.replace])
+    patch(TokenRing, "replace", lambda ring: next(once, id)(ring))
+    patch(TokenRing, "_on_change", lambda ring, peer: None)
+
+
+@bug("P7", "minority-has-every-done", "could reach only 3 of 7")
+def finishing_on_a_minority(patch):
+    declare_when(patch, lambda awaited, members: not awaited)
+
+
+@bug("P7", "side-of-one", "finished no evaluation")
+def waiting_for_a_majority_before_evaluating(patch):
+    ask = Breeder._ask_owner
+
+    async def ask_once_there_is_a_majority(breeder, claim):
+        while len(breeder._ctx.members.alive()) < breeder._ctx.members.majority:
+            await asyncio.sleep(0.5)
+        return await ask(breeder, claim)
+
+    patch(Breeder, "_ask_owner", ask_once_there_is_a_majority)
+
+
+@bug("answers", "calm", "its evaluations had given")
+def rounding_the_fitness(patch):
+    offer = Writer.offer
+    patch(Writer, "offer", lambda writer, record: offer(writer, replace(record, fitness=round(record.fitness, 6))))
+
+
+@bug("progress", "empty-disk", "3 copies are due")
+def never_repairing(patch):
+    patch(Repair, "run", lambda repair: asyncio.sleep(0))
+
+
+def scenario(name):
+    return replace(load("calm"), **SCENARIOS[name]) if name in SCENARIOS else load(name)
+
+
+@functools.cache
+def failure_without_a_bug(name):
+    return simulate(scenario(name)).failure
+
+
+@pytest.mark.parametrize("name", BUGS)
+def test_planted_bug_is_caught(name, monkeypatch):
+    plant, promise, where, evidence = BUGS[name]
+    assert not failure_without_a_bug(where)
+    plant(monkeypatch.setattr)
+    run = simulate(scenario(where))
+    assert not run.errors
+    assert any(evidence in breach.message for breach in run.report[promise].breaches), run.report
