@@ -12,7 +12,7 @@ from collections.abc import Sequence
 
 from evoring.peer.context import Context
 from evoring.peer.ring.members import Presence
-from evoring.peer.ring.news import NewsDesk
+from evoring.peer.ring.news import News, NewsDesk
 from evoring.peer.ring.rpc import ANYONE, Message, Request
 from evoring.peer.waiting import now
 
@@ -202,7 +202,7 @@ class Detector:
 
     async def _check_twin(self, row: Presence) -> None:
         if await self._is_live(row):
-            self._news.announce(row)  # it may know nobody else
+            self._ctx.rpc.tell(self._members.alive(), News([row]))  # it may know of no peer but this one
             self.twin = row
             self.twin_found.set()
             return
