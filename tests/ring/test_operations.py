@@ -106,6 +106,9 @@ def test_machines_launch_their_shares_and_a_dead_ones_ids_are_taken_over(tmp_pat
     spare = launch("launch", run_file, *free, "--host", "127.0.0.4", "--ids", "0-1", dir=tmp_path / "b")
     for peer in (0, 1):
         assert until(lambda peer=peer: spare.ask(peer, Client.this_peer).restart, "a report").outcome == "recovered"
+    assert "belongs to `evoring launch`" in refusal("run", "--dir", tmp_path / "a")
+    os.kill(stopped := spare.pids()[4], signal.SIGTERM)  # its exit code of 0 must not pass for the finish
+    until(lambda: spare.pids().get(4, stopped) != stopped, "a restart")
     evoring("stop", "--dir", tmp_path / "b", "--wait", 30)
     spare.wait()
     lasting.wait()

@@ -75,7 +75,7 @@ def get(
 
 def submit(
     run_file: RunFile = None,
-    structure: Annotated[str | None, Parameter(allow_leading_hyphen=True)] = None,
+    structure: str | None = None,
     /,
     *,
     target: Target = ANY,

@@ -118,6 +118,10 @@ def _install(run: Run, folder: RingFolder) -> None:
     if (held.run_id, held.secret, held.api_token) != (run.run_id, run.secret, run.api_token):
         raise InvalidInput(f"{folder.path} holds another run, with another run_id or other keys; give a new --dir")
     resume.refuse_changes(folder, held, run, run.peers)
+    if not folder.launched.exists():
+        folder.launched.touch()
+    if run.stop != held.stop:
+        warn("the stop rules in a run file are not read again; `evoring stop-rules` changes them")
     if run.problem.directory != held.problem.directory:
         write_run(replace(held, problem=run.problem), folder.run_file, update=True)
 

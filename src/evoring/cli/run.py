@@ -57,6 +57,8 @@ def run(
     """
     folder = RingFolder(dir)
     search = load_search(search_file) if search_file else None
+    if folder.launched.exists():  # its other peers would be started a second time
+        raise InvalidInput(f"{dir} belongs to `evoring launch`, whose ring may span machines; resume it with that")
     resuming = folder.run_file.exists()
     if resuming:
         the_run = folder.load_run()

@@ -56,10 +56,7 @@ class Target:
                 yield client
             except Unsure as error:
                 if self.dir and not self.at and not RingFolder(self.dir).any_running():
-                    raise Unsure(
-                        f"no peer of {self.dir} is running. `evoring run --dir {self.dir} --keep-serving` starts them "
-                        f"again, and `evoring export --dir {self.dir}` reads their disks"
-                    ) from error
+                    raise _stopped(RingFolder(self.dir)) from error
                 raise
 
 
@@ -73,3 +70,11 @@ def with_operand(first: str | None, second: str | None, name: str) -> tuple[str 
     if second is None:
         return None, first
     return (second, first) if second.endswith(".toml") else (first, second)
+
+
+def _stopped(folder: RingFolder) -> Unsure:
+    command = "evoring launch" if folder.launched.exists() else f"evoring run --dir {folder.path} --keep-serving"
+    return Unsure(
+        f"no peer of {folder.path} is running. `{command}` starts them again, "
+        f"and `evoring export --dir {folder.path}` reads their disks"
+    )

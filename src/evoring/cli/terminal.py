@@ -1,6 +1,7 @@
 """Printing. Text from users' structures, metrics and errors reaches the terminal as text, never as commands."""
 
 import sys
+from contextlib import suppress
 
 import msgspec
 
@@ -17,7 +18,8 @@ def say(text: str) -> None:
 
 
 def warn(text: str) -> None:
-    print(f"evoring: {plain(text)}", file=sys.stderr, flush=True)
+    with suppress(OSError):  # a launcher must outlast a full disk under its own log
+        print(f"evoring: {plain(text)}", file=sys.stderr, flush=True)
 
 
 def as_json(value: object) -> str:

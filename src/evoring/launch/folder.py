@@ -2,6 +2,7 @@
 
     run.toml        the run
     started.json    `evoring run` has started it
+    launched        `evoring launch` works here, so the ring may have peers elsewhere
     launcher.lock   byte I is locked by the launcher that looks after peer I
     peer-I/         the peer's own data
     peer-I.json     where it was last started
@@ -47,6 +48,10 @@ class RingFolder:
     def memory(self) -> Path:
         return self.path / "started.json"
 
+    @property
+    def launched(self) -> Path:
+        return self.path / "launched"
+
     def data(self, peer: int) -> Path:
         return self.path / f"peer-{peer}"
 
@@ -78,7 +83,11 @@ class RingFolder:
         return dict(sorted(found, key=lambda item: -item[1].since))
 
     def record(self, peer: int, where: Whereabouts) -> None:
-        write_private(self.path / f"peer-{peer}.json", msgspec.json.encode(where), overwrite=True)
+        path = self.path / f"peer-{peer}.json"
+        try:
+            write_private(path, msgspec.json.encode(where), overwrite=True)
+        except OSError:  # a peer can run on a full disk, but must not be taken for the process before it
+            path.unlink(missing_ok=True)
 
     def claim(self, peers: list[int]) -> BinaryIO:
         """Become the only launcher of these peers, until the returned file is closed."""

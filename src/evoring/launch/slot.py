@@ -6,10 +6,12 @@ import socket
 import subprocess
 import time
 from contextlib import ExitStack, suppress
+from pathlib import Path
 from typing import BinaryIO
 
 from msgspec.structs import replace
 
+from evoring.host.folder import EVENTS
 from evoring.launch.addresses import address, port_of, reserve
 from evoring.launch.folder import RingFolder, Whereabouts
 from evoring.launch.process import PeerCommand, spawn
@@ -17,6 +19,7 @@ from evoring.launch.process import PeerCommand, spawn
 FIRST_PAUSE_S = 0.25
 LONGEST_PAUSE_S = 60.0
 STEADY_AFTER_S = 30.0
+TAIL_BYTES = 256 * 1024
 LOG_BYTES = 16 * 1024 * 1024
 
 
@@ -89,9 +92,11 @@ class Slot:
 
     def last_words(self) -> str:
         """The message with which the last process exited."""
-        with self._folder.log(self.peer).open("rb") as log:
-            log.seek(max(self._log_start, log.seek(0, os.SEEK_END) - 4000))
-            return log.read().decode(errors="replace").rpartition("evoring: ")[2].strip()
+        return _tail(self._folder.log(self.peer), self._log_start).rpartition("evoring: ")[2].strip()[-4000:]
+
+    def saw_finish(self) -> bool:
+        """A peer exits with 0 after the finish, but also after a SIGTERM."""
+        return '"event":"finished"' in _tail(self._folder.data(self.peer) / EVENTS, 0)
 
     def trim_log(self) -> None:
         """A problem that prints would fill the disk in three weeks. The peer appends, so it survives the cut."""
@@ -104,3 +109,10 @@ class Slot:
 
     def release(self) -> None:
         self._held.close()
+
+
+def _tail(path: Path, start: int) -> str:
+    with suppress(OSError), path.open("rb") as file:
+        file.seek(max(start, file.seek(0, os.SEEK_END) - TAIL_BYTES))
+        return file.read().decode(errors="replace")
+    return ""

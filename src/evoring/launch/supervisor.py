@@ -94,7 +94,7 @@ class Supervisor:
         slot.child = None
         if code == EXIT_REFUSED:
             self.refusals[slot.peer] = slot.last_words()
-        slot.ended = code == EXIT_REFUSED or (code == 0 and self._plan.exit_when_finished)
+        slot.ended = code == EXIT_REFUSED or (code == 0 and self._plan.exit_when_finished and slot.saw_finish())
         if not slot.ended:
             how = f"was killed by signal {-code}" if code < 0 else f"exited with code {code}"
             log = f" (see {self._plan.folder.log(slot.peer)})" if code > 0 else ""
