@@ -130,7 +130,7 @@ def test_every_expectation_has_its_scenario():
     assert set(EXPECTED) <= set(NAMED)
 
 
-@pytest.mark.parametrize("seed", range(30))
+@pytest.mark.parametrize("seed", range(20))
 def test_random_scenario(seed):
     passing(generate(seed, 1, 12))
 

@@ -3,6 +3,7 @@ import json
 import os
 import subprocess
 import sys
+from pathlib import Path
 
 import pytest
 from msgspec.structs import replace
@@ -28,6 +29,15 @@ def test_a_seed_replays_exactly_in_other_processes():
     for hash_seed, jobs in (("1", 1), ("2", 2)):
         output = command("--random", 4, "--peers", "3-6", "--json", "--jobs", jobs, PYTHONHASHSEED=hash_seed).stdout
         assert {run["seed"]: run["fingerprint"] for run in map(json.loads, output.splitlines())} == here
+
+
+def test_damage_replays_exactly():
+    """It hits the database's bytes, so even the order in which rows were deleted must not follow the hash seed."""
+    file = Path(__file__).parent / "regressions" / "random-1137.toml"
+    outputs = [command(file, "--seeds", 3, "--json", "--jobs", 1, PYTHONHASHSEED=seed).stdout for seed in "12"]
+    one, other = ([json.loads(line)["fingerprint"] for line in output.splitlines()] for output in outputs)
+    assert len(one) == 3
+    assert one == other
 
 
 def test_an_exception_in_a_stray_task_fails_the_scenario(monkeypatch):
