@@ -18,7 +18,7 @@ from evoring.peer.storage.archive import read_all
 from evoring.proving import aged, describe
 from evoring.proving.check import Report, check
 from evoring.proving.clients import AUDIT_WEIGHTS, Clients
-from evoring.proving.history import Call, History, Holdings, Mark, NotApplied, Operation, Usage
+from evoring.proving.history import Call, Evaluation, History, Holdings, Mark, NotApplied, Operation, Usage
 from evoring.proving.scenario import Scenario
 from evoring.proving.schedule import Action, expand
 from evoring.proving.sim.loop import Stuck
@@ -33,6 +33,7 @@ REPAIR_BEFORE_AUDIT_S = 3.0
 USAGE_EVERY_S = 10.0
 STORM_S = 0.1
 STORM_EVENTS = 50_000  # within STORM_S, plus a hundredth of this for each peer
+EVENTS_PER_EVALUATION = 100
 GC_THRESHOLD = 100_000
 
 
@@ -120,9 +121,10 @@ class _World:
     def _watch_for_storms(self, serial_before: int) -> None:
         """Virtual time would crawl for hours through a message loop or a timer that is always due."""
         clock = self._stage.clock
-        if clock.serial - serial_before > STORM_EVENTS * (1 + len(self._machines) / 100):
-            raise Stuck(f"a storm of {clock.serial - serial_before} timers and messages within {STORM_S} s")
-        self._stage.loop.call_later(STORM_S, self._watch_for_storms, clock.serial)
+        serial = clock.serial - EVENTS_PER_EVALUATION * len(self._stage.history.all(Evaluation))  # filling is no storm
+        if serial - serial_before > STORM_EVENTS * (1 + len(self._machines) / 100):
+            raise Stuck(f"a storm of {serial - serial_before} timers and messages within {STORM_S} s")
+        self._stage.loop.call_later(STORM_S, self._watch_for_storms, serial)
 
     def _mark(self, name: Any) -> None:
         self._stage.history.add(Mark(self._stage.now(), name))
