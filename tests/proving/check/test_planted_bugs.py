@@ -171,8 +171,8 @@ def never_finishing(patch):
 @bug("P6", "token-lost", "had no token")
 def never_replacing_the_token(patch):
     """The first token is made. It is never sent again, and no other is made."""
-    once = iter([TokenRing.replace])
-    patch(TokenRing, "replace", lambda ring: next(once, id)(ring))
+    once = iter([TokenRing._make])
+    patch(TokenRing, "_make", lambda ring, event: next(once, lambda *_: None)(ring, event))
     patch(TokenRing, "_on_change", lambda ring, peer: None)
 
 
