@@ -53,6 +53,14 @@ async def readable(sock, read):
             await asyncio.sleep(0.005)
 
 
+def open_sockets():
+    links = set()
+    for descriptor in os.listdir("/proc/self/fd"):
+        with contextlib.suppress(FileNotFoundError):
+            links.add(os.readlink(f"/proc/self/fd/{descriptor}"))
+    return {link for link in links if link.startswith("socket:")}
+
+
 async def is_dropped(reader):
     with contextlib.suppress(ConnectionError):
         return await asyncio.wait_for(reader.read(), 30) == b""
@@ -318,12 +326,12 @@ def test_a_listen_address_that_cannot_reach_its_seeds_is_refused(seed, message):
 @on_uvloop
 async def test_a_connection_can_be_dropped_at_any_stage(turns):
     async with node() as one, node() as other:
-        descriptors = len(os.listdir("/proc/self/fd"))
+        before = open_sockets()
         one.send(other.address, LARGE)
         for _ in range(turns):
             await asyncio.sleep(0)
         one._dialer.close()
         one.send(other.address, LARGE + b"again")
         await until(lambda: LARGE + b"again" in other.got)
-        await until(lambda: len(os.listdir("/proc/self/fd")) == descriptors + 2)
+        await until(lambda: len(open_sockets() - before) == 2)
         assert one.hang_ups == []

@@ -20,6 +20,7 @@ from evoring.host.network.addresses import Address
 from evoring.host.network.door import Door, Refused
 from evoring.host.network.transport import SocketNetwork, open_network
 from evoring.host.premises import PeerOptions, Premises
+from evoring.host.upkeep import compact_heap, watch_for_spinning
 from evoring.model.errors import InvalidInput, Unsure
 from evoring.model.search import Run
 from evoring.peer.api import PeerApi
@@ -45,6 +46,8 @@ class Lifetime:
         for signal_number in (signal.SIGTERM, signal.SIGINT):
             loop.add_signal_handler(signal_number, self._told_to_exit.set)
         async with contextlib.AsyncExitStack() as held:
+            held.enter_context(compact_heap())
+            held.enter_context(watch_for_spinning())
             network = await held.enter_async_context(
                 open_network(self._run, self._premises.endpoint, self._options.machine)
             )
@@ -119,6 +122,7 @@ class Lifetime:
         await asyncio.to_thread(importlib.import_module, "evoring.web.server")
         from evoring.web.server import serve
 
+        gc.freeze()  # again, so that no collection walks through aiohttp's modules
         async with serve(PeerApi(peer), self._run, self._premises.http):
             await _forever()
 

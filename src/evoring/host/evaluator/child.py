@@ -152,6 +152,7 @@ class WorkerProcess:
             ended = self.has_ended()
             for reply in self.replies():
                 if isinstance(reply, protocol.Loaded):
+                    self._await_doorbell()
                     return reply.identity
                 assert isinstance(reply, protocol.Raised)
                 raise cannot_load(self.settings, reply.error)
@@ -162,6 +163,13 @@ class WorkerProcess:
                     raise Unsure(str(cannot_load(self.settings, reason)))
                 break
         raise cannot_load(self.settings, reason)
+
+    def _await_doorbell(self) -> None:
+        """The worker rings once it has loaded. Left unanswered, that would cut its first batch short."""
+        poll = select.poll()
+        poll.register(self.doorbell, select.POLLIN)
+        poll.poll(LOAD_TIMEOUT_S * 1000)
+        self.answer_doorbell()
 
 
 def cannot_load(settings: ProblemSettings, reason: str) -> InvalidInput:

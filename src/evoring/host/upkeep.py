@@ -1,0 +1,57 @@
+"""Two chores that keep the ring process fit to run for weeks."""
+
+import asyncio
+import contextlib
+import ctypes
+import faulthandler
+import signal
+from collections.abc import Callable, Iterator
+
+EVERY_S = 10.0
+SPIN_CPU_S = 120.0
+_M_ARENA_MAX = -8
+
+
+@contextlib.contextmanager
+def watch_for_spinning(limit_cpu_s: float = SPIN_CPU_S) -> Iterator[None]:
+    """Turn an endless loop into a crash, which a launcher can cure and a traceback explains.
+
+    The process would otherwise hold its folder and ports for good, deaf even to SIGTERM. The limit is on CPU time, so a
+    peer that is merely paused or starved is left alone.
+    """
+    faulthandler.register(signal.SIGVTALRM, file=2, chain=True)  # on to the default action, which ends the process
+    try:
+        with _repeating(lambda: signal.setitimer(signal.ITIMER_VIRTUAL, limit_cpu_s)):
+            yield
+    finally:
+        signal.setitimer(signal.ITIMER_VIRTUAL, 0)
+        faulthandler.unregister(signal.SIGVTALRM)
+
+
+def compact_heap() -> contextlib.AbstractContextManager[None]:
+    """Keep resident memory close to what is in use. Call it before any thread starts.
+
+    Weights are allocated and freed on two threads, in bursts when copies are made. By default glibc gives each thread
+    an arena of its own, and returns only the top of each to the system.
+    """
+    libc = ctypes.CDLL(None)
+    if not hasattr(libc, "malloc_trim"):  # not glibc
+        return contextlib.nullcontext()
+    libc.mallopt(_M_ARENA_MAX, 1)
+    return _repeating(lambda: libc.malloc_trim(0))
+
+
+@contextlib.contextmanager
+def _repeating(chore: Callable[[], object]) -> Iterator[None]:
+    timer: asyncio.TimerHandle
+
+    def repeat() -> None:
+        nonlocal timer
+        chore()
+        timer = asyncio.get_running_loop().call_later(EVERY_S, repeat)
+
+    repeat()
+    try:
+        yield
+    finally:
+        timer.cancel()
