@@ -20,6 +20,7 @@ HEARTBEAT_S = 1.0
 PING_S = 0.35
 PINGS_BEFORE_SILENT = 5
 WITNESSES = 4
+SEEDS_AT_ONCE = 4
 
 
 class Pong(Message, frozen=True):
@@ -95,9 +96,8 @@ class Detector:
         rng, members = self._ctx.rng, self._members
         for turn in itertools.count():
             lonely = not self.joined.is_set() or len(members.alive()) < members.majority
-            if self._seeds and (lonely or (turn % 8 == 0 and len(members.alive()) < members.size)):
-                for seed in rng.sample(self._seeds, min(len(self._seeds), 4 if lonely else 1)):
-                    self._ctx.spawn(self._greet(ANYONE, seed))
+            if lonely or turn % 3 == 0:
+                self._greet_seeds(everyone=not self.joined.is_set())
             here, gap = members.positions[self._ctx.me], members.positions[members.next_alive()]
             if skipped := (gap - here - 1) % members.size:
                 self._probe(members.order[(here + 1 + turn % skipped) % members.size])
@@ -106,6 +106,15 @@ class Detector:
             for _ in range(3 if lonely else turn % 2):
                 self._probe(rng.randrange(members.size))
             await asyncio.sleep(HEARTBEAT_S / 4 if lonely and turn < 40 else HEARTBEAT_S)
+
+    def _greet_seeds(self, everyone: bool) -> None:
+        """An absent peer may be back at a join address that the table does not have."""
+        members = self._members
+        if everyone or len(members.alive()) < members.size:
+            in_touch = set() if everyone else {row.address for row in members.table() if members.is_alive(row.peer)}
+            seeds = [seed for seed in self._seeds if seed not in in_touch]
+            for seed in self._ctx.rng.sample(seeds, min(len(seeds), SEEDS_AT_ONCE)):
+                self._ctx.spawn(self._greet(ANYONE, seed))
 
     def _probe(self, peer: int) -> None:
         async def probe() -> None:
