@@ -124,3 +124,16 @@ def test_each_side_needs_its_own_token():
     assert "its side of 2" in story.evidence("P6")
     story.pulses(50, 80, 5, generation=3)
     assert story.outcome("P6") == "kept"
+
+
+@pytest.mark.parametrize(("kept", "outcome"), [(True, "breached"), (False, "kept")])
+def test_only_results_that_are_still_in_the_peers_state_must_merge(kept, outcome):
+    story = finished()
+    story.cut_off(2, 8, 0)
+    story.evaluate(5, 0, key(1), 9.0)
+    lives = {story.pid[0]: 1}
+    for time, still_held in ((6, lives), (8, lives if kept else {})):
+        story.wipe(time, 0)
+        story.report(time + 1.5, 0, "recovered", still_held)
+    story.audit(60, [])
+    assert story.outcome("P7") == outcome

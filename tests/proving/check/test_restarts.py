@@ -2,6 +2,7 @@
 
 import pytest
 
+from evoring.proving.history import Event
 from tests.proving.check.story import Story, key
 
 
@@ -93,3 +94,33 @@ def test_what_a_report_claims_must_be_in_the_islands(members, verdict):
     story.report(12, 0, "resumed", {life: 3})
     story.call(20, 0, "islands", islands=(tuple((key(n), fitness[n]) for n in members),))
     assert story.outcome("P2") == verdict
+
+
+@pytest.mark.parametrize(("holders_wiped", "verdict"), [(2, "breached"), (3, "kept")])
+def test_candidates_may_be_given_up_as_unreadable_only_if_no_holder_has_them(holders_wiped, verdict):
+    story = restart("damaged", "recovered", 60)
+    story.event(73, 0, "restart", **story.history.all(Event)[-1].fields, unreadable=60)
+    story.call(80, 0, "islands", islands=((),))
+    story.wipe(60.5, *story.order[1 : 1 + holders_wiped])
+    assert story.outcome("P2") == verdict
+
+
+@pytest.mark.parametrize(
+    ("wiped", "owns_up", "verdict"), [(4, True, "kept"), (4, False, "breached"), (3, True, "breached")]
+)
+def test_a_wiped_ring_may_pass_for_new_only_until_the_run_turns_out_to_be_going_on(wiped, owns_up, verdict):
+    story = restart("empty", "new", 0)
+    story.wipe(60.5, *story.order[1:wiped])
+    story.cut_off(60, 100, 0)
+    story.event(75, 0, "started")
+    if owns_up:
+        story.report(78, 0, "lost")
+    assert story.outcome("P2") == verdict
+
+
+def test_a_rebuilt_database_is_a_restart_inside_one_process():
+    story = Story()
+    life = story.work(0, 60, 0)
+    story.event(60.5, 0, "disk_rebuilt")
+    story.event(61, 0, "restart", outcome="recovered", life=99, lives={life: 30}, state_time=30)
+    assert "on its damaged disk without the 30 results" in story.evidence("P2")

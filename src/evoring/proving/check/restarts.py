@@ -69,10 +69,9 @@ def check_restarts(facts: Facts) -> Verdict:
                 f"results of {_age_s(facts, rollback, process):.1f} s from {facts.when(rollback.since)}: {fault}"
             )
             breaches.append(facts.breach(report.time, process.peer, message))
-    last_looks = {facts.machines.running(c.peer, c.begin, c.end): c for c in facts.answered("islands")}
-    breaches += [
-        breach for process, call in last_looks.items() if process for breach in _overstated(facts, process, call)
-    ]
+    for call in facts.answered("islands"):
+        if asked := facts.machines.running(call.peer, call.begin, call.end):
+            breaches += _overstated(facts, asked, call)
     told = ", ".join(f"{count:,} {outcome}" for outcome, count in sorted(outcomes.items())) or "no restarts"
     return verdict(
         "P2",
@@ -154,9 +153,16 @@ def _can_tell(facts: Facts, other: int, first: float, last: float, process: Proc
 
 
 def torn_at(facts: Facts, peer: int) -> float:
-    """When the peer last said that it had found no intact copy of some candidates of its state."""
-    reports = (report for process in facts.machines.of_peer[peer] for report in process.events.get("restart", ())[-1:])
-    return max((report.time for report in reports if report.fields.get("unreadable")), default=-inf)
+    """When the peer last said that it had found no intact copy of some candidates of its state.
+
+    That is taken back by a later report, unless the peer then crashed before it had to have saved what it found.
+    """
+    times = [-inf]
+    for process in facts.machines.of_peer[peer]:
+        reports = process.events.get("restart", [])
+        if reports and (reports[-1].fields.get("unreadable") or process.end - reports[-1].time <= FRESH_S):
+            times += [report.time for report in reports if report.fields.get("unreadable")]
+    return max(times)
 
 
 def _needlessly_torn(facts: Facts, process: Process) -> Iterator[Breach]:

@@ -24,7 +24,8 @@ class Silence(NamedTuple):
 
 
 def signs(facts: Facts) -> list[Event]:
-    return sorted([*facts.events("token_replaced"), *facts.events("token_pulse")], key=lambda event: event.time)
+    names = ("token_made", "token_replaced", "token_pulse")
+    return sorted((event for name in names for event in facts.events(name)), key=lambda event: event.time)
 
 
 def silences(facts: Facts) -> Iterator[Silence]:
