@@ -69,17 +69,25 @@ def test_check_says_why_a_log_is_unusable(logs):
     report = check(DataOptions(data=str(logs)))
     assert [file.split for file in report.files[:5]] == ["training", "validation", "test", "training", "training"]
     assert [(file.usable_rows, file.unusable) for file in report.files[5:]] == [
-        (0, "it is a copy of f0.csv"),
+        (0, "it is a copy of 'f0.csv'"),
         (0, "it has no 65 rows in a row with Pitch and no gap in time"),
         (0, "its rows are 5 s apart, and most logs' 1 s"),
     ]
     assert report.unused_channels.keys() == {"HAL", "Mode"}
 
 
+def test_a_search_names_each_log_that_it_leaves_out(logs, capsys):
+    (logs / os.fsdecode(b"bad-\xff.csv")).touch()
+    (logs / "f0.csv").rename(logs / os.fsdecode(b"good-\xff.csv"))
+    for _built_then_cached in range(2):
+        PitchProblem(data=str(logs))
+        assert "bad-\\udcff.csv': it is empty" in capsys.readouterr().err
+
+
 def test_too_few_flights_stop_a_search_with_the_reasons(tmp_path):
     logs = write_logs(tmp_path / "logs", 2)
     (logs / "bad.csv").touch()
-    with pytest.raises(InvalidInput, match=r"(?s)needs 3 usable flights.*found 2.*bad.csv: it is empty"):
+    with pytest.raises(InvalidInput, match=r"(?s)needs 3 usable flights.*found 2.*bad.csv': it is empty"):
         PitchProblem(data=str(logs))
 
 

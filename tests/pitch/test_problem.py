@@ -44,6 +44,19 @@ def test_a_child_gains_from_the_parent_that_it_names_and_from_no_other(problem):
     assert problem.evaluate(child, [Candidate("0" * 32, SMALL, 1.0, parent.weights)]) == orphan
 
 
+def test_inputs_are_charged_for_and_less_with_more_validation_flights():
+    def charge(structure, **options):
+        result = PitchProblem(**options).evaluate(structure, [])
+        figures = result.metrics
+        assert figures["validation_skill"] == 1 - figures["validation_mse"] / figures["validation_persistence_mse"]
+        return figures["validation_skill"] - result.fitness
+
+    wide = SMALL | {"inputs": [*SMALL["inputs"], "OAT", "volt1", "amp1", "FQtyL", "FQtyR", "HDG"]}
+    assert charge(wide, flights=3) > 2 * charge(SMALL, flights=3) > 0
+    assert charge(SMALL, flights=3) > 1.5 * charge(SMALL, flights=35) > 0
+    assert charge(wide, flights=3, input_charge=0) == 0
+
+
 def test_cost_buys_training(problem):
     design = Breeder(problem.data.channels, "Pitch").parse(SMALL)
     assert Effort(2).steps(design, 100) > 30 * Effort(0.05).steps(design, 100) > 0

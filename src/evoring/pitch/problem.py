@@ -25,7 +25,11 @@ _TRUST = 0.3
 
 
 class PitchProblem:
-    """Fitness is the share of the persistence forecast's validation error that a network removes."""
+    """Fitness is the share of the persistence forecast's validation error that a network removes, less a charge.
+
+    A long search finds channels that happen to fit the validation flights. So each input has to earn a part of the
+    standard error of that share. The charge is large with little validation data, and fades with more.
+    """
 
     def __init__(self, **options: object) -> None:
         self.options = parse_options(options)
@@ -100,11 +104,12 @@ class PitchProblem:
         errors = score(network, self.data, self._validation)
         metrics = {
             "validation_skill": errors.skill,
-            "doubt": errors.doubt,
+            "validation_standard_error": errors.standard_error,
             "validation_mse": errors.model,
             "validation_persistence_mse": errors.persistence,
         }
-        return Result(errors.skill, network.encode(), metrics | {"weights": float(len(network.flat))})
+        charge = self.options.input_charge * errors.standard_error * len(network.design.inputs)
+        return Result(errors.skill - charge, network.encode(), metrics | {"weights": float(len(network.flat))})
 
 
 def _as_json(genome: Genome) -> Structure:

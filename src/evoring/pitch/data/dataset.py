@@ -30,6 +30,7 @@ class Layout(msgspec.Struct, frozen=True):
     task: Task
     stretches: dict[Split, list[Stretch]]
     identity: dict[str, str]
+    left_out: list[str] = []  # each log that is not used, and why
 
 
 class Dataset:

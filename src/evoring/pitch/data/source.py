@@ -1,5 +1,7 @@
 """From the options to a data set."""
 
+import sys
+
 import numpy as np
 
 from evoring.model.errors import InvalidInput
@@ -11,7 +13,10 @@ from evoring.pitch.options import DataOptions, hint
 
 
 def load(options: DataOptions) -> Dataset:
-    return load_logs(options) if options.data else _generate(options)
+    data = load_logs(options) if options.data else _generate(options)
+    for reason in data.layout.left_out:
+        print(f"evoring: leaving out {reason}", file=sys.stderr)
+    return data
 
 
 def _generate(options: DataOptions) -> Dataset:

@@ -38,15 +38,15 @@ def load_logs(options: DataOptions) -> Dataset:
     order = msgspec.json.encode({name: getattr(options, name) for name in DataOptions.__struct_fields__})
     stamps = [(os.fsencode(path.absolute()), _stamp(path)) for path in find_logs(options.data).values()]
     name = hashlib.sha256(order + msgspec.msgpack.encode([VERSION, stamps])).hexdigest()[:32] + ".flights"
-    folder = Path(os.environ.get("XDG_CACHE_HOME") or "~/.cache").expanduser() / "evoring"
-    with suppress(OSError):  # a read-only or full home costs time, and must not stop a run
+    with suppress(OSError, RuntimeError):  # a home that is full, read-only or unknown must not stop a run
+        folder = Path(os.environ.get("XDG_CACHE_HOME") or Path.home() / ".cache").absolute() / "evoring"
         folder.mkdir(mode=0o700, parents=True, exist_ok=True)
         return _open(folder / name) or _build(folder / name, order)
     try:
         with tempfile.TemporaryDirectory() as private:
             return _build(Path(private, name), order)
     except OSError as error:
-        raise InvalidInput(f"the parsed logs fit neither in {folder} nor in a temporary folder: {error}") from None
+        raise InvalidInput(f"the parsed logs fit neither in the cache nor in a temporary folder: {error}") from None
 
 
 def seal(file: IO[bytes], layout: Layout) -> None:

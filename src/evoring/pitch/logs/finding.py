@@ -18,7 +18,10 @@ def find_logs(entries: str | Sequence[str], keep_missing: bool = False) -> dict[
         for path in _expand(Path(entry).expanduser(), keep_missing)
     }
     shared = os.path.commonpath([os.path.dirname(path) for path in paths])
-    return {os.path.relpath(path, shared): paths[path] for path in sorted(paths)}
+    return {
+        os.fsencode(os.path.relpath(path, shared)).decode(errors="backslashreplace"): paths[path]
+        for path in sorted(paths)
+    }
 
 
 def _expand(entry: Path, keep_missing: bool) -> list[Path]:

@@ -65,10 +65,9 @@ class Survey:
     def split_by_flight(self) -> None:
         """Longest first, each flight joins the split that is furthest below its share of the rows."""
         if len(self.flights) < len(SPLITS):
-            reasons = [f"\n  {report.path}: {report.unusable}" for report in self.reports if report.unusable]
             raise InvalidInput(
                 f"a search needs 3 usable flights, for training, validation and test, and found {len(self.flights)}"
-                + "".join(reasons[:10])
+                + "".join(f"\n  {reason}" for reason in self._left_out()[:10])
             )
         rows: Counter[Split] = Counter()
         open_splits = list(SPLITS)
@@ -104,7 +103,11 @@ class Survey:
         channels = {self._spelling[name]: scale for name, scale in zip(names, scales, strict=True)}
         identity = {f"log {name}": flight.digest for name, flight in self.flights.items()}
         task = Task(self._options.target, self._options.horizon, change_spread, self._step_s)
-        return Dataset(rows, Layout(channels, task, stretches, identity | {"channels": ", ".join(channels)}))
+        identity["channels"] = ", ".join(channels)
+        return Dataset(rows, Layout(channels, task, stretches, identity, self._left_out()))
+
+    def _left_out(self) -> list[str]:
+        return [f"{report.path!r}: {report.unusable}" for report in self.reports if report.unusable]
 
     def _keep(self, log: Log, report: FileReport) -> _Flight:
         options = self._options
@@ -144,7 +147,7 @@ class Survey:
         originals: dict[str, str] = {}
         for name, flight in list(self.flights.items()):
             if originals.setdefault(flight.digest, name) != name:
-                flight.report.unusable = f"it is a copy of {originals[flight.digest]}"
+                flight.report.unusable = f"it is a copy of {originals[flight.digest]!r}"
             elif not same_rate(flight.step_s, usual_s):
                 flight.report.unusable = f"its rows are {flight.step_s:g} s apart, and most logs' {usual_s:g} s"
             if flight.report.unusable:

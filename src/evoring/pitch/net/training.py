@@ -17,7 +17,7 @@ class Errors(NamedTuple):
 
     model: float
     persistence: float
-    doubt: float = 0.0  # the standard error of `skill`, from how it varies between windows
+    standard_error: float = 0.0  # of `skill`, from how it varies between windows
 
     @property
     def skill(self) -> float:
