@@ -83,6 +83,8 @@ class Writer:
         is_new = self._shelf.score(record.id) is None
         if not await self._shelf.put([record]):
             return False
+        if is_new and self._register.facts.finished:
+            self._ctx.log("late_result", id=record.id.hex())
         if is_new and self._ctx.members.owner(segment_of(record.id, self._ctx.run.peers)) == self._ctx.me:
             self.on_migrant(record)
         return True

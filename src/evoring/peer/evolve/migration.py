@@ -97,8 +97,6 @@ class Migration:
     async def _deliver(self, record: Record) -> None:
         if holders := await self._writer.archive(record):
             self._ctx.log("archived", id=record.id.hex(), fitness=record.fitness, holders=holders)
-            if self._register.facts.finished:
-                self._ctx.log("late_result", id=record.id.hex())
             if self._state.outbox.get(record.id) is record:
                 del self._state.outbox[record.id]
                 if record.id in self._receipts:
