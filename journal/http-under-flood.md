@@ -30,9 +30,34 @@ off: under every flood that sends anything, the evaluator kept 10 to 14% of its 
 
 One alarm was false: 189 MB under oversized submits came from the stand-in, which kept every call's arguments.
 
+## On a real ring the meter was half blind
+
+The stand-in did its work inside the handler. A real peer does it in other tasks, on the disk's thread and in decoding
+other peers' answers, none of which the meter sees. Six real peers, 50 ms slept evaluations, about 2,500 entries, 200
+connections for 4 s; the flooded peer's CPU, of which about 6 points are its own work:
+
+| Flood | Metered only | With prices for lookups, polls and rows | Answers a second then |
+|---|---|---|---|
+| `best` | 29% | 27% | 1,457 |
+| `get` | 40 to 49% | 33% | about 600 |
+| `weights`, 25 KB | 52% | 27% | 329 |
+| A miss | 67% | 25% | 306 |
+| `top?k=10000` | 85% | 15% | about 10; the rest got 429 |
+| Pages | 100% | 35% | about 29; the rest got 429 |
+
+Peak memory over the series fell from 289 MB to 114, because a listing is paid for before it starts and few are under way
+at once. No peer was suspected in either series. Charging the whole process's CPU was weighed instead of prices, and
+dropped: a peer busy with repair would have refused ordinary clients. The `kestrel` mix of requests, sent open-loop to one
+peer with a new connection each, was never refused at 300 or at 500 a second (10 s each; p99 0.29 s, on a loaded machine).
+
+The prices broke the test of stalled downloads: eight 16 MB answers at once now overdraw the budget, and some get 429
+before they reach the slots under test. That is intended, so the test now lifts the budget and keeps its assertions.
+
 ## What is left
 
 The shares add up to 35% of a core, and a flood that uses both took 37%. Smaller shares would start to slow a hot peer's
-few hundred requests a second. Work that a request causes in the peer's other tasks, or on other peers, is not
-timed; only the bounds on requests limit it. Strangers who hold all 400 connections delay new clients by seconds, though
-not those already connected. The final table is in [docs/security.md](../docs/security.md).
+few hundred requests a second. Prices are fixed, so on a much slower machine the real share is larger.
+Neither the evaluation of a submit nor the work of answering another peer's lookups is charged. Strangers who hold all 400 connections delay new clients by seconds, though
+not those already connected. The table in [docs/security.md](../docs/security.md) was taken just before the prices for
+real peers were added. A repeat after them, while other jobs shared the pinned core (load 39), gave the peer 9 to 37%,
+but the evaluator as little as 3% and lags of up to 0.5 s; it needs repeating on a quiet machine.

@@ -47,7 +47,7 @@ def test_it_shows_600_peers_and_loads_nothing_from_elsewhere(served, page, schem
     page.on("request", lambda request: asked.append(request.url))
     page.goto(dashboard_link(served.run, scheme + served.address))
     expect(page.locator("#top summary").first).to_contain_text("0.38")
-    expect(page.locator("#top summary").first).to_contain_text('"layers":[35,8]')
+    expect(page.locator("#top summary").first).to_contain_text("cell: gru, layers: [35, 8]")
     expect(page.locator("#ring .peer")).to_have_count(600)
     expect(page.locator("#ring .down")).to_have_count(17)
     expect(page.locator("#ring .token")).to_have_count(1)

@@ -51,7 +51,7 @@ function drawChart(node, points, { stepped = false, fromZero = false, label }) {
 
 // Counts travel with the token and so arrive in lumps. Each rate spans several samples, to even them out.
 function rates(history) {
-  const span = Math.max(Math.min(3, history.length - 2), Math.ceil(history.length / RATE_POINTS));
+  const span = Math.max(Math.min(10, Math.floor(history.length / 3)), Math.ceil(history.length / RATE_POINTS));
   return history.slice(span).flatMap((sample, index) => {
     const minutes = (sample.elapsed_s - history[index].elapsed_s) / 60;
     const evaluations = Math.max(0, sample.evaluations - history[index].evaluations);

@@ -35,3 +35,15 @@ function duration(seconds) {
   }
   return parts.join(" ");
 }
+
+// One line for a structure. Long lists and strings are abridged, or they would push all the rest out of sight.
+function brief(value, outermost = true) {
+  if (typeof value === "number") return Number.isInteger(value) ? String(value) : significant(value, 4);
+  if (typeof value === "string") return !outermost && value.length > 16 ? `${value.slice(0, 8)}…` : value;
+  if (value === null || typeof value !== "object") return String(value);
+  if (Array.isArray(value)) {
+    return !outermost && value.length > 6 ? `[${value.length} items]` : `[${value.map((item) => brief(item, false)).join(", ")}]`;
+  }
+  const fields = Object.entries(value).map(([name, field]) => `${name}: ${brief(field, false)}`).join(", ");
+  return outermost ? fields : `{${fields}}`;
+}

@@ -97,7 +97,7 @@ function topRow({ id, fitness }, index) {
 async function loadStructure([id, row]) {
   if (row.loaded) return;
   const entry = await read(`candidates/${id}`);
-  row.brief.textContent = JSON.stringify(entry.structure).slice(0, 300);
+  row.brief.textContent = brief(entry.structure).slice(0, 300);
   row.full.textContent = JSON.stringify(entry, null, 2);
   row.loaded = true;
 }

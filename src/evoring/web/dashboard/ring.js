@@ -66,7 +66,7 @@ class RingView {
     const index = this.members.findIndex((member) => member.id === this.status.token.last_holder);
     if (index < 0 || this.status.state !== "running") return [];
     const transform = `rotate(${(360 * index) / this.members.length}) translate(0 ${22 - RADIUS})`;
-    return [svg("path", { class: "token", d: "M0 0l10 19h-20z", transform })];
+    return [svg("path", { class: "token", d: "M0 0l9 25l-9-7l-9 7z", transform })];
   }
 
   point(event) {
