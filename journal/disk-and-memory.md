@@ -38,5 +38,5 @@ One of 4 peers with full islands of 25 KB candidates, about a minute after the s
 | `malloc_trim` every 10 s (about 1 ms each) | 88 MB | 64 MB |
 | Both, as shipped | 88 MB | 64 MB |
 
-The worker adds 30 MB resident (19 MB proportional) with a problem that does not import numpy. The ring process peaks at
-97 MB while the islands fill.
+The worker adds 30 MB resident (19 MB proportional) with a problem that does not import numpy. The ring process's peak was
+97 MB.
