@@ -5,7 +5,7 @@ from dataclasses import replace
 
 import pytest
 
-from tests.ring.harness import ask, contents, evoring, refusal, write_search
+from tests.ring.harness import ask, contents, evoring, refusal, until, write_search
 
 
 def peer_refusal(command):
@@ -65,6 +65,7 @@ def test_wrong_keys_are_refused_and_a_client_needs_only_the_token(tmp_path, new_
     ring.start()
     ring.processes[2].terminate()
     ring.processes[2].wait()
+    until(lambda: all(ring.clients[peer].status().up == 2 for peer in (0, 1)), "its absence to be noticed")
     stored = contents(ring.data(2))
     (wrong := tmp_path / "wrong.toml").write_text(ring.run_file.read_text().replace(ring.run.secret, "0" * 64))
     for data in (ring.data(2), tmp_path / "fresh"):

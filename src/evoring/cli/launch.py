@@ -127,15 +127,14 @@ def _install(run: Run, folder: RingFolder) -> None:
 
 
 def _supervise(plan: Plan) -> None:
+    """A peer that refuses to run is reported, and the others carry on. The last refusal is the launcher's own."""
     supervisor = Supervisor(plan, warn)
     shown: set[int] = set()
     with suppress(KeyboardInterrupt), supervisor.running():
-        while not supervisor.idle.wait(1.0):
-            for peer in sorted(supervisor.refusals.copy().keys() - shown):
+        while not supervisor.idle.wait(1.0) and len(refusals := supervisor.refusals.copy()) < len(plan.peers):
+            for peer in sorted(refusals.keys() - shown):
                 shown.add(peer)
-                warn(f"peer {peer} stays down: {supervisor.refusals[peer]}")
-    if supervisor.refusals and len(supervisor.refusals) > len(shown):
-        peer = min(supervisor.refusals.keys() - shown)
-        raise EvoringError(f"peer {peer}: {supervisor.refusals[peer]}")
+                warn(f"peer {peer} stays down: {refusals[peer]}")
     if supervisor.refusals:
-        raise EvoringError(f"peers {spell_ids(list(shown))} refused to run")
+        peer, message = supervisor.refusals.popitem()
+        raise EvoringError(f"peer {peer}: {message}")
