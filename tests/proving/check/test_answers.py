@@ -84,3 +84,11 @@ def test_a_peer_may_not_fail_by_itself():
     story = archived()
     story.add(h.Exit(20, 3, story.pid[3], "exited", "KeyError: 7"))
     assert "KeyError: 7" in story.evidence("progress")
+
+
+@pytest.mark.parametrize(("down", "outcome"), [((6,), "breached"), ((), "kept"), ((3, 4, 5, 6), "kept")])
+def test_a_peer_that_is_gone_can_be_retired_while_there_is_a_majority(down, outcome):
+    story = audited()
+    story.kill(20, *down)
+    story.call(40, 0, "retire", argument="6", status=409)
+    assert story.outcome("progress") == outcome

@@ -58,11 +58,12 @@ def test_a_repeat_is_waste_unless_the_first_result_was_rolled_back():
 
 
 @pytest.mark.parametrize(
-    ("bred_at", "rival_dies_at", "counts"), [(10, None, (1, 0)), (95, None, (0, 0)), (30, 31, (0, 1)), (30, 6, (1, 0))]
+    ("bred_at", "rival_dies_at", "counts"), [(10, None, (1, 0)), (65, None, (0, 0)), (30, 31, (0, 1)), (30, 6, (1, 0))]
 )
 def test_dropped_children(bred_at, rival_dies_at, counts):
     story = Story(2)
-    story.work(0, 100, 0)
+    for time in range(1, 101):  # each child waits for 30 s in the queue
+        story.add(h.Child(time - 30, 0, story.pid[0], story.evaluate(time, 0)))
     story.add(h.Child(bred_at, 0, story.pid[0], key(1)))
     if rival_dies_at:
         story.add(h.Child(rival_dies_at - 1, 1, story.pid[1], key(1)))
@@ -127,3 +128,14 @@ def test_tables_print_text_as_text():
     with console.capture() as capture:
         console.print(verdict_table(check(story.history)), measure_table(story.measure(0, 100)))
     assert all(text in capture.get() for text in ("[red]x", "cost simulated", "97.89 %", "[/bold]", "not exercised"))
+
+
+def test_an_old_spare_copy_restores_nothing_and_a_segment_with_no_holder_is_counted_apart():
+    story = Story()
+    order = story.order
+    story.kill(10, *order[:3])
+    for segment in range(7):
+        for holder in order[3:]:
+            story.event(11, order[4], "supplied", segment=segment, holder=holder, entries=1)
+    recovery = story.measure(0, 100).recovery
+    assert (recovery.copies_restored_s, recovery.copies_never_confirmed, recovery.segments_all_down) == (None, 3, 1)

@@ -2,18 +2,20 @@
 
 from collections import defaultdict
 from math import inf
+from operator import attrgetter
 from typing import NamedTuple
 
 import msgspec
 
 from evoring.proving.check.facts import Facts
+from evoring.proving.check.machines import Process
 from evoring.proving.check.work import kept_evaluations
 from evoring.proving.history import Child, Evaluation
 
-# A child that is still not evaluated after its breeder has made this many more evaluations, and at least this much
-# time has passed, was passed over and is not merely waiting.
-QUEUE_EVALUATIONS = 20
-QUEUE_S = 20.0
+# Children are evaluated in the order of their claims, and a claim takes less than this. So a child was passed over,
+# and is not merely waiting, if its breeder has evaluated one that it bred this much later.
+CLAIM_S = 10.0
+LAST_FEW = 20  # of a process's evaluations; one of them is the child that it bred last
 # A claim outlives its breeder by at most this.
 LAPSE_S = 10.0
 
@@ -104,30 +106,36 @@ def goodput(facts: Facts, window: Window) -> Goodput:
 
 
 def _passed_over(facts: Facts, children: list[Child], kept: dict[str, Evaluation]) -> tuple[int, int]:
-    """Count the structures with no kept result, although a breeder went on working long after it had bred one.
+    """Count the structures with no kept result, although a breeder went on to children that it bred later.
 
     That is `forgone` if another breeder, which then crashed or stopped, may have held the claim; else `dropped`.
     """
-    suspects = {child.id for child in children if child.id not in kept}
-    bred: dict[str, list[Child]] = defaultdict(list)
-    for child in facts.history.all(Child):
-        if child.id in suspects:
-            bred[child.id].append(child)
+    reached, bred = _queue_reached(facts, {child.id for child in children if child.id not in kept})
     dropped = forgone = 0
     for of_id in bred.values():
-        passed = [child for child in of_id if _went_on(facts, child)]
-        claims = [(c.time, facts.machines.that_logged(c.peer, c.pid, c.time).end) for c in of_id if c not in passed]
-        if any(all(not begin - QUEUE_S <= child.time <= end + LAPSE_S for begin, end in claims) for child in passed):
+        breeders = {child: facts.machines.that_logged(child.peer, child.pid, child.time) for child in of_id}
+        passed = [child for child in of_id if child.time + CLAIM_S < reached[breeders[child]]]
+        claims = [(child.time, breeders[child].end) for child in of_id if child not in passed]
+        if any(all(not begin - CLAIM_S <= child.time <= end + LAPSE_S for begin, end in claims) for child in passed):
             dropped += 1
         elif passed:
             forgone += 1
     return dropped, forgone
 
 
-def _went_on(facts: Facts, child: Child) -> bool:
-    process = facts.machines.that_logged(child.peer, child.pid, child.time)
-    kept = facts.kept[process]
-    if kept < QUEUE_EVALUATIONS:
-        return False
-    last, early = process.evaluations[kept - 1], process.evaluations[kept - QUEUE_EVALUATIONS]
-    return early.begin > child.time and last.end > child.time + QUEUE_S
+def _queue_reached(facts: Facts, suspects: set[str]) -> tuple[dict[Process, float], dict[str, list[Child]]]:
+    """For each process, when it bred the newest child that it evaluated and kept; and the children of the suspects."""
+    latest = {
+        (each.peer, each.pid, each.id): process
+        for process, kept in facts.kept.items()
+        for each in process.evaluations[max(0, kept - LAST_FEW) : kept]
+    }
+    wanted = suspects | {id for _, _, id in latest}
+    reached: dict[Process, float] = defaultdict(lambda: -inf)
+    bred: dict[str, list[Child]] = defaultdict(list)
+    for child in sorted((each for each in facts.history.all(Child) if each.id in wanted), key=attrgetter("time")):
+        if child.id in suspects:
+            bred[child.id].append(child)
+        elif process := latest.pop((child.peer, child.pid, child.id), None):
+            reached[process] = child.time
+    return reached, bred

@@ -19,7 +19,7 @@ def check_progress(facts: Facts) -> Verdict:
         breaches += [*_copies(facts), *_one_token(facts, audit), *_left_behind(facts, audit)]
         breaches += unarchived(facts, facts.history.all(Evaluation))
         if can_vote(facts, audit):
-            breaches += _service(facts, audit)
+            breaches += [*_service(facts, audit), *_retirements(facts, audit)]
     entries = max((len(listing.candidates) for listing in facts.history.all(Listing)), default=0)
     return verdict(
         "progress",
@@ -77,6 +77,14 @@ def _left_behind(facts: Facts, audit: float) -> Iterator[Breach]:
         process = facts.machines.running(peer, audit - SETTLE_S, audit)
         if process and (missing := [name for name in expected if name not in process.events]):
             yield facts.breach(audit, peer, f"has been up since {facts.when(process.begin)} and never logged {missing}")
+
+
+def _retirements(facts: Facts, audit: float) -> Iterator[Breach]:
+    """A ring that would not retire a peer that is gone must not have its unfinished run excused by that peer."""
+    for peer, call in {int(call.argument): call for call in facts.calls("retire")}.items():
+        gone = not facts.machines.ran_within(peer, call.begin - SETTLE_S, audit)
+        if gone and peer not in facts.retired and call.begin > facts.mark("calm") and can_vote(facts, call.begin):
+            yield facts.breach(call.end, peer, f"is gone, but the last `retire` got {call.status} {call.message}")
 
 
 def _service(facts: Facts, audit: float) -> Iterator[Breach]:

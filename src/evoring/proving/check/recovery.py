@@ -2,8 +2,7 @@
 
 from bisect import bisect_left
 from collections import defaultdict
-from collections.abc import Iterable, Iterator
-from itertools import islice
+from collections.abc import Iterable
 from math import ceil, inf
 
 import msgspec
@@ -17,6 +16,10 @@ from evoring.proving.history import Event
 
 # A machine that is back sooner than this has not vanished.
 VANISHED_S = 5.0
+# Machines that go down within this time of each other went down together.
+TOGETHER_S = 0.25
+# For each copy, how many segments before its own a peer may hold while others are down or share a host.
+SEGMENTS_BACK = 8
 
 
 class Spread(msgspec.Struct, frozen=True):
@@ -45,6 +48,7 @@ class Recovery(msgspec.Struct, frozen=True):
     states_lost: int
     copies_restored_s: Spread | None
     copies_never_confirmed: int  # machines that vanished without the logs showing a complete repair
+    segments_all_down: int
     token_replaced_s: Spread | None
     finish_s: float | None  # from the last done report until every live peer knows
 
@@ -64,7 +68,7 @@ def recovery(facts: Facts, window: Window) -> Recovery:
         gone = (each for r in rollbacks for each in r.process.evaluations[r.kept : r.had])
         lost_s[own].append(sum(each.work_s for each in gone) / facts.setup.slots)
         launch_s[own] += [each.begin - process.begin for each in process.evaluations[:1]]
-    repairs_s = list(_repair_times_s(facts, window))
+    repairs_s, all_down = _repairs(facts, window)
     return Recovery(
         work_lost_own_disk_s=spread(lost_s[True]),
         work_lost_from_copy_s=spread(lost_s[False]),
@@ -73,42 +77,55 @@ def recovery(facts: Facts, window: Window) -> Recovery:
         states_lost=states_lost,
         copies_restored_s=spread(time_s for time_s in repairs_s if time_s < inf),
         copies_never_confirmed=repairs_s.count(inf),
+        segments_all_down=all_down,
         token_replaced_s=spread(replacement_times_s(facts)),
         finish_s=_finish_s(facts),
     )
 
 
-def _repair_times_s(facts: Facts, window: Window) -> Iterator[float]:
-    """For each machine that vanished, the time until every segment that it held was confirmed on enough others."""
+def _repairs(facts: Facts, window: Window) -> tuple[list[float], int]:
+    """For each machine that vanished, the time until every segment that it held was confirmed on enough others.
+
+    A segment whose holders all went down together cannot be repaired until one returns. Those are counted apart.
+    """
     supplies: dict[int, list[Event]] = defaultdict(list)
     for event in facts.events("supplied"):
         supplies[event.fields["segment"]].append(event)
-    for process in facts.machines.processes:
+    machines, times_s, all_down = facts.machines, [], set()
+    for process in machines.processes:
         gone = process.end
-        if not window.begin <= gone < window.end or facts.machines.ran_within(
-            process.peer, gone + 0.001, gone + VANISHED_S
-        ):
+        if not window.begin <= gone < window.end or machines.ran_within(process.peer, gone + 0.001, gone + VANISHED_S):
             continue
-        times_s = []
-        for back in range(facts.peers):
+        restored = []
+        for back in range(min(facts.peers, SEGMENTS_BACK * facts.setup.copies)):
             segment = (facts.position[process.peer] - back) % facts.peers
-            holders = _holders(facts, segment, gone - 0.001)
-            if process.peer in holders:
-                times_s.append(_restored_at(facts, set(holders), supplies[segment], gone) - gone)
-            elif back >= 4 * facts.setup.copies:
-                break
-        if times_s:
-            yield max(times_s)
+            holders = _holders(facts, segment, gone - TOGETHER_S)
+            if process.peer in holders and any(machines.running(peer, gone, gone + TOGETHER_S) for peer in holders):
+                restored.append(_restored_at(facts, holders, supplies[segment], gone))
+            elif process.peer in holders:
+                all_down.add((segment, *holders))
+        times_s += [max(restored) - gone] if restored else []
+    return times_s, len(all_down)
 
 
 def _holders(facts: Facts, segment: int, time: float) -> list[int]:
+    """The first live peers from a segment, on different hosts as far as there are any."""
     live = (peer for peer in facts.clockwise(segment) if facts.machines.running(peer, time, time))
-    return list(islice(live, facts.setup.copies))
+    by_host: dict[str, int] = {}
+    passed_over = []
+    while len(by_host) < facts.setup.copies and (peer := next(live, None)) is not None:
+        if by_host.setdefault(facts.machines.host(peer), peer) != peer:
+            passed_over.append(peer)
+    return [*by_host.values(), *passed_over][: facts.setup.copies]
 
 
-def _restored_at(facts: Facts, holders: set[int], supplies: list[Event], since: float) -> float:
-    confirmed = dict.fromkeys(holders, since - 0.001)
-    for event in supplies[bisect_left(supplies, since, key=lambda event: event.time) :]:
+def _restored_at(facts: Facts, holders: list[int], supplies: list[Event], gone: float) -> float:
+    """Only the word of a peer with the whole segment counts: one with an old spare copy confirms just that."""
+    confirmed = dict.fromkeys(holders, gone - TOGETHER_S)
+    for event in supplies[bisect_left(supplies, gone, key=lambda event: event.time) :]:
+        since = confirmed.get(event.peer)
+        if since is None or not facts.machines.disk_keeps(event.peer, since, since, event.time):
+            continue
         confirmed[event.fields["holder"]] = confirmed[event.peer] = event.time
         alive = sum(bool(facts.machines.running(peer, time, event.time)) for peer, time in confirmed.items())
         if alive >= facts.copies_due(event.time):

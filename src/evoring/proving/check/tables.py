@@ -40,10 +40,10 @@ class Row(NamedTuple):
 
 
 def verdict_table(report: Report) -> Group:
-    table = Table("", "Promise", "Verdict", "Examined", box=box.SIMPLE_HEAD)
+    table = Table("", "Verdict", "Promise", box=box.SIMPLE_HEAD)
     evidence = []
     for each in report.verdicts:
-        table.add_row(each.name, each.title, Text(each.outcome, _STYLES[each.outcome]), Text(each.summary))
+        table.add_row(each.name, Text(each.outcome, _STYLES[each.outcome]), _with_note(each.title, each.summary))
         for breach in each.breaches[:EVIDENCE_SHOWN]:
             evidence.append(f"{each.name} at {breach.time - report.began:.2f} s: {breach.message}")
         if each.breach_count > EVIDENCE_SHOWN:
@@ -57,14 +57,17 @@ def measure_table(measures: Measures) -> Table:
         f"{measures.scenario or 'A run'}: {measures.peers:,} peers, {measures.window_s:,.0f} s, "
         f"{measures.crashes:,} crashes, cost {measures.cost}"
     )
-    table = Table("Measure", "Figure", "Target", "", "", title=Text(title), box=box.SIMPLE_HEAD)
+    table = Table("Measure", "Figure", "Target", title=Text(title), box=box.SIMPLE_HEAD)
     for row in rows(measures):
         digits = 0 if isinstance(row.value, int) or (row.value or 0) >= 1000 else 2
         figure = "not seen" if row.value is None else f"{row.value:,.{digits}f} {row.unit}"
-        table.add_row(
-            row.name, figure, row.target, Text(row.outcome, _STYLES.get(row.outcome, "")), Text(row.note, "dim")
-        )
+        outcome = Text(f"{row.outcome}: " if row.outcome else "", _STYLES.get(row.outcome, ""))
+        table.add_row(_with_note(row.name, row.note), figure, Text.assemble(outcome, row.target))
     return table
+
+
+def _with_note(text: str, note: str) -> Text:
+    return Text.assemble(text, (f"\n  {note}" if note else "", "dim"))
 
 
 def rows(measures: Measures) -> list[Row]:
@@ -87,7 +90,7 @@ def _work(measures: Measures, family: str) -> Iterator[Row]:
     yield Row("Evaluated twice", 100 * work.twice_share, "%", 0.1, note=f"{work.twice:,} of {work.evaluations:,}")
     yield Row("  in the minute of the mass rejoin", _scaled(work.twice_share_in_mass_rejoin, 100), "%", 1)
     note = f"of {work.children:,} children; {work.forgone:,} left to a peer that then crashed"
-    yield Row("Dropped", work.dropped, "", 0, note=note)
+    yield Row("Dropped", work.dropped if work.children else None, "", 0, note=note)
 
 
 def _cost(measures: Measures, family: str) -> Iterator[Row]:
@@ -112,6 +115,7 @@ def _recovery(measures: Measures) -> Iterator[Row]:
     yield _timed("Launch to evaluation, from a copy", back.launch_from_copy_s, "p95", 5)
     yield _timed("Archive copies restored", back.copies_restored_s, "p99", 10)
     yield Row("  never confirmed", back.copies_never_confirmed, "", 0)
+    yield Row("  segments left with no live holder", back.segments_all_down, "")
     yield _timed("Token replaced", back.token_replaced_s, "worst", 10)
     yield Row("Last done to finished everywhere", back.finish_s, "s", 10)
 
