@@ -47,3 +47,30 @@ Details that were decided on purpose:
 - **Failed tasks are found by a sweep**, not by asyncio's "never retrieved" finalizer, whose timing is the collector's.
 
 Ready callbacks run in order, as on a real loop. The variety comes from random latencies, sync times and faults.
+
+In a profile of 12 random scenarios, the simulator's own code took a fifth of the time and the peers' code nearly half;
+most of the rest was built-ins that both call. We did not tune the loop further.
+
+## What was wrong with it
+
+| Found by | Fault | Change |
+|---|---|---|
+| The first run of real peers | A peer looped without ever yielding, and the simulator hung with it. | A CPU-time alarm raises inside code that lets no virtual time pass. |
+| Running 150 seeds under two hash seeds | 14 replayed differently, though a test of 4 seeds had passed. All 14 had a damaged disk. Rows were deleted in the order of a set, so the same content lay in different pages, and the same flipped bit hit different rows. | The deletes are sorted, and then 150 of 150 agreed. A test now replays damage. |
+| Reading the code | Killing a paused process ran the timers that had fallen due, so it could log an evaluation after its death. | They are dropped. |
+| `kestrel`, and 2,000 peers | The guard against endless message storms tripped on honest bursts: islands that fill at once, and the join. | Evaluations are allowed for, and a storm has to last a second. |
+| The guard's own test | One timer that is always due makes 50,000 events in 0.1 s, just under the first limit. | The limit is lower. |
+
+## Scenarios that passed and proved nothing
+
+All 43 named scenarios passed the checker as soon as the peers ran. Assertions that each had reached its trap showed that
+two had not:
+
+- *The token lost with its watchers* killed the holder and four predecessors in a ring of 12, and no token was ever
+  replaced. We had guessed that only the last few peers watch. In fact any peer that has passed the token on since the
+  last pulse sends it again, and in a small ring that is most of them. It now kills nine, three times.
+- *A minority with every done report* had a side of two. An outbox needs three peers, so the last report was only made
+  after the heal. The side now has three.
+
+The random scenarios found what the named ones did not: 9 of the first 200 failed. Those that we traced were restarts on a
+disk that was intact but full, which the peer took for an empty one.

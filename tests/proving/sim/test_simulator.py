@@ -56,6 +56,15 @@ def test_an_exception_in_a_stray_task_fails_the_scenario(monkeypatch):
     assert "KeyError: 'planted' in fail" in simulation.failure
 
 
+def test_a_timer_that_is_always_due_fails_the_scenario(monkeypatch):
+    async def busy(peer):
+        while True:
+            await asyncio.sleep(1e-6)
+
+    monkeypatch.setattr(Peer, "run", busy)
+    assert "storm" in simulate(load("ring-of-one")).failure
+
+
 class OneMax:
     def random(self, rng):
         return [rng.randrange(2) for _ in range(40)]

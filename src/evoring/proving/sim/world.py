@@ -32,7 +32,9 @@ START_WITHIN_S = 60.0
 REPAIR_BEFORE_AUDIT_S = 3.0
 USAGE_EVERY_S = 10.0
 STORM_S = 0.1
-STORM_EVENTS = 50_000  # within STORM_S, plus a hundredth of this for each peer
+STORM_EVENTS = 20_000  # within STORM_S; one timer that is always due makes 50,000
+STORM_EVENTS_PER_PEER = 500
+STORM_LOOKS = 10
 EVENTS_PER_EVALUATION = 100
 GC_THRESHOLD = 100_000
 
@@ -118,13 +120,17 @@ class _World:
     def _halt(self, directing: asyncio.Task[None]) -> None:
         self._stage.clock.halted = True
 
-    def _watch_for_storms(self, serial_before: int) -> None:
-        """Virtual time would crawl for hours through a message loop or a timer that is always due."""
-        clock = self._stage.clock
-        serial = clock.serial - EVENTS_PER_EVALUATION * len(self._stage.history.all(Evaluation))  # filling is no storm
-        if serial - serial_before > STORM_EVENTS * (1 + len(self._machines) / 100):
-            raise Stuck(f"a storm of {serial - serial_before} timers and messages within {STORM_S} s")
-        self._stage.loop.call_later(STORM_S, self._watch_for_storms, serial)
+    def _watch_for_storms(self, serial_before: int, stormy_looks: int = 0) -> None:
+        """Virtual time would crawl for hours through a message loop or a timer that is always due.
+
+        A burst that passes, as when a large ring joins or islands fill, is for the measures to show.
+        """
+        stage = self._stage
+        serial = stage.clock.serial - EVENTS_PER_EVALUATION * len(stage.history.all(Evaluation))
+        stormy = serial - serial_before > STORM_EVENTS + STORM_EVENTS_PER_PEER * len(self._machines)
+        if stormy and stormy_looks >= STORM_LOOKS:
+            raise Stuck(f"a storm that does not pass: {serial - serial_before:,} timers and messages in {STORM_S} s")
+        stage.loop.call_later(STORM_S, self._watch_for_storms, serial, stormy_looks + 1 if stormy else 0)
 
     def _mark(self, name: Any) -> None:
         self._stage.history.add(Mark(self._stage.now(), name))
