@@ -29,17 +29,23 @@ class Evidence:
         self.heard: Heard | None = None
         self._ctx = ctx
         self._answered = 1 << ctx.me
+        self._just_answered = 0
         self._holders = 0  # who has shown a copy, of whatever life
 
     def add(self, surveyed: Surveyed) -> None:
         life = self._ctx.life
         answered = peerset.unpack(surveyed.answered)
         self._answered |= answered
+        self._just_answered = answered
         self._holders |= peerset.of({copy.holder for copy in surveyed.copies})
         self.copies = [copy for copy in self.copies if not peerset.has(answered, copy.holder)]
         self.copies += [copy for copy in surveyed.copies if copy.stamp.lineage.current.life != life]
         if surveyed.heard and surveyed.heard.version.life != life:
             self.heard = newer(self.heard, surveyed.heard)
+
+    def has_just_answered(self, peer: int) -> bool:
+        """A hub may reach a peer that this one's young table does not show as up yet."""
+        return peerset.has(self._just_answered, peer)
 
     def vouches_for(self, stamp: Stamp) -> bool:
         """Whether enough peers have answered that a newer version would have shown."""

@@ -57,7 +57,7 @@ class Restart:
         deadline = now() + PATIENCE_WITHOUT_S
         while not await self._absorb_copies() and now() < deadline:
             await asyncio.sleep(ASK_AGAIN_S)
-            await self._survey(by_myself=True)
+            await self._survey(by_myself=now() > deadline - PATIENCE_WITHOUT_S / 2)
         for snapshot in await on_disk:
             if not self._state.lineage.includes(snapshot.manifest.version):
                 await self._absorb_disk(snapshot, salvaged)
@@ -110,7 +110,8 @@ class Restart:
         covered = True
         for copy in sorted(self.evidence.copies, key=lambda copy: _age(copy.stamp.lineage.current), reverse=True):
             version = copy.stamp.lineage.current
-            if not self._state.lineage.includes(version) and self._ctx.members.is_alive(copy.holder):
+            is_there = self._ctx.members.is_alive(copy.holder) or self.evidence.has_just_answered(copy.holder)
+            if is_there and not self._state.lineage.includes(version):
                 covered &= await self._absorb_copy(copy.holder, version)
         return covered
 

@@ -5,6 +5,7 @@ import sqlite3
 from evoring.peer.ports import PeerStopped
 
 VERSION = 1
+_TWICE = 0x10001  # the version is stored in both halves of the word, so that damage cannot pass for a later one
 
 _TABLES = {
     "meta": "key TEXT PRIMARY KEY, checksum INTEGER, value BLOB",
@@ -15,10 +16,12 @@ _TABLES = {
 
 def is_current(connection: sqlite3.Connection) -> bool:
     (found,) = connection.execute("PRAGMA user_version").fetchone()
-    # A number far ahead is a flipped bit, not a later release.
-    if VERSION < found < 100:
-        raise PeerStopped(f"this folder was written by a later evoring (database format {found}); upgrade evoring")
-    return bool(found == VERSION)
+    version, twin = divmod(found, _TWICE - 1)
+    if version != twin:
+        raise sqlite3.DatabaseError("the database's format number is damaged")
+    if version > VERSION:
+        raise PeerStopped(f"this folder was written by a later evoring (database format {version}); upgrade evoring")
+    return bool(version == VERSION)
 
 
 def verify(connection: sqlite3.Connection) -> bool:
@@ -36,4 +39,4 @@ def create(connection: sqlite3.Connection) -> None:
         connection.execute(f"CREATE TABLE IF NOT EXISTS {table} ({columns})")
     # Lets a start read the archive's labels without touching its weights.
     connection.execute("CREATE INDEX IF NOT EXISTS labels ON archive (id, fitness, size, label_checksum)")
-    connection.execute(f"PRAGMA user_version = {VERSION}")
+    connection.execute(f"PRAGMA user_version = {VERSION * _TWICE}")
