@@ -14,6 +14,7 @@ from collections.abc import Awaitable, Callable, Coroutine
 from functools import partial
 from typing import Any
 
+from evoring.model.errors import Conflict
 from evoring.proving import describe, history
 from evoring.proving.clients import Clients
 from evoring.proving.drill.conditions import Board, Condition, PortFault
@@ -47,12 +48,15 @@ class Director:
         self._locks: dict[int, asyncio.Lock] = defaultdict(asyncio.Lock)
         self._conditions: dict[str, Condition] = {}
         self._pauses: dict[str, Peers] = {}
+        self._replaced: set[int] = set()  # gone for good, and started again on an empty disk
         self._starvers: dict[str, asyncio.Task[object]] = {}
+        self.calm = False  # whether the scenario's faults are over
         self.last_launches: dict[int, float] = {}  # by an earlier drill on this machine
         self._post()
 
     def live_peers(self) -> list[int]:
-        return [peer for peer in range(self._layout.ring.peers) if not self._cast.is_down(peer)]
+        everyone = range(self._layout.ring.peers)
+        return [peer for peer in everyone if peer in self._replaced or not self._cast.is_down(peer)]
 
     def launch(self, peer: int) -> None:
         self._hold(self._seats.launch(peer))
@@ -72,10 +76,10 @@ class Director:
         if isinstance(fault, Crash | Leave):
             self._crash(action, victims, due, past)
         elif isinstance(fault, Stop):
-            self._operate("stop", None)
+            self._background(self._stop())
         elif isinstance(fault, Retire):
             for peer in own:
-                self._operate("retire", peer)
+                self._background(self._retire(peer, action))
         elif isinstance(fault, Twin):
             self._twin(victims)
         else:
@@ -101,9 +105,14 @@ class Director:
 
     def _crash(self, action: Action, victims: Peers, due: float, past: bool) -> None:
         fault = action.fault
+        # If the disk is replaced, it makes no difference what the old one lost.
+        matters = isinstance(fault, PowerLoss) and fault.disk not in ("empty", "old")
+        if matters and action.downs and not past and self._own.intersection(victims):
+            whom = f"peer {victims[0]}" if len(victims) == 1 else f"{len(victims)} peers"
+            self._refuse(f"power loss of {whom}", "a drill silences a peer, but cannot drop its unsynced writes")
         for peer in victims:
-            if action.launches and isinstance(fault, Crash) and fault.new_address:
-                self._seats.move(peer)
+            if action.launches and isinstance(fault, Crash):
+                self._seats.note_return(peer, fault)
             if peer not in self._own or due <= self.last_launches.get(peer, 0.0):
                 continue
             if action.phase == "prepare":
@@ -122,9 +131,6 @@ class Director:
                 await self._fleet.terminate(process)
             else:
                 self._fleet.silence(process)
-            # If the disk is replaced, it makes no difference what the old one lost.
-            if isinstance(fault, PowerLoss) and fault.disk not in ("empty", "old"):
-                self._refuse(f"power loss of peer {peer}", "it fell silent, but a drill cannot drop unsynced writes")
 
     async def _bring_back(self, peer: int, crash: Crash, episode: int, launch: bool) -> None:
         await self._fleet.clear(peer)
@@ -191,8 +197,25 @@ class Director:
     def _post(self) -> None:
         Board(self._layout, tuple(self._conditions.values())).post(self._seats.board_file)
 
-    def _operate(self, operation: history.Operation, argument: object) -> None:
-        self._background(self._clients.insist(operation, argument, _OPERATOR_PATIENCE_S, self.live_peers()))
+    async def _stop(self) -> None:
+        """Empty peers never begin by themselves, so a ring that has lost most of its disks may need a new `start`."""
+        refusal = await self._insist("stop")
+        if isinstance(refusal, Conflict) and len(self._seats.lost_disks) > self._layout.ring.peers / 2:
+            for operation in ("start", "stop"):
+                await self._insist(operation)
+
+    async def _retire(self, peer: int, action: Action) -> None:
+        """Retiring needs a voting majority. Without one, the remedy is to start the id on an empty disk."""
+        may_replace = self.calm and peer in self._cast.gone
+        if may_replace and await self._gauges.voters(self.live_peers()) <= self._layout.ring.peers / 2:
+            await self._bring_back(peer, Kill(disk="empty"), action.episode, launch=True)
+            self._replaced.add(peer)
+            self._record(history.Mark(time.time(), "calm"))
+        else:
+            await self._insist("retire", peer)
+
+    async def _insist(self, operation: history.Operation, argument: object = None) -> object:
+        return await self._clients.insist(operation, argument, _OPERATOR_PATIENCE_S, self.live_peers())
 
     def _in_turn(self, peer: int, step: Callable[[], Awaitable[None]]) -> None:
         async def wait_and_do() -> None:

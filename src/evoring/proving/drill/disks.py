@@ -13,8 +13,8 @@ from evoring.peer.storage import archive
 from evoring.proving.scenario import Scenario
 
 _FLIPPED_BYTES = 16
-_ISLAND_COPIES = 6  # its own, those of three predecessors, and as much as two more in caches and free pages
-_FIXED_BYTES = 20e6  # the write-ahead log, the archive's first entries, and the logs
+_ISLAND_COPIES = 14  # as measured: its own, three predecessors', caches, free pages and the first archive entries
+_FIXED_BYTES = 20e6  # the write-ahead log and the drill's logs
 
 
 def require_space(folder: Path, scenario: Scenario, peers: int) -> None:

@@ -1,4 +1,4 @@
-"""What the drill finds out about its own peers, apart from the scenario's clients."""
+"""What the drill finds out about the peers, apart from the scenario's clients."""
 
 import asyncio
 import time
@@ -42,7 +42,7 @@ class Gauges:
         deadline = time.monotonic() + within_s
         for process in self._fleet.up():
             while process.up:
-                answer = await self._ask(process, "islands", views.Islands)
+                answer = await self._ask(process.peer, "islands", views.Islands)
                 if answer and answer.islands and min(map(len, answer.islands)) >= population:
                     break
                 if time.monotonic() > deadline:
@@ -55,21 +55,25 @@ class Gauges:
         deadline = time.monotonic() + _TOKEN_SEARCH_S
         while time.monotonic() < deadline:
             for process in self._fleet.up():
-                answer = None if process.frozen_by else await self._ask(process, "peer", views.ThisPeer)
+                answer = None if process.frozen_by else await self._ask(process.peer, "peer", views.ThisPeer)
                 if answer and answer.holds_token:
                     return [process.peer]
             await asyncio.sleep(0.01)
         return []
 
+    async def voters(self, peers: list[int]) -> int:
+        answers = await asyncio.gather(*(self._ask(peer, "peer", views.ThisPeer) for peer in peers))
+        return sum(answer.voting for answer in answers if answer)
+
     async def _sample_traffic(self, process: Process) -> None:
-        answer = await self._ask(process, "peer", views.ThisPeer)
+        answer = await self._ask(process.peer, "peer", views.ThisPeer)
         if answer and self._fleet.up(process.peer) == [process]:
             usage = history.Usage(time.time(), process.peer, process.pid)
             self._record(replace(usage, sent_bytes=answer.sent_bytes, sent_messages=answer.sent_messages))
 
-    async def _ask(self, process: Process, operation: history.Operation, view: type[V]) -> V | None:
+    async def _ask(self, peer: int, operation: history.Operation, view: type[V]) -> V | None:
         try:
-            answer = await asyncio.wait_for(self._request(process.peer, operation, None), _ANSWER_WITHIN_S)
+            answer = await asyncio.wait_for(self._request(peer, operation, None), _ANSWER_WITHIN_S)
         except (EvoringError, OSError):
             return None
         return answer if isinstance(answer, view) else None

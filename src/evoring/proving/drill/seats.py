@@ -29,7 +29,8 @@ class Seats:
         self._moves: Counter[int] = Counter()  # of all peers, since any may be named in a --join
         self._twins: Counter[int] = Counter()
         self._data = {peer: folder / f"peer-{peer}" for peer in layout.own_peers}
-        self.next_disk: dict[int, tuple[history.DiskState, float | None]] = {}  # with the time of an old one
+        self._next_disk: dict[int, tuple[history.DiskState, float | None]] = {}  # with the time of an old one
+        self.lost_disks: set[int] = set()
         self.run_file = folder / "run.toml"
         self.board_file = folder / "conditions.json"
 
@@ -40,8 +41,11 @@ class Seats:
         processes = self._fleet.up(peer)
         return processes[-1].http_address if processes else self._layout.http_address(peer)
 
-    def move(self, peer: int) -> None:
-        self._moves[peer] += 1
+    def note_return(self, peer: int, crash: Crash) -> None:
+        """Called for the peers of every machine."""
+        self._moves[peer] += crash.new_address
+        if crash.disk in ("empty", "old", "damaged"):
+            self.lost_disks.add(peer)
 
     def launch(self, peer: int, http_address: str | None = None) -> Process:
         http_address = http_address or self._layout.http_address(peer)
@@ -52,15 +56,15 @@ class Seats:
         if self._filtered:
             entry = ["evoring.proving.drill.faulty_peer", str(self.board_file)]
             argv = [sys.executable, "-P", "-m", *entry, *argv[argv.index("peer") + 1 :]]
-        disk, copied_at = self.next_disk.pop(peer, ("intact", None))
+        disk, copied_at = self._next_disk.pop(peer, ("intact", None))
+        disk = disk if self.data(peer).exists() else "empty"
         return self._fleet.launch(peer, argv, self.data(peer), http_address, disk, copied_at)
 
     def launch_twin(self, peer: int) -> Process:
         """Its boot outranks the first one's, so its seat is the peer's from now on."""
-        self.move(peer)
+        self._moves[peer] += 1
         self._twins[peer] += 1
         self._data[peer] = self._folder / f"peer-{peer}-twin-{self._twins[peer]}"
-        self.next_disk[peer] = ("empty", None)
         return self.launch(peer, self._layout.http_address(peer, self._twins[peer] % SEATS))
 
     async def copy_aside(self, peer: int, episode: int) -> None:
@@ -83,12 +87,11 @@ class Seats:
         data, aside = self.data(peer), self._aside(peer, episode)
         if crash.disk == "empty":
             await asyncio.to_thread(disks.wipe, data)
-            self.next_disk[peer] = ("empty", None)
         elif crash.disk == "damaged":
             await asyncio.to_thread(disks.damage, data, Random(self._rng.random()))
-            self.next_disk[peer] = ("damaged", None)
+            self._next_disk[peer] = ("damaged", None)
         elif crash.disk == "old" and aside.exists():
-            self.next_disk[peer] = ("old", aside.stat().st_mtime)
+            self._next_disk[peer] = ("old", aside.stat().st_mtime)
             await asyncio.to_thread(disks.put_back, aside, data)
 
     def _aside(self, peer: int, episode: int) -> Path:

@@ -102,7 +102,7 @@ class _Session:
         self._record(describe.setup(self._scenario, self._plan.cost, skew_s))
         try:
             async with self._group:
-                await self._prepare_disks()
+                await self._age_disks()
                 await (self._run_alone() if self._plan.start_at is None else self._run_by_the_clock())
                 for task in self._tasks:
                     task.cancel()
@@ -144,11 +144,10 @@ class _Session:
         await self._audit(audit_at)
         await _until(end_at)
 
-    async def _prepare_disks(self) -> None:
-        fresh = [peer for peer in self._layout.own_peers if peer not in self._director.last_launches]
+    async def _age_disks(self) -> None:
         if not self._scenario.ring.aged_archive_mb:
-            self._seats.next_disk.update(dict.fromkeys(fresh, ("empty", None)))
             return
+        fresh = [peer for peer in self._layout.own_peers if peer not in self._director.last_launches]
         self._progress(f"writing the history of {len(fresh)} peers")
         for peer in fresh:
             await asyncio.to_thread(self._age, peer)
@@ -201,6 +200,7 @@ class _Session:
             await self._perform(action, zero)
         await _until(heal_at)
         await self._director.settled()
+        self._director.calm = True
         self._record(history.Mark(time.time(), "calm"))
         for action in actions[len(healing) :]:
             await self._perform(action, zero)
