@@ -14,7 +14,7 @@ from evoring.peer.storage import archive, schema
 Rank = tuple[float, bytes]  # score, id
 
 BUCKETS = 16
-ROW_OVERHEAD_BYTES = 200
+LEAST_CHARGE_BYTES = 4096  # so that the disk budget also bounds the index of tiny candidates
 SCRUB_AFTER_S = 3.0  # the restart comes first
 SCRUB_BATCH = 32
 SCRUB_PAUSE_S = 0.1
@@ -127,8 +127,9 @@ class Shelf:
         self._forget(id)
         index = segment_of(id, self._ctx.run.peers)
         segment = self.segments.get(index) or self.segments.setdefault(index, Segment())
-        segment.entries[id] = (score, size + ROW_OVERHEAD_BYTES)
-        segment.size_bytes += size + ROW_OVERHEAD_BYTES
+        size = max(size, LEAST_CHARGE_BYTES)
+        segment.entries[id] = (score, size)
+        segment.size_bytes += size
         segment.toggle(id, score)
         bisect.insort(self.ranking, (score, id))
         self.on_added((score, id))

@@ -119,10 +119,7 @@ class Holder:
             return Stored.YES
         if base is None or base.version.step != delta.base:
             return Stored.SEND_WHOLE
-        slots = list(base.slots)
-        for slot, ref in delta.slots.items():
-            slots[slot] = ref
-        return self._store(owner, Manifest(delta.head, slots), delta.records, owner)
+        return self._store(owner, base.changed(delta.head, delta.slots), delta.records, owner)
 
     async def _store(self, owner: int, manifest: Manifest, records: list[Record], source: int) -> Stored:
         if owner in self._changing or owner == self._ctx.me:
@@ -133,12 +130,13 @@ class Holder:
             return Stored.CANNOT
         self._changing.add(owner)
         records = [record for record in records if record.is_intact()]
-        lacking = self._vault.lacking(owner, manifest.refs()).difference(record.ref for record in records)
+        plan = self._vault.plan(owner, manifest)
+        lacking = plan.lacking.difference(record.ref for record in records)
         stage = functools.partial(self._vault.stage, owner)
         absent = await pull_records(self._ctx, source, owner, sorted(lacking), stage)
         # Another holder's copy may be damaged and yet be the only one; the owner's is whole, or it has moved on.
         complete = absent is not None and (not absent or (source != owner and not self._vault.of(owner)))
-        saved = complete and await self._vault.save(owner, manifest, records, SYNC_PATIENCE_S)
+        saved = complete and await self._vault.save(plan, records, SYNC_PATIENCE_S)
         self._changing.discard(owner)
         if saved:
             self._updated[owner] = now()

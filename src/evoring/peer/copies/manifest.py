@@ -5,13 +5,16 @@ forked and been merged. One version *covers* another if it holds all of its work
 are a fork. The lineage is a version vector, cut to the last few lives.
 """
 
+from typing import NamedTuple
+
 import msgspec
 
-from evoring.model.record import Record
+from evoring.model.record import REF_BYTES, Record
 from evoring.peer.ring.rpc import Message
 
 LIVES_KEPT = 16
-EMPTY_SLOT = b""
+EMPTY_SLOT = bytes(REF_BYTES)
+_STRIDE_BYTES = 32 * REF_BYTES
 
 
 class Life(Message, frozen=True):
@@ -69,11 +72,12 @@ class Head(Message, frozen=True):
     failures: int
     outbox: tuple[bytes, ...]  # refs
     waiting: tuple[Waiting, ...]
+    outsiders: tuple[bytes, ...]  # refs of the outbox and of waiting children's parents that are on no island
 
 
 class Manifest(Message, frozen=True):
     head: Head
-    slots: list[bytes]  # each member's ref, island after island
+    slots: bytes  # each member's ref, island after island
 
     @property
     def version(self) -> Life:
@@ -82,10 +86,40 @@ class Manifest(Message, frozen=True):
     def covers(self, version: Life) -> bool:
         return self.head.stamp.lineage.includes(version)
 
+    def ref_in(self, slot: int) -> bytes:
+        return self.slots[slot * REF_BYTES : (slot + 1) * REF_BYTES]
+
+    def members(self) -> list[bytes]:
+        return [self.slots[start : start + REF_BYTES] for start in range(0, len(self.slots), REF_BYTES)]
+
     def refs(self) -> set[bytes]:
-        refs = {*self.slots, *self.head.outbox, *(ref for child in self.head.waiting for ref in child.parents)}
-        refs.discard(EMPTY_SLOT)
-        return refs
+        return {*self.members(), *self.head.outsiders} - {EMPTY_SLOT}
+
+    def changes_since(self, base: "Manifest") -> "Changes":
+        """Compares bytes in strides, so the cost is that of the changes and hardly that of the population."""
+        old, new = base.slots, self.slots
+        slots = {
+            start // REF_BYTES: new[start : start + REF_BYTES]
+            for stride in range(0, len(new), _STRIDE_BYTES)
+            if old[stride : stride + _STRIDE_BYTES] != new[stride : stride + _STRIDE_BYTES]
+            for start in range(stride, stride + _STRIDE_BYTES, REF_BYTES)
+            if old[start : start + REF_BYTES] != new[start : start + REF_BYTES]
+        }
+        before = {*map(base.ref_in, slots), *base.head.outsiders, EMPTY_SLOT}
+        after = {*slots.values(), *self.head.outsiders, EMPTY_SLOT}
+        return Changes(slots, after - before, before - after)
+
+    def changed(self, head: Head, slots: dict[int, bytes]) -> "Manifest":
+        packed = bytearray(self.slots)
+        for slot, ref in slots.items():
+            packed[slot * REF_BYTES : (slot + 1) * REF_BYTES] = ref
+        return Manifest(head, bytes(packed))
+
+
+class Changes(NamedTuple):
+    slots: dict[int, bytes]
+    gained: set[bytes]
+    lost: set[bytes]
 
 
 class Snapshot(msgspec.Struct, frozen=True):

@@ -10,7 +10,7 @@ from collections.abc import Awaitable, Callable
 
 from evoring.model.record import Record
 from evoring.peer.context import Context
-from evoring.peer.copies.manifest import Snapshot
+from evoring.peer.copies.manifest import Manifest, Snapshot
 from evoring.peer.copies.transfer import Delta, Stored, Whole
 from evoring.peer.copies.vault import Vault
 from evoring.peer.ring.placement import with_stand_ins
@@ -35,7 +35,7 @@ class Sender:
         self._committed_at = float("-inf")
         self._dirty = Bell()
         self._commit_waiters: list[asyncio.Future[bool]] = []
-        self._confirmed: dict[int, tuple[Snapshot, float]] = {}
+        self._confirmed: dict[int, tuple[Manifest, float]] = {}
         self._sending: dict[int, tuple[Snapshot, asyncio.Task[None]]] = {}
         self._refusing: set[int] = set()
 
@@ -77,8 +77,8 @@ class Sender:
             await self._dirty.wait(3600)
             waiters, self._commit_waiters = self._commit_waiters, []
             snapshot, began = self._take_snapshot(tuple(self._holders())), now()
-            new = [snapshot.records[ref] for ref in sorted(self._vault.lacking(me, set(snapshot.records)))]
-            saved = await self._vault.save(me, snapshot.manifest, new)
+            plan = self._vault.plan(me, snapshot.manifest)
+            saved = await self._vault.save(plan, [snapshot.records[ref] for ref in sorted(plan.lacking)])
             if saved:
                 self.committed, self._committed_at = snapshot, began
                 if self._ctx.run.peers == 1:
@@ -124,7 +124,7 @@ class Sender:
             size = sum(len(record.body) for record in snapshot.records.values())
             stored = await rpc.call(holder, Whole(self._ctx.me, snapshot.manifest), transfer_timeout_s(size // 20))
         if stored == Stored.YES:
-            self._confirmed[holder] = (snapshot, began)
+            self._confirmed[holder] = (snapshot.manifest, began)
             self.settled_claims = max(self.settled_claims, snapshot.settled_claims)
             self._refusing.discard(holder)
         elif stored == Stored.CANNOT:
@@ -132,8 +132,7 @@ class Sender:
         del self._sending[holder]
 
 
-def _delta(base: Snapshot, snapshot: Snapshot) -> Delta:
-    pairs = enumerate(zip(base.manifest.slots, snapshot.manifest.slots, strict=True))
-    slots = {slot: ref for slot, (old, ref) in pairs if ref != old}
-    records = [snapshot.records[ref] for ref in sorted(snapshot.records.keys() - base.records.keys())]
-    return Delta(snapshot.manifest.head, base.manifest.version.step, slots, records)
+def _delta(base: Manifest, snapshot: Snapshot) -> Delta:
+    changes = snapshot.manifest.changes_since(base)
+    records = [snapshot.records[ref] for ref in sorted(changes.gained)]
+    return Delta(snapshot.manifest.head, base.version.step, changes.slots, records)

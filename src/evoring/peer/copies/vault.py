@@ -6,7 +6,8 @@ Forks stay side by side. Callers change one owner's state one at a time.
 """
 
 import sqlite3
-from collections.abc import Iterable, Sequence
+from collections.abc import Container, Sequence
+from typing import NamedTuple
 
 from evoring.model.record import Record
 from evoring.peer.context import Context
@@ -14,11 +15,22 @@ from evoring.peer.copies.manifest import Head, Life, Manifest
 from evoring.peer.storage import blobs, meta
 
 
+class Plan(NamedTuple):
+    owner: int
+    new: Manifest | None
+    kept: list[Manifest]
+    lacking: set[bytes]
+    unwanted: set[bytes]
+    damage_seen: int  # when the plan was made
+
+
 class Vault:
     def __init__(self, ctx: Context) -> None:
         self.manifests: dict[int, dict[int, Manifest]] = {}  # by owner and life
         self._ctx = ctx
         self._refs: dict[int, set[bytes]] = {}
+        self._tidy: set[int] = set()  # owners with one manifest, and exactly its candidates
+        self._damage_seen = 0
 
     async def load(self) -> None:
         self.manifests, self._refs = await self._ctx.store.read(_read_everything) or ({}, {})
@@ -46,7 +58,10 @@ class Vault:
 
         if (result := await self._ctx.store.read(work)) is None:
             return None
-        self._refs.get(owner, set()).difference_update(result[1])
+        if damaged := self._refs.get(owner, set()).intersection(result[1]):
+            self._refs[owner] -= damaged
+            self._tidy.discard(owner)
+            self._damage_seen += 1
         return result[0]
 
     async def stage(self, owner: int, records: Sequence[Record]) -> bool:
@@ -59,24 +74,32 @@ class Vault:
         if not await self._ctx.store.write(work):
             return False
         self._refs.setdefault(owner, set()).update(record.ref for record in records)
+        self._tidy.discard(owner)
         return True
 
-    async def save(self, owner: int, manifest: Manifest, records: Sequence[Record], patience_s: float = 0.0) -> bool:
-        kept = [other for other in self.of(owner) if not manifest.covers(other.version)]
-        return await self._replace(owner, kept, manifest, records, patience_s)
+    def plan(self, owner: int, manifest: Manifest) -> Plan:
+        """What it takes to store a manifest, in place of those that it covers."""
+        held = self.of(owner)
+        kept = [other for other in held if not manifest.covers(other.version)]
+        if owner in self._tidy and not kept:
+            changes = manifest.changes_since(held[0])
+            return Plan(owner, manifest, [], changes.gained, changes.lost, self._damage_seen)
+        return self._plan_in_full(owner, manifest, kept)
 
-    async def discard(self, owner: int, versions: Iterable[Life]) -> bool:
-        gone = set(versions)
-        return await self._replace(owner, [each for each in self.of(owner) if each.version not in gone], None, (), 1.0)
+    async def discard(self, owner: int, versions: Container[Life]) -> bool:
+        kept = [manifest for manifest in self.of(owner) if manifest.version not in versions]
+        return await self.save(self._plan_in_full(owner, None, kept), (), patience_s=1.0)
 
-    async def _replace(
-        self, owner: int, kept: list[Manifest], new: Manifest | None, records: Sequence[Record], patience_s: float
-    ) -> bool:
+    def _plan_in_full(self, owner: int, new: Manifest | None, kept: list[Manifest]) -> Plan:
+        here, needed = self._refs.get(owner, set()), new.refs() if new else set()
+        unwanted = here.difference(needed, *(each.refs() for each in kept))
+        return Plan(owner, new, kept, needed - here, unwanted, self._damage_seen)
+
+    async def save(self, plan: Plan, records: Sequence[Record], patience_s: float = 0.0) -> bool:
+        owner, new, kept, lacking, unwanted, _ = plan
         before = self.manifests.get(owner, {})
         after = {manifest.version.life: manifest for manifest in ([*kept, new] if new else kept)}
-        wanted = set[bytes]().union(*(manifest.refs() for manifest in after.values()))
-        unwanted = self._refs.get(owner, set()) - wanted
-        records = [record for record in records if record.ref in wanted]
+        records = [record for record in records if record.ref in lacking]
 
         def work(connection: sqlite3.Connection) -> bool:
             blobs.delete(connection, owner, unwanted)  # first, so that the new ones take over their pages
@@ -97,6 +120,10 @@ class Vault:
         refs -= unwanted
         refs.update(record.ref for record in records)
         self.manifests[owner] = after
+        if new and not kept and lacking <= refs and plan.damage_seen == self._damage_seen:
+            self._tidy.add(owner)
+        else:
+            self._tidy.discard(owner)
         if not after:
             del self.manifests[owner], self._refs[owner]
         return True
@@ -106,7 +133,7 @@ def _read_everything(connection: sqlite3.Connection) -> tuple[dict[int, dict[int
     manifests: dict[int, dict[int, Manifest]] = {}
     for key in meta.keys(connection, "head/"):
         head = meta.get(connection, key, Head)
-        slots = meta.get(connection, key.replace("head/", "slots/"), list[bytes])
+        slots = meta.get(connection, key.replace("head/", "slots/"), bytes)
         if head is not None and slots is not None:
             _, owner, life = key.split("/")
             manifests.setdefault(int(owner), {})[int(life)] = Manifest(head, slots)

@@ -63,15 +63,18 @@ class State:
 
     def snapshot(self, holders: tuple[int, ...]) -> Snapshot:
         self._step += 1
-        records = self.islands.records.copy()
+        members = self.islands.records
         outbox = {record.ref: record for record in self.outbox.values()}
-        records.update(outbox)
+        outsiders = {ref: record for ref, record in outbox.items() if ref not in members}
         for child in self.children.values():
-            records.update(zip(child.waiting.parents, child.parents, strict=True))
+            for ref in child.waiting.parents:
+                if ref not in members:
+                    outsiders[ref] = child.parents[child.waiting.parents.index(ref)]
+        waiting = tuple([child.waiting for child in self.children.values()])
         stamp = Stamp(self.lineage, self._ctx.wall_clock(), holders)
-        head = Head(stamp, self.failures, tuple(outbox), tuple(child.waiting for child in self.children.values()))
+        head = Head(stamp, self.failures, tuple(outbox), waiting, tuple(outsiders))
         settled = next((child.number for child in self.children.values()), self._next_number + 1)
-        return Snapshot(Manifest(head, list(self.islands.slots)), records, settled)
+        return Snapshot(Manifest(head, b"".join(self.islands.slots)), members | outsiders, settled)
 
     def absorb(self, snapshot: Snapshot) -> None:
         """Take in a version of this peer's state: the one that it resumes from, or a fork."""
@@ -86,7 +89,7 @@ class State:
 
     def absorb_members(self, snapshot: Snapshot) -> None:
         records = snapshot.records
-        for slot, ref in enumerate(snapshot.manifest.slots):
+        for slot, ref in enumerate(snapshot.manifest.members()):
             if ref in records:
                 self.islands.add(slot // self.islands.population, records[ref])
         for ref in snapshot.manifest.head.outbox:
