@@ -93,8 +93,13 @@ class PeerApi:
             raise InvalidInput(f"k must be from 1 to {limits.TOP_K}")
         # The head is the register's best (P4). Entries above it are on some disk but not acknowledged yet.
         for spare in (4, 64, limits.TOP_K):
+            reading = self.boot.ctx.spawn(_caught(self.boot.decisions.best()))
             ranks, unreachable = await self.boot.listing.top(k + spare)
-            best = await self.boot.decisions.best()
+            best = await reading
+            if isinstance(best, EvoringError):
+                raise best
+            if best != self.boot.register.facts.best:  # the listing has turned up a newer one
+                best = await self.boot.decisions.best()
             if best is None:
                 return views.Top([], unreachable)
             head = (best.score, best.id)

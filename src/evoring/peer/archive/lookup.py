@@ -2,6 +2,7 @@
 
 import asyncio
 import itertools
+from collections.abc import Awaitable
 
 import msgspec
 
@@ -21,6 +22,8 @@ STRAGGLERS_S = 0.08
 ASK_S = 0.12
 FETCH_HEDGE_S = 0.3
 REFETCH_S = 2.0
+CACHED_SUMMARIES = 1000
+CACHED_SUMMARY_BYTES = 2000
 
 
 class Summary(Message, frozen=True):
@@ -67,6 +70,7 @@ class Lookup:
         self._register = register
         self._poller = poller
         self._repair = repair
+        self._summaries: dict[bytes, Summary] = {}  # least recently read first
         ctx.rpc.serve(Describe, self._on_describe)
         ctx.rpc.serve(Fetch, lambda request, _: self._here(request.id))
         ctx.rpc.serve(WhoHolds, self._on_who_holds)
@@ -136,8 +140,22 @@ class Lookup:
             return [best]
         return await self._shelf.get([id])
 
-    async def _on_describe(self, request: Describe, sender: int) -> list[Summary]:
-        return [_summary(record) for record in await self._here(request.id)]
+    def _on_describe(self, request: Describe, sender: int) -> list[Summary] | Awaitable[list[Summary]]:
+        summary = self._summaries.pop(request.id, None)
+        if summary is None or summary.fitness * self._ctx.sign != self._shelf.score(request.id):
+            return self._describe_from_disk(request.id)
+        self._summaries[request.id] = summary
+        return [summary]
+
+    async def _describe_from_disk(self, id: bytes) -> list[Summary]:
+        for record in await self._here(id):
+            summary = _summary(record)
+            if len(summary.structure) + 32 * len(summary.metrics) <= CACHED_SUMMARY_BYTES:
+                self._summaries[id] = summary
+                if len(self._summaries) > CACHED_SUMMARIES:
+                    del self._summaries[next(iter(self._summaries))]
+            return [summary]
+        return []
 
     def _on_who_holds(self, question: WhoHolds, sender: int) -> Sightings:
         me = peerset.pack(1 << self._ctx.me)

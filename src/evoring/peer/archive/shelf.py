@@ -78,11 +78,12 @@ class Shelf:
         for label in sorted(labels, key=lambda label: label[1] * self._ctx.sign):
             self._add(*label)
 
-    async def put(self, records: Sequence[Record]) -> bool:
+    async def put(self, records: Sequence[Record], patience_s: float = 0.0) -> bool:
         """Whether each, or a better evaluation of it, is now synced here."""
         if not all(record.is_intact() for record in records):
             return False
-        stored = await self._ctx.store.write(lambda connection: archive.put(connection, records, self._ctx.sign))
+        sign = self._ctx.sign
+        stored = await self._ctx.store.write(lambda connection: archive.put(connection, records, sign), patience_s)
         for label in stored or ():
             self._add(*label)
         return stored is not None

@@ -106,7 +106,7 @@ class Breeder:
     def feed(self) -> None:
         state = self._state
         while state.inherited:
-            self._ctx.spawn(self._claim(state.inherited.pop(0)))
+            self._claim(state.inherited.pop(0))
         ahead = min(AHEAD_JOBS + math.ceil(AHEAD_S / self._cost_s), MAX_AHEAD_JOBS, 8 + len(state.islands.slots) // 4)
         room = min(ahead * self._evaluator.slots, 0 if self._paused else self.allowance())
         while len(self._breeding) + len(state.children) < room:
@@ -135,11 +135,26 @@ class Breeder:
                 self._note_repeat()
             else:
                 waiting = Waiting(id, output.structure, tuple(parent.ref for parent in parents), island)
-                self._ctx.spawn(self._claim(state.add_child(waiting, parents)))
+                self._claim(state.add_child(waiting, parents))
 
-    async def _claim(self, child: Child) -> None:
+    def _claim(self, child: Child) -> None:
+        """Nearly every claim is settled by its first call, which is therefore made without the cost of a task."""
+        members = self._ctx.members
+        claim = Claim(child.waiting.id, members.mine.boot, child.number)
+
+        async def insist() -> None:
+            self._on_verdict(child, await self._ask_owner(claim))
+
+        def on_reply(verdict: Verdict | None) -> None:
+            if verdict is None or verdict == Verdict.NOT_THE_OWNER:
+                self._ctx.spawn(insist())
+            else:
+                self._on_verdict(child, verdict)
+
+        self._ctx.rpc.ask(members.owner(segment_of(claim.id, members.size)), claim, CLAIM_S, on_reply)
+
+    def _on_verdict(self, child: Child, verdict: Verdict) -> None:
         id = child.waiting.id
-        verdict = await self._ask_owner(Claim(id, self._ctx.members.mine.boot, child.number))
         if self._paused:
             return
         if verdict == Verdict.GRANTED and len(self._evaluating) < self.allowance():

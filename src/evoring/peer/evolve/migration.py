@@ -19,7 +19,7 @@ from evoring.peer.quorum.register import Register
 from evoring.peer.ring.rpc import Request, transfer_timeout_s
 from evoring.peer.waiting import Bell, resolve
 
-DELIVERIES_AT_ONCE = 8
+DELIVERIES_AT_ONCE = 32
 RETRY_S = 0.5
 DRAW_BYTES = 2_000_000
 DRAW_AMONG = 3
@@ -95,7 +95,7 @@ class Migration:
             await self._bell.wait(RETRY_S if self._state.outbox else 4 * RETRY_S)
 
     async def _deliver(self, record: Record) -> None:
-        if holders := await self._writer.archive(record):
+        if holders := await self._writer.archive(record, urgent=record.id in self._receipts):
             self._ctx.log("archived", id=record.id.hex(), fitness=record.fitness, holders=holders)
             if self._state.outbox.get(record.id) is record:
                 del self._state.outbox[record.id]

@@ -56,9 +56,15 @@ class Poller:
         ctx.rpc.serve(Relay, self._relay)
 
     async def poll(
-        self, question: Question[Answer], enough: Callable[[Tally[Answer]], bool] = lambda tally: False
+        self,
+        question: Question[Answer],
+        enough: Callable[[Tally[Answer]], bool] = lambda tally: False,
+        thrifty: bool = False,
     ) -> Tally[Answer]:
-        """Ask every live peer, this one included. Ends early once the tally is `enough`."""
+        """Ask every live peer, this one included. Ends early once the tally is `enough`.
+
+        If `thrifty`, the first wave asks only a majority and a margin.
+        """
         members = self._ctx.members
         tally = Tally(0, question.combine([]))
         arrived: list[tuple[int, Answer]] = []
@@ -72,6 +78,10 @@ class Poller:
             missing = [peer for peer in members.alive() if not tally.answered >> peer & 1]
             if not missing or (wave >= WAVES_FOR_STRAGGLERS and tally.answered.bit_count() >= members.majority):
                 break
+            if thrifty and wave == 0:
+                first = self._ctx.rng.randrange(len(missing))
+                trusted = [peer for peer in missing[first:] + missing[:first] if peer not in members.suspects]
+                missing = trusted[: members.majority + 1 + members.size // 10]
             awaited = peerset.of(missing)
             self._ask(question, missing, patience_s, count)
             ends = now() + 1.5 * patience_s
@@ -91,10 +101,11 @@ class Poller:
         timeout_s = 2 * WAVES_S[-1]  # an answer to an early wave still counts in a later one
 
         def ask_directly(peer: int) -> None:
-            _on_reply(rpc.call(peer, question, timeout_s), lambda answer: count(1 << peer, answer))
+            rpc.ask(peer, question, timeout_s, lambda answer: None if answer is None else count(1 << peer, answer))
 
-        def count_relayed(reply: Relayed) -> None:
-            count(peerset.unpack(reply.answered), reply_decoder(type(question))(reply.answer))
+        def count_relayed(reply: Relayed | None) -> None:
+            if reply is not None:
+                count(peerset.unpack(reply.answered), reply_decoder(type(question))(reply.answer))
 
         if len(peers) <= DIRECT_PEERS:
             for peer in peers:
@@ -105,7 +116,7 @@ class Poller:
             group = peers[start : start + size]
             relay = self._ctx.rng.choice([peer for peer in group if peer not in members.suspects] or group)
             request = Relay(type(question).__name__, encoded, group, patience_s)
-            _on_reply(rpc.call(relay, request, timeout_s), count_relayed)
+            rpc.ask(relay, request, timeout_s, count_relayed)
 
     async def _relay(self, request: Relay, sender: int) -> Relayed:
         rpc = self._ctx.rpc
@@ -114,7 +125,3 @@ class Poller:
         await asyncio.wait(calls.values(), timeout=request.patience_s)
         answers = {peer: call.result() for peer, call in calls.items() if call.done() and call.result() is not None}
         return Relayed(peerset.pack(peerset.of(answers)), raw(question.combine(list(answers.values()))))
-
-
-def _on_reply(call: asyncio.Future[Answer | None], use: Callable[[Answer], None]) -> None:
-    call.add_done_callback(lambda _: None if (reply := call.result()) is None else use(reply))

@@ -158,7 +158,7 @@ class Register:
             hopeless = len(members.alive()) - abstained.bit_count() < members.majority <= tally.answered.bit_count()
             return not thorough and (self.carries(tally) or (hopeless and not registers_boots))
 
-        tally = await self._poller.poll(ballot, enough)
+        tally = await self._poller.poll(ballot, enough, thrifty=by_digest)
         members.merge(tally.answer.news)
         self.learn(tally.answer.facts or self.facts)
         return tally

@@ -86,7 +86,8 @@ class Members:
                 yield peer
 
     def owner(self, segment: int) -> int:
-        return next(self.clockwise(segment))
+        usual = self.order[segment]
+        return usual if self._is_alive[usual] else next(self.clockwise(segment))
 
     def holders(self, position: int, beside: int | None = None) -> Iterator[int]:
         """The successor list: live peers clockwise, those on a host already in the list last.

@@ -134,6 +134,10 @@ class Rpc:
         self._try(self._last_call)
         return future
 
+    def ask(self, peer: int, request: Request[Reply], timeout_s: float, then: Callable[[Reply | None], None]) -> None:
+        """A call whose outcome goes to a callback, in a later turn of the loop, unless the boot has ended by then."""
+        self.call(peer, request, timeout_s).add_done_callback(lambda call: then(call.result()) if self._open else None)
+
     def tell(self, peers: Iterable[int], request: Request[None]) -> None:
         """Send once to each of the other peers, wanting no reply."""
         payload = self._wrap(type(request).__name__, 0, ANYONE, request)
