@@ -35,6 +35,7 @@ def test_right_answers_pass():
         (20, "weights", {"argument": ID, "proof": h.digest(bytes(10))}, "never made"),
         (20, "top", {"candidates": [(ID, 1.0), (OTHER, 2.0)]}, "not best first"),
         (20, "islands", {"islands": (((ID, 1.0), (ID, 1.0)),)}, "1 of them distinct"),
+        (20, "best", {"status": 503, "message": "this peer met a bug, and has logged it"}, "met a bug"),
         (20, "submit", {"argument": ID, "status": 422}, "no evaluation of it did"),
     ],
 )

@@ -137,3 +137,15 @@ def test_only_results_that_are_still_in_the_peers_state_must_merge(kept, outcome
         story.report(time + 1.5, 0, "recovered", still_held)
     story.audit(60, [])
     assert story.outcome("P7") == outcome
+
+
+@pytest.mark.parametrize(
+    ("resent_at", "said_so", "outcome"), [(14, False, "kept"), (12, True, "kept"), (12, False, "not exercised")]
+)
+def test_a_token_that_is_sent_again_counts_as_replaced(resent_at, said_so, outcome):
+    story = Story()
+    story.pulses(2, 10, 0)
+    story.call(10.85, 0, "peer", holds_token=said_so)
+    story.kill(11, 0)
+    story.pulses(resent_at, 40, 1)
+    assert story.outcome("P6") == outcome

@@ -99,7 +99,7 @@ def test_what_a_report_claims_must_be_in_the_islands(members, verdict):
 @pytest.mark.parametrize(("holders_wiped", "verdict"), [(2, "breached"), (3, "kept")])
 def test_candidates_may_be_given_up_as_unreadable_only_if_no_holder_has_them(holders_wiped, verdict):
     story = restart("damaged", "recovered", 60)
-    story.event(73, 0, "restart", **story.history.all(Event)[-1].fields, unreadable=60)
+    story.event(73, 0, "restart", **story.history.all(Event)[-1].fields, unreadable=60, source="copy")
     story.call(80, 0, "islands", islands=((),))
     story.wipe(60.5, *story.order[1 : 1 + holders_wiped])
     assert story.outcome("P2") == verdict

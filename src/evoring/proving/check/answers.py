@@ -6,8 +6,10 @@ from itertools import pairwise
 
 from evoring.proving.check.facts import Facts
 from evoring.proving.check.verdict import Breach, Verdict, verdict
-from evoring.proving.history import Evaluation, Listing, digest
+from evoring.proving.history import Call, Evaluation, Listing, digest
 from evoring.proving.workload import weights_of
+
+SERVER_BUG = "this peer met a bug"  # how an HTTP 500 begins; a client sees it as a peer that is unsure
 
 
 def check_answers(facts: Facts) -> Verdict:
@@ -64,6 +66,9 @@ def _islands(facts: Facts) -> Iterator[Breach]:
 
 
 def _refusals(facts: Facts) -> Iterator[Breach]:
+    for call in facts.history.all(Call):
+        if call.message.startswith(SERVER_BUG):
+            yield facts.breach(call.end, call.peer, f"answered {call.operation} with: {call.message}")
     refused = [call for call in facts.calls("submit") if call.status == 422]
     failed = {each.id for each in facts.history.all(Evaluation) if each.fitness is None} if refused else set()
     for call in refused:

@@ -166,9 +166,10 @@ def torn_at(facts: Facts, peer: int) -> float:
 
 
 def _needlessly_torn(facts: Facts, process: Process) -> Iterator[Breach]:
+    """A copy must be taken whole. A damaged disk is another matter: it may name candidates that no copy has yet."""
     earlier = [other for other in facts.machines.of_peer[process.peer] if other.begin < process.begin]
     for report in process.events.get("restart", ())[-1:]:
-        if not earlier or not report.fields.get("unreadable"):
+        if not earlier or not report.fields.get("unreadable") or report.fields["source"] != "copy":
             return
         holder = _fresh_holder(facts, process, report, earlier[-1], earlier[-1].first("restart"))
         if holder is not None:

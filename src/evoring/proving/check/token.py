@@ -4,6 +4,7 @@ Whoever holds the token logs a pulse every 2 s, so a token is lost no later than
 silence than those 22 s is a breach, on any side of a partition, if a peer there was well for all of it.
 """
 
+from bisect import bisect
 from collections.abc import Iterator
 from itertools import pairwise
 from math import inf
@@ -15,6 +16,7 @@ from evoring.proving.history import Event
 
 REPLACE_S = 20.0
 PULSE_S = 2.0
+HOLD_S = 0.1  # a peer that dies this soon after it said that it held the token took the token with it
 
 
 class Silence(NamedTuple):
@@ -45,11 +47,13 @@ def check_token(facts: Facts) -> Verdict:
     long = (silence for silence in silences(facts) if silence.end - silence.begin > limit_s)
     breaches = [breach for silence in long if (breach := _waited_out(facts, silence, limit_s))]
     replaced = len(replacement_times_s(facts))
+    holders = (call for call in facts.answered("peer") if call.holds_token)
+    holder_died = any(not facts.machines.running(call.peer, call.begin, call.end + HOLD_S) for call in holders)
     return verdict(
         "P6",
         "a lost token is replaced within 20 s",
         breaches,
-        exercised=replaced > 0,
+        exercised=replaced > 0 or holder_died,
         summary=f"{len(facts.events('token_pulse')):,} pulses; {replaced:,} replacements",
     )
 
@@ -71,12 +75,15 @@ def _waited_out(facts: Facts, silence: Silence, limit_s: float) -> Breach | None
 def replacement_times_s(facts: Facts) -> list[float]:
     """For each replacement, the time since the last sign of a token on that side, which the loss cannot precede.
 
+    A token that a watcher sends again keeps its generation; that shows as a late pulse with a crash before it.
     Time in which the replacing peer was not yet there, or was stalled, is left out.
     """
     seen, times = signs(facts), []
     first_pulse = min((event.time for event in facts.events("token_pulse")), default=inf)
+    crashes = sorted(process.end for process in facts.machines.processes)
     for index, event in enumerate(seen):
-        if event.event != "token_replaced" or event.time <= first_pulse:
+        after_a_crash = bisect(crashes, seen[index - 1].time) < bisect(crashes, event.time)
+        if event.time <= first_pulse or not (event.event == "token_replaced" or after_a_crash):
             continue
         side = next(side for side in facts.conditions.sides(event.time) if event.peer in side)
         earlier = (seen[back] for back in range(index - 1, -1, -1))
