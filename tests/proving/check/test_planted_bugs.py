@@ -13,7 +13,6 @@ from evoring.peer.archive.shelf import Shelf
 from evoring.peer.archive.writes import Writer
 from evoring.peer.copies.report import Reporter
 from evoring.peer.copies.restart import Restart
-from evoring.peer.evolve.breeder import Breeder
 from evoring.peer.evolve.state import State
 from evoring.peer.finish.ending import Ending
 from evoring.peer.finish.token import TokenRing
@@ -79,7 +78,7 @@ def skipping_the_sync(patch):
         await asyncio.sleep(30)
         await put(shelf, records)
 
-    async def put_in_cache(shelf, records):
+    async def put_in_cache(shelf, records, *patience):
         for record in records:
             vars(shelf).setdefault("cache", {})[record.id] = record
             shelf._add(record.id, record.fitness, len(record.body))
@@ -183,14 +182,12 @@ def finishing_on_a_minority(patch):
 
 @bug("P7", "side-of-one", "finished no evaluation")
 def waiting_for_a_majority_before_evaluating(patch):
-    ask = Breeder._ask_owner
+    allowance = Ending._allowance
 
-    async def ask_once_there_is_a_majority(breeder, claim):
-        while len(breeder._ctx.members.alive()) < breeder._ctx.members.majority:
-            await asyncio.sleep(0.5)
-        return await ask(breeder, claim)
+    def allow_only_with_a_majority(ending):
+        return allowance(ending) if len(ending._ctx.members.alive()) >= ending._ctx.members.majority else 0
 
-    patch(Breeder, "_ask_owner", ask_once_there_is_a_majority)
+    patch(Ending, "_allowance", allow_only_with_a_majority)
 
 
 @bug("answers", "calm", "its evaluations had given")
