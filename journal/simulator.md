@@ -59,6 +59,7 @@ most of the rest was built-ins that both call. We did not tune the loop further.
 | Running 150 seeds under two hash seeds | 14 replayed differently, though a test of 4 seeds had passed. All 14 had a damaged disk. Rows were deleted in the order of a set, so the same content lay in different pages, and the same flipped bit hit different rows. | The deletes are sorted, and then 150 of 150 agreed. A test now replays damage. |
 | Reading the code | Killing a paused process ran the timers that had fallen due, so it could log an evaluation after its death. | They are dropped. |
 | `kestrel`, and 2,000 peers | The guard against endless message storms tripped on honest bursts: islands that fill at once, and the join. | Evaluations are allowed for, and a storm has to last a second. |
+| Seed 511 | A peer moved while all the addresses that it knew went away too. No protocol can find it, yet the run counted as a failure. | After the heal, the operator restarts groups of peers that no known address links to the rest. |
 | The guard's own test | One timer that is always due makes 50,000 events in 0.1 s, just under the first limit. | The limit is lower. |
 
 ## Scenarios that passed and proved nothing

@@ -27,6 +27,7 @@ peer for `retire`, and otherwise None. It raises the errors of `model.errors`, o
 """
 
 RETRY_S = 0.5
+RESTART_LOOKS_S = (3.0, 7.0)
 KEYS_REMEMBERED = 1000
 AUDIT_WEIGHTS = 2000
 AUDIT_WIDTH = 16
@@ -140,6 +141,12 @@ class Clients:
         best = await self.insist("best", None, within_s, at)
         entry = await self.insist("get", best.id, within_s, at) if isinstance(best, views.Best) else None
         return entry.holders if isinstance(entry, views.Entry) else []
+
+    async def look_at_restart(self, peer: int) -> None:
+        """Read the islands of a peer that was just launched, before new results hide what its report overstated."""
+        for wait_s in RESTART_LOOKS_S:
+            await asyncio.sleep(wait_s)
+            await self.call(peer, "islands")
 
     async def wait_until_finished(self, peers: Iterable[int], within_s: float) -> bool:
         """Ask each peer in turn until it says that the run has finished."""

@@ -16,6 +16,7 @@ from evoring.proving.check import check
 from evoring.proving.generate import generate
 from evoring.proving.scenario import load
 from evoring.proving.sim import simulate
+from evoring.proving.sim.machine import Machine
 
 
 def command(*arguments, **environment):
@@ -63,6 +64,16 @@ def test_a_timer_that_is_always_due_fails_the_scenario(monkeypatch):
 
     monkeypatch.setattr(Peer, "run", busy)
     assert "storm" in simulate(load("ring-of-one")).failure
+
+
+def test_the_operator_restarts_only_a_peer_that_nobody_could_find(monkeypatch):
+    relaunch = Machine.relaunch
+    monkeypatch.setattr(
+        Machine, "relaunch", lambda machine, crash, episode, join: relaunch(machine, crash, episode, [])
+    )
+    simulation = simulate(load("new-address"))  # peers 0 and 3 keep their tables, and peer 1 has lost its disk
+    late = [each.peer for each in simulation.history.all(history.Launch) if each.time > simulation.zero_s + 25]
+    assert (late, simulation.failure) == ([1], "")
 
 
 class OneMax:

@@ -37,6 +37,7 @@ class Process:
         self.medium = medium
         self.address = address
         self.peer: Peer | None = None  # until the interpreter has started
+        self._join = join
         self._stage = stage
         self._place = place
         self._rng = stage.rng(f"process/{self.pid}")
@@ -45,14 +46,14 @@ class Process:
         self._socket: Socket | None = None
         self._api: PeerApi | None = None
         self._waiting: dict[asyncio.Future[object], None] = {}  # clients' requests, in order
-        self.loop.call_later(stage.scenario.machines.launch_s * self._rng.uniform(0.7, 1.3), self._boot, join)
+        self.loop.call_later(stage.scenario.machines.launch_s * self._rng.uniform(0.7, 1.3), self._boot)
 
-    def _boot(self, join: Sequence[str]) -> None:
+    def _boot(self) -> None:
         stage, place = self._stage, self._place
         self._socket = Socket(stage.network, self.loop, place.id, self.address, place.host)
         evaluator = Evaluator(self._problem(), self.medium, self.loop)
         ports = Ports(self._socket, self._disk, evaluator, stage.rng(f"peer/{self.pid}"), place.wall_clock, self._log)
-        self.peer = Peer(stage.run, place.id, ports, join)
+        self.peer = Peer(stage.run, place.id, ports, self._join)
         self._api = PeerApi(self.peer)
         self.loop.create_task(self.peer.run()).add_done_callback(self._returned)
 
@@ -79,6 +80,9 @@ class Process:
             self._stage.clock.post(self._stage.now(), self._stage.loop, self._place.ended, self, error)
         else:
             self._fail(error)
+
+    def known_addresses(self) -> list[str]:
+        return [*self._join, *(row.address for row in (self.peer.boot.ctx.members.table() if self.peer else ()))]
 
     def shut_down(self) -> None:
         """SIGTERM. Before the peer exists it ends the process."""

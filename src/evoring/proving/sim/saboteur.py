@@ -33,6 +33,27 @@ class Saboteur:
         chosen = [*self._machines[:JOIN_SEEDS], *self._rng.sample(up, min(2, len(up)))]
         return list(dict.fromkeys(machine.address for machine in chosen))
 
+    def rescue_the_stranded(self) -> None:
+        """Peers that have moved can end up with no address of the others, nor the others of them. No protocol
+        joins those, so the operator starts them again with one."""
+        unreached = {machine.address: machine for machine in self._machines if machine.processes}
+        links: dict[str, list[str]] = {address: [] for address in unreached}
+        for address, machine in unreached.items():
+            for known in filter(links.__contains__, machine.processes[0].known_addresses()):
+                links[address].append(known)
+                links[known].append(address)
+        groups = []
+        while unreached:
+            group = [unreached.popitem()[1]]
+            for machine in group:
+                group += [unreached.pop(other) for other in links[machine.address] if other in unreached]
+            groups.append(group)
+        groups.sort(key=len, reverse=True)
+        for machine in (machine for group in groups[1:] for machine in group):
+            machine.take_down("kill")
+            machine.launch([groups[0][0].address], "intact")
+            self._stage.history.add(history.Mark(self._stage.now(), "calm"))
+
     def apply(self, action: Action) -> None:
         stage = self._stage
         victims = self.cast.hit(action, self._answer(action))
@@ -132,6 +153,7 @@ class Saboteur:
                 machine.address = machine.new_address()
         for machine in machines:
             machine.relaunch(crash, episode, self.join_list())
+            self._stage.loop.create_task(self._clients.look_at_restart(machine.id))
         if crash.disk in ("empty", "old", "damaged"):
             self._lost_disks.update(victims)
 

@@ -30,6 +30,7 @@ from evoring.proving.sim.watchdog import watching
 
 START_WITHIN_S = 60.0
 REPAIR_BEFORE_AUDIT_S = 3.0
+RESCUE_AFTER_HEAL_S = 3.0
 USAGE_EVERY_S = 10.0
 STORM_S = 0.1
 STORM_EVENTS = 20_000  # within STORM_S; one timer that is always due makes 50,000
@@ -169,6 +170,7 @@ class _World:
         stage = self._stage
         stage.loop.call_at(self._saboteur.heal_at, self._mark, "measure_until")
         stage.loop.call_at(self._saboteur.heal_at, self._mark, "calm")
+        stage.loop.call_at(self._saboteur.heal_at + RESCUE_AFTER_HEAL_S, self._saboteur.rescue_the_stranded)
         if (rejoin_s := describe.mass_rejoin_s(stage.scenario, actions)) is not None:
             stage.loop.call_later(rejoin_s, self._mark, "mass_rejoin")
         for action in actions:
