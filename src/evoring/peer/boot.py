@@ -155,7 +155,7 @@ class Boot:
     async def _keep_books(self) -> None:
         reporter = self.restart.reporter
         for turn in itertools.count(1):
-            await asyncio.sleep(SAMPLE_EVERY_S)
+            await asyncio.sleep(self.ctx.beat_in(SAMPLE_EVERY_S))
             if reporter.saw_waiting and self.ledger.elapsed_s > 1.1 * (now() - self._began[0]) + 5:
                 # The run is older than this boot: the peers that said it was waiting had all lost their disks.
                 reporter.saw_waiting = False

@@ -5,7 +5,7 @@ from collections.abc import Callable, Coroutine
 from typing import Any, TypeVar
 
 from evoring.model.search import Run
-from evoring.peer.ports import Ports
+from evoring.peer.ports import BEAT_S, Ports, until_beat
 from evoring.peer.ring.members import Members
 from evoring.peer.ring.rpc import Rpc
 from evoring.peer.storage.store import Store
@@ -26,6 +26,9 @@ class Context:
         self.store = Store(ports.disk, ports.log)
         self.members = Members(run.peers, me, ports.network.address, ports.network.host, ports.rng)
         self.rpc = Rpc(ports.network, self.members, self.spawn, ports.rng)
+
+    def beat_in(self, about_s: float, beat_s: float = BEAT_S) -> float:
+        return until_beat(self.wall_clock(), about_s, beat_s)
 
     def spawn(self, work: Coroutine[Any, Any, T]) -> asyncio.Task[T]:
         """Every task belongs to the boot: it ends with it, and a bug in it stops the peer."""

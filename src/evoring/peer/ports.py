@@ -1,7 +1,7 @@
 """Everything that a peer needs from the world. `evoring.host` has the real ones; the simulator has its own.
 
-The running event loop is the clock: protocol code waits and measures with asyncio alone. The wall clock is
-only ever used to tell people when something happened.
+The running event loop is the clock: protocol code waits and measures with asyncio alone. The wall clock
+only tells people when something happened, and sets the beat.
 """
 
 import asyncio
@@ -19,6 +19,17 @@ from evoring.model.record import Record
 T = TypeVar("T")
 
 DATAGRAM_PAYLOAD_BYTES = 1100
+BEAT_S = 0.25
+
+
+def until_beat(wall_s: float, about_s: float, beat_s: float = BEAT_S) -> float:
+    """The wait nearest to `about_s` that ends on a multiple of `beat_s` by the wall clock.
+
+    Waking a process whose caches an evaluation has emptied costs more than most of what it then does. So all peers do
+    their routine work on one beat, and messages arrive while their receivers are awake anyway. Clocks that disagree
+    cost only that saving.
+    """
+    return max(about_s, beat_s) + beat_s / 2 - (wall_s + max(about_s, beat_s) + beat_s / 2) % beat_s
 
 
 class Network(Protocol):

@@ -85,7 +85,9 @@ async def first_successes(attempts: Iterable[asyncio.Future[T | None]], needed: 
 class SharedRounds(Generic[Wish, T]):
     """Serves many callers with one round of work, which always begins after each of them has asked."""
 
-    def __init__(self, spawn: Spawn[None], work: Callable[[list[Wish]], Awaitable[T]], spacing_s: float) -> None:
+    def __init__(
+        self, spawn: Spawn[None], work: Callable[[list[Wish]], Awaitable[T]], spacing_s: Callable[[], float]
+    ) -> None:
         self._spawn = spawn
         self._work = work
         self._spacing_s = spacing_s
@@ -101,7 +103,7 @@ class SharedRounds(Generic[Wish, T]):
 
     async def _run_round(self) -> None:
         await asyncio.sleep(max(0.0, self._next_start - now()))
-        self._next_start = now() + self._spacing_s
+        self._next_start = now() + self._spacing_s()
         served, self._queued = self._queued, []
         result = await self._work([wish for wish, _ in served])
         for _, future in served:

@@ -5,6 +5,7 @@ caches cold. So it looks for outputs only every BATCH_S, unless a worker rings.
 """
 
 import asyncio
+import time
 from collections.abc import Mapping, Sequence
 from pathlib import Path
 
@@ -13,7 +14,7 @@ from evoring.host.evaluator.protocol import BATCH_S
 from evoring.host.evaluator.slot import Slot
 from evoring.host.evaluator.spool import Spool
 from evoring.model.record import Record
-from evoring.peer.ports import Evaluated, Job, Output
+from evoring.peer.ports import Evaluated, Job, Output, until_beat
 
 LONGEST_LOOK_S = 2.0  # a longer gap means that the machine was paused, which is no fault of the job
 
@@ -73,7 +74,7 @@ class WorkerPool:
 
     def _keep_looking(self) -> None:
         if self._timer is None and any(slot.pending for slot in self._slots):
-            self._timer = self._loop.call_later(BATCH_S, self._look, self._loop.time())
+            self._timer = self._loop.call_later(until_beat(time.time(), 0.0, BATCH_S), self._look, self._loop.time())
 
     def _look(self, last_look: float) -> None:
         self._timer = None

@@ -14,7 +14,7 @@ from evoring.host.framing import LENGTH
 from evoring.model.record import Record
 from evoring.model.search import ProblemSettings
 
-BATCH_S = 0.24
+BATCH_S = 0.25  # the peers' beat
 
 # The shared words. Neither side needs a system call to read or write them.
 RUNNING_JOB = 0  # set by the worker: whom to blame for a crash or a timeout

@@ -18,7 +18,7 @@ async def keep_the_best(ctx: Context, register: Register, lookup: Lookup, shelf:
     kept = lookup.best_record = await ctx.store.get(KEY, Record)
     while True:
         # Spread out, so that in a large ring records in quick succession cost one fetch and no holder is swamped.
-        await asyncio.sleep(ctx.rng.uniform(1.0, 2.0 + ctx.run.peers / 20))
+        await asyncio.sleep(ctx.beat_in(ctx.rng.uniform(1.0, 2.0 + ctx.run.peers / 20)))
         best = register.facts.best
         if best is None:
             continue

@@ -18,7 +18,6 @@ from evoring.peer.ring.placement import segment_of
 from evoring.peer.ring.rpc import Message, Request
 from evoring.peer.waiting import SharedRounds
 
-TOP_SPACING_S = 0.2
 PAGE_ENTRIES = 2000
 LAST_KEY = 2 ** (8 * ID_BYTES) - 1
 NO_FLOOR: Rank = (float("-inf"), b"")
@@ -70,7 +69,7 @@ class Listing:
         self._register = register
         self._poller = poller
         self._last_top: list[Rank] = []
-        self._rounds = SharedRounds(ctx.spawn, self._poll_top, TOP_SPACING_S)
+        self._rounds = SharedRounds(ctx.spawn, self._poll_top, lambda: ctx.beat_in(0.0))
         ctx.rpc.serve(AskTop, self._on_ask_top)
         ctx.rpc.serve(AskPage, self._on_ask_page)
         ctx.rpc.serve(ReadTop, self._on_read_top)

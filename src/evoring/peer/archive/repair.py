@@ -103,7 +103,7 @@ class Repair:
                     self._ctx.spawn(self._keep_supplied(index, peer))
             if self._register.copies == 1 and self._shelf.ranking:
                 await self._offer_best(self._shelf.ranking[-1])
-            if await self._bell.wait(LOOK_EVERY_S):
+            if await self._bell.wait(self._ctx.beat_in(LOOK_EVERY_S)):
                 await asyncio.sleep(0.02)  # changes come in bursts
 
     async def hand_over(self) -> None:

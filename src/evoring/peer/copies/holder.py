@@ -55,7 +55,7 @@ class Holder:
 
     async def run(self) -> None:
         while True:
-            if await self._bell.wait(LOOK_EVERY_S):
+            if await self._bell.wait(self._ctx.beat_in(LOOK_EVERY_S)):
                 await asyncio.sleep(0.1)  # changes come in bursts
             for owner, manifests in self._vault.manifests.items():
                 is_live_copy = len(manifests) == 1 and now() - self._updated.get(owner, -STALE_S) < STALE_S

@@ -19,6 +19,7 @@ from evoring.peer.waiting import Bell, now, resolve
 
 COPIES = 3
 DELTA_EVERY_S = 2.0
+AFTER_RESULTS_S = 0.002
 COMMIT_WAIT_S = 0.5
 DELTA_BYTES = 8_000_000  # more than this is pulled in batches
 LAGGING_S = 6.0
@@ -33,6 +34,7 @@ class Sender:
         self._vault = vault
         self._take_snapshot = take_snapshot
         self._committed_at = float("-inf")
+        self._committing: asyncio.Future[bool] | None = None
         self._dirty = Bell()
         self._commit_waiters: list[asyncio.Future[bool]] = []
         self._confirmed: dict[int, tuple[Manifest, float]] = {}
@@ -59,9 +61,9 @@ class Sender:
     async def run(self) -> None:
         self._ctx.spawn(self._commit_for_ever())
         while True:
-            next_round = now() + DELTA_EVERY_S
+            next_round = now() + self._ctx.beat_in(DELTA_EVERY_S)
             await self._send_round()
-            await asyncio.sleep(next_round - now())
+            await asyncio.sleep(next_round + AFTER_RESULTS_S - now())
 
     async def flush(self) -> None:
         """Bring the disk and every holder up to the present."""
@@ -75,7 +77,8 @@ class Sender:
         me = self._ctx.me
         while True:
             await self._dirty.wait(3600)
-            waiters, self._commit_waiters = self._commit_waiters, []
+            self._committing = asyncio.get_running_loop().create_future()
+            waiters, self._commit_waiters = [*self._commit_waiters, self._committing], []
             snapshot, began = self._take_snapshot(tuple(self._holders())), now()
             plan = self._vault.plan(me, snapshot.manifest)
             saved = await self._vault.save(plan, [snapshot.records[ref] for ref in sorted(plan.lacking)])
@@ -83,6 +86,7 @@ class Sender:
                 self.committed, self._committed_at = snapshot, began
                 if self._ctx.run.peers == 1:
                     self.settled_claims = snapshot.settled_claims
+            self._committing = None
             for waiter in waiters:
                 resolve(waiter, saved)
             if not saved:
@@ -99,8 +103,10 @@ class Sender:
         return peer in self._confirmed and now() - self._confirmed[peer][1] > LAGGING_S
 
     async def _send_round(self) -> None:
-        # A state that has not changed is committed all the same, to show that it is still current.
-        if now() - self._committed_at > DELTA_EVERY_S / 2:
+        # Wait for this beat's results. A state without any is committed all the same, to show that it is current.
+        if self._committing is not None:
+            await asyncio.wait([self._committing], timeout=COMMIT_WAIT_S)
+        elif now() - self._committed_at > DELTA_EVERY_S / 2:
             await asyncio.wait([self.commit()], timeout=COMMIT_WAIT_S)
         holders = self._holders()
         snapshot = self.committed

@@ -61,7 +61,7 @@ class Surveyor:
         self._vault = vault
         self._poller = poller
         self._heard_of = heard_of
-        self._rounds = SharedRounds(ctx.spawn, self._poll, spacing_s=0.05 + ctx.run.peers / 3000)
+        self._rounds = SharedRounds(ctx.spawn, self._poll, lambda: 0.05 + ctx.run.peers / 3000)
         ctx.rpc.serve(FindCopies, self._on_find)
         ctx.rpc.serve(SurveyForMe, self._on_survey)
 

@@ -111,7 +111,7 @@ class Claims:
             if now() >= save_at:
                 save_at = now() + SAVE_EVERY_S
                 self._ctx.spawn(self.save(patience_s=2.0))
-            await self._bell.wait(PASS_ON_EVERY_S)
+            await self._bell.wait(self._ctx.beat_in(PASS_ON_EVERY_S))
 
     async def save(self, patience_s: float = 0.0) -> None:
         """Only so that a restart of the whole ring does not forget what has been tried."""

@@ -92,7 +92,7 @@ class Migration:
                     self._delivering.add(record.id)
                     self._ctx.spawn(self._deliver(record))
             self._receipts = {id: receipt for id, receipt in self._receipts.items() if id in self._state.outbox}
-            await self._bell.wait(RETRY_S if self._state.outbox else 4 * RETRY_S)
+            await self._bell.wait(self._ctx.beat_in(RETRY_S if self._state.outbox else 4 * RETRY_S))
 
     async def _deliver(self, record: Record) -> None:
         if holders := await self._writer.archive(record, urgent=record.id in self._receipts):

@@ -83,7 +83,7 @@ class Ending:
             elif announced:  # the rules were changed in time
                 announced = None
                 self._breeder.feed()
-            await self._bell.wait(LOOK_EVERY_S)
+            await self._bell.wait(self._ctx.beat_in(LOOK_EVERY_S))
         self._ctx.log("done", reason=self.reason())
         self._register.learn(Facts(done=peerset.pack(1 << self._ctx.me), exhausted=self._breeder.exhausted))
         await self._register.sync()

@@ -54,7 +54,7 @@ class CatchUp:
         self._register = register
         self._detector = detector
         self._renumbered = Bell()
-        self._rounds = SharedRounds(ctx.spawn, self._hold_ballot, spacing_s=0.1 + ctx.run.peers / 3000)
+        self._rounds = SharedRounds(ctx.spawn, self._hold_ballot, lambda: 0.1 + ctx.run.peers / 3000)
         ctx.rpc.serve(CatchMeUp, self._on_request)
         ctx.members.listeners.append(lambda peer: self._renumbered.ring() if peer == ctx.me else None)
 

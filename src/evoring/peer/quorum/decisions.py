@@ -5,6 +5,7 @@ import asyncio
 from evoring.model.errors import Conflict, InvalidInput, Unsure
 from evoring.model.search import StopRules
 from evoring.peer.context import Context
+from evoring.peer.ports import BEAT_S
 from evoring.peer.quorum.facts import Champion, Facts, Rules, Start
 from evoring.peer.quorum.register import Register, Settled
 from evoring.peer.ring import peerset
@@ -13,7 +14,8 @@ from evoring.peer.ring.hubs import Hub, ask_hub
 from evoring.peer.ring.rpc import Message, Request
 from evoring.peer.waiting import SharedRounds
 
-READ_SPACING_S = 0.1
+READ_SPACING_S = BEAT_S / 2
+FORWARD_SPACING_S = 0.01
 READ_HEDGE_S = 0.2
 START_BALLOTS = 20
 
@@ -32,8 +34,8 @@ class Decisions:
         self._ctx = ctx
         self._detector = detector
         self._register = register
-        self._reads = SharedRounds(ctx.spawn, self._read, READ_SPACING_S)
-        self._forwarded = SharedRounds(ctx.spawn, self._forward, READ_SPACING_S / 10)
+        self._reads = SharedRounds(ctx.spawn, self._read, lambda: ctx.beat_in(0.0, READ_SPACING_S))
+        self._forwarded = SharedRounds(ctx.spawn, self._forward, lambda: FORWARD_SPACING_S)
         ctx.rpc.serve(ReadBest, self._on_read)
 
     async def best(self) -> Champion | None:

@@ -87,7 +87,7 @@ class Detector:
             answered = await asyncio.gather(*(self._greet(peer) for peer in watched))
             if any(answered) or len(watched) < width:
                 width = 1
-                await asyncio.sleep(HEARTBEAT_S)
+                await asyncio.sleep(self._ctx.beat_in(HEARTBEAT_S))
             else:
                 width *= 4  # so that a run of 300 silent peers takes five rounds, not 300
 
@@ -105,7 +105,7 @@ class Detector:
                 self._probe(rng.choice(list(members.silent)))
             for _ in range(3 if lonely else turn % 2):
                 self._probe(rng.randrange(members.size))
-            await asyncio.sleep(HEARTBEAT_S / 4 if lonely and turn < 40 else HEARTBEAT_S)
+            await asyncio.sleep(self._ctx.beat_in(HEARTBEAT_S / 4 if lonely and turn < 40 else HEARTBEAT_S))
 
     def _greet_seeds(self, everyone: bool) -> None:
         """An absent peer may be back at a join address that the table does not have."""
