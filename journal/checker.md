@@ -1,0 +1,82 @@
+# The checker: excusing no more than the promises do
+
+## The problem
+
+Every promise has limits, and random scenarios hit them all the time: in 400 long random runs, 151 missed an acknowledged
+candidate with every copy gone, 227 had a restart with no fresh state in reach, and 53 saw the best fall after a majority
+was wiped. A checker that excuses too little drowns the real bugs. One that excuses too much passes anything. And it has
+to judge real processes, where nobody can look inside a peer at the moment of a crash.
+
+## The choice: reason about what *must* be true
+
+Three designs were weighed. Only the last was built.
+
+- **Look inside the simulated peers.** Exact, but a drill would need a second checker, and a planted bug in a peer's
+  bookkeeping would fool it.
+- **Excuse by pattern**, such as "three crashes within 30 s, anywhere". At 600 peers that is true at every moment.
+- **Derive certainties from the recorded faults.** Which disks must hold a candidate, which peers must hold a fresh copy,
+  who surely could be reached. A miss is a breach if one certainty contradicts it.
+
+That leaves two kinds of question, with a gap between them. "Surely reachable" lets the checker demand something. "Surely
+cut off" lets it call something impossible. Under 40% loss neither holds, and any outcome is accepted. The thresholds (5%
+loss, 0.25 s delay, up for 5 s) were a first guess, and no failure so far has turned on them.
+
+Other choices:
+
+- **A state's age comes from the fitness log.** It is older than the first result that it lacks. The report's `state_time`
+  is on the peer's clock, which scenarios move by a day; it is checked only for understating a loss.
+- **The report's count is the ring's own claim**, so it is held against the islands: a result that it counts is either
+  there or outdone by a whole population. The first version of that rule was "no better than the worst of a full island".
+  Reading the island code showed that an exchange can lower an island's worst, so the rule counts over all islands.
+- **Every report is judged, not just the last.** A peer that says `lost` and takes it back 2 s later has still told the
+  operator something false. That strictness found the first bug below.
+- **P4 needs no search for a linearisation.** A max-register only needs each read compared with the highest one that had
+  ended. A stack of peaks gives the *latest* higher read too, which is the one that an excuse has to cover. A property
+  test compares it with trying every pair.
+
+## Where the checker was wrong
+
+| Seen in | What it said | Why that was wrong | The fix |
+|---|---|---|---|
+| seeds 161, 248, 260, 372 | The islands lack a result that the report counts | The disk was damaged and no intact copy was in reach. The peer had said so, but only in words | Reports now have `unreadable`. Such a gap is excused, and a new check breaches it if the state came from a copy and a fresh holder was in reach |
+| seed 2245 | The same | The gap was stated and then mended, and the peer crashed 0.2 s later, before it had saved the mend | A retraction counts only if the peer outlives it by the promise's 15 s |
+| a long scenario | A peer gave up a candidate that its holder must have had | Its own damaged disk named a candidate newer than any copy | That check applies only to a state taken from a copy |
+| seeds 493, 1081, 1192 | A kept result never reached the archive | An earlier report counted it; a later one had rolled it back | Ask the peer's final state |
+| reading the breeder | (nothing yet) | "Dropped" assumed a queue of at most 20 children. After a near-free fill it held about 208 | A child was passed over only if a later-bred one was evaluated |
+| reading the repair | Copies restored in 10.05 s | A peer with an old spare copy logs `supplied` too, and counted as a full copy | Only a peer that holds the whole segment counts. The same drill then showed 11.31 s |
+| a drill | "Dropped: 0, met" | No child had been bred in the window at all | It says "not seen" |
+
+The first fix for the wiped ring excused any `new` after a majority had lost its disks. That was too wide: if the run goes
+on without a new `start`, the peer must correct itself. The narrower rule found the last bug below.
+
+## What it found in the peer
+
+| Seen in | Promise | Fault |
+|---|---|---|
+| seeds 2269, 3092 | P2 | `lost` 0.2 s after a start, with a holder up: the hub had reached the holder, but the newcomer had not yet |
+| seeds 3001, 3401, 3447 | P2 | A twin that took over gave up candidates that a healthy holder had |
+| seed 3290, a long scenario | P2 | With an old disk, the peer stopped waiting after 3 s although a holder was in reach |
+| long scenarios | P5 | A wiped peer learned from the ring that it was done, logged that, and went on evaluating its queue |
+| a long scenario | P2 | After a majority was wiped, a peer said `new`, learned that the run had finished, and never corrected itself |
+| the count of children | none | The fill made evaluations look free, so each peer queued 166 s of children and bred none during a 100 s drill |
+
+The long scenarios are random ones stretched to 150 s, with churn in which nine disks in ten come back empty or old. The
+usual ones last at most 60 s, which leaves P1's 30 s window little room.
+
+## Planted bugs
+
+Twelve of the fifteen were caught at the first try. The other three were the test's fault, and each taught something.
+
+- **No write-back.** It was caught in none of 3 seeds on 6 peers, and in 3 of 6 on 12 and 20. More submits made it worse:
+  none of 8, probably because every asker offers its own best to the hub. With one busy reader and islands of one member,
+  which set records often, it shows 7 to 38 times in each of 8 seeds.
+- **Never replacing the token.** The token survived, because any peer that passed it on sends it again, and a restarted
+  peer made a "first" token. The plant now removes both.
+- **Reporting a state that was not loaded.** By the audit, 35 s later, the islands had refilled with better members. The
+  check has force only soon after a restart, so the scenario restarts the peer just before the stop.
+
+## Speed
+
+A constructed history of 600 peers with 3.5 million evaluations and 4.6 million children, already in memory, takes 3.9 s to
+check and 8.2 s to measure, in 1.8 GB (one core of a busy Xeon). The careful reasoning runs only for a miss, and misses are
+rare; everything else is a pass or two over the logs.
