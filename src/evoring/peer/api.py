@@ -98,7 +98,7 @@ class PeerApi:
             best = await reading
             if isinstance(best, EvoringError):
                 raise best
-            if best != self.boot.register.facts.best:  # the listing has turned up a newer one
+            if (known := self.boot.register.facts.best) and (best is None or known > best):  # seen in the listing
                 best = await self.boot.decisions.best()
             if best is None:
                 return views.Top([], unreachable)

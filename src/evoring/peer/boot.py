@@ -87,7 +87,7 @@ class Boot:
         self._began = (now(), int(ctx.wall_clock()))
         self._ticks = itertools.count()
         self._facts_changed = Bell()
-        self.register.listeners.append(self._facts_changed.ring)
+        self.register.listeners += [self._facts_changed.ring, self._doubt_first_start]
 
     async def start(self, finished: asyncio.Event, salvaged: list[Record], disk_was_damaged: bool) -> None:
         """Nothing is answered before the disk has been read, so an answer of "I hold nothing" is true."""
@@ -105,7 +105,7 @@ class Boot:
             ctx.spawn(work)
         ctx.spawn(self._start_search(salvaged, disk_was_damaged))
         await within(JOIN_S, self.detector.joined.wait())
-        for work in (self.claims.run(), self.repair.run(), self.holder.run(), self.token.run(), self.shelf.scrub()):
+        for work in (self.repair.run(), self.holder.run(), self.token.run(), self.shelf.scrub()):
             ctx.spawn(work)
         ctx.spawn(keep_the_best(ctx, self.register, self.lookup, self.shelf))
 
@@ -138,12 +138,14 @@ class Boot:
             else:
                 await self._facts_changed.wait(0.25)
         ctx.log("started")
+        ctx.spawn(self._serve_claims())
         self.ledger.set_running(not self.register.facts.finished)
         if not reporter.saw_waiting:
             await self.restart.restore(salvaged, disk_was_damaged)
             ctx.spawn(self.restart.keep_asking())
             await within(FACTS_S, self.catch_up.done.wait())  # an old disk may not know that this peer is done
         self.evolving = self.migration.takes_migrants = True
+        self._doubt_first_start()
         self.restart.on_absorbed = self.breeder.feed
         if reporter.latest and reporter.latest.outcome == "lost":
             ctx.spawn(self.migration.refill())
@@ -152,14 +154,23 @@ class Boot:
         await self.ending.report_done()
         self.migration.takes_migrants = False
 
-    async def _keep_books(self) -> None:
+    async def _serve_claims(self) -> None:
+        await within(JOIN_S, self.detector.joined.wait())
+        await self.claims.run()
+
+    def _doubt_first_start(self) -> None:
+        """If the run proves older than this boot, the peers that said it was waiting had all lost their disks."""
         reporter = self.restart.reporter
-        for turn in itertools.count(1):
-            await asyncio.sleep(self.ctx.beat_in(SAMPLE_EVERY_S))
-            if reporter.saw_waiting and self.ledger.elapsed_s > 1.1 * (now() - self._began[0]) + 5:
-                # The run is older than this boot: the peers that said it was waiting had all lost their disks.
+        if reporter.saw_waiting and self.evolving:
+            ran_before = self.ledger.elapsed_s > 1.1 * (now() - self._began[0]) + 5
+            if ran_before or (self.ending.done and not self.ending.has_reported):
                 reporter.saw_waiting = False
                 reporter.report()
+
+    async def _keep_books(self) -> None:
+        for turn in itertools.count(1):
+            await asyncio.sleep(self.ctx.beat_in(SAMPLE_EVERY_S))
+            self._doubt_first_start()
             last = self.ledger.history[-1] if self.ledger.history else None
             if not (self.register.facts.finished and last and last.best_score == self.token.best_score):
                 self.ledger.record_sample(self.evaluations, self.token.best_score)

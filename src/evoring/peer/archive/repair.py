@@ -71,7 +71,6 @@ class Repair:
         self._confirmed: dict[tuple[int, int], Confirmation] = {}  # by segment and peer
         self._offering: set[tuple[int, int]] = set()
         self._refusing: dict[int, set[int]] = {}  # by segment: peers whose disks are full, or too slow to answer
-        self._pulling: set[bytes] = set()
         self._behind: dict[int, bool] = {}
         self._offers_due = now() + 2 * LOOK_EVERY_S
         self._bell = Bell()
@@ -187,18 +186,16 @@ class Repair:
         lacking = sorted(filter(self._shelf.lacks, listed), reverse=True)
         turn_ends = now() + PULL_TURN_S
         while lacking and now() < turn_ends:
-            ids = list(itertools.islice((id for _, id in lacking if id not in self._pulling), PULL_ENTRIES))
+            ids = list(itertools.islice((id for _, id in lacking if id not in self._shelf.arriving), PULL_ENTRIES))
             if ids:
-                self._pulling.update(ids)
-                records = await self._ctx.rpc.call(sender, Pull(ids), transfer_timeout_s(PULL_BYTES))
-                stored = not records or await self._shelf.put(records)
-                self._pulling.difference_update(ids)
-                if not stored:
-                    return CANNOT_STORE
+                with self._shelf.expecting(ids):
+                    records = await self._ctx.rpc.call(sender, Pull(ids), transfer_timeout_s(PULL_BYTES))
                 if not records:
                     break
+                if not await self._shelf.put(records):
+                    return CANNOT_STORE
             else:
-                await asyncio.sleep(0.05)  # another supplier is sending the rest
+                await asyncio.sleep(0.05)  # the rest is on its way from others
             lacking = list(filter(self._shelf.lacks, lacking))
         self._behind[offer.segment] = bool(lacking)
         return len(lacking)

@@ -2,9 +2,11 @@
 
 import asyncio
 import bisect
+import contextlib
 import sqlite3
 import struct
-from collections.abc import Callable, Sequence
+from collections import Counter
+from collections.abc import Callable, Iterator, Sequence
 
 from evoring.model.record import Record
 from evoring.peer.context import Context
@@ -45,6 +47,7 @@ class Shelf:
     def __init__(self, ctx: Context) -> None:
         self.segments: dict[int, Segment] = {}
         self.ranking: list[Rank] = []  # worst first
+        self.arriving: Counter[bytes] = Counter()  # being fetched or synced, so not to be asked for again
         self.on_added: Callable[[Rank], None] = lambda rank: None
         self.on_damaged: Callable[[bytes], object] = lambda id: None
         self._ctx = ctx
@@ -73,6 +76,12 @@ class Shelf:
     def top(self, count: int) -> list[Rank]:
         return self.ranking[: -count - 1 : -1]
 
+    @contextlib.contextmanager
+    def expecting(self, ids: Sequence[bytes]) -> Iterator[None]:
+        self.arriving.update(ids)
+        yield
+        self.arriving -= Counter(ids)
+
     async def load(self) -> None:
         labels = await self._ctx.store.read(archive.labels) or []
         for label in sorted(labels, key=lambda label: label[1] * self._ctx.sign):
@@ -83,7 +92,8 @@ class Shelf:
         if not all(record.is_intact() for record in records):
             return False
         sign = self._ctx.sign
-        stored = await self._ctx.store.write(lambda connection: archive.put(connection, records, sign), patience_s)
+        with self.expecting([record.id for record in records]):
+            stored = await self._ctx.store.write(lambda connection: archive.put(connection, records, sign), patience_s)
         for label in stored or ():
             self._add(*label)
         return stored is not None

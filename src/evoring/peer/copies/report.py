@@ -16,8 +16,10 @@ from evoring.peer.copies.manifest import Stamp
 from evoring.peer.copies.survey import Copy, Heard, Surveyed, newer
 from evoring.peer.evolve.state import State
 from evoring.peer.ring import peerset
+from evoring.peer.waiting import now
 
 COPY_LAG_S = 5.0
+JUST_S = 2.0
 
 
 class Evidence:
@@ -29,14 +31,14 @@ class Evidence:
         self.heard: Heard | None = None
         self._ctx = ctx
         self._answered = 1 << ctx.me
-        self._just_answered = 0
+        self._answered_at: dict[int, float] = {}
         self._holders = 0  # who has shown a copy, of whatever life
 
     def add(self, surveyed: Surveyed) -> None:
         life = self._ctx.life
         answered = peerset.unpack(surveyed.answered)
         self._answered |= answered
-        self._just_answered = answered
+        self._answered_at.update(dict.fromkeys((copy.holder for copy in surveyed.copies), now()))
         self._holders |= peerset.of({copy.holder for copy in surveyed.copies})
         self.copies = [copy for copy in self.copies if not peerset.has(answered, copy.holder)]
         self.copies += [copy for copy in surveyed.copies if copy.stamp.lineage.current.life != life]
@@ -45,7 +47,7 @@ class Evidence:
 
     def has_just_answered(self, peer: int) -> bool:
         """A hub may reach a peer that this one's young table does not show as up yet."""
-        return peerset.has(self._just_answered, peer)
+        return now() - self._answered_at.get(peer, float("-inf")) < JUST_S
 
     def vouches_for(self, stamp: Stamp) -> bool:
         """Whether enough peers have answered that a newer version would have shown."""

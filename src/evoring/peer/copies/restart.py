@@ -25,6 +25,8 @@ from evoring.peer.waiting import now, within
 PATIENCE_WITH_DISK_S = 3.0
 PATIENCE_WITHOUT_S = 8.0
 ASK_AGAIN_S = 0.3
+LIKELY_HOLDERS = 10
+MANIFEST_TRIES = 3
 
 
 class Restart:
@@ -50,7 +52,9 @@ class Restart:
         self.evidence.on_disk = [manifest.head.stamp for manifest in own]
         self.evidence.disk_was_damaged = disk_was_damaged
         on_disk = self._ctx.spawn(self._read_disk(own))
+        asking_nearby = self._ctx.spawn(self._ask_likely_holders())
         await within(PATIENCE_WITH_DISK_S if own else PATIENCE_WITHOUT_S, self._survey_until_sure())
+        asking_nearby.cancel()
         for snapshot in await on_disk:
             if not any(_is_ahead(copy.stamp, snapshot.manifest.version) for copy in self.evidence.copies):
                 await self._absorb_disk(snapshot, salvaged)
@@ -87,6 +91,20 @@ class Restart:
                 return
             await asyncio.sleep(ASK_AGAIN_S)
 
+    async def _ask_likely_holders(self) -> None:
+        """In a split ring a poll spends seconds on peers that are not yet known to be out of reach."""
+
+        async def ask(peer: int) -> None:
+            if surveyed := await self._surveyor.ask_directly(peer):
+                self.evidence.add(surveyed)
+
+        members, me = self._ctx.members, self._ctx.me
+        while True:
+            await asyncio.sleep(2 * ASK_AGAIN_S)
+            named = [peer for stamp in self.evidence.on_disk for peer in stamp.holders]
+            for peer in dict.fromkeys([*named, *itertools.islice(members.successors(me), LIKELY_HOLDERS)]):
+                self._ctx.spawn(ask(peer))
+
     async def _survey(self, by_myself: bool) -> None:
         if surveyed := await self._surveyor.survey(by_myself):
             self.evidence.add(surveyed)
@@ -117,16 +135,19 @@ class Restart:
 
     async def _absorb_copy(self, holder: int, version: Life) -> bool:
         me = self._ctx.me
-        manifests = await self._ctx.rpc.call(holder, GetManifest(me, version.life), 1.0, tries=2)
-        if not manifests:
-            return manifests is not None
-        (manifest,) = manifests
-        refs = manifest.refs()
-        on_disk = await self._vault.read(me, sorted(refs - self._vault.lacking(me, refs))) or []
-        snapshot = Snapshot(manifest, {record.ref: record for record in on_disk})
-        others = [copy.holder for copy in self.evidence.copies if self._ctx.members.is_alive(copy.holder)]
-        if holder not in await self._complete(snapshot, list(dict.fromkeys([holder, *others]))):
-            return False
+        records: dict[bytes, Record] = {}
+        for _ in range(MANIFEST_TRIES):  # while a twin lives, the copy moves on during the fetch
+            manifests = await self._ctx.rpc.call(holder, GetManifest(me, version.life), 1.0, tries=2)
+            if not manifests:
+                return manifests is not None
+            snapshot, wanted = Snapshot(manifests[0], records), manifests[0].refs() - records.keys()
+            on_disk = await self._vault.read(me, sorted(wanted - self._vault.lacking(me, wanted))) or []
+            records.update((record.ref, record) for record in on_disk)
+            others = [copy.holder for copy in self.evidence.copies if self._ctx.members.is_alive(copy.holder)]
+            if holder not in await self._complete(snapshot, list(dict.fromkeys([holder, *others]))):
+                return False
+            if wanted <= records.keys():
+                break
         self._absorb(snapshot, "copy", holder)
         return True
 
@@ -146,7 +167,7 @@ class Restart:
 
     def _absorb(self, snapshot: Snapshot, source: Literal["disk", "copy"], holder: int) -> None:
         self._state.absorb(snapshot)
-        self._torn.append(snapshot)
+        self._torn = [*(torn for torn in self._torn if not snapshot.manifest.covers(torn.manifest.version)), snapshot]
         self._count_unreadable()
         self.reporter.note_absorbed(snapshot.manifest.head.stamp, source, holder)
         self.on_absorbed()

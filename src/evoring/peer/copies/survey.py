@@ -71,6 +71,11 @@ class Surveyor:
             return await self._on_survey(SurveyForMe(), self._ctx.me)
         return await ask_hub(self._ctx, Hub.COPIES, SurveyForMe(), 0.8 + self._ctx.run.peers / 600, timeout_s=5.0)
 
+    async def ask_directly(self, peer: int) -> Surveyed | None:
+        me = self._ctx.me
+        findings = await self._ctx.rpc.call(peer, FindCopies(peerset.pack(1 << me)), 0.3, tries=4)
+        return findings and Surveyed(peerset.pack(1 << peer), findings.copies, findings.heard.get(me))
+
     async def _on_survey(self, request: SurveyForMe, sender: int) -> Surveyed:
         tally = await self._rounds.join(sender)
         copies = [copy for copy in tally.answer.copies if copy.owner == sender]

@@ -48,7 +48,7 @@ class Breeder:
         self._submitted: dict[int, asyncio.Future[Record | Failed]] = {}
         self._unsent: list[Job] = []
         self._next_island = itertools.cycle(range(state.islands.count))
-        self._cost_s = 1.0
+        self._random_cost_s = self._bred_cost_s = 1.0  # apart, or a cheap fill would queue minutes of stale children
         self._repeats = 0
         self._failures = 0
         self._last_failure: Failed | None = None
@@ -62,6 +62,11 @@ class Breeder:
     @property
     def is_evaluating(self) -> bool:
         return bool(self._evaluating or self._submitted)
+
+    @property
+    def _cost_s(self) -> float:
+        islands = self._state.islands
+        return self._random_cost_s if len(islands.records) < len(islands.slots) else self._bred_cost_s
 
     async def run(self) -> None:
         for record in self._state.salvaged:
@@ -107,18 +112,24 @@ class Breeder:
         state = self._state
         while state.inherited:
             self._claim(state.inherited.pop(0))
-        ahead = min(AHEAD_JOBS + math.ceil(AHEAD_S / self._cost_s), MAX_AHEAD_JOBS, 8 + len(state.islands.slots) // 4)
-        room = min(ahead * self._evaluator.slots, 0 if self._paused else self.allowance())
-        while len(self._breeding) + len(state.children) < room:
+        room = min(self._ahead(self._cost_s), 0 if self._paused else self.allowance())
+        while (under_way := len(self._breeding) + len(state.children)) < room:
             island, job = next(self._next_island), state.new_number()
             size = state.islands.size(island)
             at_random = size < state.islands.population
             if self._repeats > REPEATS_BEFORE_TRYING_BOTH and size:
                 at_random = self._ctx.rng.random() < 0.5
+            if not at_random and under_way >= self._ahead(self._bred_cost_s):
+                break
             parents = () if at_random else state.islands.parents(island)
             self._breeding[job] = (island, parents)
             self._unsent.append(Breed(job, self._ctx.rng.getrandbits(63), parents))
         self._send()
+
+    def _ahead(self, cost_s: float) -> int:
+        """Capped by the population, since a child bred far ahead has stale parents."""
+        jobs = min(AHEAD_JOBS + math.ceil(AHEAD_S / cost_s), MAX_AHEAD_JOBS, 8 + len(self._state.islands.slots) // 4)
+        return jobs * self._evaluator.slots
 
     def _send(self) -> None:
         if self._unsent:
@@ -205,7 +216,10 @@ class Breeder:
         if withdrawn:
             return
         self._tried.add(id)
-        self._cost_s += (max(output.seconds, 1e-4) - self._cost_s) * (0.5 if output.seconds > self._cost_s else 0.2)
+        if child.parents:
+            self._bred_cost_s = _blend(self._bred_cost_s, output.seconds)
+        else:
+            self._random_cost_s = _blend(self._random_cost_s, output.seconds)
         state.count_evaluation(failed=isinstance(output, Failed))
         if isinstance(output, Failed):
             self._note_failure(id, output)
@@ -224,3 +238,7 @@ class Breeder:
             self._failures += 1
             self._last_failure = failure
             self._ctx.log("evaluation_failed", id=id and id.hex(), error=failure.error, traceback=failure.traceback)
+
+
+def _blend(estimate_s: float, sample_s: float) -> float:
+    return estimate_s + (max(sample_s, 1e-4) - estimate_s) * (0.5 if sample_s > estimate_s else 0.3)

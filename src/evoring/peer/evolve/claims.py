@@ -23,6 +23,7 @@ from evoring.peer.waiting import Bell, now
 KNOWN_BUCKETS = 4096  # 131,072 ids in 1 MB, for each segment
 GRANTS = 20_000
 REPLICAS = 2
+FETCHED_SEGMENTS = 6  # behind a longer run of absent peers, nobody has the books
 PASS_ON_EVERY_S = 1.0
 GRANTS_PER_DATAGRAM = 24
 HANDOVER_S = 0.7
@@ -177,11 +178,12 @@ class Claims:
             if nearer > REPLICAS:
                 break
             (backed if nearer else owned).append(segment)
-        for segment in owned:
+        self._serving.update(owned[FETCHED_SEGMENTS:])
+        for segment in owned[:FETCHED_SEGMENTS]:
             if segment not in self._serving and segment not in self._taking_over:
                 self._taking_over.add(segment)
                 self._ctx.spawn(self._take_over(segment))
-        for segment in backed:
+        for segment in backed[:FETCHED_SEGMENTS]:
             if segment not in self._backing:
                 self._ctx.spawn(self._fetch(segment, members.owner(segment), take_over=False))
         self._backing = {*owned, *backed}

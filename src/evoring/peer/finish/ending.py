@@ -28,6 +28,7 @@ class Ending:
     def __init__(
         self, ctx: Context, register: Register, ledger: Ledger, state: State, breeder: Breeder, sender: Sender
     ) -> None:
+        self.has_reported = False  # in this boot
         self._ctx = ctx
         self._register = register
         self._ledger = ledger
@@ -69,9 +70,9 @@ class Ending:
             self._bell.ring()
 
     async def report_done(self) -> None:
-        """Runs once the islands are restored."""
+        """Runs once the islands are restored. A peer that learns that it was done before winds down all the same."""
         announced = None
-        while not self.done:
+        while True:
             self._apply_ring_wide_rules()
             if reason := self.reason():
                 if reason != announced:
@@ -84,6 +85,7 @@ class Ending:
                 announced = None
                 self._breeder.feed()
             await self._bell.wait(self._ctx.beat_in(LOOK_EVERY_S))
+        self.has_reported = True
         self._ctx.log("done", reason=self.reason())
         self._register.learn(Facts(done=peerset.pack(1 << self._ctx.me), exhausted=self._breeder.exhausted))
         await self._register.sync()
@@ -116,6 +118,8 @@ class Ending:
             return False
         if self._register.facts.best is None:
             self._breeder.raise_if_failing(FAILURES_AT_THE_END)
+        if self.done:
+            return True
         if not await self._sender.commit():
             return False
         await within(FLUSH_S, self._sender.flush())
