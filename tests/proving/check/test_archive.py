@@ -151,3 +151,15 @@ def test_only_a_majority_wiped_at_once_with_the_only_copies_excuses_a_fall(wiped
         story.event(17 + peer * apart_s, peer, "voting")
     story.call(60, 6, "best", [(key(2), 1.0)])
     assert story.outcome("P4") == ("kept" if excused else "breached")
+
+
+@pytest.mark.parametrize(("copied_at", "outcome"), [(9, "kept"), (11, "breached")])
+def test_an_old_disk_that_is_newer_than_the_read_excuses_no_fall(copied_at, outcome):
+    story = Story(3)
+    story.cut_off(5, 15, 2)
+    story.call(10, 0, "best", [(ID, 2.0)])
+    story.wipe(11.5, 0)
+    story.kill(11.5, 1)
+    story.launch(13, 1, "old", copied_at)
+    story.call(60, 2, "best", [(key(2), 1.0)])
+    assert story.outcome("P4") == outcome

@@ -69,12 +69,15 @@ def _wiped_out(facts: Facts, earlier: Call, later: Call) -> bool:
         for peer in range(facts.peers)
     ):
         return False
-    return majority_wiped(facts, earlier.begin, later.end)
+    return majority_wiped(facts, earlier.begin, earlier.end, later.end)
 
 
-def majority_wiped(facts: Facts, begin: float, end: float) -> bool:
-    """Whether at one moment of the span a majority had lost what its disks held, and not yet caught up again."""
-    spans = [list(blank_spans(facts, peer)) for peer in range(facts.peers)]
+def majority_wiped(facts: Facts, begin: float, written: float, end: float) -> bool:
+    """Whether at one moment up to `end` a majority had lost what it synced from `begin` to `written`, and not yet
+    caught up again. A disk that is back, and old but not that old, has lost nothing."""
+    machines = facts.machines
+    kept = [machines.running(p, end, end) and machines.disk_keeps(p, begin, written, end) for p in range(facts.peers)]
+    spans = [list(blank_spans(facts, peer)) for peer in range(facts.peers) if not kept[peer]]
     moments = [begin, *(first for own in spans for first, _ in own if begin < first <= end)]
     return any(sum(any(a <= at <= b for a, b in own) for own in spans) >= facts.majority for at in moments)
 

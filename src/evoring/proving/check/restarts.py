@@ -9,7 +9,7 @@ from math import inf
 from typing import NamedTuple
 
 from evoring.peer.copies.manifest import LIVES_KEPT
-from evoring.proving.check.best import majority_wiped
+from evoring.proving.check.best import SPREAD_S, majority_wiped
 from evoring.proving.check.facts import Facts
 from evoring.proving.check.machines import Process
 from evoring.proving.check.verdict import Breach, Verdict, verdict
@@ -119,7 +119,7 @@ def _could_not_know(facts: Facts, process: Process, report: Event, since: float)
     corrected = process.events["restart"][-1].fields["outcome"] != "new"
     started_again = any(call.end > process.begin for call in facts.calls("start"))
     cut_short = process.end < process.first("started") + FRESH_S or process.first("started") == inf
-    return majority_wiped(facts, since, report.time) and (corrected or started_again or cut_short)
+    return majority_wiped(facts, since, since + SPREAD_S, report.time) and (corrected or started_again or cut_short)
 
 
 def _fresh_holder(facts: Facts, process: Process, report: Event, crashed: Process, since: float) -> int | None:
