@@ -1,12 +1,10 @@
 """Describes this peer, and the ring as this peer knows it, for people. It asks nobody."""
 
-import itertools
 import math
 from collections.abc import Iterator
 
 from evoring.model import views
 from evoring.peer.boot import Boot
-from evoring.peer.copies.sender import COPIES
 from evoring.peer.finish.ledger import OUTCOMES
 from evoring.peer.quorum.facts import Start
 from evoring.peer.ring import peerset
@@ -25,7 +23,7 @@ def of_peer(boot: Boot) -> views.ThisPeer:
         evaluations=boot.state.evaluations,
         failures=boot.state.failures,
         done=boot.ending.done,
-        successors=list(itertools.islice(ctx.members.successors(ctx.me), COPIES)),
+        successors=boot.sender.holders(),
         restart=boot.restart.reporter.latest,
         outbox=len(boot.state.outbox),
         archive_entries=len(boot.shelf.ranking),

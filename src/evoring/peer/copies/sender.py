@@ -2,6 +2,9 @@
 
 A holder is sent what changed since the version that it last confirmed. Only committed versions are sent, so an intact
 disk is never behind a copy, unless the disk is too slow or too full to keep up.
+
+A holder that goes down is usually back, with its copy, within a minute or two, and a new copy is the dearest thing that
+a peer sends. So while two holders remain, the third is replaced only after a wait that grows with the state's size.
 """
 
 import asyncio
@@ -18,6 +21,9 @@ from evoring.peer.ring.rpc import transfer_timeout_s
 from evoring.peer.waiting import Bell, now, resolve
 
 COPIES = 3
+LEAST_COPIES = 2
+WAIT_BYTES_PER_S = 150_000
+LONGEST_WAIT_S = 150.0
 DELTA_EVERY_S = 2.0
 AFTER_RESULTS_S = 0.002
 COMMIT_WAIT_S = 0.5
@@ -40,6 +46,9 @@ class Sender:
         self._confirmed: dict[int, tuple[Manifest, float]] = {}
         self._sending: dict[int, tuple[Snapshot, asyncio.Task[None]]] = {}
         self._refusing: set[int] = set()
+        self._away: dict[int, float] = {}  # holders that are down, and since when
+        self._state_bytes = 0
+        ctx.members.listeners.append(self._on_change)
 
     def changed(self) -> None:
         self._dirty.ring()
@@ -79,7 +88,7 @@ class Sender:
             await self._dirty.wait(3600)
             self._committing = asyncio.get_running_loop().create_future()
             waiters, self._commit_waiters = [*self._commit_waiters, self._committing], []
-            snapshot, began = self._take_snapshot(tuple(self._holders())), now()
+            snapshot, began = self._take_snapshot(tuple(self.holders())), now()
             plan = self._vault.plan(me, snapshot.manifest)
             saved = await self._vault.save(plan, [snapshot.records[ref] for ref in sorted(plan.lacking)])
             if saved:
@@ -92,12 +101,26 @@ class Sender:
             if not saved:
                 await asyncio.sleep(COMMIT_WAIT_S)
 
-    def _holders(self) -> list[int]:
+    def holders(self) -> list[int]:
         successors = self._ctx.members.successors(self._ctx.me)
-        holders = with_stand_ins(successors, COPIES, self._refusing)
+        holders = with_stand_ins(successors, max(COPIES - self._awaited(), LEAST_COPIES), self._refusing)
         if holders and all(self._is_lagging(peer) for peer in holders):
             holders += itertools.islice(successors, 1)
         return holders
+
+    def _awaited(self) -> int:
+        """How many holders are down and may yet return before a new copy would pay."""
+        wait_s = min(self._state_bytes / WAIT_BYTES_PER_S, LONGEST_WAIT_S)
+        self._away = {peer: since for peer, since in self._away.items() if now() - since < wait_s}
+        return len(self._away)
+
+    def _on_change(self, peer: int) -> None:
+        if self._ctx.members.is_alive(peer):
+            self._away.pop(peer, None)
+        elif peer in self._confirmed:
+            self._away.setdefault(peer, now())
+            records = self.committed.records.values() if self.committed else ()
+            self._state_bytes = sum(len(record.body) for record in records)
 
     def _is_lagging(self, peer: int) -> bool:
         return peer in self._confirmed and now() - self._confirmed[peer][1] > LAGGING_S
@@ -108,7 +131,7 @@ class Sender:
             await asyncio.wait([self._committing], timeout=COMMIT_WAIT_S)
         elif now() - self._committed_at > DELTA_EVERY_S / 2:
             await asyncio.wait([self.commit()], timeout=COMMIT_WAIT_S)
-        holders = self._holders()
+        holders = self.holders()
         snapshot = self.committed
         if snapshot is None or now() - self._committed_at > DELTA_EVERY_S:
             snapshot = self._take_snapshot(tuple(holders))

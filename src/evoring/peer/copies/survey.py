@@ -74,7 +74,9 @@ class Surveyor:
     async def ask_directly(self, peer: int) -> Surveyed | None:
         me = self._ctx.me
         findings = await self._ctx.rpc.call(peer, FindCopies(peerset.pack(1 << me)), 0.3, tries=4)
-        return findings and Surveyed(peerset.pack(1 << peer), findings.copies, findings.heard.get(me))
+        if findings is None:
+            return None
+        return Surveyed(peerset.pack(1 << peer), findings.copies, findings.heard.get(me))
 
     async def _on_survey(self, request: SurveyForMe, sender: int) -> Surveyed:
         tally = await self._rounds.join(sender)
