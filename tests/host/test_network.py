@@ -319,7 +319,7 @@ def test_a_wildcard_is_never_advertised(monkeypatch, free_address):
 @pytest.mark.parametrize(("seed", "message"), [("192.0.2.1:1", "loopback address 127.0.1.1"), ("[::1]:1", "IPv4")])
 def test_a_listen_address_that_cannot_reach_its_seeds_is_refused(seed, message):
     with pytest.raises(InvalidInput, match=message):
-        check_reach("node7:1", parse_address("127.0.1.1:1"), [parse_address(seed)])
+        check_reach("host7:1", parse_address("127.0.1.1:1"), [parse_address(seed)])
 
 
 @pytest.mark.parametrize("turns", range(6))

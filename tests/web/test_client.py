@@ -151,7 +151,7 @@ def test_clear_text_is_only_for_loopback():
     assert dashboard_link(run, "0.0.0.0:80").startswith("http://127.0.0.1:80/")
     assert dashboard_link(run, "[::1]:80").startswith("http://[::1]:80/")
     assert dashboard_link(run, "192.0.2.1:80").startswith("https://192.0.2.1:80/")
-    assert dashboard_link(run, "node7:80").startswith("https://node7:80/")
+    assert dashboard_link(run, "host7:80").startswith("https://host7:80/")
     with pytest.raises(InvalidInput, match="clear text"):
         dashboard_link(run, "http://192.0.2.1:80")
 

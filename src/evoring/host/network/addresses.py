@@ -36,5 +36,5 @@ class Address(NamedTuple):
 def parse_address(text: str, option: str = "an address", lowest_port: int = 1) -> Address:
     match = _ADDRESS.fullmatch(text)
     if match is None or not lowest_port <= int(match["port"]) <= 65535:
-        raise InvalidInput(f"{option} must be HOST:PORT, such as node7:7000 or [::1]:7000, not {text[:100]!r}")
+        raise InvalidInput(f"{option} must be HOST:PORT, such as host7:7000 or [::1]:7000, not {text[:100]!r}")
     return Address(match["v6"] or match["name"], int(match["port"]))
