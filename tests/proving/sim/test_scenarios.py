@@ -109,7 +109,7 @@ EXPECTED = {
     "mass-rejoin": [hardly_evaluated_twice, lambda run: "mass_rejoin" in [m.name for m in run.history.all(Mark)]],
     "half-split": [all_done_before_the_heal, lambda run: finished_s(run) > healed_s(run)],
     "minority-has-every-done": [all_done_before_the_heal, lambda run: finished_s(run) > healed_s(run)],
-    "token-holder-dies": [exercised("P2")],
+    "token-holder-dies": [exercised("P6")],
     "token-and-watchers-die": [exercised("P6")],
     "never-returns": [lambda run: finished_s(run) > events(run, "retired")[0].time > healed_s(run)],
     "retired-peer-returns": [lambda run: finished_s(run) < healed_s(run) and events(run, "late_result")],

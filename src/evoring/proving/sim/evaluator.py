@@ -160,7 +160,7 @@ class Evaluator:
             self._hand_over()
         elif not self._looking:
             self._looking = True
-            self._loop.call_later(BATCH_S - self._loop.time() % BATCH_S, self._look)
+            self._loop.call_later(BATCH_S - self._loop.clock.now % BATCH_S, self._look)  # on the beat
         self._begin_next()
 
     def _look(self) -> None:

@@ -96,7 +96,11 @@ class Saboteur:
         peers = ((machine.id, process.peer) for machine in self._machines for process in machine.processes)
         holders = [id for id, peer in peers if peer and peer.boot.token.held]
         pulses = [event.peer for event in self._stage.history.all(history.Event) if event.event == "token_pulse"]
-        return [self._rng.choice(holders)] if holders else pulses[-1:]
+        if not holders:
+            return pulses[-1:]
+        holder, now = self._rng.choice(holders), self._stage.now()
+        self._stage.history.add(history.Call(now, now, holder, "peer", "", history.OK, holds_token=True))
+        return [holder]
 
     def _best_holders(self) -> Sequence[int]:
         sign = self._stage.run.problem.sign
