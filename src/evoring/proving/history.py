@@ -56,6 +56,7 @@ class Setup(Item, frozen=True, kw_only=True):
     skew_s: float = 0.0  # the most by which two machines' clocks differ
     aged: bool = False  # the disks began with candidates that the fitness log does not show
     must_finish: bool = True  # a stop rule or a `stop` is met, and whoever never returns is retired
+    archive_disk_mb: float = 200.0
 
 
 class Mark(Item, frozen=True):

@@ -9,8 +9,8 @@ from tests.proving.check.story import Story, key
 ID, OTHER = key(1), key(2)
 
 
-def archived():
-    story = Story()
+def archived(**setup):
+    story = Story(**setup)
     story.archive(10, ID, (0, 1, 2))
     story.archive(10, OTHER, (0, 1, 2), fitness=2.0)
     return story
@@ -45,8 +45,8 @@ def test_wrong_answers_are_named(time, operation, answer, evidence):
     assert evidence in story.evidence("answers")
 
 
-def audited(holders=3):
-    story = archived()
+def audited(holders=3, **setup):
+    story = archived(**setup)
     story.add(h.Mark(30, "calm"))
     story.audit(100, [(ID, 1.0), (OTHER, 2.0)])
     for peer in range(7):
@@ -92,4 +92,15 @@ def test_a_peer_that_is_gone_can_be_retired_while_there_is_a_majority(down, outc
     story = audited()
     story.kill(20, *down)
     story.call(40, 0, "retire", argument="6", status=409)
+    assert story.outcome("progress") == outcome
+
+
+@pytest.mark.parametrize(
+    ("disk_mb", "fitness", "outcome"), [(200, 1.5, "breached"), (0.004, 1.5, "kept"), (0.004, 2.5, "breached")]
+)
+def test_a_good_result_must_be_archived_and_a_record_even_when_room_is_short(disk_mb, fitness, outcome):
+    story = audited(archive_disk_mb=disk_mb)
+    story.evaluate(20, 0, key(3), fitness)
+    for peer in range(7):
+        story.event(50, peer, "finished", declared=False)
     assert story.outcome("progress") == outcome

@@ -1,6 +1,7 @@
 """P5, the run ends only after every peer is done, and P7, a smaller side evolves but cannot finish."""
 
 from bisect import bisect_left
+from collections import Counter
 from collections.abc import Iterator
 from itertools import pairwise
 from math import inf
@@ -18,6 +19,7 @@ from evoring.proving.history import Evaluation, Event, Listing
 POLL_S = 5.0
 # A peer that is cut off may wait this long for answers, on top of two evaluations, before it goes on alone.
 CARRY_ON_S = 10.0
+ENTRY_BYTES = 400  # at most, besides its weights
 
 
 def finished_at(facts: Facts) -> float:
@@ -150,7 +152,7 @@ def unarchived(facts: Facts, made: list[Evaluation]) -> Iterator[Breach]:
         return
     listing = facts.history.all(Listing)[0]
     scores = sorted((fitness * facts.sign for _, fitness in listing.candidates), reverse=True)
-    rank = max(1, facts.setup.archive_size // 4)
+    rank = 1 if _short_of_room(facts, listing) else max(1, facts.setup.archive_size // 4)
     bar = scores[rank - 1] if len(scores) >= rank else -inf
     present = {id[: facts.id_digits] for id in (*acknowledgements(facts), *dict(listing.candidates))}
     for each in made:
@@ -162,6 +164,13 @@ def unarchived(facts: Facts, made: list[Evaluation]) -> Iterator[Breach]:
             yield facts.breach(
                 listing.time, each.peer, f"{message}; it would rank in the top {rank}, but is not archived"
             )
+
+
+def _short_of_room(facts: Facts, listing: Listing) -> bool:
+    """Once the fullest peer has used half of its budget the bar rightly tightens, until only a record clears it."""
+    fullest = max(Counter(facts.segment(id) for id, _ in listing.candidates).values(), default=0)
+    used_bytes = fullest * facts.setup.copies * (facts.setup.weights_bytes + ENTRY_BYTES)
+    return used_bytes >= facts.setup.archive_disk_mb * 1e6 / 2
 
 
 def _in_state(facts: Facts, evaluation: Evaluation, holder: Process) -> bool:
