@@ -44,10 +44,13 @@ Other choices:
 | seeds 493, 1081, 1192 | A kept result never reached the archive | An earlier report counted it; a later one had rolled it back | Ask the peer's final state |
 | reading the breeder | (nothing yet) | "Dropped" assumed a queue of at most 20 children. After a near-free fill it held about 208 | A child was passed over only if a later-bred one was evaluated |
 | reading the repair | Copies restored in 10.05 s | A peer with an old spare copy logs `supplied` too, and counted as a full copy | Only a peer that holds the whole segment counts. The same drill then showed 11.31 s |
+| a test with a tiny archive budget | A good result never reached the archive | The bar rightly tightens once the budget is half used | The history records the budget; past half, only a record is demanded |
+| a drill | P6 was not exercised, though the token's holder was killed | A watcher sent the token again, which makes no new generation | A late pulse after a crash counts, and so does the death of a peer that had just said it held the token |
 | a drill | "Dropped: 0, met" | No child had been bred in the window at all | It says "not seen" |
 
 The first fix for the wiped ring excused any `new` after a majority had lost its disks. That was too wide: if the run goes
-on without a new `start`, the peer must correct itself. The narrower rule found the last bug below.
+on without a new `start`, the peer must correct itself. The narrower rule found two of the bugs below. The excuse for a
+fall of the best was also too wide: it counted an old disk as wiped even if it was newer than the read.
 
 ## What it found in the peer
 
@@ -58,8 +61,12 @@ on without a new `start`, the peer must correct itself. The narrower rule found 
 | seed 3290, a long scenario | P2 | With an old disk, the peer stopped waiting after 3 s although a holder was in reach |
 | long scenarios | P5 | A wiped peer learned from the ring that it was done, logged that, and went on evaluating its queue |
 | a long scenario | P2 | After a majority was wiped, a peer said `new`, learned that the run had finished, and never corrected itself |
+| long scenarios | P2 | Nine of ten disks were wiped, the tenth came back old, and the run went on with peers that had said `new` |
+| seed 4473 | P2 | After a boot on a full disk, a report credited that boot's results to the one before |
+| seed 4121, a long scenario | none | A holder crashed when no owner of its copies was alive |
 | the count of children | none | The fill made evaluations look free, so each peer queued 166 s of children and bred none during a 100 s drill |
 
+Seeds are those of `evoring simulate --random 1 --seed N` on the code of the day; any change of timing moves them.
 The long scenarios are random ones stretched to 150 s, with churn in which nine disks in ten come back empty or old. The
 usual ones last at most 60 s, which leaves P1's 30 s window little room.
 
