@@ -264,7 +264,7 @@ async def test_evaluation_goes_on_when_the_spool_cannot_be_written(tmp_path):
     with a_pool(tmp_path) as pool:
         outputs = await evaluate(pool, limit, "Result(1, bytes(9000))", "Result(2)")
     assert [output.record.fitness for output in outputs] == [0, 1, 2]
-    assert [record.fitness for record in Spool(tmp_path / "spool").salvage()] == [0, 2]
+    assert [record.fitness for _, record in Spool(tmp_path / "spool").salvage()] == [0, 2]
 
 
 DOOMED = """
@@ -287,9 +287,9 @@ async def test_sigkill_ends_the_workers_and_loses_only_the_job_in_flight(tmp_pat
             doomed.send_signal(signal.SIGKILL)
     wait_for(lambda: not any(map(is_alive, (tmp_path / "pids").read_text().split())))
     with a_pool(tmp_path) as pool:
-        assert [record.fitness for record in pool.salvage()] == [0, 1, 2, 3, 4]
+        assert [record.fitness for _, record in pool.salvage()] == [0, 1, 2, 3, 4]
         await evaluate(pool, "Result(9)")
-    assert [record.fitness for record in Spool(tmp_path / "spool").salvage()] == [9]
+    assert [record.fitness for _, record in Spool(tmp_path / "spool").salvage()] == [9]
     assert len(list((tmp_path / "spool").iterdir())) == 1
 
 

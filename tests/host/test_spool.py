@@ -12,9 +12,9 @@ from evoring.model.record import seal
 
 def write(folder, numbers):
     writer = SpoolWriter(os.fsencode(Spool(folder).new_stem()))
-    records = [seal(n.to_bytes(16), b"1", (), Result(n, bytes(100))) for n in numbers]
-    for record in records:
-        writer.append(msgspec.msgpack.encode(Scored(0, record, 0.0)))
+    records = [(n, seal(n.to_bytes(16), b"1", (), Result(n, bytes(100)))) for n in numbers]
+    for job, record in records:
+        writer.append(msgspec.msgpack.encode(Scored(job, record, 0.0)))
     return records
 
 
@@ -40,7 +40,7 @@ def test_only_the_previous_process_is_salvaged(tmp_path):
 
 
 def test_damage_never_gives_a_wrong_record(tmp_path):
-    records = write(tmp_path, range(8))
+    records = [record for _, record in write(tmp_path, range(8))]
     content = next(tmp_path.iterdir()).read_bytes()
     rng = random.Random(1)
     counts = set()
@@ -48,7 +48,7 @@ def test_damage_never_gives_a_wrong_record(tmp_path):
         damaged = bytearray(content[: rng.choice([len(content), rng.randrange(1, len(content))])])
         for _ in range(rng.randrange(3)):
             damaged[rng.randrange(len(damaged))] = rng.randrange(256)
-        found = [record for _, record in read_entries(bytes(damaged))]
+        found = [scored.record for _, scored in read_entries(bytes(damaged))]
         assert all(record in records for record in found)
         counts.add(len(found))
     assert counts == set(range(9))

@@ -53,7 +53,7 @@ class Boot:
         poller = Poller(ctx)
         self.register = Register(ctx, poller, self.news)
         self.catch_up = CatchUp(ctx, self.register, self.detector)
-        self.decisions = Decisions(ctx, self.register, self.detector)
+        self.decisions = Decisions(ctx, self.register, poller, self.detector)
 
         self.shelf = Shelf(ctx)
         self.bar = Bar(run)
@@ -89,7 +89,7 @@ class Boot:
         self._facts_changed = Bell()
         self.register.listeners += [self._facts_changed.ring, self._doubt_first_start]
 
-    async def start(self, finished: asyncio.Event, salvaged: list[Record], disk_was_damaged: bool) -> None:
+    async def start(self, finished: asyncio.Event, salvaged: list[tuple[int, Record]], disk_was_damaged: bool) -> None:
         """Nothing is answered before the disk has been read, so an answer of "I hold nothing" is true."""
         ctx = self.ctx
         await ctx.store.open()
@@ -127,25 +127,19 @@ class Boot:
             self.ledger.record_sample(self.evaluations, best.score)
         await asyncio.gather(self.register.sync(), self.ledger.save(), self.claims.save(), self.news.save())
 
-    async def _start_search(self, salvaged: list[Record], disk_was_damaged: bool) -> None:
+    async def _start_search(self, salvaged: list[tuple[int, Record]], disk_was_damaged: bool) -> None:
         ctx, reporter = self.ctx, self.restart.reporter
         if self.vault.of(ctx.me):
             self.register.learn(Facts(start=Start.RUNNING))
-        while self.register.facts.start < Start.RUNNING or (self.catch_up.saw_waiting and not reporter.saw_waiting):
-            if self.catch_up.saw_waiting and not reporter.saw_waiting:
-                reporter.saw_waiting = True
-                reporter.report()
-            else:
-                await self._facts_changed.wait(0.25)
+        await self._await_start()
         ctx.log("started")
         ctx.spawn(self._serve_claims())
         self.ledger.set_running(not self.register.facts.finished)
-        if not reporter.saw_waiting:
+        if not reporter.is_first_start:
             await self.restart.restore(salvaged, disk_was_damaged)
             ctx.spawn(self.restart.keep_asking())
             await within(FACTS_S, self.catch_up.done.wait())  # an old disk may not know that this peer is done
         self.evolving = self.migration.takes_migrants = True
-        self._doubt_first_start()
         self.restart.on_absorbed = self.breeder.feed
         if reporter.latest and reporter.latest.outcome == "lost":
             ctx.spawn(self.migration.refill())
@@ -158,19 +152,32 @@ class Boot:
         await within(JOIN_S, self.detector.joined.wait())
         await self.claims.run()
 
+    async def _await_start(self) -> None:
+        facts, reporter = self.register.facts, self.restart.reporter
+        while True:
+            if self.catch_up.saw_waiting and reporter.latest is None and not self._is_another_start():
+                reporter.is_first_start = True
+                reporter.report()
+            if facts.start == Start.RUNNING:
+                return
+            await self._facts_changed.wait(self.ctx.beat_in(0.0))
+            facts = self.register.facts
+
+    def _is_another_start(self) -> bool:
+        """The run was started without this boot. Perhaps those who said it was waiting had all lost their disks."""
+        facts = self.register.facts
+        return facts.start == Start.RUNNING and facts.start_id not in self.decisions.starts_seen
+
     def _doubt_first_start(self) -> None:
-        """If the run proves older than this boot, the peers that said it was waiting had all lost their disks."""
         reporter = self.restart.reporter
-        if reporter.saw_waiting and self.evolving:
-            ran_before = self.ledger.elapsed_s > 1.1 * (now() - self._began[0]) + 5
-            if ran_before or (self.ending.done and not self.ending.has_reported):
-                reporter.saw_waiting = False
+        if reporter.is_first_start and self._is_another_start():
+            reporter.is_first_start = False
+            if self.evolving:
                 reporter.report()
 
     async def _keep_books(self) -> None:
         for turn in itertools.count(1):
             await asyncio.sleep(self.ctx.beat_in(SAMPLE_EVERY_S))
-            self._doubt_first_start()
             last = self.ledger.history[-1] if self.ledger.history else None
             if not (self.register.facts.finished and last and last.best_score == self.token.best_score):
                 self.ledger.record_sample(self.evaluations, self.token.best_score)

@@ -138,8 +138,8 @@ class Evaluator(Protocol):
     def withdraw(self) -> None:
         """Drop the jobs that have not begun and are not urgent. Each gives `Failed` with error WITHDRAWN."""
 
-    def salvage(self) -> list[Record]:
-        """The last results of the previous process on this disk, oldest first; some may be committed already."""
+    def salvage(self) -> list[tuple[int, Record]]:
+        """The last jobs and results of the previous process on this disk, oldest first. Some may be committed."""
 
 
 WITHDRAWN = "withdrawn"

@@ -19,6 +19,7 @@ def setup(scenario: Scenario, cost: history.Cost, skew_s: float = 0.0) -> histor
         weights_bytes=scenario.workload.weights_bytes,
         copies=scenario.search.archive.copies,
         archive_size=scenario.search.archive.size,
+        archive_disk_mb=scenario.search.archive.disk_mb,
         direction=scenario.search.problem.direction,
         population=scenario.search.islands.population,
         skew_s=skew_s,

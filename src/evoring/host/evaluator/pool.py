@@ -54,7 +54,7 @@ class WorkerPool:
         for slot in self._slots:
             slot.withdraw()
 
-    def salvage(self) -> list[Record]:
+    def salvage(self) -> list[tuple[int, Record]]:
         """Available until this process has a result of its own."""
         return self._spool.salvage()
 

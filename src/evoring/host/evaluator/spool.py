@@ -73,13 +73,13 @@ class Spool:
         self._workers += 1
         return self._folder / f"{self._process}-{self._workers}"
 
-    def salvage(self) -> list[Record]:
-        entries: list[tuple[int, Record]] = []
+    def salvage(self) -> list[tuple[int, Record]]:
+        entries: list[tuple[int, Scored]] = []
         for path, process in self._earlier.items():
             if process == self._process - 1:
                 with contextlib.suppress(OSError):
                     entries += read_entries(path.read_bytes())
-        return [record for _, record in sorted(entries, key=lambda entry: entry[0])]
+        return [(scored.job, scored.record) for _, scored in sorted(entries, key=lambda entry: entry[0])]
 
     def forget_earlier(self) -> None:
         while self._earlier:
@@ -90,8 +90,8 @@ class Spool:
         _remove(stem.with_suffix(".1"))
 
 
-def read_entries(content: bytes) -> Iterator[tuple[int, Record]]:
-    """The intact records of one file's latest lap, each with the time at which it was written."""
+def read_entries(content: bytes) -> Iterator[tuple[int, Scored]]:
+    """The intact results of one file's latest lap, each with the time at which it was written."""
     offset = 0
     first_lap = None
     while offset + _HEADER.size <= len(content):
@@ -105,7 +105,7 @@ def read_entries(content: bytes) -> Iterator[tuple[int, Record]]:
         except (msgspec.DecodeError, UnicodeDecodeError, RecursionError):
             return
         if isinstance(entry, Scored) and entry.record.is_intact():
-            yield written_ns, entry.record
+            yield written_ns, entry
 
 
 def _remove(path: Path) -> None:

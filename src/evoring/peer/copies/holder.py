@@ -110,6 +110,7 @@ class Holder:
         return owner == max(
             (other for other in self._vault.manifests if members.is_alive(other)),
             key=lambda other: (here - members.positions[other]) % members.size,
+            default=None,
         )
 
     def _on_delta(self, delta: Delta, owner: int) -> Stored | Awaitable[Stored]:

@@ -55,6 +55,7 @@ class Lineage(Message, frozen=True):
 class Waiting(Message, frozen=True):
     """A child that has been bred but not evaluated."""
 
+    number: int  # of its job and its claim; grows within a life
     id: bytes
     structure: bytes
     parents: tuple[bytes, ...]  # refs

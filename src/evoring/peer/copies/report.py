@@ -83,7 +83,7 @@ class Absorbed:
 class Reporter:
     def __init__(self, ctx: Context, state: State, evidence: Evidence) -> None:
         self.latest: RestartReport | None = None
-        self.saw_waiting = False
+        self.is_first_start = False
         self.unreadable = 0
         self._ctx = ctx
         self._state = state
@@ -119,7 +119,7 @@ class Reporter:
         evidence, newest = self._evidence, self._newest
         heard = evidence.heard
         last_heard = f" The ring last heard from this peer at {_clock(heard.time)}." if heard else ""
-        if newest is None and self.saw_waiting:
+        if newest is None and self.is_first_start:
             return "new", "First start."
         if newest is None:
             return "lost", (

@@ -8,8 +8,8 @@ from evoring.peer.context import Context
 from evoring.peer.copies.manifest import Head, Life, Manifest
 from evoring.peer.ring.rpc import Request, transfer_timeout_s
 
-PULL_BYTES = 2_000_000
-PULL_REFS = 256
+PULL_BYTES = 500_000
+PULL_REFS = 128
 
 
 class Stored(enum.IntEnum):

@@ -145,13 +145,13 @@ class Breeder:
             if id in state.children or id in state.islands or self._tried.touch(id):
                 self._note_repeat()
             else:
-                waiting = Waiting(id, output.structure, tuple(parent.ref for parent in parents), island)
+                waiting = Waiting(state.new_number(), id, output.structure, tuple(each.ref for each in parents), island)
                 self._claim(state.add_child(waiting, parents))
 
     def _claim(self, child: Child) -> None:
         """Nearly every claim is settled by its first call, which is therefore made without the cost of a task."""
         members = self._ctx.members
-        claim = Claim(child.waiting.id, members.mine.boot, child.number)
+        claim = Claim(child.waiting.id, members.mine.boot, child.waiting.number)
 
         async def insist() -> None:
             self._on_verdict(child, await self._ask_owner(claim))
@@ -170,8 +170,8 @@ class Breeder:
             return
         if verdict == Verdict.GRANTED and len(self._evaluating) < self.allowance():
             self._repeats = 0
-            self._evaluating[child.number] = child
-            self._unsent.append(Evaluate(child.number, id, child.waiting.structure, child.parents))
+            self._evaluating[child.waiting.number] = child
+            self._unsent.append(Evaluate(child.waiting.number, id, child.waiting.structure, child.parents))
         else:
             del self._state.children[id]
             if verdict == Verdict.KNOWN:

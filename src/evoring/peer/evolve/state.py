@@ -17,7 +17,6 @@ OUTBOX_ENTRIES = 256
 
 @dataclass(slots=True)
 class Child:
-    number: int  # of its jobs and its claim; grows within a boot
     parents: tuple[Record, ...]
     waiting: Waiting
 
@@ -47,7 +46,7 @@ class State:
         return self._next_number
 
     def add_child(self, waiting: Waiting, parents: tuple[Record, ...]) -> Child:
-        child = self.children[waiting.id] = Child(self.new_number(), parents, waiting)
+        child = self.children[waiting.id] = Child(parents, waiting)
         return child
 
     def count_evaluation(self, failed: bool) -> None:
@@ -73,7 +72,7 @@ class State:
         waiting = tuple([child.waiting for child in self.children.values()])
         stamp = Stamp(self.lineage, self._ctx.wall_clock(), holders)
         head = Head(stamp, self.failures, tuple(outbox), waiting, tuple(outsiders))
-        settled = next((child.number for child in self.children.values()), self._next_number + 1)
+        settled = waiting[0].number if waiting else self._next_number + 1
         return Snapshot(Manifest(head, b"".join(self.islands.slots)), members | outsiders, settled)
 
     def absorb(self, snapshot: Snapshot) -> None:
@@ -85,7 +84,8 @@ class State:
         for waiting in head.waiting:
             is_new = waiting.id not in self.children and waiting.id not in self.islands
             if is_new and all(ref in records for ref in waiting.parents):
-                self.inherited.append(self.add_child(waiting, tuple(records[ref] for ref in waiting.parents)))
+                renumbered = msgspec.structs.replace(waiting, number=self.new_number())
+                self.inherited.append(self.add_child(renumbered, tuple(records[ref] for ref in waiting.parents)))
 
     def absorb_members(self, snapshot: Snapshot) -> None:
         records = snapshot.records
@@ -96,10 +96,10 @@ class State:
             if ref in records:
                 self.post(records[ref], must_stay=True)
 
-    def take_salvaged(self, manifest: Manifest, results: list[Record]) -> None:
+    def take_salvaged(self, manifest: Manifest, results: list[tuple[int, Record]]) -> None:
         """Results that the last life's evaluator finished after its last commit count as that life's."""
-        waiting = {child.id for child in manifest.head.waiting}
-        fresh = {record.id: record for record in results if record.id in waiting and record.id in self.children}
+        waiting = {(child.number, child.id) for child in manifest.head.waiting if child.id in self.children}
+        fresh = {record.id: record for job, record in results if (job, record.id) in waiting}
         for id, record in fresh.items():
             self.islands.add(self.children.pop(id).waiting.island, record)
             self.salvaged.append(record)

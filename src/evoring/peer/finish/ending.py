@@ -28,7 +28,6 @@ class Ending:
     def __init__(
         self, ctx: Context, register: Register, ledger: Ledger, state: State, breeder: Breeder, sender: Sender
     ) -> None:
-        self.has_reported = False  # in this boot
         self._ctx = ctx
         self._register = register
         self._ledger = ledger
@@ -85,7 +84,6 @@ class Ending:
                 announced = None
                 self._breeder.feed()
             await self._bell.wait(self._ctx.beat_in(LOOK_EVERY_S))
-        self.has_reported = True
         self._ctx.log("done", reason=self.reason())
         self._register.learn(Facts(done=peerset.pack(1 << self._ctx.me), exhausted=self._breeder.exhausted))
         await self._register.sync()

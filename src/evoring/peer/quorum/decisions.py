@@ -1,12 +1,14 @@
 """What clients ask of the register: the best, and the operator's decisions. Each is durable once answered."""
 
 import asyncio
+from collections import deque
 
 from evoring.model.errors import Conflict, InvalidInput, Unsure
 from evoring.model.search import StopRules
 from evoring.peer.context import Context
 from evoring.peer.ports import BEAT_S
 from evoring.peer.quorum.facts import Champion, Facts, Rules, Start
+from evoring.peer.quorum.poll import Poller, Question
 from evoring.peer.quorum.register import Register, Settled
 from evoring.peer.ring import peerset
 from evoring.peer.ring.detector import Detector
@@ -29,14 +31,26 @@ class ReadBest(Request[Reading], frozen=True):
     offer: Champion | None
 
 
+class Starting(Question[bool], frozen=True):
+    """Only a boot that was told this may report itself as `new`."""
+
+    start_id: int
+
+    def combine(self, answers: list[bool]) -> bool:
+        return True
+
+
 class Decisions:
-    def __init__(self, ctx: Context, register: Register, detector: Detector) -> None:
+    def __init__(self, ctx: Context, register: Register, poller: Poller, detector: Detector) -> None:
+        self.starts_seen: deque[int] = deque(maxlen=64)
+        self._poller = poller
         self._ctx = ctx
         self._detector = detector
         self._register = register
         self._reads = SharedRounds(ctx.spawn, self._read, lambda: ctx.beat_in(0.0, READ_SPACING_S))
         self._forwarded = SharedRounds(ctx.spawn, self._forward, lambda: FORWARD_SPACING_S)
         ctx.rpc.serve(ReadBest, self._on_read)
+        ctx.rpc.serve(Starting, self._on_starting)
 
     async def best(self) -> Champion | None:
         reading = await self._forwarded.join(None)
@@ -48,7 +62,9 @@ class Decisions:
         register = self._register
         if (await self._settle()).start < Start.RUNNING:
             await self._await_voters()
-            register.learn(Facts(start=Start.PROPOSED))
+            start_id = self._ctx.rng.getrandbits(62) + 1
+            await self._poller.poll(Starting(start_id))
+            register.learn(Facts(start=Start.PROPOSED, start_id=start_id))
             await self._settle()
             register.learn(Facts(start=Start.RUNNING))
             await self._settle()
@@ -88,6 +104,10 @@ class Decisions:
         if up < members.majority:
             return Unsure(f"this peer reaches {up} of {members.size} peers, and needs {members.majority} to be sure")
         return Unsure(f"fewer than {members.majority} peers voted; some are down, or catching up after a restart")
+
+    def _on_starting(self, question: Starting, sender: int) -> bool:
+        self.starts_seen.append(question.start_id)
+        return True
 
     async def _await_voters(self) -> None:
         """A peer that is up should see the run waiting, or it would have to report its state as lost."""

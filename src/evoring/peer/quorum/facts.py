@@ -34,6 +34,7 @@ class Rules(Message, frozen=True):
 
 class Facts(Message, frozen=True):
     start: Start = Start.WAITING
+    start_id: int = 0  # tells this start from that of a run whose disks are mostly lost
     best: Champion | None = None
     rules: Rules | None = None  # replaces those of the run file
     stop_reason: str = ""
@@ -47,6 +48,7 @@ class Facts(Message, frozen=True):
             return self
         return Facts(
             max(self.start, other.start),
+            max(self.start_id, other.start_id),
             max(filter(None, (self.best, other.best)), default=None),
             max(filter(None, (self.rules, other.rules)), key=lambda r: (r.version, r.tie_break), default=None),
             max(self.stop_reason, other.stop_reason),

@@ -38,7 +38,7 @@ class Medium:
 
     def __init__(self, image: bytes = b"") -> None:
         self.connection = _connect(image)
-        self.spool: list[Record] = []
+        self.spool: list[tuple[int, Record]] = []
 
     def image(self) -> bytes:
         """The database as a file. With a transaction open, as it will be once that is synced."""

@@ -76,7 +76,7 @@ class Evaluator:
         self._medium = medium
         self._loop = loop
         self._salvaged, medium.spool = medium.spool, []
-        self._lap: list[Record] = []
+        self._lap: list[tuple[int, Record]] = []
         self._lap_began = loop.time()
         self._urgent: deque[Evaluate] = deque()
         self._breeds: deque[Breed] = deque()
@@ -111,7 +111,7 @@ class Evaluator:
         self._unseen += [Failed(job.job, WITHDRAWN, "", 0.0) for job in dropped]
         self._hand_over()
 
-    def salvage(self) -> list[Record]:
+    def salvage(self) -> list[tuple[int, Record]]:
         return list(self._salvaged)
 
     def _begin_next(self) -> None:
@@ -142,16 +142,16 @@ class Evaluator:
         except Exception as error:
             self._unseen.append(Failed(job.job, *user_code.describe(error), self._evaluation_s))
         else:
-            self._spool(record)
+            self._spool((job.job, record))
             self._unseen.append(Evaluated(job.job, record, self._evaluation_s))
         self._finish(job.urgent)
 
-    def _spool(self, record: Record) -> None:
+    def _spool(self, entry: tuple[int, Record]) -> None:
         """Like the real spool, this keeps the current lap and the one before."""
         if self._loop.time() - self._lap_began >= KEEP_S:
             self._medium.spool, self._lap, self._lap_began = self._lap, [], self._loop.time()
-        self._lap.append(record)
-        self._medium.spool.append(record)
+        self._lap.append(entry)
+        self._medium.spool.append(entry)
 
     def _finish(self, urgent: bool) -> None:
         left = len(self._evaluations) + len(self._urgent)
