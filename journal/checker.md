@@ -44,6 +44,7 @@ Other choices:
 | seeds 493, 1081, 1192 | A kept result never reached the archive | An earlier report counted it; a later one had rolled it back | Ask the peer's final state |
 | reading the breeder | (nothing yet) | "Dropped" assumed a queue of at most 20 children. After a near-free fill it held about 208 | A child was passed over only if a later-bred one was evaluated |
 | reading the repair | Copies restored in 10.05 s | A peer with an old spare copy logs `supplied` too, and counted as a full copy | Only a peer that holds the whole segment counts. The same drill then showed 11.31 s |
+| seed 5108 | A peer evaluated before its restart report | It had rebuilt its database inside one process, and the evaluator finished the job that it had in hand | That one job belongs to the earlier life |
 | a test with a tiny archive budget | A good result never reached the archive | The bar rightly tightens once the budget is half used | The history records the budget; past half, only a record is demanded |
 | a drill | P6 was not exercised, though the token's holder was killed | A watcher sent the token again, which makes no new generation | A late pulse after a crash counts, and so does the death of a peer that had just said it held the token |
 | a drill | "Dropped: 0, met" | No child had been bred in the window at all | It says "not seen" |

@@ -124,3 +124,13 @@ def test_a_rebuilt_database_is_a_restart_inside_one_process():
     story.event(60.5, 0, "disk_rebuilt")
     story.event(61, 0, "restart", outcome="recovered", life=99, lives={life: 30}, state_time=30)
     assert "on its damaged disk without the 30 results" in story.evidence("P2")
+
+
+@pytest.mark.parametrize(("unannounced", "verdict"), [(1, "kept"), (2, "breached")])
+def test_one_job_may_outlive_a_rebuild(unannounced, verdict):
+    story = Story()
+    life = story.work(0, 10, 0)
+    story.event(10.5, 0, "disk_rebuilt")
+    story.work(11, 11 + unannounced, 0)
+    story.event(14, 0, "restart", outcome="recovered", life=99, lives={life: 10}, state_time=10)
+    assert story.outcome("P2") == verdict

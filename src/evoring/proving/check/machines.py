@@ -106,8 +106,10 @@ def _split_at_rebuilds(process: Process) -> Iterator[Process]:
         after = Process(replace(launch, time=time, disk="damaged"), process.exit)
         for event in (event for events in process.events.values() for event in events):
             (before if event.time <= time else after).events.setdefault(event.event, []).append(event)
+        # The evaluator lives on. The job that it had in hand is the old life's, however late a stall makes it seem.
+        in_hand = next((each for each in process.evaluations if time < each.end < after.first("restart")), None)
         for evaluation in process.evaluations:
-            (before if evaluation.begin <= time else after).evaluations.append(evaluation)
+            (before if evaluation.begin <= time or evaluation is in_hand else after).evaluations.append(evaluation)
         before.usage = [sample for sample in process.usage if sample.time <= time]  # some counters start again
         yield before
         process = after
