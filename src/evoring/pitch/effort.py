@@ -1,6 +1,6 @@
 """What `cost_s` buys: a fixed amount of work, so that a result does not depend on the machine's speed.
 
-Time is estimated from a network's design, never measured. The constants were fitted on one core of the machine
+Time is estimated from a network's design, never measured. The constants were checked on one core of the machine
 that docs/flights.md names; elsewhere an evaluation takes longer or shorter, and finds the same.
 """
 
