@@ -148,16 +148,24 @@ class Clients:
             await asyncio.sleep(wait_s)
             await self.call(peer, "islands")
 
-    async def wait_until_finished(self, peers: Iterable[int], within_s: float) -> bool:
-        """Ask each peer in turn until it says that the run has finished."""
+    async def wait_until_finished(self, peers: Sequence[int], within_s: float) -> bool:
+        """Ask one peer until it says that the run has finished, and then all the others.
+
+        Those are asked at once, so that their reads of the best share ballots.
+        """
         loop = asyncio.get_running_loop()
         deadline = loop.time() + within_s
-        for peer in peers:
+
+        async def has_finished(peer: int) -> bool:
             while getattr(await self.call(peer, "status"), "state", "") != "finished":
                 if loop.time() >= deadline:
                     return False
                 await asyncio.sleep(2 * RETRY_S)
-        return True
+            return True
+
+        if peers and not await has_finished(peers[0]):
+            return False
+        return all(await asyncio.gather(*map(has_finished, peers[1:])))
 
     async def audit_peers(self, live: Sequence[int]) -> None:
         """Ask each of these peers for the best, and about itself."""
