@@ -168,6 +168,7 @@ class PeerApi:
         holders = await within(ACKNOWLEDGE_S, asyncio.shield(boot.migration.send_with_receipt(record)))
         if holders is None:
             raise Unsure(f"{id.hex()} is evaluated, but does not have {boot.register.copies} copies yet; try again")
+        await boot.listing.nominate((record.fitness * boot.ctx.sign, id))
         await self._show_if_record(record)
         return views.Acknowledged(id.hex(), record.fitness, holders)
 

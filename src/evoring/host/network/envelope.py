@@ -76,7 +76,8 @@ class _Sender(NamedTuple):
 class Envelopes:
     """Seals this process's envelopes, and opens those of everyone who has the same key."""
 
-    def __init__(self, key: bytes) -> None:
+    def __init__(self, key: bytes, senders: int | None = None) -> None:
+        self._most_senders = senders or SENDERS
         self.salt = os.urandom(SALT_BYTES)
         self._key = key
         self._cipher = self._cipher_of(self.salt)
@@ -104,7 +105,7 @@ class Envelopes:
             raise Replayed
         self._senders[salt] = sender
         self._senders.move_to_end(salt)
-        if len(self._senders) > SENDERS:
+        if len(self._senders) > self._most_senders:
             self._senders.popitem(last=False)
         return payload
 
@@ -148,9 +149,9 @@ class Postmaster:
     A seed, an address given to join, may be any alias of its peer, which then cannot supply it. Those go unbound.
     """
 
-    def __init__(self, key: bytes, own_address: str, seeds: frozenset[str]) -> None:
+    def __init__(self, key: bytes, own_address: str, seeds: frozenset[str], senders: int | None = None) -> None:
         self.has_heard_another_peer = False
-        self._envelopes = Envelopes(key)
+        self._envelopes = Envelopes(key, senders)
         self._own_address = own_address.encode()
         self._seeds = seeds
 

@@ -31,7 +31,7 @@ class SocketNetwork(asyncio.DatagramProtocol):
         self._receive: Callable[[bytes], None] = lambda payload: None
         self._hung_up: Callable[[str], None] = lambda address: None
         key = derive(run.secret.encode(), b"ring", terms_of(run).fingerprint)
-        self._postmaster = Postmaster(key, self.address, frozenset(endpoint.seeds))
+        self._postmaster = Postmaster(key, self.address, frozenset(endpoint.seeds), senders=2 * run.peers + 64)
         self._resolver = Resolver(endpoint.datagrams.family)
         self._dialer = Dialer(endpoint.listener.getsockname()[0], self._postmaster, self._report_hang_up)
         self.listener = Listener(self._postmaster, self._deliver)

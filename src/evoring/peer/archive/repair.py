@@ -103,7 +103,7 @@ class Repair:
             if self._register.copies == 1 and self._shelf.ranking:
                 await self._offer_best(self._shelf.ranking[-1])
             if await self._bell.wait(self._ctx.beat_in(LOOK_EVERY_S)):
-                await asyncio.sleep(0.02)  # changes come in bursts
+                await asyncio.sleep(self._ctx.beat_in(0.0))  # changes come in bursts
 
     async def hand_over(self) -> None:
         """Before this process leaves for good: see that the others have all that it holds."""

@@ -27,9 +27,9 @@ from evoring.peer.copies.transfer import (
 from evoring.peer.copies.vault import Vault
 from evoring.peer.ring.placement import with_stand_ins
 from evoring.peer.ring.rpc import transfer_timeout_s
-from evoring.peer.waiting import Bell, now
+from evoring.peer.waiting import now
 
-LOOK_EVERY_S = 2.0
+LOOK_EVERY_S = 1.0
 STALE_S = 5.0
 CACHED_OWNERS = 5
 SYNC_PATIENCE_S = 0.3
@@ -46,8 +46,6 @@ class Holder:
         self._absorbed: dict[tuple[int, Life], int] = {}  # by which boot of the owner
         self._passed_on: dict[int, set[tuple[int, int, Life]]] = {}  # for each owner: holder, its boot, version
         self._refusing: set[int] = set()
-        self._bell = Bell()
-        ctx.members.listeners.append(lambda peer: self._bell.ring())
         ctx.rpc.serve(Delta, self._on_delta)
         ctx.rpc.serve(Whole, lambda request, sender: self._store(request.owner, request.manifest, [], sender))
         ctx.rpc.serve(GetManifest, self._on_get_manifest)
@@ -55,8 +53,7 @@ class Holder:
 
     async def run(self) -> None:
         while True:
-            if await self._bell.wait(self._ctx.beat_in(LOOK_EVERY_S)):
-                await asyncio.sleep(0.1)  # changes come in bursts
+            await asyncio.sleep(self._ctx.beat_in(LOOK_EVERY_S))
             for owner, manifests in self._vault.manifests.items():
                 is_live_copy = len(manifests) == 1 and now() - self._updated.get(owner, -STALE_S) < STALE_S
                 if owner != self._ctx.me and owner not in self._tending and not is_live_copy:

@@ -117,11 +117,15 @@ class TokenRing:
         mark = Mark(mark.identity, mark.travel, mark.hops, max(mark.pulses, self.seen.pulses) + 1)
         self._see(mark, self._ctx.me)
         self._ctx.log("token_pulse", generation=mark.identity[0], hops=mark.hops)
+        self._ctx.spawn(self._pulse(mark))
+        return mark
+
+    async def _pulse(self, mark: Mark) -> None:
+        await asyncio.sleep(self._ctx.beat_in(0.0))
         best = self._register.last_settled.best
         self._note_best(best.score if best else None)
         self._ctx.rpc.tell(self._ctx.members.alive(), Pulse(mark, self.best_score))
         self.on_pulse()
-        return mark
 
     def _on_token(self, token: Token, sender: int) -> bool:
         self._register.learn(token.facts)

@@ -103,6 +103,8 @@ class Decisions:
         up = len(members.alive())
         if up < members.majority:
             return Unsure(f"this peer reaches {up} of {members.size} peers, and needs {members.majority} to be sure")
+        if self._register.facts.start < Start.RUNNING and up < members.size:
+            return Unsure(f"the run has not been started, as far as the {up} of {members.size} peers that are up know")
         return Unsure(f"fewer than {members.majority} peers voted; some are down, or catching up after a restart")
 
     def _on_starting(self, question: Starting, sender: int) -> bool:
@@ -142,4 +144,10 @@ class Decisions:
         return Reading(settled is not None, settled.facts.best if settled else None)
 
     async def _read(self, wishes: list[None]) -> Settled | None:
-        return await self._register.settle(brief=True)
+        register = self._register
+        if register.facts.start < Start.RUNNING:
+            # A ring that has lost most of its disks looks as if it were waiting. Whoever is absent may know better.
+            tally = await register.ballot(thorough=True)
+            if register.facts.start < Start.RUNNING and tally.answered != peerset.everyone(self._ctx.run.peers):
+                return None
+        return await register.settle(brief=True)

@@ -8,7 +8,7 @@ costs time and spare copies, never an answer.
 import hashlib
 import itertools
 import struct
-from collections import deque
+from collections import Counter, deque
 from collections.abc import Callable, Iterable, Iterator
 from random import Random
 
@@ -54,7 +54,7 @@ class Members:
         self._rng = rng
         self._is_alive = [False] * size
         self._alive: list[int] | None = None
-        self._host_count: int | None = None
+        self._live_hosts: Counter[str] = Counter()
         self._new_boots: deque[tuple[float, int]] = deque(maxlen=NEWS_ROWS)
         self.mine = Presence(me, 0, 0, address, host)
 
@@ -94,12 +94,10 @@ class Members:
 
         `beside` is a peer that counts as in the list but is not given.
         """
-        if self._host_count is None:
-            self._host_count = len({row.host for row in self.table() if self._is_alive[row.peer]})
         hosts = {self._host(beside)} if beside is not None and self._is_alive[beside] else set()
         skipped = []
         walk = (peer for peer in self.clockwise(position) if peer != beside)
-        while len(hosts) < self._host_count and (peer := next(walk, None)) is not None:
+        while len(hosts) < len(self._live_hosts) and (peer := next(walk, None)) is not None:
             if self._host(peer) in hosts:
                 skipped.append(peer)
             else:
@@ -152,8 +150,17 @@ class Members:
         row = self.rows[peer]
         return row.host if row else ""
 
+    def _count_host(self, peer: int, change: int) -> None:
+        if self._is_alive[peer]:
+            host = self._host(peer)
+            self._live_hosts[host] += change
+            if not self._live_hosts[host]:
+                del self._live_hosts[host]
+
     def _replace(self, row: Presence) -> None:
+        self._count_host(row.peer, -1)
         old, self.rows[row.peer] = self.rows[row.peer], row
+        self._count_host(row.peer, +1)
         rebooted = old is None or old.boot != row.boot
         for each in (old, row) if old else (row,):
             mark = _mark(each.peer, each.boot)
@@ -168,8 +175,10 @@ class Members:
         row = self.rows[peer]
         alive = row is not None and row.up and peer not in self.silent
         if rebooted or alive != self._is_alive[peer]:
+            self._count_host(peer, -1)
             self._is_alive[peer] = alive
-            self._alive = self._host_count = None
+            self._count_host(peer, +1)
+            self._alive = None
             for listener in self.listeners:
                 listener(peer)
 
