@@ -9,6 +9,7 @@ import pytest
 from evoring.client import dashboard_link
 from evoring.model.errors import Conflict, EvaluationFailed, InvalidInput, Unsure
 from evoring.peer.api import PeerApi
+from evoring.proving.check.answers import SERVER_BUG
 from evoring.web.access import viewing_key
 from tests.web.fakes import FakeApi, read_answer
 
@@ -70,6 +71,7 @@ def test_a_bug_is_logged_and_not_shown(served, caplog):
     served.api.error = KeyError("private")
     status, body = served.ask("GET", "/v1/best")
     assert status == 500 and "private" not in body["message"]
+    assert body["message"].startswith(SERVER_BUG)  # by which the checker tells it from a refusal
     assert "KeyError" in caplog.text
 
 

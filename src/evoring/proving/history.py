@@ -64,12 +64,13 @@ class Mark(Item, frozen=True):
 
     measure_from, measure_until: the span of the measures (by default from full islands to the first `done`)
     mass_rejoin: many peers are launched at once
+    replacement: too few peers vote to retire one that is gone, so the operator starts its id on an empty disk
     calm: every fault is lifted, and every peer that will return has been launched
     audit: the ring has had its time to finish and repair, and the audit begins
     """
 
     time: float
-    name: Literal["measure_from", "measure_until", "mass_rejoin", "calm", "audit"]
+    name: Literal["measure_from", "measure_until", "mass_rejoin", "replacement", "calm", "audit"]
 
 
 class Launch(Item, frozen=True):

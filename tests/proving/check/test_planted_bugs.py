@@ -16,11 +16,12 @@ from evoring.peer.copies.restart import Restart
 from evoring.peer.evolve.state import State
 from evoring.peer.finish.ending import Ending
 from evoring.peer.finish.token import TokenRing
+from evoring.peer.quorum import catchup
 from evoring.peer.quorum.decisions import Decisions
 from evoring.peer.quorum.facts import Facts
 from evoring.peer.quorum.register import Ballot, Register, Settled
 from evoring.peer.ring import peerset
-from evoring.proving.faults import Choice, Kill, Partition, PowerLoss
+from evoring.proving.faults import Choice, Kill, Leave, Partition, PowerLoss
 from evoring.proving.scenario import Load, Machines, RingSettings, load
 from evoring.proving.sim import simulate
 
@@ -46,7 +47,14 @@ WIPED_VOTER = {
 LATE_RETURN = {"duration_s": 30.0, "faults": (Kill(at_s=20, for_s=2, victims=(1,), disk="empty"),)}
 # The restart comes just before the stop, so the audit sees the islands much as they were restored.
 LAST_RETURN = {"settle_s": 1.0, "faults": (Kill(at_s=9, victims=(1,), disk="empty"),)}
+# Nobody votes after the cut. One absent peer in twelve is few enough for the rest to begin again by themselves.
+ONE_GONE = {
+    "duration_s": 30.0,
+    "ring": RingSettings(peers=12),
+    "faults": (Leave(at_s=3, victims=(5,)), Kill(at_s=6, for_s=2, victims="everyone")),
+}
 SCENARIOS = {
+    "one-gone": ONE_GONE,
     "racing-reads": RACING_READS,
     "wiped-voter": WIPED_VOTER,
     "empty-disk": LATE_RETURN,
@@ -199,6 +207,16 @@ def rounding_the_fitness(patch):
 @bug("progress", "empty-disk", "3 copies are due")
 def never_repairing(patch):
     patch(Repair, "run", lambda repair: asyncio.sleep(0))
+
+
+@bug("progress", "one-gone", "could have voted")
+def waiting_for_every_peer_after_a_power_cut(patch):
+    is_enough = catchup.is_nearly_everyone
+
+    def is_everyone(agreed, doubtful, facts, peers, *rest):
+        return not facts.unretired(peers) & ~agreed and is_enough(agreed, doubtful, facts, peers, *rest)
+
+    patch(catchup, "is_nearly_everyone", is_everyone)
 
 
 def scenario(name):

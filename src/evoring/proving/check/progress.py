@@ -9,12 +9,15 @@ from evoring.proving.check.facts import SETTLE_S, Facts
 from evoring.proving.check.finish import can_vote, finished_at, unarchived
 from evoring.proving.check.token import REPLACE_S
 from evoring.proving.check.verdict import Breach, Verdict, verdict
-from evoring.proving.history import OK, Call, Evaluation, Holdings, Listing
+from evoring.proving.history import OK, Call, Evaluation, Holdings, Listing, Mark
+
+# In a calm ring that can vote, a peer has its vote this long after its boot.
+CATCH_UP_S = 3.0
 
 
 def check_progress(facts: Facts) -> Verdict:
     audit = facts.mark("audit")
-    breaches = list(_failed_processes(facts))
+    breaches = [*_failed_processes(facts), *_needless_replacement(facts)]
     if audit < inf:
         breaches += [*_copies(facts), *_one_token(facts, audit), *_left_behind(facts, audit)]
         breaches += unarchived(facts, facts.history.all(Evaluation))
@@ -36,6 +39,22 @@ def _failed_processes(facts: Facts) -> Iterator[Breach]:
         hopeless = process.evaluations and all(each.fitness is None for each in process.evaluations)
         if process.exit and process.exit.error and not hopeless and not facts.machines.has_twin(process):
             yield facts.breach(process.end, process.peer, f"failed by itself: {process.exit.error}")
+
+
+def _needless_replacement(facts: Facts) -> Iterator[Breach]:
+    """The operator acts on the ring's own count of voters, so the remedy would also cure a ring that wrongly abstains.
+
+    Only the first is judged, as it changes who is up for the rest.
+    """
+    time = min((mark.time for mark in facts.history.all(Mark) if mark.name == "replacement"), default=inf)
+    if time == inf:
+        return
+    before = time - facts.skew_s - 0.001
+    up = [process for process in facts.machines.processes if process.begin <= before < process.end]
+    had_time = all(process.first("boot") <= before - CATCH_UP_S for process in up)
+    if had_time and can_vote(facts, before - CATCH_UP_S) and can_vote(facts, before):
+        silent = tuple(sorted(process.peer for process in up if process.first("voting") > before))
+        yield Breach(time, silent, f"a peer had to be replaced, although peers {list(silent)} could have voted")
 
 
 def _copies(facts: Facts) -> Iterator[Breach]:

@@ -38,10 +38,6 @@ class Report(msgspec.Struct, frozen=True):
     def breached(self) -> list[str]:
         return [verdict.name for verdict in self.verdicts if verdict.breaches]
 
-    @property
-    def first_breach(self) -> Breach | None:
-        return min((b for verdict in self.verdicts for b in verdict.breaches), key=lambda b: b.time, default=None)
-
     def __getitem__(self, name: str) -> Verdict:
         return {verdict.name: verdict for verdict in self.verdicts}[name]
 

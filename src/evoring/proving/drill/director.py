@@ -208,6 +208,7 @@ class Director:
         """Retiring needs a voting majority. Without one, the remedy is to start the id on an empty disk."""
         may_replace = self.calm and peer in self._cast.gone
         if may_replace and await self._gauges.voters(self.live_peers()) <= self._layout.ring.peers / 2:
+            self._record(history.Mark(time.time(), "replacement"))
             await self._bring_back(peer, Kill(disk="empty"), action.episode, launch=True)
             self._replaced.add(peer)
             self._record(history.Mark(time.time(), "calm"))

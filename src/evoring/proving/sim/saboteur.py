@@ -125,6 +125,7 @@ class Saboteur:
         voters = sum(each.processes[0].pid in voted for each in self._machines if each.processes)
         healed = stage.now() >= self.heal_at
         if healed and peer in self.cast.gone and not machine.processes and 2 * voters <= len(self._machines):
+            stage.history.add(history.Mark(stage.now(), "replacement"))
             machine.address, machine.medium = machine.new_address(), Medium()
             machine.launch(self.join_list(), "empty")
             self._lost_disks.add(peer)
