@@ -10,7 +10,7 @@ from evoring.proving.check.archive import acknowledgements
 from evoring.proving.check.best import blank_spans
 from evoring.proving.check.facts import Facts
 from evoring.proving.check.machines import Process
-from evoring.proving.check.restarts import torn_at
+from evoring.proving.check.restarts import may_be_torn
 from evoring.proving.check.verdict import Breach, Verdict, verdict
 from evoring.proving.check.work import held
 from evoring.proving.history import Evaluation, Event, Listing
@@ -178,4 +178,4 @@ def _in_state(facts: Facts, evaluation: Evaluation, holder: Process) -> bool:
     if maker is holder:
         return True
     count = max((held(report, maker) or 0 for report in holder.events.get("restart", [])[-1:]), default=0)
-    return evaluation in maker.evaluations[:count] and evaluation.end > torn_at(facts, holder.peer)
+    return evaluation in maker.evaluations[:count] and not may_be_torn(facts, holder.peer, evaluation.end)

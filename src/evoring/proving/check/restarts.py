@@ -5,6 +5,7 @@ that it lacks. A state that is too old is a breach if the peer kept quiet about 
 """
 
 from collections.abc import Iterator
+from itertools import pairwise
 from math import inf
 from typing import NamedTuple
 
@@ -152,17 +153,22 @@ def _can_tell(facts: Facts, other: int, first: float, last: float, process: Proc
     )
 
 
-def torn_at(facts: Facts, peer: int) -> float:
-    """When the peer last said that it had found no intact copy of some candidates of its state.
+def may_be_torn(facts: Facts, peer: int, made: float) -> bool:
+    """Whether the peer has said that it found no intact copy of some candidates, and one made then may be among them.
 
     That is taken back by a later report, unless the peer then crashed before it had to have saved what it found.
+    With a fresh holder in reach, it covers only what was too new to have been copied.
     """
-    times = [-inf]
-    for process in facts.machines.of_peer[peer]:
+    processes = facts.machines.of_peer[peer]
+    for crashed, process in pairwise(processes):
         reports = process.events.get("restart", [])
         if reports and (reports[-1].fields.get("unreadable") or process.end - reports[-1].time <= FRESH_S):
-            times += [report.time for report in reports if report.fields.get("unreadable")]
-    return max(times)
+            for report in reports:
+                if report.fields.get("unreadable") and made <= report.time:
+                    is_new = made >= min(crashed.end, process.begin) - COPY_S
+                    if is_new or _fresh_holder(facts, process, report, crashed, crashed.first("restart")) is None:
+                        return True
+    return False
 
 
 def _needlessly_torn(facts: Facts, process: Process) -> Iterator[Breach]:
@@ -183,14 +189,13 @@ def _overstated(facts: Facts, process: Process, call: Call) -> Iterator[Breach]:
     reports = [report for report in process.events.get("restart", ()) if report.time < call.begin]
     if not reports or reports[-1] is not process.events["restart"][-1]:
         return
-    torn = torn_at(facts, process.peer)
     members = {id[: facts.id_digits] for island in call.islands for id, _ in island}
     scores = sorted((fitness * facts.sign for island in call.islands for _, fitness in island), reverse=True)
     floor = scores[facts.setup.population - 1] if len(scores) >= facts.setup.population else -inf
     for earlier in facts.machines.of_peer[process.peer]:
         for each in earlier.evaluations[: 0 if earlier is process else held(reports[-1], earlier) or 0]:
             entered = each.fitness is not None and each.kind in ("new", "fill") and each.fitness * facts.sign > floor
-            if entered and each.id not in members and each.end > torn:
+            if entered and each.id not in members and not may_be_torn(facts, process.peer, each.end):
                 message = f"reported that it had kept {each.id}, from {facts.when(each.end)}, but its islands lack it"
                 yield facts.breach(call.end, process.peer, message)
                 return
