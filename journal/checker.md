@@ -88,3 +88,9 @@ Twelve of the fifteen were caught at the first try. The other three were the tes
 A constructed history of 600 peers with 3.5 million evaluations and 4.6 million children, already in memory, takes 3.9 s to
 check and 8.2 s to measure, in 1.8 GB (one core of a busy Xeon). The careful reasoning runs only for a miss, and misses are
 rare; everything else is a pass or two over the logs.
+
+## An excuse that was too wide
+
+The independent check removed the code that fetches unreadable candidates from holders, and every run still passed: once a
+report admitted any `unreadable`, all earlier results were excused. Now, with a fresh holder in reach, only results too new to
+have been copied are. The same mutation fails 3 of its 6 seeds, and the real code passes all 6.
