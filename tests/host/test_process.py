@@ -13,7 +13,8 @@ from pathlib import Path
 import pytest
 
 from evoring.launch.addresses import reserve
-from evoring.model.files import create_run, write_run
+from evoring.launch.creation import create_run
+from evoring.model.files import write_run
 from evoring.model.search import IslandSettings, Search, StopRules
 from tests.host.support import is_alive, settings, wait_for
 

@@ -5,8 +5,9 @@ from typing import Literal
 import msgspec
 import pytest
 
+from evoring.launch.creation import create_run
 from evoring.model.errors import InvalidInput
-from evoring.model.files import create_run, load_run, load_search, load_toml, write_run
+from evoring.model.files import load_run, load_search, load_toml, write_run
 
 SEARCH = """\
 [problem]

@@ -14,18 +14,19 @@ import pytest
 
 from evoring import Candidate, Result
 from evoring.host.evaluator.problem import load
+from evoring.launch.creation import create_run
+from evoring.model import extras
 from evoring.model.candidate import canonical, structure_id
 from evoring.model.errors import EvoringError, InvalidInput
-from evoring.model.files import create_run, load_search, write_run
+from evoring.model.export import read_candidate, read_manifest
+from evoring.model.files import load_search, write_run
 from evoring.model.record import seal
 from evoring.model.search import ProblemSettings, Search
 from evoring.peer.storage import archive, schema
 from evoring.pitch import PitchProblem
 from evoring.pitch.data.dataset import WARM_UP, WINDOW
 from evoring.pitch.data.generated import write_logs
-from evoring.results import extras
 from evoring.results.collect import from_disks
-from evoring.results.folder import read_candidate, read_manifest
 from tests.pitch.support import evaluated, search
 from tests.ring.harness import ask, contents, evoring, refusal, write_search
 

@@ -5,11 +5,11 @@ import math
 import runpy
 import shutil
 
+from evoring.model.export import read_manifest
 from evoring.pitch import PitchProblem
 from evoring.pitch.baselines import ridge_regression
 from evoring.pitch.net.network import Network
 from evoring.pitch.net.training import score
-from evoring.results.folder import read_manifest
 from tests.results.test_try import EXAMPLE
 from tests.ring.conftest import launch, new_ring  # noqa: F401
 from tests.ring.harness import ask, contents, evoring

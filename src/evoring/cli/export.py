@@ -9,9 +9,9 @@ from cyclopts import Parameter, validators
 from evoring.cli.target import ANY, Json, RunFile, Target
 from evoring.cli.terminal import print_json, say, warn
 from evoring.launch.folder import RingFolder
+from evoring.model.export import Exported
 from evoring.results.collect import from_disks, from_ring
 from evoring.results.export import destination, write_export
-from evoring.results.folder import Exported
 
 Disks = Annotated[
     tuple[Path, ...],

@@ -5,7 +5,8 @@ from pathlib import Path
 from msgspec.structs import replace
 
 from evoring.cli.terminal import say
-from evoring.model.files import create_run, load_run, load_search, refuse_existing, write_run
+from evoring.launch.creation import create_run
+from evoring.model.files import load_run, load_search, refuse_existing, write_run
 from evoring.model.search import Run, Search
 
 

@@ -8,12 +8,12 @@ from msgspec.structs import replace
 from evoring.cli.export import Disks, stopped_disks
 from evoring.cli.target import ANY, RunFile, Target
 from evoring.cli.terminal import say, warn
+from evoring.host.evaluator.seeding import without_seeds
 from evoring.model.errors import EvoringError, InvalidInput, NotFound
+from evoring.model.extras import require
 from evoring.model.search import ProblemSettings, Run
 from evoring.results import figures
 from evoring.results.collect import from_disks, history_from_disks
-from evoring.results.extras import require
-from evoring.results.seeding import without_seeds
 
 
 def plot(

@@ -9,8 +9,8 @@ from typing import TYPE_CHECKING, TextIO
 
 from evoring.cli.terminal import plain, warn
 from evoring.model.errors import InvalidInput
+from evoring.model.export import read_candidate, read_manifest
 from evoring.results import figures
-from evoring.results.folder import read_candidate, read_manifest
 
 if TYPE_CHECKING:
     from evoring.pitch.forecast import Forecast

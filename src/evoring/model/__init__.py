@@ -1,1 +1,1 @@
-"""The vocabulary that every part shares: candidates, the search and run files, answers and errors."""
+"""The vocabulary that every part shares: candidates, the search, run and export files, answers and errors."""

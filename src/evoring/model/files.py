@@ -2,7 +2,6 @@
 
 import codecs
 import os
-import secrets
 import tempfile
 import tomllib
 from pathlib import Path
@@ -65,27 +64,6 @@ def load_run(path: Path) -> Run:
     beside = path.absolute().parent
     folder = beside / run.problem.directory
     return with_directory(run, os.path.abspath(folder if os.path.isdir(folder) else beside))
-
-
-def create_run(search: Search, peers: int, identity: dict[str, str]) -> Run:
-    """Bind a search to a roster, with a fresh id and fresh keys."""
-    from evoring.web.tls import certificate_for  # cryptography is slow to import, and clients never need it
-
-    if not 1 <= peers <= limits.PEERS:
-        raise InvalidInput(f"a ring has 1 to {limits.PEERS} peers, not {peers}")
-    run_id, secret = secrets.token_hex(16), secrets.token_hex(32)
-    return Run(
-        problem=search.problem,
-        islands=search.islands,
-        archive=search.archive,
-        stop=search.stop,
-        run_id=run_id,
-        peers=peers,
-        secret=secret,
-        api_token=secrets.token_hex(32),
-        certificate=certificate_for(secret, run_id),
-        identity=identity,
-    )
 
 
 def refuse_existing(path: Path) -> None:

@@ -1,1 +1,1 @@
-"""What comes out of a run, for any problem: exports, their second scoring, seeds for a new run, trials and plots."""
+"""What comes out of a run, for any problem: exports, their second scoring, trials and plots."""

@@ -14,9 +14,9 @@ from pathlib import Path
 from evoring.host.evaluator.child import LOAD_TIMEOUT_S, ONE_THREAD
 from evoring.model.candidate import Candidate
 from evoring.model.errors import InvalidInput, NotFound
+from evoring.model.export import Manifest, read_manifest, write_candidate, write_manifest
 from evoring.model.search import Run
 from evoring.results.collect import Collected
-from evoring.results.folder import Manifest, read_manifest, write_candidate, write_manifest
 
 _METRIC_COLUMNS = 200
 

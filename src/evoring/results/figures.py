@@ -5,8 +5,8 @@ from pathlib import Path
 from typing import TYPE_CHECKING, TypeAlias
 
 from evoring.model.errors import InvalidInput
+from evoring.model.extras import require
 from evoring.model.views import Sample
-from evoring.results.extras import require
 
 if TYPE_CHECKING:
     from matplotlib.axes import Axes

@@ -15,10 +15,10 @@ from msgspec.structs import replace
 
 from evoring.host.evaluator.probe import check_identity
 from evoring.host.evaluator.problem import describe, identity_of, load
+from evoring.host.evaluator.seeding import without_seeds
 from evoring.model.candidate import Candidate, canonical
 from evoring.model.errors import InvalidInput
-from evoring.results.folder import Manifest, read_candidate, read_manifest, write_manifest
-from evoring.results.seeding import without_seeds
+from evoring.model.export import Manifest, read_candidate, read_manifest, write_manifest
 
 
 def inspect(export: Path) -> None:

@@ -2,5 +2,5 @@
 
 In the ring process: `pool` is the Evaluator port, `slot` keeps one worker fed and alive, `child` is the process and its
 descriptors, and `probe` loads a problem once. In the worker: `worker` is the job loop and `problem` calls the user's
-code. Both sides share `protocol` and `spool`.
+code, wrapped by `seeding` if the run starts from an export. Both sides share `protocol` and `spool`.
 """

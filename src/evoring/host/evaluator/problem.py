@@ -15,6 +15,7 @@ from typing import Any
 
 import msgspec
 
+from evoring.host.evaluator.seeding import Seeded
 from evoring.model import limits
 from evoring.model.candidate import Candidate, Problem, Result, structure_id
 from evoring.model.errors import EvoringError, InvalidInput
@@ -60,8 +61,6 @@ def load(settings: ProblemSettings) -> Problem:
     if missing := [name for name in ("random", "breed", "evaluate") if not callable(getattr(problem, name, None))]:
         raise InvalidInput(f"it lacks {', '.join(missing)}; a problem has the methods random, breed and evaluate")
     if settings.seed_from:
-        from evoring.results.seeding import Seeded  # most runs need not load the code that reads exports
-
         return Seeded(problem, Path(settings.seed_from))
     return problem
 

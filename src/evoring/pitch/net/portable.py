@@ -7,11 +7,11 @@ from typing import Any
 import numpy as np
 
 from evoring.model.errors import EvoringError
+from evoring.model.extras import require
 from evoring.pitch.arrays import Floats
 from evoring.pitch.data.dataset import WARM_UP, WINDOW
 from evoring.pitch.net.design import CLIP
 from evoring.pitch.net.network import Network
-from evoring.results.extras import require
 
 FORMAT = 1
 _TOLERANCE = 1e-3  # of the spread of the target's change

@@ -10,8 +10,8 @@ from typing import Literal
 import msgspec
 from msgspec.structs import replace
 
+from evoring.launch.creation import create_run
 from evoring.model.errors import InvalidInput
-from evoring.model.files import create_run
 from evoring.model.search import Run
 from evoring.proving import workload
 from evoring.proving.drill.layout import Layout

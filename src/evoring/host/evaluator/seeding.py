@@ -11,7 +11,7 @@ from random import Random
 
 from evoring.model.candidate import Candidate, Problem, Result, Structure, canonical
 from evoring.model.errors import InvalidInput
-from evoring.results.folder import read_candidate, read_manifest
+from evoring.model.export import read_candidate, read_manifest
 
 IDENTITY_KEY = "seed_from"
 _CHILDREN = 0.5  # of the islands' first members; the rest are random, or the run could only refine the old one

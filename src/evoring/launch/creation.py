@@ -1,0 +1,27 @@
+"""Makes a run out of a search."""
+
+import secrets
+
+from evoring.model import limits
+from evoring.model.errors import InvalidInput
+from evoring.model.search import Run, Search
+from evoring.web.tls import certificate_for
+
+
+def create_run(search: Search, peers: int, identity: dict[str, str]) -> Run:
+    """Bind a search to a roster, with a fresh id and fresh keys."""
+    if not 1 <= peers <= limits.PEERS:
+        raise InvalidInput(f"a ring has 1 to {limits.PEERS} peers, not {peers}")
+    run_id, secret = secrets.token_hex(16), secrets.token_hex(32)
+    return Run(
+        problem=search.problem,
+        islands=search.islands,
+        archive=search.archive,
+        stop=search.stop,
+        run_id=run_id,
+        peers=peers,
+        secret=secret,
+        api_token=secrets.token_hex(32),
+        certificate=certificate_for(secret, run_id),
+        identity=identity,
+    )
