@@ -35,7 +35,7 @@ class ProblemSettings(Section, frozen=True):
 class IslandSettings(Section, frozen=True):
     count: Count = 4
     population: Count = 200
-    tournament: Annotated[int, Meta(ge=1, le=1000)] = 3
+    tournament: Annotated[int, Meta(ge=1, le=1000)] = 8
     exchange_every: Annotated[int, Meta(ge=0)] = 50  # evaluations between moves among a peer's islands; 0: never
     draw_every: Annotated[int, Meta(ge=0)] = 50  # evaluations between draws from the archive; 0: never
 

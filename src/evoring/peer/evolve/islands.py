@@ -1,6 +1,10 @@
 """A peer's islands: steady-state populations in which a better newcomer replaces the worst member.
 
 An id is on at most one of them, so a migrant that arrives twice is held once.
+
+Sharing soon fills every island that takes part with the family that leads. So the last quarter of the islands are
+*sheltered*: they take in nobody, and a family that starts slowly can mature there. Its results reach the others through
+the archive, like any.
 """
 
 import bisect
@@ -18,6 +22,7 @@ class Islands:
         self.slots = [EMPTY_SLOT] * (settings.count * settings.population)  # refs, island after island
         self.records: dict[bytes, Record] = {}  # by ref
         self._tournament = settings.tournament
+        self._open = range(settings.count - settings.count // 4)
         self._sign = sign
         self._rng = rng
         self._ids: set[bytes] = set()
@@ -50,9 +55,12 @@ class Islands:
         bisect.insort(ranking, (score, slot))
         return True
 
+    def has_room_for_migrants(self) -> bool:
+        return any(self.size(island) < self.population for island in self._open)
+
     def add_migrant(self, record: Record) -> bool:
-        first = self._rng.randrange(self.count)
-        return self.add(min(range(self.count), key=lambda i: (self.size(i), (i - first) % self.count)), record)
+        first = self._rng.choice(self._open)
+        return self.add(min(self._open, key=lambda i: (self.size(i), (i - first) % self.count)), record)
 
     def parents(self, island: int) -> tuple[Record, Record]:
         """Two tournament winners, the better first."""
@@ -61,8 +69,8 @@ class Islands:
         return self.records[self.slots[ranking[places[1]][1]]], self.records[self.slots[ranking[places[0]][1]]]
 
     def exchange(self) -> None:
-        """Two islands swap a tournament winner each."""
-        settled = [island for island in range(self.count) if self._rankings[island]]
+        """Two open islands swap a tournament winner each."""
+        settled = [island for island in self._open if self._rankings[island]]
         if len(settled) >= 2:
             one, other = self._rng.sample(settled, 2)
             score, slot = self._rankings[one].pop(self._winner(one))

@@ -80,7 +80,7 @@ class Migration:
         islands = self._state.islands
         peers = self._ctx.members.others(REFILL_PEERS)
         for peer in peers:
-            if len(islands.records) < len(islands.slots):
+            if islands.has_room_for_migrants():
                 await self._draw(peer, Draw(0, 2 * len(islands.slots) // len(peers) + 1))
 
     async def run(self) -> None:

@@ -1,0 +1,1 @@
+"""Measurements of how well the ring searches. docs/search-quality.md has their commands and results."""

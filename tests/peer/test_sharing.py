@@ -1,0 +1,116 @@
+"""Selection and migration."""
+
+from collections import Counter
+from random import Random
+
+import pytest
+from msgspec.structs import replace
+
+from evoring.model.candidate import Result, canonical, structure_id
+from evoring.model.record import seal
+from evoring.model.search import IslandSettings, ProblemSettings, StopRules
+from evoring.peer.evolve.islands import Islands
+from evoring.proving.faults import BadNetwork
+from evoring.proving.history import Call, Evaluation, Listing
+from studies.families import Planted
+from studies.hills import Hills
+from studies.quality import search
+from studies.rings import Setting
+from tests.peer.watched import calm, events, evolving, watch
+
+ISLANDS = IslandSettings(population=5)
+
+
+def record(number, fitness):
+    return seal(structure_id(number), canonical(number), (), Result(fitness))
+
+
+def bests(boot):
+    return [boot.state.islands.members(island)[0] for island in range(boot.state.islands.count)]
+
+
+def hill(record):
+    return record.candidate().structure["hill"]
+
+
+def test_a_migrant_delivered_twice_is_held_once():
+    islands = Islands(ISLANDS, 1, Random(0))
+    assert islands.add_migrant(record(0, 1.0))
+    for _ in range(20):
+        assert not islands.add_migrant(record(0, 1.0))
+        assert not islands.add_migrant(record(0, 2.0))  # the same structure, evaluated elsewhere
+        islands.exchange()
+    assert [each for island in range(4) for each in islands.members(island)] == [record(0, 1.0)]
+
+
+def test_every_island_advances_and_holds_nobody_twice_though_every_message_comes_twice():
+    seen = []
+
+    def look(stage, machines):
+        if stage.now() > 15:
+            boots = evolving(machines).values()
+            seen.append([best.fitness for boot in boots for best in bests(boot)])
+            for boot in boots:
+                assert len({each.id for island in range(4) for each in boot.state.islands.members(island)}) == 20
+
+    scenario = calm(
+        islands=replace(ISLANDS, draw_every=2, exchange_every=0), duration_s=60, faults=(BadNetwork(duplicate=1),)
+    )
+    watch(scenario, look, problem=Hills(0))
+    assert len(seen[0]) == 6 * 4
+    assert all(last > first for first, last in zip(seen[0], seen[-1], strict=True))
+
+
+def test_children_are_bred_on_every_island_in_equal_shares(monkeypatch):
+    bred, parents = Counter(), Islands.parents
+    monkeypatch.setattr(Islands, "parents", lambda self, island: bred.update([island]) or parents(self, island))
+    watch(calm(peers=1, islands=ISLANDS, duration_s=60), problem=Hills(0))
+    assert len(bred) == 4
+    assert min(bred.values()) >= max(bred.values()) - 2 >= 20
+
+
+def test_a_planted_winner_reaches_every_open_island_and_no_sheltered_one():
+    problem, last = Planted(0, child=500), {}
+
+    def look(stage, machines):
+        last.update(evolving(machines))
+
+    watch(calm(peers=12, islands=ISLANDS, duration_s=150), look, problem=problem)
+    families = [[hill(best) for best in bests(boot)] for boot in last.values()]
+    assert [family[:3] for family in families] == [[problem.winner] * 3] * 12
+    assert [family[3] for family in families].count(problem.winner) <= 1  # it may have been born on one
+    assert len({family[3] for family in families}) >= 6
+
+
+def test_the_ring_finds_more_than_its_peers_in_isolation():
+    setting = Setting(8, 2400, ISLANDS, archive_size=20)
+    one_hill = Hills(0, count=1)  # with many, luck in the choice of hill would decide a single run
+    ring, isolated = (search(one_hill, arm, setting, 0) for arm in ("ring", "isolated"))
+    assert ring.evaluations_to(isolated.steps[-1].fitness) <= 0.75 * setting.evaluations
+
+
+class Shifted(Hills):
+    def __init__(self, sign, shift):
+        super().__init__(0)
+        self._sign, self._shift = sign, shift
+
+    def evaluate(self, structure, parents):
+        return Result(self._sign * (super().evaluate(structure, parents).fitness + self._shift))
+
+
+@pytest.mark.parametrize("target", [0.0, -5.0, 5.0])
+def test_minimizing_is_maximizing_in_a_mirror(target):
+    """The same children in the same order, and so the same selection, archive, best and stop."""
+
+    def story(direction, sign):
+        scenario = calm(islands=ISLANDS, stop=StopRules(target_fitness=sign * target), duration_s=90)
+        scenario = replace(scenario, search=replace(scenario.search, problem=ProblemSettings(direction=direction)))
+        scenario = replace(scenario, clients=replace(scenario.clients, per_second=1, get=0, submit=0))
+        run = watch(scenario, problem=Shifted(sign, target - 0.35))
+        assert sign * run.best.fitness >= target
+        assert 15 < events(run, "stopping")[0].time < scenario.duration_s
+        reads = [*run.history.all(Call), *run.history.all(Listing)]
+        read = [[(id, sign * fitness) for id, fitness in each.candidates] for each in reads]
+        return [(each.id, sign * each.fitness) for each in run.history.all(Evaluation)], read
+
+    assert story("minimize", -1) == story("maximize", 1)

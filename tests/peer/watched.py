@@ -1,0 +1,53 @@
+"""Simulated rings that a test can look into while they run."""
+
+import pytest
+from msgspec.structs import replace
+
+from evoring.proving.history import Event
+from evoring.proving.scenario import load
+from evoring.proving.sim import simulate, world
+from evoring.proving.sim.machine import Machine
+
+
+def calm(peers=6, islands=None, archive=None, stop=None, **changes):
+    """The scenario `calm` with no clients, and with changes."""
+    scenario = load("calm")
+    sections = {name: value for name, value in {"islands": islands, "archive": archive, "stop": stop}.items() if value}
+    ring, search = replace(scenario.ring, peers=peers), replace(scenario.search, **sections)
+    return replace(scenario, ring=ring, search=search, clients=replace(scenario.clients, per_second=0), **changes)
+
+
+def watch(scenario, look=None, every_s=1.0, problem=None):
+    """Runs a scenario that has to pass, and calls `look(stage, machines)` again and again."""
+    machines = []
+
+    def look_again(stage):
+        look(stage, machines)
+        stage.loop.call_later(every_s, look_again, stage)
+
+    def make_machine(stage, id):
+        if look and not machines:
+            stage.loop.call_later(every_s, look_again, stage)
+        machines.append(Machine(stage, id))
+        return machines[-1]
+
+    with pytest.MonkeyPatch.context() as patch:
+        patch.setattr(world, "Machine", make_machine)
+        run = simulate(scenario, problem)
+    assert not run.errors, run.errors[0]
+    breaches = [breach.message for verdict in run.report.verdicts for breach in verdict.breaches]
+    if scenario.search.archive.disk_mb < 1:  # the checker does not know that a used-up budget admits only records
+        assert [message for message in breaches if "would rank in the top" not in message] == []
+    else:
+        assert run.passed, run.failure
+    return run
+
+
+def evolving(machines):
+    """The parts of each peer that has its islands, by id."""
+    peers = {machine.id: machine.processes[0].peer for machine in machines if machine.processes}
+    return {id: peer.boot for id, peer in peers.items() if peer and peer.boot.evolving}
+
+
+def events(run, name, peer=None):
+    return [event for event in run.history.all(Event) if event.event == name and peer in (None, event.peer)]
