@@ -44,6 +44,25 @@ def test_a_child_gains_from_the_parent_that_it_names_and_from_no_other(problem):
     assert problem.evaluate(child, [Candidate("0" * 32, SMALL, 1.0, parent.weights)]) == orphan
 
 
+@pytest.mark.parametrize("cell", ["elman", "gru", "lstm"])
+def test_an_input_that_acts_through_a_curve_pays_within_two_generations(cell):
+    """The nose drops in a turn to either side, so roll is of no use to a linear readout."""
+    problem = PitchProblem()
+
+    def trained(structure, parent, generations):
+        for seed in range(generations):
+            child = structure | {"seed": seed, "parent": parent and parent.id}
+            result = problem.evaluate(child, [parent] if parent else [])
+            parent = Candidate("0" * 32, child, result.fitness, result.weights)
+        return parent
+
+    inputs, training = ["Pitch", "Elevator", "AOA", "NormAc", "E1 MAP"], {"lags": 3, "ridge": 0.001, "dropout": 0}
+    blind = training | {"inputs": inputs, "layers": [{"cell": cell, "size": 20}], "rate": 0.002}
+    parent = trained(blind | {"rate": 0.008}, None, 15)
+    seeing = blind | {"inputs": [*inputs, "Roll"], "layers": [{"cell": cell, "size": 22}]}
+    assert trained(seeing, parent, 2).fitness > trained(blind, parent, 2).fitness + 0.004
+
+
 def test_inputs_are_charged_for_and_less_with_more_validation_flights():
     def charge(structure, **options):
         result = PitchProblem(**options).evaluate(structure, [])

@@ -12,6 +12,7 @@ from evoring.model.candidate import Structure, canonical
 from evoring.model.errors import InvalidInput
 from evoring.pitch.net.cells import CELLS
 from evoring.pitch.net.design import MAX_INPUTS, MAX_LAGS, MAX_LAYERS, MAX_UNITS, Design, Layer
+from evoring.pitch.net.inherit import PROBE_BIASES
 from evoring.pitch.options import hint
 
 MAX_BRED_WEIGHTS = 8000  # a submitted structure may have more
@@ -76,6 +77,7 @@ class Breeder:
             child = self._cross(parent, _convert(mate), rng) if rng.random() < 0.2 else parent
             for mutate in rng.choices(list(self._mutations), list(self._mutations.values()), k=rng.choice((1, 1, 2))):
                 child = mutate(child, rng)
+            child = _with_room_for_probes(child, parent)
             if child.weight_count <= max(MAX_BRED_WEIGHTS, parent.weight_count):
                 return replace(child, parent=parent_id, seed=rng.getrandbits(32))
 
@@ -114,6 +116,12 @@ def _random_layer(rng: Random) -> Layer:
     return Layer(rng.choice(list(CELLS)), rng.choice(_SIZES))
 
 
+def _with_room_for_probes(child: Genome, parent: Genome) -> Genome:
+    growth = len(PROBE_BIASES) * len(set(child.inputs) - set(parent.inputs))
+    first = [replace(layer, size=min(MAX_UNITS, layer.size + growth)) for layer in child.layers[:1]]
+    return replace(child, layers=(*first, *child.layers[1:]))
+
+
 def _train_on(genome: Genome, rng: Random) -> Genome:
     return genome
 
@@ -123,8 +131,11 @@ def _change_lags(genome: Genome, rng: Random) -> Genome:
 
 
 def _resize_layer(genome: Genome, rng: Random) -> Genome:
-    growth = rng.choice((-2, -1, 2, 4))
-    return _with_one_layer(genome, rng, lambda old: replace(old, size=min(MAX_UNITS, max(2, old.size + growth))))
+    def resized(old: Layer) -> Layer:
+        growth = rng.choice((-old.size // 2, -2, 2, 4))  # probes make layers grow; halving leads back from the limit
+        return replace(old, size=min(MAX_UNITS, max(2, old.size + growth)))
+
+    return _with_one_layer(genome, rng, resized)
 
 
 def _change_cell(genome: Genome, rng: Random) -> Genome:

@@ -20,8 +20,8 @@ from evoring.pitch.net.network import Network
 from evoring.pitch.net.training import Errors, descend, normal_equations, score, solve_readout
 from evoring.pitch.options import parse_options
 
-VERSION = "1"  # changes whenever the same structure would get another fitness
-_TRUST = 0.3
+VERSION = "2"  # changes whenever the same structure would get another fitness
+_KEEP = 0.5
 
 
 class PitchProblem:
@@ -96,8 +96,8 @@ class PitchProblem:
         # generations. With many, each child sees a sample, and what its ancestors saw is worth keeping.
         is_sampled = len(self._training) > 1.25 * self._effort.readout_windows
         windows = self.data.random_windows(self._effort.readout_windows, rng) if is_sampled else self._training
-        trust = _TRUST if parent and is_sampled else 0.0
-        solve_readout(network, normal_equations(network, self.data, windows), genome.ridge, trust)
+        keep = _KEEP if parent and is_sampled else 0.0
+        solve_readout(network, normal_equations(network, self.data, windows), genome.ridge, keep)
         return network
 
     def _result(self, network: Network) -> Result:

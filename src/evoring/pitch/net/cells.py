@@ -22,6 +22,7 @@ Backward: TypeAlias = Callable[[Floats], tuple[Floats, Floats]]
 class Cell(NamedTuple):
     gates: int
     run: Callable[[Floats, Floats], tuple[Floats, Backward]]
+    forgetful: tuple[float, ...]  # biases with which a unit shows only the tanh of its last gate
 
 
 def _elman(drive: Floats, recurrent: Floats) -> tuple[Floats, Backward]:
@@ -114,4 +115,8 @@ def _sigmoid_in_place(values: Floats) -> None:
     values += 0.5
 
 
-CELLS: dict[CellName, Cell] = {"elman": Cell(1, _elman), "gru": Cell(3, _gru), "lstm": Cell(4, _lstm)}
+CELLS: dict[CellName, Cell] = {
+    "elman": Cell(1, _elman, (0,)),
+    "gru": Cell(3, _gru, (-3, 0, 0)),
+    "lstm": Cell(4, _lstm, (3, 3, -3, 0)),
+}

@@ -4,10 +4,16 @@ New inputs and units start with no effect on the old units or on the readout. So
 parent begins by predicting exactly as the parent does.
 """
 
+import itertools
+
 import numpy as np
 
+from evoring.pitch.net.cells import CELLS
 from evoring.pitch.net.design import Design
 from evoring.pitch.net.network import Network
+
+PROBE_GAIN = 1.5
+PROBE_BIASES = (-2.0, 2.0)  # one probe answers high values of its input, the other low ones
 
 
 def initialise(network: Network, rng: np.random.Generator) -> None:
@@ -33,6 +39,24 @@ def inherit(child: Network, parent: Network) -> None:
     for (ours, theirs), our_start, their_start in zip(shared, our_starts, their_starts, strict=False):
         child.weights["readout"][our_start:][ours] = parent.weights["readout"][their_start:][theirs]
     child.weights["readout"][-1] = parent.weights["readout"][-1]
+    if len(shared) > 1:
+        _wire_probes(child, parent.design)
+
+
+def _wire_probes(child: Network, parent: Design) -> None:
+    """Makes the first layer's new units bent copies of the new inputs, which the readout can use at once.
+
+    Otherwise an input that acts through a curve, as roll does on pitch, takes many generations to pay, and selection
+    drops it long before.
+    """
+    layer = child.design.layers[0]
+    new_inputs = [position for position, name in enumerate(child.design.inputs) if name not in parent.inputs]
+    probes = itertools.product(new_inputs, PROBE_BIASES)
+    for unit, (position, bias) in zip(range(parent.layers[0].size, layer.size), probes, strict=False):
+        child.weights["input_0"][:, unit] = child.weights["recurrent_0"][:, unit] = 0
+        child.weights["input_0"][-1, unit, position] = PROBE_GAIN
+        child.weights["bias_0"][:, unit] = CELLS[layer.cell].forgetful
+        child.weights["bias_0"][-1, unit] = bias
 
 
 def _shared_signals(child: Design, parent: Design) -> list[tuple[list[int], list[int]]]:

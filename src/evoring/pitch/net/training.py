@@ -59,11 +59,11 @@ def normal_equations(network: Network, data: Dataset, windows: Ints) -> tuple[Fl
     return products[:-1, :-1] / count, products[:-1, -1] / count
 
 
-def solve_readout(network: Network, equations: tuple[Floats, Floats], ridge: float, trust: float = 0.0) -> None:
-    """Ridge regression, drawn toward zero by `ridge` and toward the present readout by `trust`."""
+def solve_readout(network: Network, equations: tuple[Floats, Floats], ridge: float, keep: float = 0.0) -> None:
+    """Ridge regression, averaged with the present readout, which has the weight `keep`."""
     gram, moments = equations
     readout = network.weights["readout"]
-    readout[:] = np.linalg.solve(gram + (ridge + trust) * np.eye(len(gram)), moments + trust * readout)
+    readout[:] = keep * readout + (1 - keep) * np.linalg.solve(gram + ridge * np.eye(len(gram)), moments)
 
 
 def score(network: Network, data: Dataset, windows: Ints) -> Errors:
