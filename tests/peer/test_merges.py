@@ -1,0 +1,211 @@
+"""What peers share must come out the same in whatever order, and however often, it arrives."""
+
+from functools import reduce
+from hashlib import blake2b
+
+import msgspec
+from hypothesis import given, settings
+from hypothesis import strategies as st
+
+from evoring.model.record import REF_BYTES
+from evoring.model.search import ArchiveSettings, Run, StopRules
+from evoring.peer.archive.bar import Bar
+from evoring.peer.copies.manifest import EMPTY_SLOT, LIVES_KEPT, Head, Life, Lineage, Manifest, Stamp
+from evoring.peer.evolve.idset import BUCKET_BYTES, MARK_BYTES, IdSet
+from evoring.peer.quorum.facts import Champion, Facts, Rules, Start
+from evoring.peer.ring import peerset
+
+untimed = settings(deadline=None)
+small = st.integers(0, 2)  # so that ties are common
+peersets = st.integers(0, 2**12).map(peerset.pack)
+facts = st.builds(
+    Facts,
+    start=st.sampled_from(Start),
+    start_id=small,
+    best=st.none() | st.builds(lambda score, n: Champion(score, an_id(n), b"%d" % n), st.floats(-1, 1), small),
+    rules=st.none() | st.builds(lambda v, tie: Rules(v, tie, StopRules(evaluations=1 + 3 * v + tie)), small, small),
+    stop_reason=st.sampled_from(["", "asked", "reached"]),
+    done=peersets,
+    retired=peersets,
+    exhausted=st.booleans(),
+    finished=st.booleans(),
+)
+
+
+def an_id(number):
+    return blake2b(b"%d" % number, digest_size=16).digest()
+
+
+@untimed
+@given(facts, facts, facts)
+def test_facts_are_a_semilattice(a, b, c):
+    assert a.merge(a) == a.merge(Facts()) == a
+    assert a.merge(b) == b.merge(a)
+    assert a.merge(b).merge(c) == a.merge(b.merge(c))
+    assert a.merge(b).covers(a) and a.merge(b).covers(b)
+    assert (a.covers(b) and b.covers(a)) == (a == b)
+
+
+@untimed
+@given(facts, facts)
+def test_no_fact_is_ever_unsaid(a, b):
+    merged = a.merge(b)
+    assert merged.start == max(a.start, b.start)
+    assert merged.finished == (a.finished or b.finished) and merged.exhausted == (a.exhausted or b.exhausted)
+    assert bool(merged.stop_reason) == bool(a.stop_reason or b.stop_reason)
+    assert merged.awaited(12) == a.awaited(12) & b.awaited(12)
+    assert merged.unretired(12) == a.unretired(12) & b.unretired(12)
+    for each in (a, b):
+        assert each.best is None or merged.best.score >= each.best.score
+        assert each.rules is None or merged.rules.version >= each.rules.version
+
+
+@untimed
+@given(facts, facts)
+def test_facts_cross_the_wire_with_their_digest(a, b):
+    received = msgspec.msgpack.decode(msgspec.msgpack.encode(a), type=Facts)
+    assert (received, received.digest()) == (a, a.digest())
+    assert a == b or a.digest() != b.digest()
+
+
+def life(number, step=5):
+    """It has made one evaluation a step."""
+    return Life(1000 + number, number, step, step)
+
+
+def after_restarts(count):
+    return reduce(lambda last, number: Lineage(life(number)).absorb(last), range(2, count + 2), Lineage(life(1)))
+
+
+def test_a_state_covers_its_own_past_and_no_fork():
+    second = Lineage(life(2)).absorb(Lineage(life(1)))
+    assert all(map(second.includes, [life(1, 4), life(1, 5), life(2, 0), life(2, 5)]))
+    assert not any(map(second.includes, [life(1, 6), life(2, 6), life(3, 0)]))
+    assert not second.includes(Life(7, 1, 0, 0))  # a twin with the same boot
+
+
+@untimed
+@given(st.lists(st.dictionaries(st.integers(1, LIVES_KEPT), st.integers(0, 9), min_size=1), min_size=1), st.randoms())
+def test_forks_merge_in_any_order_and_shared_work_counts_once(histories, rng):
+    def merged(lineages):
+        return reduce(Lineage.absorb, lineages, Lineage(life(99, 0)))
+
+    lives = [[life(*item) for item in sorted(steps.items())] for steps in histories]
+    forks = [Lineage(line[-1], tuple(line[:-1])) for line in lives]
+    whole = merged(forks)
+    assert whole == merged(rng.sample(2 * forks, 2 * len(forks)))
+    furthest = {number: max(steps.get(number, 0) for steps in histories) for number in set().union(*histories)}
+    assert whole.evaluations == sum(furthest.values())
+    for number, step in furthest.items():
+        assert whole.includes(life(number, step)) and not whole.includes(life(number, step + 1))
+
+
+def test_a_long_line_of_lives_stays_short_and_keeps_its_count():
+    lineage = after_restarts(5 * LIVES_KEPT)
+    assert len(lineage.earlier) == LIVES_KEPT
+    assert lineage.evaluations == 5 * (5 * LIVES_KEPT + 1)
+    assert all(lineage.includes(life(number)) for number in range(1, 5 * LIVES_KEPT + 2))
+    for restarts in range(4 * LIVES_KEPT, 5 * LIVES_KEPT):  # older states, which still list lives beyond the horizon
+        assert lineage.absorb(after_restarts(restarts)) == lineage
+
+
+SLOTS = 70  # two strides and a part of one
+
+
+@st.composite
+def manifests(draw, base=None):
+    """As in real islands, no candidate is in two places."""
+    refs = [an_id(number) + b"\1\0\0\0" for number in range(SLOTS + 10)]
+    slots = base.members() if base else [*refs[: SLOTS - 5], *[EMPTY_SLOT] * 5]
+    for slot, ref in draw(st.lists(st.tuples(st.integers(0, SLOTS - 1), st.sampled_from([*refs, EMPTY_SLOT])))):
+        slots = [EMPTY_SLOT if each == ref else each for each in slots]
+        slots[slot] = ref
+    outsiders = draw(st.lists(st.sampled_from([ref for ref in refs if ref not in slots]), unique=True, max_size=4))
+    return Manifest(Head(Stamp(Lineage(life(1)), 0.0, ()), 0, (), (), tuple(outsiders)), b"".join(slots))
+
+
+@untimed
+@given(st.data())
+def test_a_delta_rebuilds_the_manifest_and_names_exactly_what_to_fetch_and_to_delete(data):
+    old = data.draw(manifests())
+    new = data.draw(manifests(old))
+    changes = new.changes_since(old)
+    assert old.changed(new.head, changes.slots) == new
+    assert all(old.ref_in(slot) != ref and len(ref) == REF_BYTES for slot, ref in changes.slots.items())
+    assert (changes.gained, changes.lost) == (new.refs() - old.refs(), old.refs() - new.refs())
+
+
+IDS_A_BUCKET = BUCKET_BYTES // MARK_BYTES
+
+
+@untimed
+@given(st.lists(st.tuples(st.booleans(), st.integers(0, 2 * IDS_A_BUCKET))))
+def test_a_bucket_of_ids_forgets_the_least_recently_used(steps):
+    ids, warmest_first = IdSet(1), []
+    for adds, number in [*((True, number) for number in range(IDS_A_BUCKET)), *steps]:
+        if adds:
+            ids.add(an_id(number))
+        else:
+            assert ids.touch(an_id(number)) == (number in warmest_first)
+        if adds or number in warmest_first:
+            warmest_first = list(dict.fromkeys([number, *warmest_first]))[:IDS_A_BUCKET]
+    assert [number for number in range(3 * IDS_A_BUCKET) if ids.touch(an_id(number))] == sorted(warmest_first)
+
+
+def id_set(numbers, buckets):
+    ids = IdSet(buckets)
+    for number in numbers:
+        ids.add(an_id(number))
+    return ids
+
+
+def test_sets_of_ids_merge_to_their_union_while_there_is_room():
+    mine = id_set(range(200), 64)
+    for _ in range(2):
+        mine.merge(id_set(range(100, 300), 64).buckets)
+    assert [number for number in range(400) if mine.touch(an_id(number))] == list(range(300))
+    assert sum(map(len, mine.buckets.values())) == 300 * MARK_BYTES
+
+
+def test_a_full_set_of_ids_keeps_its_size_and_those_that_were_merged_last():
+    mine = id_set(range(1000), 4)
+    mine.merge(id_set(range(1000, 1040), 4).buckets)
+    assert sum(map(len, mine.buckets.values())) == 4 * BUCKET_BYTES
+    assert all(mine.touch(an_id(number)) for number in range(990, 1040))
+
+
+def a_bar(size, scores=(), peers=10):
+    bar = Bar(Run(run_id="r", peers=peers, api_token="t", archive=ArchiveSettings(size=size)))
+    for score in scores:
+        bar.observe((float(score), an_id(score)))
+    return bar
+
+
+@untimed
+@given(st.integers(1, 8), st.lists(st.lists(st.integers(0, 30)), min_size=1))
+def test_the_bar_of_a_small_archive_is_exact_however_its_samples_are_shared_out(size, shares):
+    bar = a_bar(size)
+    for share in [*shares, *reversed(shares)]:
+        bar.merge(a_bar(size, share).sample)
+    scores = sorted(set().union(*shares))
+    assert bar.score == (scores[-size] if len(scores) >= size else None)
+
+
+def test_the_bar_of_a_large_archive_is_near_its_rank():
+    rank = 20_000 - a_bar(1000, range(20_000)).score
+    assert 625 < rank < 1375  # three times the eighth that it promises
+
+
+def test_the_bar_rises_from_half_the_budget_until_only_a_record_passes():
+    bar, bars = a_bar(20, range(100)), []
+    for bar.fill in (0.0, 0.5, 0.75, 0.95, 1.0, 3.0):
+        bars.append(bar.score)
+        assert bar.admits(99.5, best_score=99.0)
+        assert not bar.admits(80.0, best_score=99.0)
+    assert bars == [80, 80, 90, 98, float("inf"), float("inf")]
+
+
+def test_before_there_is_a_bar_a_peer_sends_only_its_share():
+    bar = a_bar(1000, peers=100)
+    assert sum(bar.admits(-float(score), best_score=None) for score in range(500)) == 22
+    assert bar.admits(-3.5, best_score=None)

@@ -1,0 +1,129 @@
+"""Where keys and copies go, and who must answer before a restarted ring votes."""
+
+import asyncio
+from itertools import count, pairwise
+from random import Random
+
+import pytest
+from hypothesis import given, settings
+from hypothesis import strategies as st
+
+from evoring.peer.quorum.catchup import is_nearly_everyone
+from evoring.peer.quorum.facts import Facts, Start
+from evoring.peer.ring import peerset, placement
+from evoring.peer.ring.members import Members, Presence
+
+untimed = settings(deadline=None)
+
+
+@pytest.mark.parametrize("peers", [*range(1, 13), 600, 2000])
+def test_every_peer_has_one_position_and_an_equal_share_of_the_keys(peers):
+    order = placement.ring_order(peers)
+    assert [placement.positions(peers)[peer] for peer in order] == list(range(peers))
+    for segment in range(peers):
+        first, end = (-(-each * 2**64 // peers) for each in (segment, segment + 1))
+        assert {placement.segment_of(key.to_bytes(8) + bytes(8), peers) for key in (first, end - 1)} == {segment}
+    assert 2 * placement.majority(peers) > peers >= 2 * (placement.majority(peers) - 1)
+
+
+def test_placement_is_part_of_the_format():
+    """Peers of two releases must agree on it."""
+    assert placement.ring_order(12) == [0, 5, 10, 3, 8, 1, 6, 11, 4, 9, 2, 7]
+    assert placement.positions(600)[:4] == [0, 229, 458, 87]
+
+
+def test_no_two_of_thirty_consecutive_ids_hold_copies_for_each_other():
+    spots = sorted(placement.positions(600)[100:130])
+    assert min(later - earlier for earlier, later in pairwise([*spots, spots[0] + 600])) > 3
+
+
+def test_a_refusing_holder_stays_and_gets_a_stand_in_within_a_bound():
+    assert placement.with_stand_ins(count(), 3, refusing=()) == [0, 1, 2]
+    assert placement.with_stand_ins(count(), 3, refusing={1, 3}) == [0, 1, 2, 3, 4]
+    assert placement.with_stand_ins(iter([7, 8]), 3, refusing=()) == [7, 8]
+    assert len(placement.with_stand_ins(count(), 3, refusing=range(100))) == 3 + placement.STAND_INS
+
+
+def view(size, rows):
+    """Peer 0's, after it has heard these rows."""
+
+    async def hear():
+        members = Members(size, 0, "address", "host 0", Random(0))
+        members.renumber(0)
+        members.merge(rows)
+        return members
+
+    return asyncio.run(hear())
+
+
+@st.composite
+def news(draw):
+    """A peer's host is fixed within a boot."""
+    size = draw(st.integers(2, 12))
+    told = draw(st.lists(st.tuples(st.integers(1, size - 1), st.integers(1, 2), st.integers(0, 2)), max_size=40))
+    hosts = draw(st.integers(1, size))
+    return size, [Presence(peer, boot, version, "a", f"host {(peer + boot) % hosts}") for peer, boot, version in told]
+
+
+@untimed
+@given(news(), st.randoms())
+def test_news_gives_one_view_in_any_order(told, rng):
+    size, rows = told
+    one, other = view(size, rows), view(size, rng.sample(2 * rows, 2 * len(rows)))
+    assert (one.rows, one.digest, one.boots_digest) == (other.rows, other.digest, other.boots_digest)
+    assert [list(one.holders(at)) for at in range(size)] == [list(other.holders(at)) for at in range(size)]
+
+
+@untimed
+@given(news())
+def test_a_successor_list_goes_clockwise_through_every_host_before_it_repeats_one(told):
+    members = view(*told)
+
+    def expected(position, beside=None):
+        order = members.order[position:] + members.order[:position]
+        live = [peer for peer in order if members.rows[peer] and members.rows[peer].up]
+        nearest = {members.rows[beside].host: beside} if beside in live else {}
+        for peer in live:
+            if peer != beside:
+                nearest.setdefault(members.rows[peer].host, peer)
+        return [peer for peer in dict.fromkeys([*nearest.values(), *live]) if peer != beside]
+
+    for position, peer in enumerate(members.order):
+        assert list(members.holders(position)) == expected(position)
+        assert members.owner(position) == expected(position)[0]
+        assert list(members.successors(peer)) == expected(position + 1, beside=peer)
+
+
+@untimed
+@given(st.lists(st.sets(st.integers(0, 2000))))
+def test_sets_of_peers_cross_the_wire_and_count_nobody_twice(sets):
+    union = peerset.unpack(peerset.union(peerset.pack(peerset.of(each)) for each in sets))
+    assert peerset.ids(union) == sorted(set().union(*sets))
+
+
+@pytest.mark.parametrize(
+    ("peers", "missing", "doubtful", "retired", "enough"),
+    [
+        (1, 0, 1, 0, True),
+        (9, 0, 9, 0, True),  # nobody is left to wait for
+        (9, 1, 0, 0, False),  # a tenth rounds down
+        (10, 1, 0, 0, True),
+        (600, 60, 0, 0, True),
+        (600, 61, 0, 0, False),
+        (600, 60, 240, 0, True),
+        (600, 60, 241, 0, False),  # with the missing, a majority: a fact may be on their disks alone
+        (12, 0, 0, 3, True),  # the retired are not waited for,
+        (12, 1, 0, 3, False),  # nor do they count towards the tenth,
+        (12, 0, 0, 6, False),  # but they do not shrink the majority
+    ],
+)
+def test_who_must_answer_when_nobody_votes(peers, missing, doubtful, retired, enough):
+    facts = Facts(start=Start.RUNNING, retired=peerset.pack(peerset.of(range(peers - retired, peers))))
+    agreed = peerset.of(range(peers - retired - missing))
+    assert is_nearly_everyone(agreed, peerset.of(range(doubtful)), facts, peers, placement.majority(peers)) == enough
+
+
+def test_a_new_ring_has_only_empty_disks_and_need_not_wait_for_the_last_tenth():
+    nine = peerset.of(range(9))
+    assert is_nearly_everyone(nine, nine, Facts(), 10, 6)
+    assert not is_nearly_everyone(nine, nine, Facts(start=Start.PROPOSED), 10, 6)
