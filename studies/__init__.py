@@ -1,1 +1,1 @@
-"""Measurements of how well the ring searches. docs/search-quality.md has their commands and results."""
+"""Measurements that take too long for the tests. The pages under docs/ have their commands and results."""

@@ -1,6 +1,6 @@
 """The search's winner against the baselines, on a flight that none of them saw.
 
-    python benchmarks/flights.py A.csv B.csv C.csv
+    python -m studies.flights A.csv B.csv C.csv
 
 Each order of the logs gives a validation flight, a test flight and the training flights. The search is a real ring
 of two peers. The fixed GRU reads every channel and has about 6,000 weights. It gets as many rounds of training as
@@ -17,6 +17,7 @@ import sys
 import tempfile
 from concurrent.futures import ProcessPoolExecutor
 from pathlib import Path
+from typing import Any
 
 import tomli_w
 
@@ -24,7 +25,7 @@ from evoring import Candidate
 from evoring.host.evaluator.child import ONE_THREAD
 
 
-def winner(options, evaluations):
+def winner(options: dict[str, Any], evaluations: int) -> dict[str, float]:
     search = {
         "problem": {"options": options},
         "islands": {"count": 1, "population": 20},
@@ -37,31 +38,33 @@ def winner(options, evaluations):
             argv = [sys.executable, "-m", "evoring", *command.split(), "--dir", "ring"]
             output = subprocess.check_output(argv, cwd=folder)
     (best,) = json.loads(output)["candidates"]
-    return best["metrics"] | best["assessment"]
+    return {**best["metrics"], **best["assessment"]}
 
 
-def fixed_gru(options, rounds, seed):
+def fixed_gru(options: dict[str, Any], rounds: int, seed: int) -> float:
     from evoring.pitch import PitchProblem
 
     problem = PitchProblem(**options)
     design = {"inputs": problem.data.channels, "lags": 1, "layers": [{"cell": "gru", "size": 16}], "parent": "last"}
-    last, best = [], None
+    last: list[Candidate] = []
+    best = None
     for number, ridge in zip(range(rounds), itertools.cycle((0.03, 0.3, 3))):
         structure = design | {"rate": 0.004, "dropout": 0.2, "ridge": ridge, "seed": seed * rounds + number}
         result = problem.evaluate(structure, last)
         last = [Candidate("last", structure, result.fitness, result.weights)]
         best = min(best or result, result, key=lambda each: each.metrics["validation_mse"])
+    assert best is not None
     return problem.test_errors(best.weights).model
 
 
-def compare(logs, validation, test, seed, evaluations):
+def compare(logs: list[Path], validation: Path, test: Path, seed: int, evaluations: int) -> dict[str, float]:
     options = {"data": [str(log.absolute()) for log in logs], "validation": [validation.name], "test": [test.name]}
     figures = winner(options, evaluations) | {"test_gru_mse": fixed_gru(options, evaluations, seed)}
     print(json.dumps({"validation": validation.name, "test": test.name, "seed": seed} | figures), flush=True)
     return figures
 
 
-def main():
+def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("logs", nargs="+", type=Path, help="at least three, in one folder")
     parser.add_argument("--seeds", type=int, default=3)
