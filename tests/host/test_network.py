@@ -2,6 +2,7 @@ import asyncio
 import contextlib
 import os
 import socket
+from unittest.mock import Mock
 
 import pytest
 
@@ -105,6 +106,14 @@ async def test_host_names(free_address):
             one.send(named, payload)
             by_alias.send(free_address, payload)
         await until(lambda: sorted(other.got) == [LARGE, LARGE, b"small", b"small"])
+
+
+@on_uvloop
+async def test_datagrams_do_not_wait_behind_a_full_buffer(monkeypatch):
+    async with node() as one, node() as other:
+        monkeypatch.setattr(one, "_datagrams", Mock(get_write_buffer_size=lambda: 300))
+        one.send(other.address, b"heartbeat")
+        await until(lambda: other.got == [b"heartbeat"])
 
 
 @on_uvloop

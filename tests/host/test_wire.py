@@ -84,6 +84,15 @@ def test_a_frame_cannot_be_repeated():
     assert [reader.open(frame), reader.open(frame)] == [b"once", None]
 
 
+def test_both_ends_of_a_stream_change_its_key_together(monkeypatch):
+    payloads = [bytes(size) for size in (0, 500, 468, 1, 3000, 7)]
+    under_one_key = list(map(StreamCipher(KEY).seal, payloads))
+    monkeypatch.setattr("evoring.host.network.envelope.REKEY_BYTES", 1000)
+    frames = list(map(StreamCipher(KEY).seal, payloads))
+    assert [one == other for one, other in zip(frames, under_one_key, strict=True)] == [True] * 3 + [False] * 3
+    assert list(map(StreamCipher(KEY).open, frames)) == payloads
+
+
 def test_the_door_survives_garbage_and_never_amplifies_it():
     knocks = []
     knocker = Door(a_run(), ["b:1"], lambda _, knock: knocks.append(knock), lambda: False)

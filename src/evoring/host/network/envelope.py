@@ -25,7 +25,9 @@ WIRE_VERSION = 1
 SALT_BYTES = 16
 TAG_BYTES = 16
 HEADER = struct.Struct(f">BB{SALT_BYTES}sQ")  # version, kind, salt, counter; the last 12 bytes are the nonce
+SALT = slice(2, 2 + SALT_BYTES)
 OVERHEAD_BYTES = HEADER.size + TAG_BYTES
+REKEY_BYTES = 2**36  # a sixth of what TLS 1.3 lets one AES-GCM key seal; large weights reach it within a day
 REPLAY_WINDOW = 8192  # of the sender's envelopes, to all receivers
 SENDERS = 2 * limits.PEERS
 
@@ -110,7 +112,7 @@ class Envelopes:
         return payload
 
     def is_own(self, envelope: bytes) -> bool:
-        return envelope.startswith(self.salt, 2)
+        return envelope[SALT] == self.salt
 
     def _cipher_of(self, salt: bytes) -> AESGCM:
         return AESGCM(derive(self._key, b"sender", salt))
@@ -126,19 +128,28 @@ class StreamCipher:
     KEY_BYTES = 32
 
     def __init__(self, key: bytes) -> None:
+        self._key = key
         self._cipher = AESGCM(key)
         self._frames = 0
+        self._bytes_under_key = 0
 
     def seal(self, payload: bytes) -> bytes:
-        return self._cipher.encrypt(self._next_nonce(), payload, None)
+        nonce = self._advance(len(payload) + TAG_BYTES)
+        return self._cipher.encrypt(nonce, payload, None)
 
     def open(self, frame: bytes | memoryview) -> bytes | None:
+        nonce = self._advance(len(frame))
         try:
-            return self._cipher.decrypt(self._next_nonce(), frame, None)
+            return self._cipher.decrypt(nonce, frame, None)
         except InvalidTag:
             return None
 
-    def _next_nonce(self) -> bytes:
+    def _advance(self, frame_bytes: int) -> bytes:
+        """The next frame's nonce. Both ends count alike, and so change the key at the same frame."""
+        if self._bytes_under_key >= REKEY_BYTES:
+            self._key = derive(self._key, b"next key")
+            self._cipher, self._bytes_under_key = AESGCM(self._key), 0
+        self._bytes_under_key += frame_bytes
         self._frames += 1
         return self._frames.to_bytes(12)
 

@@ -2,12 +2,13 @@
 
 import asyncio
 import contextlib
+import socket
 from collections.abc import AsyncIterator, Callable
 from functools import partial
 from typing import Any, cast
 
 from evoring.host.network.door import Door
-from evoring.host.network.envelope import Kind, Postmaster, derive
+from evoring.host.network.envelope import SALT, Kind, Postmaster, derive
 from evoring.host.network.resolver import Resolver, Target
 from evoring.host.network.sockets import BACKLOG, Endpoint
 from evoring.host.network.streams import SWEEP_S, Dialer, Listener
@@ -16,7 +17,7 @@ from evoring.model import limits
 from evoring.model.search import Run
 from evoring.peer.ports import DATAGRAM_PAYLOAD_BYTES
 
-UNSENT_DATAGRAM_BYTES = 2 * 1024 * 1024
+DETOURS_PER_SWEEP = 10_000
 
 
 class SocketNetwork(asyncio.DatagramProtocol):
@@ -32,7 +33,9 @@ class SocketNetwork(asyncio.DatagramProtocol):
         self._hung_up: Callable[[str], None] = lambda address: None
         key = derive(run.secret.encode(), b"ring", terms_of(run).fingerprint)
         self._postmaster = Postmaster(key, self.address, frozenset(endpoint.seeds), senders=2 * run.peers + 64)
-        self._resolver = Resolver(endpoint.datagrams.family)
+        self._family = endpoint.datagrams.family
+        self._detours = 0
+        self._resolver = Resolver(self._family)
         self._dialer = Dialer(endpoint.listener.getsockname()[0], self._postmaster, self._report_hang_up)
         self.listener = Listener(self._postmaster, self._deliver)
         others = [seed for seed in endpoint.seeds if seed != self.address]
@@ -60,6 +63,7 @@ class SocketNetwork(asyncio.DatagramProtocol):
             if (reply := self.door.receive(data)) is not None:
                 self._transmit(reply, addr)
         elif (payload := self._postmaster.open(data)) is not None:
+            self._resolver.heard(addr[0], data[SALT])
             self._deliver(payload)
 
     def close(self) -> None:
@@ -86,14 +90,30 @@ class SocketNetwork(asyncio.DatagramProtocol):
             self._resolver.when_known(address, partial(self._transmit, datagram))
 
     def _transmit(self, datagram: bytes, target: Target) -> None:
+        if self._is_closed:
+            return
         try:
-            if not self._is_closed and self._datagrams.get_write_buffer_size() < UNSENT_DATAGRAM_BYTES:  # type: ignore[attr-defined]
+            if not self._datagrams.get_write_buffer_size():  # type: ignore[attr-defined]
                 self._datagrams.sendto(datagram, target)
+            elif self._detours < DETOURS_PER_SWEEP:
+                self._detour(datagram, target)
         except (OSError, ValueError):
             pass  # uvloop refuses some addresses outright, such as one with an unknown IPv6 zone
 
+    def _detour(self, datagram: bytes, target: Target) -> None:
+        """Send past a full buffer, from a socket of its own.
+
+        A datagram for a machine of this subnet that has vanished stays in the buffer for the 3 s that the kernel asks
+        for its hardware address. A few hundred of those would hold up everything for the living, heartbeats included.
+        """
+        self._detours += 1
+        with socket.socket(self._family, socket.SOCK_DGRAM | socket.SOCK_NONBLOCK) as spare:
+            spare.bind((self._dialer.local_ip, 0))
+            spare.sendto(datagram, target)
+
     def _sweep(self) -> None:
         self._sweeper = self._loop.call_later(SWEEP_S, self._sweep)
+        self._detours = 0
         self._dialer.sweep()
         self.listener.sweep()
 
