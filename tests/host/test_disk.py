@@ -1,5 +1,7 @@
 import asyncio
 import contextlib
+import errno
+import os
 import random
 import resource
 import shutil
@@ -167,6 +169,23 @@ async def test_a_rebuild_that_fails_leaves_the_old_database(tmp_path):
         assert await disk.read(rows) == [1]
         await disk.rebuild(salvage)
         assert await disk.read(rows) == [1, 1000]
+
+
+@pytest.mark.parametrize("recovers", [True, False])
+def test_a_rebuild_counts_only_if_what_it_could_not_read_stays_unreadable(tmp_path, monkeypatch, recovers):
+    def failing_read(*_):
+        raise OSError(errno.EIO, "Input/output error")
+
+    def rescue_nothing(old, new):
+        create(new)
+        if recovers:
+            monkeypatch.undo()
+
+    with contextlib.closing(Database(tmp_path / "peer.db", lambda: None)) as database:
+        database.write([create, put(1)])
+        monkeypatch.setattr(os, "pread", failing_read)
+        assert isinstance(database.rebuild(rescue_nothing).error, DiskError) == recovers
+        assert database.read(rows).value == ([1] if recovers else [])
 
 
 def test_a_rebuild_cut_short_after_its_commit_point_is_finished(tmp_path):

@@ -26,6 +26,15 @@ def test_nothing_is_made_before_the_claim(tmp_path):
         assert not folder.is_fresh
 
 
+def test_the_whole_path_of_a_folder_that_a_launcher_made_is_synced(tmp_path, monkeypatch):
+    (path := tmp_path / "ring" / "peer-3").mkdir(parents=True)
+    synced = []
+    monkeypatch.setattr("evoring.host.folder.sync_folder", synced.append)
+    with closing(DataFolder(path, "run", 3)) as folder:
+        folder.claim()
+    assert {path, path.parent, tmp_path} <= set(synced)
+
+
 @pytest.mark.parametrize(("run", "peer", "message"), [("other", 3, "another run"), ("run", 4, "peer 3, not peer 4")])
 def test_anothers_folder_is_refused_even_if_it_appears_late(tmp_path, run, peer, message):
     late = DataFolder(tmp_path / "data", run, peer)

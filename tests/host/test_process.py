@@ -4,6 +4,7 @@ import contextlib
 import json
 import os
 import signal
+import sqlite3
 import subprocess
 import sys
 import urllib.error
@@ -135,3 +136,19 @@ def test_a_wrong_option_is_one_line_and_stores_nothing(tmp_path, held, id, optio
     (line,) = process.communicate(timeout=60)[1].splitlines()
     assert message in line and process.returncode == 2
     assert not one.data.exists()
+
+
+def test_a_database_that_another_process_has_locked_is_not_taken_for_empty(tmp_path, held):
+    one = OnePeer(tmp_path, held)
+    process = one.launch()
+    one.start()
+    wait_for(lambda: one.ask("best"))
+    process.terminate()
+    process.wait(60)
+    with contextlib.closing(sqlite3.connect(one.data / "peer.db")) as shell:
+        shell.execute("SELECT count(*) FROM archive").fetchall()
+        process = one.launch()
+        wait_for(lambda: process.poll() is not None or len(one.events("boot")) > 1)
+        assert process.poll() == 1 and "another process has" in process.stderr.read()
+    one.launch()
+    assert wait_for(lambda: one.events("restart")[1:])[0]["outcome"] == "resumed"

@@ -1,6 +1,7 @@
 """One SQLite file and its one connection. Everything here blocks, and runs on the thread of `disk.ThreadedDisk`."""
 
 import contextlib
+import os
 import sqlite3
 import time
 from collections.abc import Callable, Sequence
@@ -26,6 +27,7 @@ _SETTINGS = (
 _WAL_SETTINGS = ("journal_mode = WAL", "wal_autocheckpoint = 4096", f"journal_size_limit = {32 * 1024 * 1024}")
 _WRITE_VERSION_OFFSET = 18
 _CHECKPOINT_RETRY_S = 10.0
+_SURVEY_BYTES = 1024 * 1024
 
 
 class Outcome(NamedTuple):
@@ -66,11 +68,16 @@ class Database:
         return outcomes
 
     def rebuild(self, salvage: Salvage) -> Outcome:
-        """The rename of the draft is the commit point. `_connect` does the rest, even after a crash."""
+        """The rename of the draft is the commit point. `_connect` does the rest, even after a crash.
+
+        SQLite reports a failed read as a malformed file, so a disk that is away for a moment looks like one that has
+        lost everything. The draft is therefore given up if anything that could not be read before it can be read after.
+        """
         try:
             self.close()
             self._prepare()
             self._finish_rebuild()
+            unreadable = self._unreadable_parts()
             with (
                 contextlib.closing(_open(self._path, ())) as old,
                 contextlib.closing(_open(self._draft, (*_SETTINGS, "journal_mode = MEMORY"))) as new,
@@ -80,6 +87,8 @@ class Database:
                 new.execute("BEGIN")
                 salvage(old, new)
                 new.commit()
+            if unreadable - self._unreadable_parts():
+                raise DiskError("the disk was failing while the database was rebuilt, and has recovered since")
             self._draft.rename(self._rebuilt)
             sync_folder(self._path.parent)
             self._connect()
@@ -153,6 +162,18 @@ class Database:
             sync_folder(self._path.parent)
             self._rebuilt.replace(self._path)
             sync_folder(self._path.parent)
+
+    def _unreadable_parts(self) -> set[tuple[str, int]]:
+        """Only while no connection is open, since closing any descriptor of a file drops this process's locks on it."""
+        parts = set()
+        for path in (str(self._path), f"{self._path}-wal"):
+            with contextlib.suppress(FileNotFoundError), open(path, "rb") as file:
+                for offset in range(0, os.fstat(file.fileno()).st_size, _SURVEY_BYTES):
+                    try:
+                        os.pread(file.fileno(), _SURVEY_BYTES, offset)
+                    except OSError:
+                        parts.add((path, offset))
+        return parts
 
     def _check_write_version(self) -> None:
         """SQLite takes damage to this byte to mean a read-only file, which would never lead to a rebuild."""

@@ -51,6 +51,13 @@ class ThreadedDisk:
     async def rebuild(self, salvage: Salvage) -> None:
         await self._hold(_Request("rebuild", salvage, self._loop.create_future()), 0.0)
 
+    async def is_locked_by_another(self) -> bool:
+        try:
+            await self.read(lambda connection: None)
+        except (DiskError, DiskDamaged) as error:
+            return getattr(error.__cause__, "sqlite_errorcode", 0) & 0xFF == sqlite3.SQLITE_BUSY
+        return False
+
     async def close(self) -> None:
         """Finishes the work that was asked for, unless the disk hangs."""
         self._hand_over()

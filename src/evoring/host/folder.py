@@ -5,6 +5,7 @@ stands in the name of an empty file. Such a file appears atomically, needs no da
 content that damage could turn into somebody else's.
 """
 
+import contextlib
 import errno
 import fcntl
 import os
@@ -43,10 +44,12 @@ class DataFolder:
         """Make the folder this peer's, durably. It may be repeated. Raises OSError, on a full disk for one."""
         if self._lock is None:
             self.path.mkdir(parents=True, exist_ok=True)
-            sync_folder(self.path.parent)
             self._lock_and_check()
         label = self.path / f"evoring-v{FORMAT_VERSION}.peer-{self._peer}.run-{self._run}"
         if not label.exists():
+            for parent in self.path.parents:  # any of them may be new, whoever made it
+                with contextlib.suppress(OSError):  # such as one that this user may enter but not read
+                    sync_folder(parent)
             label.touch()
             sync_folder(self.path)
 

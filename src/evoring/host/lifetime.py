@@ -61,6 +61,8 @@ class Lifetime:
             folder = self._premises.folder
             disk = ThreadedDisk(folder.path / DATABASE, folder.claim)
             held.push_async_callback(disk.close)
+            if await disk.is_locked_by_another():  # the peer would take it for empty
+                raise Unsure(f"another process has {folder.path / DATABASE} open, here or on another machine")
             pool = WorkerPool(self._premises.workers, self._run.identity, folder.path / SPOOL)
             held.callback(pool.close)
             ports = self._adapt(Ports(network, disk, pool, Random(), time.time, self._log))
