@@ -330,3 +330,8 @@ def test_only_differing_keys_are_named():
         check_identity({"same": "1", "a.csv": "x"}, {"same": "1", "a.csv": "y", "b.csv": "z"})
     assert "'a.csv' is 'x' here and 'y' in the run; 'b.csv' is absent here" in str(refusal.value)
     assert "same" not in str(refusal.value)
+
+
+def test_an_option_beyond_64_bits_is_refused_in_words():
+    with pytest.raises(InvalidInput, match="does not fit 64 bits"):
+        WorkerProcess(settings(seed=2**127), {})

@@ -71,7 +71,13 @@ class WorkerProcess:
             fcntl.fcntl(their_lifeline, fcntl.F_SETSIG, signal.SIGKILL)
             fcntl.fcntl(their_lifeline, fcntl.F_SETFL, os.O_ASYNC)
             self._resources = ours.pop_all()
-        self.send(protocol.Load(settings))
+        try:
+            self.send(protocol.Load(settings))
+        except OverflowError:  # Python reads more from TOML than the format allows
+            self.close()
+            raise cannot_load(
+                settings, "an integer in its options does not fit 64 bits; write it as a string"
+            ) from None
 
     @property
     def running_job(self) -> int:
