@@ -38,6 +38,11 @@ wait "$launcher"
 code=$?
 
 if $requeue; then
-    scontrol requeue "${SLURM_ARRAY_JOB_ID}_${SLURM_ARRAY_TASK_ID}"
+    # All tasks ask at once, and one that exited after a refusal by a busy controller would never run again.
+    for _ in {1..12}; do
+        scontrol requeue "${SLURM_ARRAY_JOB_ID}_${SLURM_ARRAY_TASK_ID}" && exit "$code"
+        sleep 3
+    done
+    exit 1
 fi
 exit "$code"
