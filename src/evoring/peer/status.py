@@ -5,6 +5,7 @@ from collections.abc import Iterator
 
 from evoring.model import views
 from evoring.peer.boot import Boot
+from evoring.peer.finish.ending import EXHAUSTED
 from evoring.peer.finish.ledger import OUTCOMES
 from evoring.peer.quorum.facts import Start
 from evoring.peer.ring import peerset
@@ -94,7 +95,7 @@ def _stop_reason(boot: Boot) -> str | None:
     if facts.stop_reason:
         return facts.stop_reason
     if facts.exhausted:
-        return "the search space has run out: no new structure could be bred"
+        return EXHAUSTED
     return None if facts.awaited(boot.ctx.run.peers) else "every peer has made its evaluations"
 
 

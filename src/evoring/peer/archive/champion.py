@@ -9,7 +9,6 @@ from evoring.peer.archive.lookup import Lookup
 from evoring.peer.archive.shelf import Shelf
 from evoring.peer.context import Context
 from evoring.peer.quorum.register import Register
-from evoring.peer.ring.placement import segment_of
 
 KEY = "best"
 
@@ -27,5 +26,5 @@ async def keep_the_best(ctx: Context, register: Register, lookup: Lookup, shelf:
                 fetched = await lookup.fetch(best.id, ctx.members.others(1))
                 kept = lookup.best_record = fetched or await lookup.fetch_found(best.id, await lookup.find(best.id))
                 await ctx.store.put(KEY, kept, patience_s=2.0)
-        if kept and ctx.members.owner(segment_of(kept.id, ctx.run.peers)) == ctx.me and shelf.score(kept.id) is None:
+        if kept and ctx.members.owner_of(kept.id) == ctx.me and shelf.score(kept.id) is None:
             await shelf.put([kept])  # repair takes it from here

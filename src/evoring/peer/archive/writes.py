@@ -55,7 +55,7 @@ class Writer:
         async def through(peer: int) -> list[int] | None:
             return await self._ctx.rpc.call(peer, request, transfer_timeout_s(len(record.body))) or None
 
-        owner = self._ctx.members.owner(segment_of(record.id, self._ctx.run.peers))
+        owner = self._ctx.members.owner_of(record.id)
         coordinators = [self._ctx.me] if owner in (self._ctx.me, *self._ctx.members.suspects) else [owner, self._ctx.me]
         attempts = (self._ctx.spawn(through(peer)) for peer in coordinators)
         for holders in await first_successes(attempts, 1, 1.5 * _hedge_s(request)):
@@ -91,7 +91,7 @@ class Writer:
             return False
         if is_new and self._register.facts.finished:
             self._ctx.log("late_result", id=record.id.hex())
-        if is_new and self._ctx.members.owner(segment_of(record.id, self._ctx.run.peers)) == self._ctx.me:
+        if is_new and self._ctx.members.owner_of(record.id) == self._ctx.me:
             self.on_migrant(record)
         return True
 

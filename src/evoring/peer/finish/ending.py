@@ -22,6 +22,7 @@ from evoring.peer.waiting import Bell, within
 LOOK_EVERY_S = 1.0
 FLUSH_S = 2.0
 FAILURES_AT_THE_END = 5
+EXHAUSTED = "the search space has run out: no new structure could be bred"
 
 
 class Ending:
@@ -61,7 +62,7 @@ class Ending:
             return "this peer is done or retired"
         if limit is not None and self._state.evaluations >= limit:
             return f"this peer has made its {limit:,} evaluations"
-        return "the search space has run out: no new structure could be bred" if self._breeder.exhausted else None
+        return EXHAUSTED if self._breeder.exhausted else None
 
     def look(self) -> None:
         self._apply_ring_wide_rules()

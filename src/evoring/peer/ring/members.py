@@ -89,6 +89,9 @@ class Members:
         usual = self.order[segment]
         return usual if self._is_alive[usual] else next(self.clockwise(segment))
 
+    def owner_of(self, id: bytes) -> int:
+        return self.owner(placement.segment_of(id, self.size))
+
     def holders(self, position: int, beside: int | None = None) -> Iterator[int]:
         """The successor list: live peers clockwise, those on a host already in the list last.
 
