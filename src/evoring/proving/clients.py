@@ -5,7 +5,7 @@ They know the ring only through `Request`, which the simulator serves from each 
 
 import asyncio
 from bisect import bisect
-from collections.abc import Awaitable, Callable, Iterable, Sequence
+from collections.abc import Awaitable, Callable, Iterable, Sequence, Sized
 from functools import partial
 from itertools import accumulate, cycle
 from random import Random
@@ -191,6 +191,13 @@ class Clients:
             if (after := page.next) is None:
                 return Listing(self._clock(), peer, tuple(candidates), unreachable)
         return None
+
+
+async def stop_the_run(insist: Callable[[Operation], Awaitable[object]], lost_disks: Sized, peers: int) -> None:
+    """A ring that has lost most of its disks may rightly wait to be started again. No other gets that favour."""
+    if isinstance(await insist("stop"), Conflict) and 2 * len(lost_disks) > peers:
+        await insist("start")
+        await insist("stop")
 
 
 async def _all(calls: Iterable[Callable[[], Awaitable[object]]]) -> None:

@@ -7,6 +7,8 @@ from msgspec import Meta
 
 from evoring.model import limits
 
+GRACE_S = 10.0  # from SIGTERM to SIGKILL
+
 Share = Annotated[float, Meta(ge=0, le=1)]
 Time = Annotated[float, Meta(ge=0, le=1e7)]
 Span = Annotated[float, Meta(gt=0, le=1e7)]

@@ -33,7 +33,7 @@ from evoring.proving.history import Child, Evaluation, Item, Recipe, Writer
 FACTORY = "evoring.proving.workload:Workload"
 
 _NEW_SHARE_OF_POOL = 0.35  # of draws from the pool, about this many are the first of their structure
-_KINDS = ("fill", "new", "pool")
+KINDS = ("fill", "new", "pool")
 
 
 class Shape(msgspec.Struct, frozen=True, forbid_unknown_fields=True, kw_only=True):
@@ -133,7 +133,7 @@ class Landscape:
 
     def _kind(self, structure: Structure) -> Any:
         kind = _field(structure, "kind")
-        if kind not in _KINDS:
+        if kind not in KINDS:
             return "submitted"
         return "pool" if self.shape.space else kind
 

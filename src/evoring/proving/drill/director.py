@@ -14,9 +14,8 @@ from collections.abc import Awaitable, Callable, Coroutine
 from functools import partial
 from typing import Any
 
-from evoring.model.errors import Conflict
 from evoring.proving import describe, history
-from evoring.proving.clients import Clients
+from evoring.proving.clients import Clients, stop_the_run
 from evoring.proving.drill.conditions import Board, Condition, PortFault
 from evoring.proving.drill.fleet import Fleet, Process
 from evoring.proving.drill.gauges import Gauges
@@ -76,7 +75,7 @@ class Director:
         if isinstance(fault, Crash | Leave):
             self._crash(action, victims, due, past)
         elif isinstance(fault, Stop):
-            self._background(self._stop())
+            self._background(stop_the_run(self._insist, self._seats.lost_disks, self._layout.ring.peers))
         elif isinstance(fault, Retire):
             for peer in own:
                 self._background(self._retire(peer, action))
@@ -196,13 +195,6 @@ class Director:
 
     def _post(self) -> None:
         Board(self._layout, tuple(self._conditions.values())).post(self._seats.board_file)
-
-    async def _stop(self) -> None:
-        """Empty peers never begin by themselves, so a ring that has lost most of its disks may need a new `start`."""
-        refusal = await self._insist("stop")
-        if isinstance(refusal, Conflict) and len(self._seats.lost_disks) > self._layout.ring.peers / 2:
-            for operation in ("start", "stop"):
-                await self._insist(operation)
 
     async def _retire(self, peer: int, action: Action) -> None:
         """Retiring needs a voting majority. Without one, the remedy is to start the id on an empty disk."""

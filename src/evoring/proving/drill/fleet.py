@@ -16,8 +16,7 @@ from pathlib import Path
 
 from evoring.proving import history
 from evoring.proving.drill import procfs
-
-GRACE_S = 10.0
+from evoring.proving.faults import GRACE_S
 
 
 @dataclass(eq=False)

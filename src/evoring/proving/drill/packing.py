@@ -19,9 +19,8 @@ import numpy
 
 from evoring.model.candidate import structure_id
 from evoring.proving.history import AnyItem, Child, Evaluation, Item, Recipe
-from evoring.proving.workload import Landscape, Shape
+from evoring.proving.workload import KINDS, Landscape, Shape
 
-_KINDS = ("fill", "new", "pool")
 _TICKS_PER_S = 10_000
 _COST_TICKS_PER_S = 100_000
 
@@ -87,7 +86,7 @@ class _Oracle:
         return self._landscape.fitness(bytes.fromhex(id), _structure(recipe))
 
     def gives_back(self, row: Child | Evaluation) -> bool:
-        if row.recipe is None or row.recipe[0] not in _KINDS or self.id(row.recipe) != row.id:
+        if row.recipe is None or row.recipe[0] not in KINDS or self.id(row.recipe) != row.id:
             return False
         return isinstance(row, Child) or (row.kind, row.fitness) == (row.recipe[0], self.fitness(row.recipe, row.id))
 
@@ -109,9 +108,9 @@ def _to_stream(peer: int, pid: int, rows: Sequence[Child | Evaluation]) -> _Stre
     return _Stream(
         peer,
         pid,
-        bytes(_KINDS.index(kind) for kind, _, _ in recipes),
+        bytes(KINDS.index(kind) for kind, _, _ in recipes),
         _column(_ages_as_steps(recipes)),
-        [_column([number for kind, _, number in recipes if kind == wanted]) for wanted in _KINDS],
+        [_column([number for kind, _, number in recipes if kind == wanted]) for wanted in KINDS],
         _column(_steps(int(child.time * _TICKS_PER_S) for child in children)),
         _column(_steps(places[row.recipe] for row in evaluations if row.recipe)),
         _column(ticks[::2] + ticks[1::2]),
@@ -122,11 +121,11 @@ def _to_stream(peer: int, pid: int, rows: Sequence[Child | Evaluation]) -> _Stre
 
 def _from_stream(stream: _Stream, oracle: _Oracle) -> tuple[list[Child], list[Evaluation]]:
     numbers = [iter(_values(column)) for column in stream.numbers]
-    ages = [0] * len(_KINDS)
+    ages = [0] * len(KINDS)
     recipes: list[Recipe] = []
     for kind, step in zip(stream.kinds, _values(stream.age_steps), strict=True):
         ages[kind] += step
-        recipes.append((_KINDS[kind], ages[kind], next(numbers[kind])))
+        recipes.append((KINDS[kind], ages[kind], next(numbers[kind])))
     ids = [oracle.id(recipe) for recipe in recipes]
     process = stream.peer, stream.pid
     births = accumulate(_values(stream.birth_steps))
@@ -154,7 +153,7 @@ def _fingerprint(evaluations: Sequence[Evaluation]) -> tuple[int, float]:
 
 def _ages_as_steps(recipes: Iterable[Recipe]) -> list[int]:
     """Each from the last age of its own kind, as those move in small steps."""
-    last = dict.fromkeys(_KINDS, 0)
+    last = dict.fromkeys(KINDS, 0)
     steps = []
     for kind, age, _ in recipes:
         steps.append(age - last[kind])

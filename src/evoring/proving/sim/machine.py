@@ -6,12 +6,11 @@ from typing import Any
 
 from evoring.peer.ports import PeerStopped
 from evoring.proving import history
-from evoring.proving.faults import Crash
+from evoring.proving.faults import GRACE_S, Crash
 from evoring.proving.sim.disk import Health, Medium
 from evoring.proving.sim.process import Process
 from evoring.proving.sim.stage import Stage
 
-GRACE_S = 10.0
 UNREACHABLE_AFTER_S = 1.0  # a client's connection to a machine without power
 
 

@@ -4,9 +4,8 @@ import asyncio
 from collections.abc import Coroutine, Sequence
 from typing import Any
 
-from evoring.model.errors import Conflict
 from evoring.proving import describe, faults, history
-from evoring.proving.clients import Clients
+from evoring.proving.clients import Clients, stop_the_run
 from evoring.proving.schedule import Action, Cast, Peers, severed
 from evoring.proving.sim.disk import Medium
 from evoring.proving.sim.machine import Machine
@@ -65,7 +64,7 @@ class Saboteur:
             stage.history.add(item)
         match action.fault:
             case faults.Stop():
-                stage.loop.create_task(self._stop())
+                stage.loop.create_task(stop_the_run(self._insist, self._lost_disks, len(self._machines)))
             case faults.Retire():
                 for peer in victims:
                     self._retire(peer)
@@ -110,13 +109,6 @@ class Saboteur:
     def _insist(self, operation: history.Operation, argument: int | None = None) -> Coroutine[Any, Any, object]:
         awake = [machine.id for machine in self._machines if machine.processes and not machine.pauses]
         return self._clients.insist(operation, argument, OPERATOR_PATIENCE_S, awake)
-
-    async def _stop(self) -> None:
-        """A ring that has lost most of its disks may rightly wait to be started again. No other gets that favour."""
-        refused = isinstance(await self._insist("stop"), Conflict)
-        if refused and 2 * len(self._lost_disks) > len(self._machines):
-            await self._insist("start")
-            await self._insist("stop")
 
     def _retire(self, peer: int) -> None:
         """Retiring needs a voting majority. Without one, the operator's remedy is to start the id on a new machine."""
