@@ -5,6 +5,7 @@ disk is never behind a copy, unless the disk is too slow or too full to keep up.
 
 A holder that goes down is usually back, with its copy, within a minute or two, and a new copy is the dearest thing that
 a peer sends. So while two holders remain, the third is replaced only after a wait that grows with the state's size.
+There is no wait if both are the very next peers, as three neighbours that die together would then take every copy.
 """
 
 import asyncio
@@ -22,6 +23,7 @@ from evoring.peer.waiting import Bell, now, resolve
 
 COPIES = 3
 LEAST_COPIES = 2
+FAR_PLACES = 3
 WAIT_BYTES_PER_S = 150_000
 LONGEST_WAIT_S = 150.0
 DELTA_EVERY_S = 2.0
@@ -104,7 +106,7 @@ class Sender:
     def holders(self) -> list[int]:
         successors = self._ctx.members.successors(self._ctx.me)
         holders = with_stand_ins(successors, max(COPIES - self._awaited(), LEAST_COPIES), self._refusing)
-        if holders and all(self._is_lagging(peer) for peer in holders):
+        if all(map(self._is_lagging, holders)) or not any(map(self._is_far, holders)):
             holders += itertools.islice(successors, 1)
         return holders
 
@@ -121,6 +123,10 @@ class Sender:
             self._away.setdefault(peer, now())
             records = self.committed.records.values() if self.committed else ()
             self._state_bytes = sum(len(record.body) for record in records)
+
+    def _is_far(self, peer: int) -> bool:
+        members = self._ctx.members
+        return (members.positions[peer] - members.positions[self._ctx.me]) % members.size >= FAR_PLACES
 
     def _is_lagging(self, peer: int) -> bool:
         return peer in self._confirmed and now() - self._confirmed[peer][1] > LAGGING_S
