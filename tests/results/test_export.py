@@ -15,9 +15,8 @@ import pytest
 from evoring import Candidate, Result
 from evoring.host.evaluator.problem import load
 from evoring.launch.creation import create_run
-from evoring.model import extras
 from evoring.model.candidate import canonical, structure_id
-from evoring.model.errors import EvoringError, InvalidInput
+from evoring.model.errors import InvalidInput
 from evoring.model.export import read_candidate, read_manifest
 from evoring.model.files import load_search, write_run
 from evoring.model.record import seal
@@ -130,10 +129,11 @@ def test_damaged_missing_and_foreign_disks(tmp_path):
     assert "another run" in refusal("export", tmp_path / "ring" / "run.toml", "--data", *folders)
 
 
-def test_a_missing_extra_says_what_to_install(monkeypatch):
-    monkeypatch.setattr(extras, "find_spec", lambda name: None)
-    with pytest.raises(EvoringError, match="extra `onnx`: pip install onnx onnxruntime"):
-        extras.require("onnx", "this")
+def test_exactly_the_best_keep_their_weights_in_whatever_order_they_are_read(tmp_path):
+    order = Random(0).sample(range(1, 41), 40)
+    run = hill_ring(tmp_path, [[hill(x) for x in order[:30]], [hill(x) for x in order[10:]]])
+    candidates, _ = from_disks(run, [tmp_path / "ring" / f"peer-{peer}" for peer in range(2)], 3)
+    assert [each.weights for each in candidates] == [b"w1", b"w2", b"w3"] + [b""] * 37
 
 
 @pytest.fixture(scope="module")
@@ -167,6 +167,15 @@ def test_predict_and_onnx_give_the_error_that_the_export_states(pitch, tmp_path)
     session = onnxruntime.InferenceSession(pitch / "export" / "1" / "network.onnx")
     (predicted,) = session.run(["prediction"], {"rows": window[None]})
     np.testing.assert_allclose(predicted[0, WARM_UP:], rows["predicted"][WARM_UP:WINDOW], atol=1e-4)
+
+
+def test_predict_takes_a_candidates_folder_and_explains_other_mix_ups(pitch):
+    log, export = pitch / "logs" / "flight-003.csv", pitch / "export"
+    second = evoring("predict", export / "2", log).stdout
+    assert second == evoring("predict", export, log, "--rank", 2).stdout != evoring("predict", export, log).stdout
+    assert "evoring export --dir" in refusal("predict", pitch / "ring", log)
+    assert "comes first" in refusal("predict", log, export)
+    assert "one log at a time" in refusal("predict", export, log.parent)
 
 
 def test_predict_refuses_what_it_would_get_wrong(pitch, tmp_path):

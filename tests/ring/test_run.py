@@ -20,10 +20,42 @@ def test_small_rings_finish_and_print_their_best(tmp_path, launch, peers):
     assert max(archived, key=lambda event: event["fitness"])["id"] in printed
     assert {len(event["holders"]) for event in archived} == {peers}
     assert all(first.events(peer, "done") and first.events(peer, "finished") for peer in range(peers))
-    assert "is running" in evoring("best", "--dir", tmp_path / "ring", code=1).stderr
+    assert "is running" in evoring("status", "--dir", tmp_path / "ring", code=1).stderr
 
-    again = launch("run", search, "--peers", peers, dir=tmp_path / "ring")
-    assert again.wait().partition("The best candidate")[2].splitlines()[:3] == printed.splitlines()[:3]
+    again = launch("run", search, "--peers", peers, dir=tmp_path / "ring").wait()
+    assert again.partition("The best candidate")[2].splitlines()[:3] == printed.splitlines()[:3]
+    assert "had finished before" in again
+
+
+def test_the_disks_of_a_finished_ring_answer_as_its_peers_did(tmp_path, launch):
+    problem = 'direction = "minimize"\noptions = {sign = -1, sleep_s = 0.01}'
+    search, at = write_search(tmp_path, stop="evaluations = 60", problem=problem), ("--dir", tmp_path / "ring")
+    launcher = launch("run", search, "--peers", 3, "--keep-serving", dir=tmp_path / "ring")
+    until(lambda: "Serving until" in launcher.output, "the finish")
+
+    def answers():
+        best = ask("best", *at)
+        entry = ask("get", best["id"], "--weights", tmp_path / "weights", *at)
+        return best, entry, (tmp_path / "weights").read_bytes(), ask("top", "-k", 20, *at)
+
+    served = answers()
+    addresses = [word for where in launcher.folder.all_whereabouts().values() for word in ("--at", where.http)]
+    evoring("export", launcher.folder.run_file, *addresses, "--out", tmp_path / "asked")
+    launcher.process.terminate()
+    launcher.wait(code=130)
+    stored = contents(tmp_path / "ring")
+    assert answers() == served
+    assert "holds" in refusal("get", "0" * 32, *at)
+    assert contents(tmp_path / "ring") == stored
+
+    again = launch("run", "--keep-serving", dir=tmp_path / "ring")  # its entries are in the databases now, not the logs
+    until(lambda: "Serving until" in again.output, "the peers to serve again")
+    evoring("export", *at, "--out", tmp_path / "nearby")
+    assert (tmp_path / "nearby" / "archive.csv").read_text() == (tmp_path / "asked" / "archive.csv").read_text()
+    again.process.terminate()
+    again.wait(code=130)
+    shutil.rmtree(launcher.folder.data(1))
+    assert "is running" in evoring("best", *at, code=1).stderr
 
 
 def test_killing_the_whole_ring_and_running_the_same_command_resumes_it(tmp_path, launch):
@@ -33,6 +65,7 @@ def test_killing_the_whole_ring_and_running_the_same_command_resumes_it(tmp_path
     best = ask("best", "--dir", ring, "--wait", 10)
     first.kill()
     first.kill_peers()
+    assert "is running" in evoring("best", "--dir", ring, code=1).stderr  # the disks cannot be sure before the finish
 
     second = launch(*command, dir=ring)
     assert ask("best", "--dir", ring, "--wait", 60)["fitness"] >= best["fitness"]
@@ -42,7 +75,9 @@ def test_killing_the_whole_ring_and_running_the_same_command_resumes_it(tmp_path
         until(lambda peer=peer: second.events(peer, "restart")[-1]["outcome"] == "resumed", "a resumed peer")
         assert second.events(peer, "restart")[-1]["evaluations"] >= before[peer] - 1
     evoring("stop", "--dir", ring)
-    assert "Resuming" in second.wait()
+    printed = second.wait()
+    assert "Resuming" in printed
+    assert all(f"peer {peer}: {second.events(peer, 'restart')[-1]['message']}" in printed for peer in range(4))
 
 
 def test_the_ring_outlives_its_launcher_and_the_next_one_takes_it_over(tmp_path, launch):

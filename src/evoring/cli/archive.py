@@ -17,8 +17,8 @@ from evoring.model.files import FILE_BYTES, read_text
 
 
 def best(run_file: RunFile = None, /, *, target: Target = ANY, json: Json = False) -> None:
-    with target.connect(run_file) as client:
-        found = client.best()
+    with target.read(run_file) as ring:
+        found = ring.best()
     print_json(found) if json else say(candidate(found))
 
 
@@ -30,8 +30,8 @@ def top(
     target: Target = ANY,
     json: Json = False,
 ) -> None:
-    with target.connect(run_file) as client:
-        found = client.top(k)
+    with target.read(run_file) as ring:
+        found = ring.top(k)
     if json:
         print_json(found)
         return
@@ -62,10 +62,10 @@ def get(
         Ask only the disk of the peer that answers.
     """
     run_file, id = with_operand(run_file, id, "the candidate's ID")
-    with target.connect(run_file) as client:
-        entry = client.get(id, local)
+    with (target.connect if local else target.read)(run_file) as ring:
+        entry = ring.get(id, local)
         if weights:
-            content = client.weights(id, local)
+            content = ring.weights(id, local)
             try:
                 weights.write_bytes(content)
             except OSError as error:

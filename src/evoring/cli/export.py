@@ -1,5 +1,6 @@
 """`evoring export`."""
 
+from contextlib import ExitStack
 from pathlib import Path
 from typing import Annotated
 
@@ -10,9 +11,11 @@ from evoring.cli.target import ANY, Json, RunFile, Target
 from evoring.cli.terminal import print_json, say, warn
 from evoring.launch.folder import RingFolder
 from evoring.model.export import Exported
+from evoring.model.search import ProblemSettings
 from evoring.results.collect import from_disks, from_ring
 from evoring.results.export import destination, write_export
 
+READERS = 16
 Disks = Annotated[
     tuple[Path, ...],
     Parameter(consume_multiple=True, help="Read these --data folders of stopped peers, and ask no ring."),
@@ -41,14 +44,20 @@ def export(
     if disks := stopped_disks(target, run.peers, data):
         collected = from_disks(run, disks, top)
     else:
-        with target.connect(run_file, usual_wait_s=10.0) as client:
-            collected = from_ring(client, top)
+        with ExitStack() as held:
+            clients = [held.enter_context(target.connect(run_file, usual_wait_s=10.0))]
+            for first in range(1, min(READERS, len(target.addresses()))):
+                clients.append(held.enter_context(target.connect(run_file, usual_wait_s=10.0, first=first)))
+            collected = from_ring(clients, RingFolder(target.dir).data_here() if target.dir else [], top, warn)
     manifest = write_export(run, collected, top, out)
     if json:
         print_json({"path": str(out)} | msgspec.structs.asdict(manifest))
     else:
         say(f"Wrote {out}: the best {len(manifest.candidates)} of {manifest.archive_entries:,} archive entries.\n")
         say(_table(manifest.candidates))
+        if run.problem.factory == ProblemSettings().factory:
+            logs = "" if "data" in run.problem.options else "; `evoring data generate logs` writes some to try"
+            say(f"\n`evoring predict {out} LOG.csv` applies the best to a flight log{logs}.")
     notes = [*manifest.notes, *(note for entry in manifest.candidates for note in entry.notes)]
     for entry in manifest.candidates:
         if entry.rescored is not None and not entry.reproduces:
@@ -59,9 +68,9 @@ def export(
 
 def stopped_disks(target: Target, peers: int, given: tuple[Path, ...]) -> list[Path]:
     """The folders to read in place of asking the ring, if any."""
-    if given or target.at or not target.dir or RingFolder(target.dir).any_running():
-        return list(given)
-    return [RingFolder(target.dir).data(peer) for peer in range(peers)]
+    if not given and (folder := target.stopped_folder()):
+        return [folder.data(peer) for peer in range(peers)]
+    return list(given)
 
 
 def _table(entries: list[Exported]) -> str:

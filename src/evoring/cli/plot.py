@@ -10,7 +10,6 @@ from evoring.cli.target import ANY, RunFile, Target
 from evoring.cli.terminal import say, warn
 from evoring.host.evaluator.seeding import without_seeds
 from evoring.model.errors import EvoringError, InvalidInput, NotFound
-from evoring.model.extras import require
 from evoring.model.search import ProblemSettings, Run
 from evoring.results import figures
 from evoring.results.collect import from_disks, history_from_disks
@@ -33,7 +32,6 @@ def plot(
     log
         The flight on which to show the best pitch network. Default: one of the run's test flights.
     """
-    require("plot", "plotting")
     run, best, weights = target.load_run(run_file), None, b""
     is_pitch = run.problem.factory == ProblemSettings().factory
     if log and not is_pitch:

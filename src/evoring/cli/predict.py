@@ -8,8 +8,9 @@ from pathlib import Path
 from typing import TYPE_CHECKING, TextIO
 
 from evoring.cli.terminal import plain, warn
+from evoring.launch.folder import RingFolder
 from evoring.model.errors import InvalidInput
-from evoring.model.export import read_candidate, read_manifest
+from evoring.model.export import MANIFEST, read_candidate, read_manifest
 from evoring.results import figures
 
 if TYPE_CHECKING:
@@ -23,7 +24,7 @@ def predict(
     *,
     out: Path | None = None,
     plot: Path | None = None,
-    rank: int = 1,
+    rank: int | None = None,
     time: str | None = None,
     allow_missing: bool = False,
 ) -> None:
@@ -31,7 +32,7 @@ def predict(
     Parameters
     ----------
     export
-        The folder that `evoring export` wrote.
+        The folder that `evoring export` wrote, or one candidate's folder in it.
     log
         A flight log.
     out
@@ -39,7 +40,7 @@ def predict(
     plot
         Also draw them, into this .png, .svg or .pdf file.
     rank
-        Which of the export's networks.
+        Which of the export's networks. Default: the best.
     time
         The column of times. Default: as in the search.
     allow_missing
@@ -48,6 +49,10 @@ def predict(
     from evoring.pitch.forecast import forecast_log
     from evoring.pitch.net.network import Network
 
+    _refuse_mix_ups(export, log)
+    if export.name.isdecimal() and (export.parent / MANIFEST).exists() and not (export / MANIFEST).exists():
+        export, rank = export.parent, int(export.name) if rank is None else rank
+    rank = 1 if rank is None else rank
     manifest = read_manifest(export)
     if not 1 <= rank <= len(manifest.candidates):
         raise InvalidInput(f"{export} holds the ranks 1 to {len(manifest.candidates)}, not {rank}")
@@ -69,6 +74,15 @@ def predict(
         warn(f"{log}: {note}")
     if errors := forecast.errors:
         warn(f"mean squared error {errors.model:.4g}; persistence has {errors.persistence:.4g}")
+
+
+def _refuse_mix_ups(export: Path, log: Path) -> None:
+    if (log / MANIFEST).exists():
+        raise InvalidInput(f"the export comes first: `evoring predict {log} {export}`")
+    if log.is_dir():
+        raise InvalidInput(f"{log} is a folder; predict reads one log at a time")
+    if RingFolder(export).run_file.exists() and not (export / MANIFEST).exists():
+        raise InvalidInput(f"{export} holds a ring, not an export; `evoring export --dir {export}` writes one")
 
 
 def _write(file: TextIO, forecast: "Forecast", times: list[str | None]) -> None:

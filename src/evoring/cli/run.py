@@ -20,6 +20,7 @@ from evoring.model.errors import EvoringError, InvalidInput, NotFound
 from evoring.model.files import load_search, with_directory, write_run
 from evoring.model.search import ArchiveSettings, IslandSettings, ProblemSettings, Run, Search, StopRules
 from evoring.model.views import Status
+from evoring.results.finished import FinishedRing
 
 # About a minute on two cores.
 BUILT_IN = Search(
@@ -69,12 +70,15 @@ def run(
     with folder.claim(plan.peers):
         if search and search.problem.directory != the_run.problem.directory:  # the project has moved
             write_run(with_directory(the_run, search.problem.directory), folder.run_file, update=True)
+        ended = resuming and not folder.any_running() and FinishedRing.open(the_run, folder)
         say(f"{'Resuming the' if resuming else 'Starting a'} ring of {the_run.peers} in {dir}. Ctrl-C pauses it.")
         try:
             _see_through(plan, the_run, search.stop if search else None, keep_serving)
         except KeyboardInterrupt:
             say("The peers have stopped. The same command starts them again where they were.")
             raise
+        if ended:
+            say(f"The run in {dir} had finished before. Give another folder to search again.")
 
 
 def _create(folder: RingFolder, search: Search | None, peers: int | None) -> Run:

@@ -8,7 +8,7 @@ from collections.abc import Iterator
 from contextlib import contextmanager
 from dataclasses import dataclass
 from pathlib import Path
-from typing import Annotated
+from typing import TYPE_CHECKING, Annotated
 
 from cyclopts import Parameter
 
@@ -17,6 +17,9 @@ from evoring.launch.folder import RingFolder
 from evoring.model.errors import InvalidInput, Unsure
 from evoring.model.files import load_run
 from evoring.model.search import Run
+
+if TYPE_CHECKING:
+    from evoring.results.finished import FinishedRing
 
 RunFile = Annotated[str | None, Parameter(help="The run file, or a client's copy of it. Not needed with --dir.")]
 Json = Annotated[bool, Parameter(help="Print JSON, for scripts.")]
@@ -46,18 +49,35 @@ class Target:
         raise Unsure(f"no peer has been started in {self.dir}")
 
     @contextmanager
-    def connect(self, run_file: str | None, usual_wait_s: float = 0.0) -> Iterator[Client]:
+    def connect(self, run_file: str | None, usual_wait_s: float = 0.0, first: int = 0) -> Iterator[Client]:
+        """`first` is the place in `addresses` of the peer to ask first."""
         patience_s = usual_wait_s if self.wait is None else self.wait
         deadline = time.monotonic() + (self.wait or 0.0)
         while self.dir and not self.at and time.monotonic() < deadline and not RingFolder(self.dir).all_whereabouts():
             time.sleep(0.25)  # a batch job may still be queued
-        with Client(self.load_run(run_file), self.addresses(), patience_s=patience_s) as client:
+        run, addresses = self.load_run(run_file), self.addresses()
+        with Client(run, addresses[first:] + addresses[:first], patience_s=patience_s) as client:
             try:
                 yield client
             except Unsure as error:
-                if self.dir and not self.at and not RingFolder(self.dir).any_running():
-                    raise _stopped(RingFolder(self.dir)) from error
+                if folder := self.stopped_folder():
+                    raise _stopped(folder) from error
                 raise
+
+    @contextmanager
+    def read(self, run_file: str | None) -> Iterator["Client | FinishedRing"]:
+        """The ring, or its disks if it has finished and its peers have exited."""
+        if folder := self.stopped_folder():
+            from evoring.results.finished import FinishedRing  # slow to import
+
+            if finished := FinishedRing.open(self.load_run(run_file), folder):
+                yield finished
+                return
+        with self.connect(run_file) as client:
+            yield client
+
+    def stopped_folder(self) -> RingFolder | None:
+        return RingFolder(self.dir) if self.dir and not self.at and not RingFolder(self.dir).any_running() else None
 
 
 ANY = Target()

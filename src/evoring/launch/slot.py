@@ -9,12 +9,14 @@ from contextlib import ExitStack, suppress
 from pathlib import Path
 from typing import BinaryIO
 
+import msgspec
 from msgspec.structs import replace
 
 from evoring.host.folder import EVENTS
 from evoring.launch.addresses import address, port_of, reserve
 from evoring.launch.folder import RingFolder, Whereabouts
 from evoring.launch.process import PeerCommand, spawn
+from evoring.model.views import RestartReport
 
 FIRST_PAUSE_S = 0.25
 LONGEST_PAUSE_S = 60.0
@@ -47,6 +49,7 @@ class Slot:
         self._backoff = Backoff()
         self._born = 0.0
         self._log_start = 0
+        self._events_read = _size(folder.data(peer) / EVENTS)
         self._held = ExitStack()
 
     def choose_addresses(self) -> None:
@@ -64,7 +67,8 @@ class Slot:
     def start(self, life_lock: BinaryIO, join: tuple[str, ...], options: tuple[str, ...]) -> None:
         assert self.where
         folder, log = self._folder, self._folder.log(self.peer)
-        self._log_start = log.stat().st_size if log.exists() else 0
+        self._log_start = _size(log)
+        self._events_read = _size(folder.data(self.peer) / EVENTS)
         command = PeerCommand(
             folder.run_file, self.peer, folder.data(self.peer), self.where.listen, self.where.http, join, options
         )
@@ -98,6 +102,24 @@ class Slot:
         """A peer exits with 0 after the finish, but also after a SIGTERM."""
         return '"event":"finished"' in _tail(self._folder.data(self.peer) / EVENTS, 0)
 
+    def restart_reports(self) -> list[str]:
+        """What the peer has said of its start since the last call. A first start is no news."""
+        path = self._folder.data(self.peer) / EVENTS
+        if (size := _size(path)) == self._events_read:
+            return []
+        start = self._events_read if size > self._events_read else 0  # it was rotated
+        messages = []
+        with suppress(OSError), path.open("rb") as file:
+            file.seek(start)
+            *lines, unfinished = file.read().split(b"\n")
+            self._events_read = file.tell() - len(unfinished)
+            for line in lines:
+                with suppress(msgspec.DecodeError):
+                    if b'"event":"restart"' in line:
+                        report = msgspec.json.decode(line, type=RestartReport)
+                        messages += [] if report.outcome == "new" else [report.message]
+        return messages
+
     def trim_log(self) -> None:
         """A problem that prints would fill the disk in three weeks. The peer appends, so it survives the cut."""
         log = self._folder.log(self.peer)
@@ -109,6 +131,13 @@ class Slot:
 
     def release(self) -> None:
         self._held.close()
+
+
+def _size(path: Path) -> int:
+    try:
+        return path.stat().st_size
+    except OSError:
+        return 0
 
 
 def _tail(path: Path, start: int) -> str:

@@ -82,6 +82,8 @@ class Supervisor:
             self._report(f"{len(running)} of the {len(self._slots)} peers here are still running; taking them over")
         while slots := [slot for slot in self._slots if not slot.ended]:
             for slot in slots:
+                for message in slot.restart_reports():
+                    self._report(f"peer {slot.peer}: {message}")
                 self._notice_exit(slot)
                 slot.trim_log()
             self._start([slot for slot in slots if not (slot.child or slot.ended) and slot.due <= time.monotonic()])

@@ -1,9 +1,12 @@
 """Gathering the whole archive: from a running ring, or from the disks of one that has stopped."""
 
+import heapq
+import itertools
 import shutil
 import sqlite3
 import tempfile
-from collections.abc import Iterator, Sequence
+import time
+from collections.abc import Callable, Iterator, Sequence
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import closing, contextmanager, suppress
 from pathlib import Path
@@ -22,7 +25,8 @@ from evoring.peer.finish import ledger
 from evoring.peer.storage import archive, meta
 from evoring.peer.storage.salvage import salvage
 
-_READERS = 4
+_READS_AT_ONCE = 4  # or one for each client, if that is more
+_REPORT_EVERY_S = 5.0
 
 
 class Collected(NamedTuple):
@@ -32,20 +36,36 @@ class Collected(NamedTuple):
     notes: list[str]  # what may be missing
 
 
-def from_ring(client: Client, top: int) -> Collected:
+def from_ring(clients: Sequence[Client], nearby: Sequence[Path], top: int, report: Callable[[str], None]) -> Collected:
+    """The ring says what the archive holds.
+
+    A peer gives its clients only a small share of its core. So the entries themselves come from the `nearby` data
+    folders where they can, and otherwise from `clients`, each of which should ask another peer.
+    """
+    client = clients[0]
     pages = list(client.pages())
+    listing = [each for page in pages for each in page.candidates]
+    at_hand = _glimpse(nearby)
     unread = []
 
-    def describe(listed: Ranked) -> Candidate:
+    def describe(listed: Ranked, reader: Client) -> Candidate:
+        if known := at_hand.get((listed.id, listed.fitness)):
+            return known
         try:
-            entry = client.get(listed.id)
+            entry = reader.get(listed.id)
         except (NotFound, Unsure):
             unread.append(listed.id)
             return Candidate(listed.id, None, listed.fitness)
         return Candidate(entry.id, entry.structure, entry.fitness, b"", entry.metrics, tuple(entry.parents))
 
-    with ThreadPoolExecutor(_READERS) as readers:
-        ranked = _ranked(list(readers.map(describe, (each for page in pages for each in page.candidates))), client.run)
+    described, reported = [], time.monotonic()
+    with ThreadPoolExecutor(max(_READS_AT_ONCE, len(clients))) as threads:
+        for candidate in threads.map(describe, listing, itertools.cycle(clients)):
+            described.append(candidate)
+            if time.monotonic() - reported > _REPORT_EVERY_S:
+                reported = time.monotonic()
+                report(f"read {len(described):,} of {len(listing):,} entries")
+    ranked = _ranked(described, client.run)
     for rank, candidate in enumerate(ranked[:top]):
         if candidate.id in unread:
             raise Unsure(f"no holder of candidate {candidate.id}, which ranks {rank + 1}, answers; try again")
@@ -54,6 +74,21 @@ def from_ring(client: Client, top: int) -> Collected:
     if unreachable := max(page.unreachable for page in pages):
         notes.append(f"{unreachable} of the peers did not answer; entries that only they hold are missing")
     return Collected(ranked, notes)
+
+
+def _glimpse(folders: Sequence[Path]) -> dict[tuple[str, float], Candidate]:
+    """Some of what running peers hold, without weights.
+
+    It takes no lock and skips the log, so it cannot hold a peer up. A checkpoint under way may end a read early or
+    tear a record, which then fails its checksum.
+    """
+    found = {}
+    for folder in folders:
+        with suppress(sqlite3.Error, UnicodeDecodeError), closing(_open_as_it_is(folder / DATABASE)) as connection:
+            for record in archive.read_all(connection):
+                if (key := (record.id.hex(), record.fitness)) not in found:
+                    found[key] = replace(record.candidate(), weights=b"")
+    return found
 
 
 def from_disks(run: Run, folders: Sequence[Path], top: int) -> Collected:
@@ -68,11 +103,12 @@ def from_disks(run: Run, folders: Sequence[Path], top: int) -> Collected:
             if known is None or record.fitness * run.problem.sign > known.fitness * run.problem.sign:
                 found[record.id] = replace(record.candidate(), weights=b"")
                 best[record.id] = record
-                if len(best) > top:
-                    del best[bytes.fromhex(_ranked([found[id] for id in best], run)[-1].id)]
+                if len(best) > 2 * top:
+                    best = _best(best, top, run)
     if len(databases) < run.peers:
         notes.append(f"the disks of {len(databases)} of {run.peers} peers were read; what only others hold is missing")
-    return Collected(_ranked(list((found | {id: each.candidate() for id, each in best.items()}).values()), run), notes)
+    found |= {id: each.candidate() for id, each in _best(best, top, run).items()}
+    return Collected(_ranked(list(found.values()), run), notes)
 
 
 def history_from_disks(run: Run, folders: Sequence[Path]) -> list[Sample]:
@@ -105,9 +141,13 @@ def untouched(database: Path) -> Iterator[sqlite3.Connection]:
             shutil.copyfile(log, Path(scratch, log.name))
             connection = sqlite3.connect(shutil.copyfile(database, Path(scratch, database.name)))
         else:
-            connection = sqlite3.connect(database.absolute().as_uri() + "?immutable=1", uri=True)
+            connection = _open_as_it_is(database)
         with closing(connection):
             yield connection
+
+
+def _open_as_it_is(database: Path) -> sqlite3.Connection:
+    return sqlite3.connect(database.absolute().as_uri() + "?mode=ro&immutable=1", uri=True)
 
 
 def _records(database: Path, notes: list[str]) -> Iterator[Record]:
@@ -122,6 +162,11 @@ def _records(database: Path, notes: list[str]) -> Iterator[Record]:
                     yield from archive.read_all(rescued)
     except (OSError, sqlite3.Error) as error:
         notes.append(f"{database} cannot be read: {error}")
+
+
+def _best(records: dict[bytes, Record], count: int, run: Run) -> dict[bytes, Record]:
+    kept = heapq.nsmallest(count, records.values(), key=lambda each: (-each.fitness * run.problem.sign, each.id))
+    return {record.id: record for record in kept}
 
 
 def _ranked(candidates: list[Candidate], run: Run) -> list[Candidate]:

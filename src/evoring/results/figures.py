@@ -5,7 +5,6 @@ from pathlib import Path
 from typing import TYPE_CHECKING, TypeAlias
 
 from evoring.model.errors import InvalidInput
-from evoring.model.extras import require
 from evoring.model.views import Sample
 
 if TYPE_CHECKING:
@@ -15,7 +14,6 @@ Panel: TypeAlias = Callable[["Axes"], None]
 
 
 def save(panels: Sequence[Panel], path: Path) -> None:
-    require("plot", "plotting")
     from matplotlib import rc_context
     from matplotlib.figure import Figure
 

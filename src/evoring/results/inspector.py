@@ -6,6 +6,7 @@ Nothing that goes wrong here costs the export; it becomes a note in the manifest
 import math
 import pkgutil
 import sys
+import time
 from collections.abc import Iterator
 from contextlib import contextmanager, suppress
 from pathlib import Path
@@ -20,6 +21,8 @@ from evoring.model.candidate import Candidate, canonical
 from evoring.model.errors import InvalidInput
 from evoring.model.export import Manifest, read_candidate, read_manifest, write_manifest
 
+_SAVE_EVERY_S = 0.5
+
 
 def inspect(export: Path) -> None:
     manifest = read_manifest(export)
@@ -28,6 +31,7 @@ def inspect(export: Path) -> None:
         problem = _the_runs_problem(manifest)
     with suppress(Exception):  # a static method needs no data, so it works where the problem does not load
         writer = (problem or pkgutil.resolve_name(manifest.problem.factory)).export
+    saved = -math.inf
     for entry in manifest.candidates:
         candidate = read_candidate(export, entry)
         if problem:
@@ -39,7 +43,10 @@ def inspect(export: Path) -> None:
         if writer:
             with _noting(entry.notes, "files are missing"):
                 writer(candidate, export / str(entry.rank))
-        write_manifest(export, manifest)
+        if time.monotonic() - saved > _SAVE_EVERY_S:  # in case the problem's code kills this process
+            write_manifest(export, manifest)
+            saved = time.monotonic()
+    write_manifest(export, manifest)
 
 
 def _the_runs_problem(manifest: Manifest) -> Any:

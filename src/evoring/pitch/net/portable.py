@@ -7,7 +7,6 @@ from typing import Any
 import numpy as np
 
 from evoring.model.errors import EvoringError
-from evoring.model.extras import require
 from evoring.pitch.arrays import Floats
 from evoring.pitch.data.dataset import WARM_UP, WINDOW
 from evoring.pitch.net.design import CLIP
@@ -25,7 +24,6 @@ def write_numpy(network: Network, path: Path) -> None:
 
 def write_onnx(network: Network, path: Path) -> None:
     """Written only if onnxruntime agrees with our own forward pass."""
-    require("onnx", "writing ONNX")
     import onnxruntime  # type: ignore[import-untyped]
 
     from evoring.pitch.net.onnx_graph import to_onnx

@@ -1,0 +1,75 @@
+"""Answers reads of a finished ring from its disks, so that its results can be looked at with no peer running."""
+
+import sqlite3
+from contextlib import suppress
+from pathlib import Path
+from typing import Self
+
+import msgspec
+
+from evoring.host.folder import DATABASE
+from evoring.launch.folder import RingFolder
+from evoring.model import limits, views
+from evoring.model.candidate import Candidate, parse_id
+from evoring.model.errors import InvalidInput, NotFound
+from evoring.model.record import Record
+from evoring.model.search import Run
+from evoring.peer.quorum import register
+from evoring.peer.quorum.facts import Champion
+from evoring.peer.storage import archive, meta
+from evoring.results.collect import from_disks, untouched
+
+
+class FinishedRing:
+    """The reads of `Client`, with the answers that the peers would give."""
+
+    def __init__(self, run: Run, folders: list[Path], champion: Champion) -> None:
+        self._run, self._folders, self._champion = run, folders, champion
+
+    @classmethod
+    def open(cls, run: Run, folder: RingFolder) -> Self | None:
+        """None unless every disk knows of the finish and names the same best, which no other read can contradict."""
+        folders = [folder.data(peer) for peer in range(run.peers)]
+        champions = set()
+        for data in folders:
+            saved = None
+            if any(data.glob(f"evoring-v*.run-{run.run_id}")):
+                with suppress(OSError, sqlite3.Error), untouched(data / DATABASE) as connection:
+                    saved = meta.get(connection, register.KEY, register.Saved)
+            if not (saved and saved.facts.finished and saved.facts.best):
+                return None
+            champions.add(saved.facts.best)
+        return cls(run, folders, champions.pop()) if len(champions) == 1 else None
+
+    def best(self) -> views.Best:
+        best = self._champion
+        return views.Best(best.id.hex(), best.score * self._run.problem.sign + 0.0, msgspec.json.decode(best.structure))
+
+    def top(self, k: int) -> views.Top:
+        if not 1 <= k <= limits.TOP_K:
+            raise InvalidInput(f"k must be from 1 to {limits.TOP_K}")
+        best, sign = self.best(), self._run.problem.sign
+        collected = from_disks(self._run, self._folders, top=0)
+        below = [
+            each for each in collected.candidates if each.id != best.id and each.fitness * sign <= self._champion.score
+        ]
+        ranked = [views.Ranked(best.id, best.fitness), *(views.Ranked(each.id, each.fitness) for each in below)]
+        return views.Top(ranked[:k], len(collected.notes))
+
+    def get(self, id: str, local: bool = False) -> views.Entry:
+        found, holders = self._find(id)
+        return views.Entry(found.id, found.fitness, found.structure, found.metrics, list(found.parents), holders)
+
+    def weights(self, id: str, local: bool = False) -> bytes:
+        return self._find(id)[0].weights
+
+    def _find(self, id: str) -> tuple[Candidate, list[int]]:
+        key = parse_id(id)
+        held: dict[int, Record] = {}
+        for peer, data in enumerate(self._folders):
+            with suppress(OSError, sqlite3.Error), untouched(data / DATABASE) as connection:
+                if record := archive.get(connection, key):
+                    held[peer] = record
+        if not held:
+            raise NotFound(f"no peer's disk holds {key.hex()}")
+        return max(held.values(), key=lambda each: each.fitness * self._run.problem.sign).candidate(), list(held)
