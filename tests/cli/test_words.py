@@ -65,3 +65,8 @@ def test_users_text_cannot_command_the_terminal():
         assert shown.replace("\n", "").isprintable()
         assert "[bold]" in shown
     assert json.loads(as_json(entry))["structure"] == {hostile: hostile}
+
+
+def test_one_missing_copy_is_singular_and_a_run_that_waits_has_no_end_time():
+    assert "; 1 is missing" in words.report(replace(HEALTHY, missing_copies=1), [], "link")
+    assert "in about" not in words.report(replace(HEALTHY, state="waiting"), [], "link")

@@ -69,6 +69,7 @@ REFUSED = {
     "no rows below its header": text(TABLE[:1]),
     "the nearest is 'Pitch_deg'": PLAIN.replace("Pitch", "Pitch_deg"),
     "two columns named 'Pitch'": PLAIN.replace("Roll", "pitch"),
+    "holds a line break": PLAIN.replace("AltMSL", '"Alt\nMSL"'),
     "if commas are also decimal marks": text(TABLE, ",", number(swap_marks)),
     r"'Pitch' holds text, such as '\(0": text(
         TABLE, ",", number(lambda cell: f"({cell[1:]})" if "-" in cell else cell)

@@ -42,3 +42,9 @@ def test_failures_are_reported(tmp_path, code, error):
     done = evoring("try", search, "-n", 1, "--json", code=2)
     assert error in json.loads(done.stdout)["attempts"][0]["error"]
     assert "1 of 1 failed" in done.stderr
+
+
+def test_a_traceback_shows_only_the_problems_own_code(tmp_path):
+    printed = evoring("try", altered(tmp_path, "time.sleep(self.sleep_s)", "1 / 0"), "-n", 1, code=2).stdout
+    assert printed.count('  File "') == 1
+    assert "hill.py" in printed

@@ -37,7 +37,7 @@ def check(
     target
         The column to predict.
     channels
-        The columns that networks may read. Default: every usable one.
+        The columns that networks may read; repeat the flag for each. Default: every usable one.
     horizon
         How many rows ahead to predict.
     time

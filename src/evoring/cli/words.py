@@ -103,7 +103,7 @@ def _end(status: Status) -> str:
         return ""
     if status.stop_reason:
         return f"once these peers are done: {_ids(status.not_done)}" if status.not_done else "any moment now"
-    if status.remaining_s is None:
+    if status.remaining_s is None or status.state == "waiting":
         return rules(status.stop)
     return f"in about {duration(status.remaining_s)} (it stops {rules(status.stop)})"
 
@@ -124,7 +124,9 @@ def _named(ids: list[int]) -> str:
 
 
 def _copies(status: Status) -> str:
-    missing = f"{status.missing_copies:,} are missing" if status.missing_copies else "none is missing"
+    missing = {0: "none is missing", 1: "1 is missing"}.get(
+        status.missing_copies, f"{status.missing_copies:,} are missing"
+    )
     return f"{status.copies} of each archive entry; {missing}"
 
 

@@ -2,8 +2,10 @@
 
 import codecs
 import os
+import re
 import tempfile
 import tomllib
+import unicodedata
 from pathlib import Path
 from typing import Any, TypeVar
 
@@ -31,7 +33,9 @@ def convert(document: dict[str, Any], schema: type[T], source: str) -> T:
     except msgspec.ValidationError as error:
         from evoring.model.mistakes import explain  # only a wrong file pays for it
 
-        raise InvalidInput(f"{source}: {explain(error, document, schema)}") from None
+        is_option = re.fullmatch(r"Object contains unknown field .* - at `\$\.problem`", str(error))
+        advice = ". The problem's own options go under [problem.options]" if is_option else ""
+        raise InvalidInput(f"{source}: {explain(error, document, schema)}{advice}") from None
 
 
 def load_search(path: Path) -> Search:
@@ -133,18 +137,35 @@ def read_text(path: Path) -> str:
 
 
 def _read(path: Path) -> dict[str, Any]:
+    text = read_text(path)
     try:
-        return tomllib.loads(read_text(path))
+        return tomllib.loads(text)
     except ValueError as error:
-        raise InvalidInput(f"{path} is not valid TOML: {error}") from None
+        raise InvalidInput(f"{path} is not valid TOML: {error}{_likely_cause(path, text, str(error))}") from None
     except RecursionError:
         raise InvalidInput(f"{path} is nested too deeply") from None
+
+
+def _likely_cause(path: Path, text: str, verdict: str) -> str:
+    """It never quotes the line, which may hold a secret."""
+    if path.suffix == ".py":
+        return f'. Give a search file that names the class, as in [problem] factory = "{path.stem}:Name"'
+    place = re.search(r"at line (\d+), column (\d+)", verdict)
+    found = text.split("\n")[int(place[1]) - 1][int(place[2]) - 1 :][:1] if place else ""
+    if not found.isascii():
+        return f". The character there is a {unicodedata.name(found, ascii(found)).lower()}; type a plain one"
+    if found == "`":
+        return ". Delete the ``` lines"
+    return ". Text goes in quotes" if verdict.startswith("Invalid value") and found not in ("", "#") else ""
 
 
 def _checked(search: S, path: Path) -> S:
     module, _, name = search.problem.factory.partition(":")
     if not (module and name):
         raise InvalidInput(f'{path}: problem.factory is "module:Name", not {search.problem.factory!r}')
+    if module.endswith(".py"):
+        named = f"{Path(module).stem}:{name}"
+        raise InvalidInput(f'{path}: problem.factory names a module, not its file: "{named}"')
     members = search.islands.count * search.islands.population
     if members > limits.MEMBERS_PER_PEER:
         raise InvalidInput(

@@ -45,7 +45,7 @@ def read_table(path: Path, target: str) -> Table:
     cells = cells.select(pl.all().str.strip_chars()).select(pl.when(pl.all() != "").then(pl.all()))
     cells = cells.filter(pl.any_horizontal(pl.all().is_not_null()))
     notes: list[str] = []
-    cells = _without_cut_rows(_without_overflow(cells, separator, notes), notes)
+    cells = _without_cut_rows(_without_overflow(cells, head[line], separator, notes), notes)
     if cells.is_empty():
         raise InvalidInput("it has no rows below its header")
     return Table(cells[[name for name in names if name]], notes)
@@ -98,11 +98,13 @@ def _header(lines: list[str], target: str) -> tuple[int, str, list[str]]:
     )
 
 
-def _without_overflow(cells: pl.DataFrame, separator: str, notes: list[str]) -> pl.DataFrame:
+def _without_overflow(cells: pl.DataFrame, header: str, separator: str, notes: list[str]) -> pl.DataFrame:
     """A row with too many cells has them in the wrong columns. It is emptied, and so becomes a gap."""
     overflowing = cells[_OVERFLOW].count()
     if overflowing > max(1, len(cells) // 100):
         cause = "; if commas are also decimal marks, save it with semicolons" if separator == "," else ""
+        if header.count('"') % 2:
+            cause = "; if a name in the header holds a line break, take that out"
         raise InvalidInput(f"{overflowing} rows have more cells than the header has names{cause}")
     if overflowing:
         notes.append(f"rows with more cells than the header, left out: {overflowing}")
