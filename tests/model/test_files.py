@@ -156,3 +156,9 @@ def test_a_refusal_never_shows_a_key(tmp_path, run, key):
     with pytest.raises(InvalidInput, match=key) as refusal:
         load_run(saved(tmp_path, path.read_text().replace(f'"{value}"', f'["{value}"]'), "wrong.toml"))
     assert value[:16] not in str(refusal.value)
+
+
+def test_a_rings_folder_in_place_of_a_file_points_to_the_flag(tmp_path):
+    saved(tmp_path, SEARCH, "run.toml")
+    with pytest.raises(InvalidInput, match="--dir"):
+        load_run(tmp_path)

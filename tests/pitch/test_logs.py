@@ -35,6 +35,7 @@ def swap_marks(cell):
 
 SAME = {
     "garmin": GARMIN + CUT_ROW,
+    "wrapped names": PLAIN.replace("AltMSL", '"AltMSL\n"').replace("Pitch", '"\nPitch"'),
     "semicolons": text(TABLE, ";"),
     "tabs": text(TABLE, "\t"),
     "decimal commas": text(TABLE, ";", number(swap_marks)),
@@ -69,7 +70,6 @@ REFUSED = {
     "no rows below its header": text(TABLE[:1]),
     "the nearest is 'Pitch_deg'": PLAIN.replace("Pitch", "Pitch_deg"),
     "two columns named 'Pitch'": PLAIN.replace("Roll", "pitch"),
-    "holds a line break": PLAIN.replace("AltMSL", '"Alt\nMSL"'),
     "if commas are also decimal marks": text(TABLE, ",", number(swap_marks)),
     r"'Pitch' holds text, such as '\(0": text(
         TABLE, ",", number(lambda cell: f"({cell[1:]})" if "-" in cell else cell)

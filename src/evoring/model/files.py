@@ -137,6 +137,8 @@ def read_text(path: Path) -> str:
 
 
 def _read(path: Path) -> dict[str, Any]:
+    if os.path.isfile(path / "run.toml"):
+        raise InvalidInput(f"{path} is a ring's folder; name it with --dir {path}")
     text = read_text(path)
     try:
         return tomllib.loads(text)

@@ -2,6 +2,7 @@
 
 import codecs
 import csv
+import re
 from pathlib import Path
 from typing import NamedTuple
 
@@ -15,6 +16,7 @@ _COLUMNS = 2000
 _HEADER_LINES = 100
 _CELLS_LOST = 4  # a last row that lacks as many is cut off, in whatever order the columns now stand
 _SEPARATORS = ",;\t|"
+_QUOTED_CELL = re.compile(rf'(?<![^{_SEPARATORS}\n])"[^"]{{0,200}}"(?![^{_SEPARATORS}\n])')
 _OVERFLOW = "\n"  # no column of a header line can have this name
 
 
@@ -26,6 +28,7 @@ class Table(NamedTuple):
 def read_table(path: Path, target: str) -> Table:
     """The header is the line that names the target. Empty rows and a cut-off last row are dropped."""
     *head, rest = [*_text(path).split("\n", _HEADER_LINES), ""][: _HEADER_LINES + 1]
+    head = _QUOTED_CELL.sub(lambda cell: cell[0].replace("\n", " "), "\n".join(head)).split("\n")  # wrapped names
     line, separator, names = _header(head, target)
     body = "\n".join([*head[line + 1 :], rest])
     if '"' in body:
@@ -45,7 +48,7 @@ def read_table(path: Path, target: str) -> Table:
     cells = cells.select(pl.all().str.strip_chars()).select(pl.when(pl.all() != "").then(pl.all()))
     cells = cells.filter(pl.any_horizontal(pl.all().is_not_null()))
     notes: list[str] = []
-    cells = _without_cut_rows(_without_overflow(cells, head[line], separator, notes), notes)
+    cells = _without_cut_rows(_without_overflow(cells, separator, notes), notes)
     if cells.is_empty():
         raise InvalidInput("it has no rows below its header")
     return Table(cells[[name for name in names if name]], notes)
@@ -98,13 +101,11 @@ def _header(lines: list[str], target: str) -> tuple[int, str, list[str]]:
     )
 
 
-def _without_overflow(cells: pl.DataFrame, header: str, separator: str, notes: list[str]) -> pl.DataFrame:
+def _without_overflow(cells: pl.DataFrame, separator: str, notes: list[str]) -> pl.DataFrame:
     """A row with too many cells has them in the wrong columns. It is emptied, and so becomes a gap."""
     overflowing = cells[_OVERFLOW].count()
     if overflowing > max(1, len(cells) // 100):
         cause = "; if commas are also decimal marks, save it with semicolons" if separator == "," else ""
-        if header.count('"') % 2:
-            cause = "; if a name in the header holds a line break, take that out"
         raise InvalidInput(f"{overflowing} rows have more cells than the header has names{cause}")
     if overflowing:
         notes.append(f"rows with more cells than the header, left out: {overflowing}")
