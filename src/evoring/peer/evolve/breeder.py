@@ -12,17 +12,20 @@ from evoring.model.record import Record
 from evoring.peer.context import Context
 from evoring.peer.copies.manifest import Waiting
 from evoring.peer.copies.sender import Sender
-from evoring.peer.evolve.claims import Canvass, Claim, Verdict
+from evoring.peer.evolve.claims import Claim, Verdict
 from evoring.peer.evolve.idset import IdSet
 from evoring.peer.evolve.migration import Migration
 from evoring.peer.evolve.state import Child, State
 from evoring.peer.ports import WITHDRAWN, Bred, Breed, Evaluate, Evaluated, Evaluator, Failed, Job, PeerStopped
-from evoring.peer.waiting import resolve
+from evoring.peer.ring.placement import segment_of
+from evoring.peer.waiting import now, resolve
 
 AHEAD_S = 1.5
 AHEAD_JOBS = 4
 MAX_AHEAD_JOBS = 256
 LOW_S = 0.4
+CLAIM_S = 0.25
+CLAIM_PATIENCE_S = 5.0
 REPEATS_BEFORE_TRYING_BOTH = 100  # in a row: `breed` has converged, or `random` cannot fill the islands
 REPEATS_BEFORE_GIVING_UP = 2000
 FAILURES_AT_FIRST = 50  # in a row, with no success in this boot
@@ -146,11 +149,20 @@ class Breeder:
                 self._claim(state.add_child(waiting, parents))
 
     def _claim(self, child: Child) -> None:
-        claim = Claim(child.waiting.id, self._ctx.members.mine.boot, child.waiting.number)
-        Canvass(self._ctx, claim, self._is_idle, lambda verdict: self._on_verdict(child, verdict))
+        """Nearly every claim is settled by its first call, which is therefore made without the cost of a task."""
+        members = self._ctx.members
+        claim = Claim(child.waiting.id, members.mine.boot, child.waiting.number)
 
-    def _is_idle(self) -> bool:
-        return len(self._evaluating) < self._evaluator.slots
+        async def insist() -> None:
+            self._on_verdict(child, await self._ask_owner(claim))
+
+        def on_reply(verdict: Verdict | None) -> None:
+            if verdict is None or verdict == Verdict.NOT_THE_OWNER:
+                self._ctx.spawn(insist())
+            else:
+                self._on_verdict(child, verdict)
+
+        self._ctx.rpc.ask(members.owner_of(claim.id), claim, CLAIM_S, on_reply)
 
     def _on_verdict(self, child: Child, verdict: Verdict) -> None:
         id = child.waiting.id
@@ -171,6 +183,19 @@ class Breeder:
         queued = len(self._evaluating) - len(self._unsent) - self._evaluator.slots
         if queued * self._cost_s < LOW_S * self._evaluator.slots or queued <= self._evaluator.slots:
             self.feed()
+
+    async def _ask_owner(self, claim: Claim) -> Verdict:
+        """A claim that nobody answers counts as granted: better a repeat than an idle evaluator."""
+        members, began = self._ctx.members, now()
+        while True:
+            for peer in list(itertools.islice(members.clockwise(segment_of(claim.id, members.size)), 3)):
+                verdict = await self._ctx.rpc.call(peer, claim, CLAIM_S)
+                if verdict is not None and verdict != Verdict.NOT_THE_OWNER:
+                    return verdict
+            is_idle = len(self._evaluating) < self._evaluator.slots
+            if now() - began > (2 * CLAIM_S if is_idle else CLAIM_PATIENCE_S):
+                return Verdict.GRANTED
+            await asyncio.sleep(CLAIM_S / 2)
 
     def _on_evaluated(self, output: Evaluated | Failed) -> None:
         state = self._state
