@@ -1,17 +1,10 @@
 """A synchronous client of a ring's HTTP API. Every call is safe to repeat, so a failed one moves to the next peer."""
 
-import functools
-import http.client
 import os
-import select
-import socket
-import ssl
 import time
-from collections import deque
 from collections.abc import Iterator, Sequence
 from pathlib import Path
-from typing import NamedTuple, Self, TypeVar
-from urllib.parse import urlsplit
+from typing import Self, TypeVar
 
 import msgspec
 
@@ -20,11 +13,11 @@ from evoring.model.candidate import Structure, canonical, parse_id
 from evoring.model.errors import Conflict, EvaluationFailed, EvoringError, InvalidInput, NotFound, Unsure
 from evoring.model.files import load_run
 from evoring.model.search import Run, StopRules
-from evoring.web.access import PEER_NAME, is_loopback, viewing_key
+from evoring.web.access import viewing_key
+from evoring.web.link import Endpoint, Link, Request
 
 T = TypeVar("T")
 
-_CONNECT_TIMEOUT_S = 3.0
 _RETRY_PAUSE_S = 0.25
 _REASONS_SHOWN = 5
 _FINAL_ERRORS: dict[int, type[EvoringError]] = {
@@ -36,16 +29,9 @@ _FINAL_ERRORS: dict[int, type[EvoringError]] = {
 }
 
 
-class _Request(NamedTuple):
-    method: str
-    path: str
-    body: bytes | None = None
-    evaluates: bool = False
-
-
 def dashboard_link(run: Run, address: str) -> str:
     """The link that opens the dashboard of the peer at HOST:PORT. It lets its holder read, and change nothing."""
-    return f"{_Endpoint.parse(address).url}/?key={viewing_key(run.api_token)}"
+    return f"{Endpoint.parse(address).url}/?key={viewing_key(run.api_token)}"
 
 
 class Client:
@@ -67,7 +53,7 @@ class Client:
         listed = [addresses] if isinstance(addresses, str) else addresses
         if not listed:
             raise InvalidInput("give the HTTP address of at least one peer, as HOST:PORT")
-        self._links = [_Link(self.run, _Endpoint.parse(address), timeout_s) for address in listed]
+        self._links = [Link(self.run, Endpoint.parse(address), timeout_s) for address in listed]
         self._current = 0
         self._patience_s = patience_s
 
@@ -77,17 +63,17 @@ class Client:
         return self._links[self._current].endpoint.address
 
     def start(self) -> None:
-        self._call(_Request("POST", "/v1/start"))
+        self._call(Request("POST", "/v1/start"))
 
     def stop(self) -> None:
-        self._call(_Request("POST", "/v1/stop"))
+        self._call(Request("POST", "/v1/stop"))
 
     def retire(self, peer: int) -> None:
-        self._call(_Request("POST", f"/v1/peers/{peer:d}/retire"))
+        self._call(Request("POST", f"/v1/peers/{peer:d}/retire"))
 
     def set_stop_rules(self, rules: StopRules) -> None:
         """Replace all the stop rules."""
-        self._call(_Request("PUT", "/v1/stop-rules", msgspec.json.encode(rules)))
+        self._call(Request("PUT", "/v1/stop-rules", msgspec.json.encode(rules)))
 
     def best(self) -> views.Best:
         return self._read("/v1/best", views.Best)
@@ -115,13 +101,13 @@ class Client:
         return self._read(_candidate_path(id, "", local), views.Entry)
 
     def weights(self, id: str, local: bool = False) -> bytes:
-        return self._call(_Request("GET", _candidate_path(id, "/weights", local)))
+        return self._call(Request("GET", _candidate_path(id, "/weights", local)))
 
     def submit(self, structure: Structure) -> views.Acknowledged:
         """Waits for the evaluation, however long, while the peer shows that it is alive."""
         canonical(structure)  # refuses what JSON would silently change, such as NaN
         body = msgspec.json.encode({"structure": structure})
-        return _decode(self._call(_Request("POST", "/v1/candidates", body, evaluates=True)), views.Acknowledged)
+        return _decode(self._call(Request("POST", "/v1/candidates", body, evaluates=True)), views.Acknowledged)
 
     def status(self) -> views.Status:
         return self._read("/v1/status", views.Status)
@@ -137,7 +123,7 @@ class Client:
 
     def metrics(self) -> str:
         """One peer's metrics, as Prometheus text."""
-        return self._call(_Request("GET", "/metrics")).decode()
+        return self._call(Request("GET", "/metrics")).decode()
 
     def close(self) -> None:
         for link in self._links:
@@ -150,9 +136,9 @@ class Client:
         self.close()
 
     def _read(self, path: str, view: type[T]) -> T:
-        return _decode(self._call(_Request("GET", path)), view)
+        return _decode(self._call(Request("GET", path)), view)
 
-    def _call(self, request: _Request) -> bytes:
+    def _call(self, request: Request) -> bytes:
         deadline = time.monotonic() + self._patience_s
         while True:
             try:
@@ -162,11 +148,11 @@ class Client:
                     raise
             time.sleep(_RETRY_PAUSE_S)
 
-    def _ask_each(self, request: _Request) -> bytes:
+    def _ask_each(self, request: Request) -> bytes:
         failures: list[tuple[str, EvoringError]] = []
         first = self._current
         for index in (*range(first, len(self._links)), *range(first)):
-            link: _Link = self._links[index]
+            link: Link = self._links[index]
             try:
                 status, body = link.exchange(request)
             except (Unsure, InvalidInput) as error:
@@ -187,113 +173,6 @@ class Client:
 class _Refusal(msgspec.Struct):
     message: str
     unreachable: tuple[int, ...] = ()
-
-
-class _Endpoint(NamedTuple):
-    host: str
-    port: int
-    tls: bool
-
-    @classmethod
-    def parse(cls, address: str) -> Self:
-        wrong = InvalidInput(f"a peer's address is HOST:PORT, not {address[:80]!r}")
-        try:
-            parts = urlsplit(address if "://" in address else f"//{address}")
-            host, port = parts.hostname, parts.port
-            (host or "").encode("idna")
-        except ValueError:
-            raise wrong from None
-        if not host or not port or " " in host or not host.isprintable() or parts.scheme not in ("", "http", "https"):
-            raise wrong
-        # A name is never trusted to mean loopback, and a peer that listens everywhere is reached there.
-        host = {"localhost": "127.0.0.1", "0.0.0.0": "127.0.0.1", "::": "::1"}.get(host, host)
-        if parts.scheme == "http" and not is_loopback(host):
-            raise InvalidInput(f"{address} would send the token in clear text; leave out http://")
-        return cls(host, port, parts.scheme == "https" or not is_loopback(host))
-
-    @property
-    def address(self) -> str:
-        return f"[{self.host}]:{self.port}" if ":" in self.host else f"{self.host}:{self.port}"
-
-    @property
-    def url(self) -> str:
-        return f"{'https' if self.tls else 'http'}://{self.address}"
-
-
-class _Link:
-    """The connections to one peer."""
-
-    def __init__(self, run: Run, endpoint: _Endpoint, timeout_s: float) -> None:
-        self.endpoint = endpoint
-        self._run = run
-        self._timeout_s = timeout_s
-        self._headers = {"Authorization": f"Bearer {run.api_token}".encode(), "Content-Type": b"application/json"}
-        self._idle: deque[http.client.HTTPConnection] = deque()
-
-    def exchange(self, request: _Request) -> tuple[int, bytes]:
-        """Raises Unsure if the peer fails, and InvalidInput if it is not of this run."""
-        try:
-            try:
-                status, body = self._send(self._idle.pop(), request)
-            except (IndexError, ConnectionError, ssl.SSLEOFError):  # none was idle, or the peer had closed it
-                status, body = self._send(self._connect(), request)
-        except ssl.SSLCertVerificationError:
-            raise InvalidInput("its certificate is not of this run, so the token was not sent") from None
-        except TimeoutError:
-            raise Unsure("no answer in time") from None
-        except OSError as error:
-            raise Unsure(error.strerror or str(error)) from None
-        except http.client.HTTPException:
-            raise Unsure("its answer was cut short or is not HTTP") from None
-        if status == 401:
-            raise InvalidInput("it refuses this api_token; is it a peer of another run?")
-        return status, body
-
-    def close(self) -> None:
-        while self._idle:
-            self._idle.pop().close()
-
-    def _connect(self) -> http.client.HTTPConnection:
-        host, port, tls = self.endpoint
-        trust = _trust(self._run.certificate) if tls else None
-        sock = socket.create_connection((host, port), min(self._timeout_s, _CONNECT_TIMEOUT_S))
-        sock.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
-        sock.settimeout(self._timeout_s)
-        connection = http.client.HTTPConnection(host, port)
-        connection.auto_open = 0  # it would open the new one without TLS
-        connection.sock = trust.wrap_socket(sock, server_hostname=PEER_NAME) if trust else sock
-        return connection
-
-    def _send(self, connection: http.client.HTTPConnection, request: _Request) -> tuple[int, bytes]:
-        try:
-            connection.request(request.method, request.path, request.body, self._headers)
-            if request.evaluates:
-                self._wait_while_alive(connection.sock)
-            response = connection.getresponse()
-            body = response.read()
-        except BaseException:
-            connection.close()
-            raise
-        if not response.will_close:
-            self._idle.append(connection)
-        return response.status, body
-
-    def _wait_while_alive(self, sock: socket.socket) -> None:
-        """An evaluation may take minutes. Asking on the side tells that from a frozen peer."""
-        answer = select.poll()
-        answer.register(sock, select.POLLIN)
-        while not answer.poll(self._timeout_s * 1000):
-            self.exchange(_Request("GET", "/v1/peer"))
-
-
-@functools.lru_cache(8)
-def _trust(certificate: str) -> ssl.SSLContext:
-    context = ssl.SSLContext(ssl.PROTOCOL_TLS_CLIENT)  # trusts the run's authority and no other
-    try:
-        context.load_verify_locations(cadata=certificate)
-    except (ssl.SSLError, ValueError, TypeError):
-        raise InvalidInput("the run file has no usable `certificate`, which a peer beyond loopback needs") from None
-    return context
 
 
 def _candidate_path(id: str, part: str, local: bool) -> str:

@@ -1,0 +1,130 @@
+"""A client's connections to one peer: where it is, whether that needs TLS, and one exchange at a time on each."""
+
+import functools
+import http.client
+import select
+import socket
+import ssl
+from collections import deque
+from typing import NamedTuple, Self
+from urllib.parse import urlsplit
+
+from evoring.model.errors import InvalidInput, Unsure
+from evoring.model.search import Run
+from evoring.web.access import PEER_NAME, is_loopback
+
+_CONNECT_TIMEOUT_S = 3.0
+
+
+class Request(NamedTuple):
+    method: str
+    path: str
+    body: bytes | None = None
+    evaluates: bool = False
+
+
+class Endpoint(NamedTuple):
+    host: str
+    port: int
+    tls: bool
+
+    @classmethod
+    def parse(cls, address: str) -> Self:
+        wrong = InvalidInput(f"a peer's address is HOST:PORT, not {address[:80]!r}")
+        try:
+            parts = urlsplit(address if "://" in address else f"//{address}")
+            host, port = parts.hostname, parts.port
+            (host or "").encode("idna")
+        except ValueError:
+            raise wrong from None
+        if not host or not port or " " in host or not host.isprintable() or parts.scheme not in ("", "http", "https"):
+            raise wrong
+        # A name is never trusted to mean loopback, and a peer that listens everywhere is reached there.
+        host = {"localhost": "127.0.0.1", "0.0.0.0": "127.0.0.1", "::": "::1"}.get(host, host)
+        if parts.scheme == "http" and not is_loopback(host):
+            raise InvalidInput(f"{address} would send the token in clear text; leave out http://")
+        return cls(host, port, parts.scheme == "https" or not is_loopback(host))
+
+    @property
+    def address(self) -> str:
+        return f"[{self.host}]:{self.port}" if ":" in self.host else f"{self.host}:{self.port}"
+
+    @property
+    def url(self) -> str:
+        return f"{'https' if self.tls else 'http'}://{self.address}"
+
+
+class Link:
+    """The connections to one peer."""
+
+    def __init__(self, run: Run, endpoint: Endpoint, timeout_s: float) -> None:
+        self.endpoint = endpoint
+        self._run = run
+        self._timeout_s = timeout_s
+        self._headers = {"Authorization": f"Bearer {run.api_token}".encode(), "Content-Type": b"application/json"}
+        self._idle: deque[http.client.HTTPConnection] = deque()
+
+    def exchange(self, request: Request) -> tuple[int, bytes]:
+        """Raises Unsure if the peer fails, and InvalidInput if it is not of this run."""
+        try:
+            try:
+                status, body = self._send(self._idle.pop(), request)
+            except (IndexError, ConnectionError, ssl.SSLEOFError):  # none was idle, or the peer had closed it
+                status, body = self._send(self._connect(), request)
+        except ssl.SSLCertVerificationError:
+            raise InvalidInput("its certificate is not of this run, so the token was not sent") from None
+        except TimeoutError:
+            raise Unsure("no answer in time") from None
+        except OSError as error:
+            raise Unsure(error.strerror or str(error)) from None
+        except http.client.HTTPException:
+            raise Unsure("its answer was cut short or is not HTTP") from None
+        if status == 401:
+            raise InvalidInput("it refuses this api_token; is it a peer of another run?")
+        return status, body
+
+    def close(self) -> None:
+        while self._idle:
+            self._idle.pop().close()
+
+    def _connect(self) -> http.client.HTTPConnection:
+        host, port, tls = self.endpoint
+        trust = _trust(self._run.certificate) if tls else None
+        sock = socket.create_connection((host, port), min(self._timeout_s, _CONNECT_TIMEOUT_S))
+        sock.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
+        sock.settimeout(self._timeout_s)
+        connection = http.client.HTTPConnection(host, port)
+        connection.auto_open = 0  # it would open the new one without TLS
+        connection.sock = trust.wrap_socket(sock, server_hostname=PEER_NAME) if trust else sock
+        return connection
+
+    def _send(self, connection: http.client.HTTPConnection, request: Request) -> tuple[int, bytes]:
+        try:
+            connection.request(request.method, request.path, request.body, self._headers)
+            if request.evaluates:
+                self._wait_while_alive(connection.sock)
+            response = connection.getresponse()
+            body = response.read()
+        except BaseException:
+            connection.close()
+            raise
+        if not response.will_close:
+            self._idle.append(connection)
+        return response.status, body
+
+    def _wait_while_alive(self, sock: socket.socket) -> None:
+        """An evaluation may take minutes. Asking on the side tells that from a frozen peer."""
+        answer = select.poll()
+        answer.register(sock, select.POLLIN)
+        while not answer.poll(self._timeout_s * 1000):
+            self.exchange(Request("GET", "/v1/peer"))
+
+
+@functools.lru_cache(8)
+def _trust(certificate: str) -> ssl.SSLContext:
+    context = ssl.SSLContext(ssl.PROTOCOL_TLS_CLIENT)  # trusts the run's authority and no other
+    try:
+        context.load_verify_locations(cadata=certificate)
+    except (ssl.SSLError, ValueError, TypeError):
+        raise InvalidInput("the run file has no usable `certificate`, which a peer beyond loopback needs") from None
+    return context
