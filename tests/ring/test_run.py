@@ -58,6 +58,14 @@ def test_the_disks_of_a_finished_ring_answer_as_its_peers_did(tmp_path, launch):
     assert "is running" in evoring("best", *at, code=1).stderr
 
 
+def test_among_equals_the_export_ranks_first_the_one_that_the_ring_calls_best(tmp_path, launch):
+    search, at = write_search(tmp_path, stop="evaluations = 30", problem="options = {sign = 0}"), tmp_path / "ring"
+    printed = launch("run", search, "--peers", 1, dir=at).wait().partition("The best candidate")[2]
+    exported = ask("export", "--dir", at, "--out", tmp_path / "export")["candidates"]
+    assert {each["fitness"] for each in exported} == {0}
+    assert printed.split()[2] == exported[0]["id"]
+
+
 def test_killing_the_whole_ring_and_running_the_same_command_resumes_it(tmp_path, launch):
     command, ring = ("run", write_search(tmp_path), "--peers", 4), tmp_path / "ring"
     first = launch(*command, dir=ring)

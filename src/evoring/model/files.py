@@ -158,7 +158,8 @@ def _likely_cause(path: Path, text: str, verdict: str) -> str:
         return f". The character there is a {unicodedata.name(found, ascii(found)).lower()}; type a plain one"
     if found == "`":
         return ". Delete the ``` lines"
-    return ". Text goes in quotes" if verdict.startswith("Invalid value") and found not in ("", "#") else ""
+    is_word = verdict.startswith("Invalid value") and found not in ("", "#")
+    return ". Text goes in quotes, and true and false are lower case" if is_word else ""
 
 
 def _checked(search: S, path: Path) -> S:

@@ -165,9 +165,10 @@ def _records(database: Path, notes: list[str]) -> Iterator[Record]:
 
 
 def _best(records: dict[bytes, Record], count: int, run: Run) -> dict[bytes, Record]:
-    kept = heapq.nsmallest(count, records.values(), key=lambda each: (-each.fitness * run.problem.sign, each.id))
+    kept = heapq.nlargest(count, records.values(), key=lambda each: (each.fitness * run.problem.sign, each.id))
     return {record.id: record for record in kept}
 
 
 def _ranked(candidates: list[Candidate], run: Run) -> list[Candidate]:
-    return sorted(candidates, key=lambda each: (-each.fitness * run.problem.sign, each.id))
+    """Of equals the higher id comes first, as on the ring."""
+    return sorted(candidates, key=lambda each: (each.fitness * run.problem.sign, each.id), reverse=True)

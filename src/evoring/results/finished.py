@@ -49,10 +49,9 @@ class FinishedRing:
         if not 1 <= k <= limits.TOP_K:
             raise InvalidInput(f"k must be from 1 to {limits.TOP_K}")
         best, sign = self.best(), self._run.problem.sign
+        head = (self._champion.score, best.id)
         collected = from_disks(self._run, self._folders, top=0)
-        below = [
-            each for each in collected.candidates if each.id != best.id and each.fitness * sign <= self._champion.score
-        ]
+        below = [each for each in collected.candidates if each.id != best.id and (each.fitness * sign, each.id) < head]
         ranked = [views.Ranked(best.id, best.fitness), *(views.Ranked(each.id, each.fitness) for each in below)]
         return views.Top(ranked[:k], len(collected.notes))
 
