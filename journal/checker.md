@@ -93,4 +93,17 @@ rare; everything else is a pass or two over the logs.
 
 The independent check removed the code that fetches unreadable candidates from holders, and every run still passed: once a
 report admitted any `unreadable`, all earlier results were excused. Now, with a fresh holder in reach, only results too new to
-have been copied are. The same mutation fails 3 of its 6 seeds, and the real code passes all 6.
+have been copied are. That did not settle it: the checker cannot see *which* candidates were given up, and the independent
+check's own mutation still passed. The scenario `damaged-disk-mended` therefore has a direct test that nothing is given up.
+
+## After a campaign of 10,000
+
+Fourteen seeds failed. Four were the ring's fault (see [bugs](bugs.md)). The checker or the operator was wrong in the others:
+
+| Seeds | What was wrong | Change |
+|---|---|---|
+| 101099, 109389 | A result looked missing from an island because the candidate that had outdone it was itself unreadable | The floor counts the stated number of unreadable candidates as rivals |
+| 100080 | A submit queued before a database rebuild was counted as the new boot's first evaluation | Submitted jobs that end before the new report belong to the old boot |
+| 109395 | A vote logged before a rebuild was taken to stand, by the checker and the operator alike | A rebuild ends the vote |
+| 100777, 102581, 104935, 106748, 106864 | A replacement was called needless by counting a retirement that had been lost with the disks | Not judged if a disk was lost after a retirement |
+| 102481 | Boots on full disks went unrecorded, so the disks rightly counted as old | Not judged if such peers and the absent make a majority |

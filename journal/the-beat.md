@@ -42,5 +42,8 @@ no clocks, but adds up to half a second to each claim and ties the transport to 
   meanwhile, and the head of the list still comes from the register.
 - On 600 real cores, about an eighth of the Python samples were in looking host names up again, and a few percent in
   recounting hosts after each piece of news. Neither shows in a small ring on loopback.
+- With the beat a ring process at 600 peers still ran 125 times a second, as claims arrive milliseconds apart. `SCHED_BATCH`, which
+  stops a waking process from preempting the evaluator, should have merged those. On 32 peers it gave 1.18 ms, between two runs
+  without it at 1.16 and 1.23 ms.
 - Putting reads of the best wholly on the beat would save about 0.1% of a core and put their p99 near 280 ms, against a target
   of 300. They run on half beats.

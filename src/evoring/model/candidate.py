@@ -53,7 +53,10 @@ class Problem(Protocol):
 
 def canonical(structure: Structure) -> bytes:
     """Encode a structure as JSON in which neither key order nor 1 against 1.0 shows."""
-    encoded = msgspec.json.encode(_normal(structure, limits.STRUCTURE_DEPTH), order="sorted")
+    try:
+        encoded = msgspec.json.encode(_normal(structure, limits.STRUCTURE_DEPTH), order="sorted")
+    except ValueError as error:  # a lone surrogate, or an integer of thousands of digits
+        raise InvalidInput(f"the structure cannot be written as JSON: {error}") from None
     if len(encoded) > limits.STRUCTURE_BYTES:
         raise InvalidInput(f"the structure takes {len(encoded)} bytes; the limit is {limits.STRUCTURE_BYTES}")
     return encoded
@@ -75,8 +78,10 @@ def parse_id(text: str) -> bytes:
 
 
 def _normal(value: object, depth_left: int) -> object:
-    if value is None or isinstance(value, str | int):
+    if value is None or isinstance(value, int):
         return value
+    if isinstance(value, str):
+        return value if type(value) is str else "".join(value)  # numpy's strings are a subclass
     if isinstance(value, float):
         if not math.isfinite(value):
             raise InvalidInput(f"a structure is JSON, which has no {value}")
@@ -89,4 +94,5 @@ def _normal(value: object, depth_left: int) -> object:
         if not all(isinstance(key, str) for key in value):
             raise InvalidInput("a structure is JSON, whose keys are strings")
         return {key: _normal(item, depth_left - 1) for key, item in value.items()}
-    raise InvalidInput(f"a structure is JSON, which has no {type(value).__name__}")
+    hint = "; convert it with .tolist()" if hasattr(value, "tolist") else ""
+    raise InvalidInput(f"a structure is JSON, which has no {type(value).__name__}{hint}")

@@ -15,6 +15,7 @@ from evoring.model.search import StopRules
 from evoring.peer import status
 from evoring.peer.archive.shelf import Rank
 from evoring.peer.boot import Boot
+from evoring.peer.evolve.state import OUTBOX_ENTRIES
 from evoring.peer.peer import Peer
 from evoring.peer.ports import Failed
 from evoring.peer.quorum.facts import Start
@@ -160,6 +161,8 @@ class PeerApi:
         if not boot.writer.has_enough_peers():
             raise Unsure(f"fewer than {boot.register.copies} peers can be reached, so nothing can be acknowledged")
         record = boot.state.outbox.get(id)
+        if record is None and len(boot.state.outbox) >= OUTBOX_ENTRIES + limits.SUBMITS_IN_FLIGHT:
+            raise Unsure("this peer's outbox is full of results that are not archived yet")
         if record is None and (found := await boot.lookup.find_nearby(id)):
             record = await boot.lookup.fetch(id, found.holders)
         self._refuse_if_stopping()

@@ -79,6 +79,7 @@ class Boot:
         self.migration = Migration(ctx, self.state, self.bar, self.shelf, self.writer, self.register)
         self.breeder = Breeder(ctx, ports.evaluator, self.state, self.sender, self.migration)
         self.ending = Ending(ctx, self.register, self.ledger, self.state, self.breeder, self.sender)
+        self.breeder.failures.has_ever_worked = lambda: bool(self.register.facts.best or self.state.islands.records)
         self.migration.on_delivered = self.ending.look
         self.token.on_pulse = lambda: ctx.spawn(self.ending.on_pulse())
 
@@ -214,4 +215,5 @@ class Boot:
             disk_fails=ctx.store.trouble is not None,
             outcome=OUTCOMES.index(report.outcome),
             started=self._began[1],
+            evaluations_fail=self.breeder.failures.are_many,
         )

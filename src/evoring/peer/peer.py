@@ -67,7 +67,7 @@ class Peer:
             return
         await boot.wind_down()
         if (twin := boot.detector.twin) is not None:
-            await boot.repair.hand_over()
+            await boot.repair.hand_over(twin.address)
             raise PeerStopped(
                 f"a newer process runs as peer {ctx.me} at {twin.address}; this one has handed over its work and exits"
             )

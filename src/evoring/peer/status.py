@@ -127,6 +127,11 @@ def _obstacles(boot: Boot) -> Iterator[views.Obstacle]:
     full = [row.peer for row in boot.ledger.rows.values() if row.disk_fails and members.is_alive(row.peer)]
     if full:
         yield views.Obstacle("disk", "Some disks are full or failing.", full, "Free space there, or move those ids.")
+    if failing := [
+        row.peer for row in boot.ledger.rows.values() if row.evaluations_fail and members.is_alive(row.peer)
+    ]:
+        remedy = "Mend what `evaluation_failed` names in their event logs; they keep trying."
+        yield views.Obstacle("failing", "On some peers every evaluation fails.", failing, remedy)
     if up < boot.register.copies:
         message = f"Results wait in outboxes until {boot.register.copies} peers can be reached."
         yield views.Obstacle("few_copies", message, down, RESTART)

@@ -8,6 +8,7 @@ from collections import Counter
 from pathlib import Path
 
 import pytest
+from msgspec.structs import replace
 
 from evoring.proving.generate import generate
 from evoring.proving.history import Call, Evaluation, Event, Exit, Fault, Mark
@@ -138,3 +139,10 @@ def test_random_scenario(seed):
 @pytest.mark.parametrize("file", REGRESSIONS, ids=lambda file: file.stem)
 def test_scenario_that_once_failed(file):
     passing(load(file))
+
+
+@pytest.mark.parametrize("seed", [1, 2, 3])
+def test_candidates_on_a_damaged_disk_are_fetched_from_holders(seed):
+    reports = events(passing(replace(load("damaged-disk-mended"), seed=seed)), "restart")
+    assert any(report.fields["outcome"] == "recovered" for report in reports)
+    assert not any(report.fields["unreadable"] for report in reports)

@@ -11,7 +11,7 @@ from evoring.model.record import Record
 from evoring.peer.archive.repair import Repair
 from evoring.peer.archive.shelf import Shelf
 from evoring.peer.context import Context
-from evoring.peer.quorum.poll import Poller, Question
+from evoring.peer.quorum.poll import DIRECT_PEERS, Poller, Question
 from evoring.peer.quorum.register import Register
 from evoring.peer.ring import peerset
 from evoring.peer.ring.placement import segment_of
@@ -81,14 +81,19 @@ class Lookup:
         if found := await self.find_nearby(id):
             return found
         members = self._ctx.members
+        # The poll leaves out peers that are believed down, and that belief may be wrong or out of date.
+        segment = segment_of(id, members.size)
+        absent = (peer for peer in members.order[segment:] + members.order[:segment] if not members.is_alive(peer))
+        among_the_absent = self._ctx.spawn(self._describe(id, list(itertools.islice(absent, DIRECT_PEERS)), tries=2))
         tally = await self._poller.poll(WhoHolds(id), lambda tally: bool(tally.answer.holders))
         if holders := peerset.ids(peerset.unpack(tally.answer.holders)):
             if found := await self._describe(id, holders[:8], tries=8):
                 return found
             raise Unsure(f"the peers that hold {id.hex()} stopped answering")
+        if found := await among_the_absent:
+            return found
         if tally.answered.bit_count() < members.majority:
             raise Unsure(f"only {tally.answered.bit_count()} of {members.size} peers answered; the others may hold it")
-        segment = segment_of(id, members.size)
         usual = [members.order[(segment + step) % members.size] for step in range(self._register.copies)]
         everyone_answered = tally.answered == peerset.everyone(members.size)
         if not everyone_answered and not peerset.of(usual) & peerset.unpack(tally.answer.caught_up):
@@ -125,7 +130,7 @@ class Lookup:
             call.add_done_callback(lambda _: replied.ring())
         ends = now() + ASK_S * tries
         found: dict[int, Summary] = {}
-        while await replied.wait(ends - now()):
+        while calls and await replied.wait(ends - now()):
             found = {peer: reply[0] for peer, call in calls.items() if call.done() and (reply := call.result())}
             if all(call.done() for call in calls.values()):
                 break

@@ -14,11 +14,11 @@ from dataclasses import dataclass
 
 from evoring.model.record import Record
 from evoring.peer.archive.shelf import BUCKETS, Rank, Segment, Shelf, bucket_of
-from evoring.peer.archive.writes import Writer
+from evoring.peer.archive.writes import Keep, Writer
 from evoring.peer.context import Context
 from evoring.peer.quorum.register import Register
 from evoring.peer.ring.placement import with_stand_ins
-from evoring.peer.ring.rpc import Request, transfer_timeout_s
+from evoring.peer.ring.rpc import ANYONE, Request, transfer_timeout_s
 from evoring.peer.waiting import Bell, now
 
 LOOK_EVERY_S = 2.0
@@ -105,10 +105,18 @@ class Repair:
             if await self._bell.wait(self._ctx.beat_in(LOOK_EVERY_S)):
                 await asyncio.sleep(self._ctx.beat_in(0.0))  # changes come in bursts
 
-    async def hand_over(self) -> None:
-        """Before this process leaves for good: see that the others have all that it holds."""
-        pairs = [(index, peer) for index in self._shelf.segments for peer in self._targets(index)]
-        await asyncio.gather(*(self._ctx.spawn(self._supply(*pair)) for pair in pairs if pair[1] != self._ctx.me))
+    async def hand_over(self, twin_address: str) -> None:
+        """Before this process leaves for good, give all that it holds to the one that takes its place.
+
+        Others would supply the twin too, but they may be leaving at the same moment.
+        """
+        ids = [id for _, id in reversed(self._shelf.ranking)]
+        while batch := self._shelf.first_that_fit(ids[:PULL_ENTRIES], PULL_BYTES):
+            del ids[: ids.index(batch[-1]) + 1]
+            keeps = [Keep(record, 0.0) for record in await self._shelf.get(batch)]
+            calls = [self._ctx.rpc.call(ANYONE, keep, PULL_TURN_S / 2, 3, twin_address) for keep in keeps]
+            if keeps and not any(await asyncio.gather(*calls)):
+                return
 
     def _targets(self, index: int) -> list[int]:
         return with_stand_ins(self._ctx.members.holders(index), self._register.copies, self._refusing.get(index, ()))

@@ -8,7 +8,7 @@ lost unseen. After that a former stand-in keeps its copy as a cache for the next
 import asyncio
 import functools
 import itertools
-from collections.abc import Awaitable
+from collections.abc import Awaitable, Container
 
 from evoring.model.record import Record
 from evoring.peer.context import Context
@@ -31,6 +31,7 @@ from evoring.peer.waiting import now
 
 LOOK_EVERY_S = 1.0
 STALE_S = 5.0
+UNFINISHED_S = 600.0
 CACHED_OWNERS = 5
 SYNC_PATIENCE_S = 0.3
 
@@ -52,6 +53,7 @@ class Holder:
         ctx.rpc.serve(GetRecords, self._on_get_records)
 
     async def run(self) -> None:
+        self._ctx.spawn(self._clear_unfinished())
         while True:
             await asyncio.sleep(self._ctx.beat_in(LOOK_EVERY_S))
             for owner, manifests in self._vault.manifests.items():
@@ -59,6 +61,20 @@ class Holder:
                 if owner != self._ctx.me and owner not in self._tending and not is_live_copy:
                     self._tending.add(owner)
                     self._ctx.spawn(self._tend(owner))
+
+    async def _clear_unfinished(self) -> None:
+        while True:
+            suspects = set(self._vault.unfinished())
+            await asyncio.sleep(self._ctx.beat_in(UNFINISHED_S))
+            for owner in self._vault.unfinished():
+                if owner in suspects and owner != self._ctx.me:
+                    await self._discard(owner, ())
+
+    async def _discard(self, owner: int, versions: Container[Life]) -> None:
+        if owner not in self._changing:
+            self._changing.add(owner)
+            await self._vault.discard(owner, versions)
+            self._changing.discard(owner)
 
     async def _tend(self, owner: int) -> None:
         if self._ctx.members.is_alive(owner):
@@ -94,10 +110,8 @@ class Holder:
         spent = [version for version in versions if self._absorbed.get((owner, version)) == boot]
         if not self._is_least_useful_cache(owner):
             spent = [version for version in spent if version != versions[-1]]
-        if spent and owner not in self._changing:
-            self._changing.add(owner)
-            await self._vault.discard(owner, spent)
-            self._changing.discard(owner)
+        if spent:
+            await self._discard(owner, spent)
 
     def _is_least_useful_cache(self, owner: int) -> bool:
         members = self._ctx.members

@@ -20,11 +20,13 @@ from evoring.peer.copies.transfer import GetManifest, Holding, pull_records
 from evoring.peer.copies.vault import Vault
 from evoring.peer.evolve.state import State
 from evoring.peer.ring.detector import Detector
-from evoring.peer.waiting import now, within
+from evoring.peer.waiting import now
 
-PATIENCE_WITH_DISK_S = 3.0
-PATIENCE_WITHOUT_S = 8.0
+PATIENCE_S = 5.0
+PATIENCE_WITH_NOTHING_S = 8.0
+FETCH_PATIENCE_S = 8.0
 ASK_AGAIN_S = 0.3
+ASK_AGAIN_TIMES = 40
 LIKELY_HOLDERS = 10
 MANIFEST_TRIES = 3
 
@@ -53,23 +55,27 @@ class Restart:
         self.evidence.disk_was_damaged = disk_was_damaged
         on_disk = self._ctx.spawn(self._read_disk(own))
         asking_nearby = self._ctx.spawn(self._ask_likely_holders())
-        await within(PATIENCE_WITH_DISK_S if own else PATIENCE_WITHOUT_S, self._survey_until_sure())
+        surveying = self._ctx.spawn(self._survey_until_sure())
+        await asyncio.wait([surveying], timeout=PATIENCE_S)
+        if not own and not self.evidence.copies:
+            await asyncio.wait([surveying], timeout=PATIENCE_WITH_NOTHING_S - PATIENCE_S)
+        surveying.cancel()
         asking_nearby.cancel()
         for snapshot in await on_disk:
             if not any(_is_ahead(copy.stamp, snapshot.manifest.version) for copy in self.evidence.copies):
                 await self._absorb_disk(snapshot, salvaged)
-        deadline = now() + PATIENCE_WITHOUT_S
+        deadline = now() + FETCH_PATIENCE_S
         while not await self._absorb_copies() and now() < deadline:
             await asyncio.sleep(ASK_AGAIN_S)
-            await self._survey(by_myself=now() > deadline - PATIENCE_WITHOUT_S / 2)
+            await self._survey(by_myself=now() > deadline - FETCH_PATIENCE_S / 2)
         for snapshot in await on_disk:
             if not self._state.lineage.includes(snapshot.manifest.version):
                 await self._absorb_disk(snapshot, salvaged)
         self._report()
 
     async def keep_asking(self) -> None:
-        """Until the ring has settled whether anything newer exists."""
-        for attempt in itertools.count():
+        """Until the ring has settled whether anything newer exists. Later still, a holder that returns speaks up."""
+        for attempt in range(ASK_AGAIN_TIMES):
             if self.evidence.is_conclusive():
                 return
             await asyncio.sleep(min(1.0 + attempt, 30.0))
@@ -139,7 +145,7 @@ class Restart:
         for _ in range(MANIFEST_TRIES):  # while a twin lives, the copy moves on during the fetch
             manifests = await self._ctx.rpc.call(holder, GetManifest(me, version.life), 1.0, tries=2)
             if not manifests:
-                return manifests is not None
+                return False  # perhaps a twin has replaced it; the next survey shows by what
             snapshot, wanted = Snapshot(manifests[0], records), manifests[0].refs() - records.keys()
             on_disk = await self._vault.read(me, sorted(wanted - self._vault.lacking(me, wanted))) or []
             records.update((record.ref, record) for record in on_disk)

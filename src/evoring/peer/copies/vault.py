@@ -38,6 +38,10 @@ class Vault:
     def of(self, owner: int) -> list[Manifest]:
         return list(self.manifests.get(owner, {}).values())
 
+    def unfinished(self) -> list[int]:
+        """Owners with candidates but no manifest: a first copy that was cut short."""
+        return [owner for owner in self._refs if owner not in self.manifests]
+
     def lacking(self, owner: int, refs: set[bytes]) -> set[bytes]:
         return refs - self._refs.get(owner, set())
 

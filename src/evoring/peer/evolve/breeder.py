@@ -13,10 +13,11 @@ from evoring.peer.context import Context
 from evoring.peer.copies.manifest import Waiting
 from evoring.peer.copies.sender import Sender
 from evoring.peer.evolve.claims import Claim, Verdict
+from evoring.peer.evolve.failures import Failures
 from evoring.peer.evolve.idset import IdSet
 from evoring.peer.evolve.migration import Migration
 from evoring.peer.evolve.state import Child, State
-from evoring.peer.ports import WITHDRAWN, Bred, Breed, Evaluate, Evaluated, Evaluator, Failed, Job, PeerStopped
+from evoring.peer.ports import WITHDRAWN, Bred, Breed, Evaluate, Evaluated, Evaluator, Failed, Job
 from evoring.peer.ring.placement import segment_of
 from evoring.peer.waiting import now, resolve
 
@@ -28,8 +29,6 @@ CLAIM_S = 0.25
 CLAIM_PATIENCE_S = 5.0
 REPEATS_BEFORE_TRYING_BOTH = 100  # in a row: `breed` has converged, or `random` cannot fill the islands
 REPEATS_BEFORE_GIVING_UP = 2000
-FAILURES_AT_FIRST = 50  # in a row, with no success in this boot
-FAILURES_LATER = 500
 
 
 class Breeder:
@@ -37,6 +36,7 @@ class Breeder:
         self.allowance: Callable[[], float] = lambda: math.inf  # how many more evaluations may be begun
         self.on_progress: Callable[[], None] = lambda: None
         self.exhausted = False
+        self.failures = Failures(ctx, self.feed)
         self._ctx = ctx
         self._evaluator = evaluator
         self._state = state
@@ -50,9 +50,6 @@ class Breeder:
         self._next_island = itertools.cycle(range(state.islands.count))
         self._random_cost_s = self._bred_cost_s = 1.0  # apart, or a cheap fill would queue minutes of stale children
         self._repeats = 0
-        self._failures = 0
-        self._last_failure: Failed | None = None
-        self._has_succeeded = False
         self._paused = False
 
     @property
@@ -81,7 +78,7 @@ class Breeder:
                     self._on_evaluated(output)
             if self._state.evaluations != evaluations:
                 self._sender.changed()
-            self.raise_if_failing(FAILURES_LATER if self._has_succeeded else FAILURES_AT_FIRST)
+            self.failures.stop_if_hopeless()
             self.on_progress()
 
     def submit(self, id: bytes, structure: bytes) -> asyncio.Future[Record | Failed]:
@@ -101,18 +98,11 @@ class Breeder:
         self._paused = True
         self.withdraw()
 
-    def raise_if_failing(self, limit: int) -> None:
-        if self._last_failure is not None and self._failures >= limit:
-            raise PeerStopped(
-                f"the last {self._failures} evaluations all failed, so this peer stops. The last error:\n"
-                f"{self._last_failure.traceback or self._last_failure.error}"
-            )
-
     def feed(self) -> None:
         state = self._state
         while state.inherited:
             self._claim(state.inherited.pop(0))
-        room = min(self._ahead(self._cost_s), 0 if self._paused else self.allowance())
+        room = min(self._ahead(self._cost_s), 0 if self._paused else self.allowance(), self.failures.room)
         while (under_way := len(self._breeding) + len(state.children)) < room:
             island, job = next(self._next_island), state.new_number()
             size = state.islands.size(island)
@@ -139,7 +129,7 @@ class Breeder:
     def _on_bred(self, output: Bred | Evaluated | Failed) -> None:
         island, parents = self._breeding.pop(output.job)
         if isinstance(output, Failed):
-            self._note_failure(None, output)
+            self.failures.note(None, output)
         elif isinstance(output, Bred):
             state, id = self._state, output.id
             if id in state.children or id in state.islands or self._tried.touch(id):
@@ -222,9 +212,9 @@ class Breeder:
             self._random_cost_s = _blend(self._random_cost_s, output.seconds)
         state.count_evaluation(failed=isinstance(output, Failed))
         if isinstance(output, Failed):
-            self._note_failure(id, output)
+            self.failures.note(id, output)
         else:
-            self._failures, self._has_succeeded = 0, True
+            self.failures.in_a_row = 0
             state.islands.add(child.waiting.island, output.record)
             self._migration.consider(output.record)
             self._migration.now_and_then()
@@ -232,12 +222,6 @@ class Breeder:
     def _note_repeat(self) -> None:
         self._repeats += 1
         self.exhausted |= self._repeats > REPEATS_BEFORE_GIVING_UP
-
-    def _note_failure(self, id: bytes | None, failure: Failed) -> None:
-        if failure.error != WITHDRAWN:
-            self._failures += 1
-            self._last_failure = failure
-            self._ctx.log("evaluation_failed", id=id and id.hex(), error=failure.error, traceback=failure.traceback)
 
 
 def _blend(estimate_s: float, sample_s: float) -> float:

@@ -32,6 +32,7 @@ class State:
         self.evaluations = 0
         self._ctx = ctx
         self._lineage = Lineage(Life(ctx.life, 0, 0, 0))
+        self._must_stay: set[bytes] = set()
         self._step = 0
         self._made = 0
         self._next_number = ctx.rng.getrandbits(15) << 16  # an evaluator may outlive a boot, and finish its jobs
@@ -57,8 +58,11 @@ class State:
     def post(self, record: Record, must_stay: bool = False) -> None:
         """A peer that is cut off raises its own bar: a full outbox keeps the best."""
         self.outbox[record.id] = record
-        if len(self.outbox) > OUTBOX_ENTRIES and not must_stay:
-            del self.outbox[min(self.outbox.values(), key=lambda each: each.fitness * self._ctx.sign).id]
+        if must_stay:
+            self._must_stay = {record.id, *self._must_stay.intersection(self.outbox)}
+        elif len(self.outbox) > OUTBOX_ENTRIES:
+            others = (each for each in self.outbox.values() if each.id not in self._must_stay or each is record)
+            del self.outbox[min(others, key=lambda each: each.fitness * self._ctx.sign).id]
 
     def snapshot(self, holders: tuple[int, ...]) -> Snapshot:
         self._step += 1
@@ -94,7 +98,7 @@ class State:
                 self.islands.add(slot // self.islands.population, records[ref])
         for ref in snapshot.manifest.head.outbox:
             if ref in records:
-                self.post(records[ref], must_stay=True)
+                self.post(records[ref])
 
     def take_salvaged(self, manifest: Manifest, results: list[tuple[int, Record]]) -> None:
         """Results that the last life's evaluator finished after its last commit count as that life's."""

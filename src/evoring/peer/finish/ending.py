@@ -115,8 +115,7 @@ class Ending:
     async def _is_ready_to_be_done(self) -> bool:
         if self._is_busy():
             return False
-        if self._register.facts.best is None:
-            self._breeder.raise_if_failing(FAILURES_AT_THE_END)
+        self._breeder.failures.stop_if_hopeless(FAILURES_AT_THE_END)
         if self.done:
             return True
         if not await self._sender.commit():

@@ -37,6 +37,7 @@ class Row(Message, frozen=True, gc=False):
     disk_fails: bool
     outcome: int  # index into OUTCOMES
     started: int  # Unix seconds
+    evaluations_fail: bool = False
 
 
 class Sample(Message, frozen=True):
@@ -75,7 +76,8 @@ class Ledger:
     @property
     def evaluations_per_minute(self) -> float:
         if len(self._recent) < 2 or self._recent[-1][0] <= self._recent[0][0]:
-            return 0.0
+            # Too soon after a start for a rate of its own, so the run's average.
+            return 60 * sum(row.evaluations for row in self.rows.values()) / max(self.elapsed_s, 1.0)
         (began, before), (_, after) = self._recent[0], self._recent[-1]
         return max(0.0, 60 * (after - before) / (self._recent[-1][0] - began))
 

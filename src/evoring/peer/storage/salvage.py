@@ -1,5 +1,6 @@
 """Rescues what can still be read from a damaged database."""
 
+import bisect
 import sqlite3
 from collections.abc import Iterator
 from typing import Any
@@ -7,7 +8,7 @@ from typing import Any
 from evoring.peer.storage import archive, blobs, schema
 from evoring.peer.storage.rows import intact_record
 
-GAP_ROWS = 5000  # unreadable rows in a row, after which a table is given up
+LAST_ROWID = 2**40
 
 
 def salvage(old: sqlite3.Connection, new: sqlite3.Connection) -> None:
@@ -23,15 +24,25 @@ def salvage(old: sqlite3.Connection, new: sqlite3.Connection) -> None:
 
 
 def _readable(old: sqlite3.Connection, columns: str, table: str) -> Iterator[tuple[Any, ...]]:
-    """Row by row, so that a damaged page costs only its own rows."""
-    rowid = failures = 0
-    while failures < GAP_ROWS:
+    """Row by row, so that a damaged page costs only its own rows, however sparse their numbers."""
+
+    def after(rowid: int) -> list[tuple[Any, ...]] | None:
         try:
-            row = old.execute(f"SELECT rowid, {columns} FROM {table} WHERE rowid > ? LIMIT 1", (rowid,)).fetchone()
+            return old.execute(f"SELECT rowid, {columns} FROM {table} WHERE rowid > ? LIMIT 1", (rowid,)).fetchall()
         except (sqlite3.Error, UnicodeDecodeError, OverflowError):
-            rowid, failures = rowid + 1, failures + 1
-            continue
-        if row is None:
+            return None
+
+    rowid = 0
+    while rowid < LAST_ROWID:
+        if (rows := after(rowid)) is None:
+            # Gallop past the damage, then search back for where it ends.
+            stride = 1
+            while stride < LAST_ROWID and after(rowid + stride) is None:
+                stride *= 2
+            beyond = range(rowid + stride // 2 + 1, rowid + stride)
+            rowid = beyond.start + bisect.bisect(beyond, False, key=lambda each: after(each) is not None)
+        elif rows:
+            rowid = max(rows[0][0], rowid + 1)
+            yield rows[0][1:]
+        else:
             return
-        rowid, failures = max(row[0], rowid + 1), 0
-        yield row[1:]

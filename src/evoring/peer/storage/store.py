@@ -1,6 +1,7 @@
 """The disk as the protocols use it: a write that fails is a result, and nothing is acknowledged on it."""
 
 import asyncio
+import contextlib
 import sqlite3
 from collections.abc import Callable
 from typing import TypeVar
@@ -12,6 +13,8 @@ from evoring.peer.waiting import now
 T = TypeVar("T")
 
 RETRY_S = 2.0
+READ_TRIES = 5
+READ_RETRY_S = 0.5
 
 
 class Store:
@@ -30,12 +33,12 @@ class Store:
 
     async def open(self) -> None:
         """On a disk that is empty and full this fails, and is tried again with each write."""
-        self._has_tables = bool(await self._outcome(self._disk.read(schema.is_current)))
+        self._has_tables = bool(await self._read(schema.is_current))
         if not self._has_tables:
             await self.write(lambda connection: True)
 
     async def read(self, work: Callable[[sqlite3.Connection], T]) -> T | None:
-        return await self._outcome(self._disk.read(work)) if self._has_tables else None
+        return await self._read(work) if self._has_tables else None
 
     async def write(self, work: Callable[[sqlite3.Connection], T], patience_s: float = 0.0) -> T | None:
         """What `work` gave, which must not be None, once that is synced. None if nothing was written."""
@@ -60,10 +63,20 @@ class Store:
 
         return bool(await self.write(work, patience_s))
 
-    async def _outcome(self, future: asyncio.Future[T]) -> T | None:
+    async def _read(self, work: Callable[[sqlite3.Connection], T]) -> T | None:
+        """A failed read looks like an empty disk to the caller, so a passing fault is waited out."""
+        for _ in range(READ_TRIES - 1):
+            with contextlib.suppress(DiskError):
+                return await self._outcome(self._disk.read(work), passing=())
+            await asyncio.sleep(READ_RETRY_S)
+        return await self._outcome(self._disk.read(work))
+
+    async def _outcome(
+        self, future: asyncio.Future[T], passing: tuple[type[DiskError], ...] = (DiskError,)
+    ) -> T | None:
         try:
             return await future
-        except DiskError as error:
+        except passing as error:
             if self.trouble is None:
                 self._log("disk_error", error=str(error))
             self.trouble, self._failed_at = str(error), now()

@@ -6,6 +6,7 @@ from collections.abc import Iterator
 from itertools import pairwise
 from math import inf
 
+from evoring.peer.archive.shelf import LEAST_CHARGE_BYTES
 from evoring.proving.check.archive import acknowledgements
 from evoring.proving.check.best import blank_spans
 from evoring.proving.check.facts import Facts
@@ -169,7 +170,7 @@ def unarchived(facts: Facts, made: list[Evaluation]) -> Iterator[Breach]:
 def _short_of_room(facts: Facts, listing: Listing) -> bool:
     """Once the fullest peer has used half of its budget the bar rightly tightens, until only a record clears it."""
     fullest = max(Counter(facts.segment(id) for id, _ in listing.candidates).values(), default=0)
-    used_bytes = fullest * facts.setup.copies * (facts.setup.weights_bytes + ENTRY_BYTES)
+    used_bytes = fullest * facts.setup.copies * max(facts.setup.weights_bytes + ENTRY_BYTES, LEAST_CHARGE_BYTES)
     return used_bytes >= facts.setup.archive_disk_mb * 1e6 / 2
 
 

@@ -101,6 +101,9 @@ def _split_at_rebuilds(process: Process) -> Iterator[Process]:
     for rebuilt in process.events.get("disk_rebuilt", []):
         time, launch = rebuilt.time, process.launch
         if process.first("restart") > time:
+            # It had no state to lose yet, but its vote is gone.
+            if later := [event for event in process.events.pop("voting", ()) if event.time > time]:
+                process.events["voting"] = later
             continue
         before = Process(launch, Exit(time, launch.peer, launch.pid, "exited"))
         after = Process(replace(launch, time=time, disk="damaged"), process.exit)
@@ -109,7 +112,9 @@ def _split_at_rebuilds(process: Process) -> Iterator[Process]:
         # The evaluator lives on. The job that it had in hand is the old life's, however late a stall makes it seem.
         in_hand = next((each for each in process.evaluations if time < each.end < after.first("restart")), None)
         for evaluation in process.evaluations:
-            (before if evaluation.begin <= time or evaluation is in_hand else after).evaluations.append(evaluation)
+            was_submitted = evaluation.kind == "submitted" and evaluation.end < after.first("restart")
+            is_old = evaluation.begin <= time or evaluation is in_hand or was_submitted
+            (before if is_old else after).evaluations.append(evaluation)
         before.usage = [sample for sample in process.usage if sample.time <= time]  # some counters start again
         yield before
         process = after

@@ -52,6 +52,15 @@ def _needless_replacement(facts: Facts) -> Iterator[Breach]:
     before = time - facts.skew_s - 0.001
     up = [process for process in facts.machines.processes if process.begin <= before < process.end]
     had_time = all(process.first("boot") <= before - CATCH_UP_S for process in up)
+    # Lost disks may take a retirement with them, and a boot that a full disk could not record makes the disk look old.
+    first_retired = min(facts.retired.values(), default=inf)
+    may_forget = any(p.launch.disk != "intact" for p in facts.machines.processes if first_retired < p.begin < before)
+    unrecorded = sum(
+        any(facts.conditions.suffers(p.peer, p.begin, p.begin + CATCH_UP_S, "full_disk") for p in own)
+        for own in facts.machines.of_peer
+    )
+    if may_forget or unrecorded + facts.peers - len(up) >= facts.majority:
+        return
     if had_time and can_vote(facts, before - CATCH_UP_S) and can_vote(facts, before):
         silent = tuple(sorted(process.peer for process in up if process.first("voting") > before))
         yield Breach(time, silent, f"a peer had to be replaced, although peers {list(silent)} could have voted")

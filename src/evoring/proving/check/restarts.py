@@ -191,7 +191,10 @@ def _overstated(facts: Facts, process: Process, call: Call) -> Iterator[Breach]:
         return
     members = {id[: facts.id_digits] for island in call.islands for id, _ in island}
     scores = sorted((fitness * facts.sign for island in call.islands for _, fitness in island), reverse=True)
-    floor = scores[facts.setup.population - 1] if len(scores) >= facts.setup.population else -inf
+    # A candidate that was given up as unreadable may have been one of those that outdid a result.
+    told = (each.events.get("restart", ()) for each in facts.machines.of_peer[process.peer])
+    rivals = facts.setup.population - sum(max((r.fields.get("unreadable", 0) for r in own), default=0) for own in told)
+    floor = inf if rivals < 1 else scores[rivals - 1] if len(scores) >= rivals else -inf
     for earlier in facts.machines.of_peer[process.peer]:
         for each in earlier.evaluations[: 0 if earlier is process else held(reports[-1], earlier) or 0]:
             entered = each.fitness is not None and each.kind in ("new", "fill") and each.fitness * facts.sign > floor
