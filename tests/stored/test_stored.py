@@ -1,0 +1,53 @@
+"""A data folder that an earlier release wrote opens whole. If this fails, mend the code and leave the folder alone."""
+
+import json
+import shutil
+import sqlite3
+from contextlib import closing
+from pathlib import Path
+
+import pytest
+
+from evoring.host.folder import DATABASE
+from evoring.model.record import Record
+from evoring.peer.archive import champion
+from evoring.peer.copies.manifest import Head
+from evoring.peer.evolve import claims
+from evoring.peer.finish import ledger
+from evoring.peer.quorum import register
+from evoring.peer.ring import news
+from evoring.peer.ring.members import Presence
+from evoring.peer.storage import meta
+from tests.ring.harness import events, until
+from tests.stored.write import answers, serving
+
+META_TYPES = {
+    champion.KEY: Record,
+    claims.KEY: dict[int, bytes],
+    ledger.KEY: ledger.Sheet,
+    register.KEY: register.Saved,
+    news.KEY: list[Presence],
+    "head": Head,
+    "slots": bytes,
+}
+
+
+@pytest.fixture(params=["format-1"])
+def folder(request, tmp_path):
+    return shutil.copytree(Path(__file__).parent / request.param, tmp_path / "copy")
+
+
+def test_a_peer_resumes_with_everything_that_was_stored(folder):
+    with serving(folder, evaluations=0) as client:
+        report = until(lambda: client.this_peer().restart, "the restart report")
+        assert (report.outcome, report.source, report.unreadable) == ("resumed", "disk", 0)
+        assert answers(client) == json.loads((folder / "answers.json").read_bytes())
+    assert events(folder / "events.jsonl", "disk_error") == []
+
+
+def test_every_named_value_still_decodes(folder):
+    """A peer takes a value that it cannot verify for an absent one, and would not complain."""
+    with closing(sqlite3.connect(folder / "data" / DATABASE)) as connection:
+        kinds = {key: key.partition("/")[0] for key in meta.keys(connection, "")}
+        assert set(kinds.values()) == META_TYPES.keys()
+        assert [key for key, kind in kinds.items() if not meta.get(connection, key, META_TYPES[kind])] == []
