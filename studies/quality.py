@@ -91,7 +91,7 @@ def print_table(outcomes: dict[Arm, list[Outcome]], evaluations: int) -> None:
         for arm, runs in outcomes.items():
             pairs = zip(runs, outcomes["isolated"], strict=True)
             shares = [run.evaluations_to(alone.steps[-1].fitness) / evaluations for run, alone in pairs]
-            print(f"{arm}: {' '.join(f'{share:.2f}' for share in shares)}; median {statistics.median(shares):.2f}")
+            print(f"{arm}: {' '.join(f'{share:.3f}' for share in shares)}; median {statistics.median(shares):.3f}")
 
 
 def main(
