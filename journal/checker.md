@@ -105,5 +105,5 @@ Fourteen seeds failed. Four were the ring's fault (see [bugs](bugs.md)). The che
 | 101099, 109389 | A result looked missing from an island because the candidate that had outdone it was itself unreadable | The floor counts the stated number of unreadable candidates as rivals |
 | 100080 | A submit queued before a database rebuild was counted as the new boot's first evaluation | Submitted jobs that end before the new report belong to the old boot |
 | 109395 | A vote logged before a rebuild was taken to stand, by the checker and the operator alike | A rebuild ends the vote |
-| 100777, 102581, 104935, 106748, 106864 | A replacement was called needless by counting a retirement that had been lost with the disks | Not judged if a disk was lost after a retirement |
+| 100777, 102581, 104935, 106748, 106864 | A replacement was called needless by counting a retirement that had been lost with the disks | Not judged if the disks lost after a retirement and the absent make a majority |
 | 102481 | Boots on full disks went unrecorded, so the disks rightly counted as old | Not judged if such peers and the absent make a majority |

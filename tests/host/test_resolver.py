@@ -30,22 +30,22 @@ class World:
         """Send once a second, and get replies from the process `heard` at the first address."""
         for _ in range(int(seconds)):
             self.now += 1
-            self.resolver.known("node7:7000")
+            self.resolver.known("host7:7000")
             await asyncio.sleep(0)
             if heard:
                 self.resolver.heard("192.0.2.1", heard)
-        return self.resolver.known("node7:7000")[0]
+        return self.resolver.known("host7:7000")[0]
 
 
 @on_uvloop
 async def test_all_ports_of_a_host_share_one_lookup():
     world, reached = World(), []
     for port in range(7000, 7100):
-        assert world.resolver.known(f"node7:{port}") is None
-        world.resolver.when_known(f"node7:{port}", reached.append)
+        assert world.resolver.known(f"host7:{port}") is None
+        world.resolver.when_known(f"host7:{port}", reached.append)
     await asyncio.sleep(0)
     assert reached == [("192.0.2.1", port) for port in range(7000, 7100)]
-    assert (world.resolver.known("node7:9"), world.lookups) == (("192.0.2.1", 9), 1)
+    assert (world.resolver.known("host7:9"), world.lookups) == (("192.0.2.1", 9), 1)
 
 
 @pytest.mark.parametrize(("heard", "lookups"), [(None, 120), (b"steady", 8)])

@@ -9,7 +9,7 @@ from collections.abc import Callable, Iterator
 
 EVERY_S = 10.0
 SPIN_CPU_S = 120.0
-_M_ARENA_MAX = -8
+_M_TRIM_THRESHOLD, _M_MMAP_THRESHOLD, _M_ARENA_MAX = -1, -3, -8
 
 
 @contextlib.contextmanager
@@ -38,6 +38,9 @@ def compact_heap() -> contextlib.AbstractContextManager[None]:
     if not hasattr(libc, "malloc_trim"):  # not glibc
         return contextlib.nullcontext()
     libc.mallopt(_M_ARENA_MAX, 1)
+    # A TLS connection has a buffer of 256 KiB that it hardly uses. Mapped by itself, the unused part takes no memory.
+    libc.mallopt(_M_MMAP_THRESHOLD, 256 * 1024)
+    libc.mallopt(_M_TRIM_THRESHOLD, 4 * 1024 * 1024)
     return _repeating(lambda: libc.malloc_trim(0))
 
 

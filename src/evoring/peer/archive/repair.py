@@ -25,6 +25,7 @@ LOOK_EVERY_S = 2.0
 RETRY_S = 0.5
 NEW_ENTRIES_S = 10.0
 AUDIT_S = 300.0
+RING_START_S = 15.0
 PULL_BYTES = 800_000
 PULL_ENTRIES = 32
 PULL_TURN_S = 4.0
@@ -72,6 +73,7 @@ class Repair:
         self._offering: set[tuple[int, int]] = set()
         self._refusing: dict[int, set[int]] = {}  # by segment: peers whose disks are full, or too slow to answer
         self._behind: dict[int, bool] = {}
+        self._ring_due = now() + RING_START_S
         self._offers_due = now() + 2 * LOOK_EVERY_S
         self._bell = Bell()
         ctx.members.listeners.append(lambda peer: self._bell.ring())
@@ -128,9 +130,15 @@ class Repair:
     def _is_due(self, index: int, peer: int) -> bool:
         confirmed = self._confirmation(index, peer)
         if confirmed is None:
-            return True
+            return not self._is_premature(index, peer)
         changed = confirmed.digests != self._shelf.segments[index].digests
         return now() - confirmed.time >= (NEW_ENTRIES_S if changed else AUDIT_S)
+
+    def _is_premature(self, index: int, peer: int) -> bool:
+        """When a whole ring starts, the first peers up would copy their archives to each other for nothing."""
+        members = self._ctx.members
+        is_stand_in = (members.positions[peer] - index) % members.size >= self._register.copies
+        return is_stand_in and now() < self._ring_due and len(members.alive()) < 0.75 * members.size
 
     async def _keep_supplied(self, index: int, peer: int) -> None:
         is_new_holder = self._confirmation(index, peer) is None

@@ -41,7 +41,7 @@ class Lineage(Message, frozen=True):
         return other.boot <= self.horizon
 
     def absorb(self, other: "Lineage") -> "Lineage":
-        """Keep the current life, and descend from `other` too."""
+        """Keep the current life, and descend from `other` too, whose current life must not lie beyond the horizon."""
         horizon, before = max((self.horizon, self.evaluations_before), (other.horizon, other.evaluations_before))
         by_step = sorted((*self.earlier, *other.earlier, other.current), key=lambda life: life.step)
         latest = {life.life: life for life in by_step if life.life != self.current.life}

@@ -54,7 +54,8 @@ def _needless_replacement(facts: Facts) -> Iterator[Breach]:
     had_time = all(process.first("boot") <= before - CATCH_UP_S for process in up)
     # Lost disks may take a retirement with them, and a boot that a full disk could not record makes the disk look old.
     first_retired = min(facts.retired.values(), default=inf)
-    may_forget = any(p.launch.disk != "intact" for p in facts.machines.processes if first_retired < p.begin < before)
+    lost = {p.peer for p in facts.machines.processes if first_retired < p.begin < before and p.launch.disk != "intact"}
+    may_forget = len(lost) + facts.peers - len(up) >= facts.majority
     unrecorded = sum(
         any(facts.conditions.suffers(p.peer, p.begin, p.begin + CATCH_UP_S, "full_disk") for p in own)
         for own in facts.machines.of_peer
