@@ -96,9 +96,10 @@ report admitted any `unreadable`, all earlier results were excused. Now, with a 
 have been copied are. That did not settle it: the checker cannot see *which* candidates were given up, and the independent
 check's own mutation still passed. The scenario `damaged-disk-mended` therefore has a direct test that nothing is given up.
 
-## After a campaign of 10,000
+## After campaigns of 10,000
 
-Fourteen seeds failed. Four were the ring's fault (see [bugs](bugs.md)). The checker or the operator was wrong in the others:
+Fourteen seeds failed in the first and eight in the next two. Ten were the ring's fault (see [bugs](bugs.md)). The checker or the
+operator was wrong in the others:
 
 | Seeds | What was wrong | Change |
 |---|---|---|
@@ -106,4 +107,6 @@ Fourteen seeds failed. Four were the ring's fault (see [bugs](bugs.md)). The che
 | 100080 | A submit queued before a database rebuild was counted as the new boot's first evaluation | Submitted jobs that end before the new report belong to the old boot |
 | 109395 | A vote logged before a rebuild was taken to stand, by the checker and the operator alike | A rebuild ends the vote |
 | 100777, 102581, 104935, 106748, 106864 | A replacement was called needless by counting a retirement that had been lost with the disks | Not judged if the disks lost after a retirement and the absent make a majority |
+| 203446 | The bar was worked out from the final archive, though entries lost with all their holders had raised it | It counts every acknowledged entry |
+| 204416 | A database that was rebuilt 11 s after the launch, once there was room, counted as kept from the launch | A rebuild is a loss at its own time |
 | 102481 | Boots on full disks went unrecorded, so the disks rightly counted as old | Not judged if such peers and the absent make a majority |

@@ -80,6 +80,7 @@ class Boot:
         self.breeder = Breeder(ctx, ports.evaluator, self.state, self.sender, self.migration)
         self.ending = Ending(ctx, self.register, self.ledger, self.state, self.breeder, self.sender)
         self.breeder.failures.has_ever_worked = lambda: bool(self.register.facts.best or self.state.islands.records)
+        self.ending.before_done = self.migration.send_deferred
         self.migration.on_delivered = self.ending.look
         self.token.on_pulse = lambda: ctx.spawn(self.ending.on_pulse())
 
@@ -96,7 +97,7 @@ class Boot:
         await ctx.store.open()
         await self.detector.load()
         ctx.log("boot", life=ctx.life, boot=ctx.members.mine.boot)
-        for part in (self.register, self.shelf, self.vault, self.ledger):
+        for part in (self.register, self.shelf, self.vault, self.ledger, self.claims):
             await part.load()
         if ctx.store.damaged.is_set():
             return

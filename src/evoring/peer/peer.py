@@ -67,9 +67,12 @@ class Peer:
             return
         await boot.wind_down()
         if (twin := boot.detector.twin) is not None:
+            await boot.register.hand_over(twin.address)
             await boot.repair.hand_over(twin.address)
+            stranded = boot.evolving and not boot.sender.fresh_copies()
             raise PeerStopped(
                 f"a newer process runs as peer {ctx.me} at {twin.address}; this one has handed over its work and exits"
+                + (". No other peer took a copy of its islands, which remain only in its folder" if stranded else "")
             )
 
     async def _rebuild(self) -> None:

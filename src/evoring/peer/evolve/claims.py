@@ -96,7 +96,6 @@ class Claims:
         self._taking_over: set[int] = set()
         self._displaced: dict[int, float] = {}  # served here although a nearer peer is up, and since when
         self._unsent: dict[bytes, Grant] = {}
-        self._loaded = False
         self._bell = Bell()
         ctx.members.listeners.append(self._on_change)
         ctx.rpc.serve(Claim, self._on_claim)
@@ -104,9 +103,10 @@ class Claims:
         ctx.rpc.serve(GetTable, self._on_get_table)
         ctx.rpc.serve(GiveBack, self._on_give_back)
 
-    async def run(self) -> None:
+    async def load(self) -> None:
         self._book(self._home).known.merge(await self._ctx.store.get(KEY, dict[int, bytes]) or {})
-        self._loaded = True
+
+    async def run(self) -> None:
         save_at = now() + SAVE_EVERY_S
         while True:
             self._follow_the_ring()
@@ -118,8 +118,7 @@ class Claims:
 
     async def save(self, patience_s: float = 0.0) -> None:
         """Only so that a restart of the whole ring does not forget what has been tried."""
-        if self._loaded:
-            await self._ctx.store.put(KEY, dict(self._book(self._home).known.buckets), patience_s)
+        await self._ctx.store.put(KEY, dict(self._book(self._home).known.buckets), patience_s)
 
     def settle(self) -> None:
         """Call when the ledger has moved."""

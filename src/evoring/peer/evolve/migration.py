@@ -6,6 +6,7 @@ now and then.
 """
 
 import asyncio
+import heapq
 import math
 from collections.abc import Callable
 
@@ -20,6 +21,7 @@ from evoring.peer.ring.rpc import Request, transfer_timeout_s
 from evoring.peer.waiting import Bell, resolve
 
 DELIVERIES_AT_ONCE = 32
+DEFERRED = 64
 RETRY_S = 0.5
 DRAW_BYTES = 2_000_000
 DRAW_AMONG = 3
@@ -47,16 +49,26 @@ class Migration:
         self._delivering: set[bytes] = set()
         self._receipts: dict[bytes, asyncio.Future[list[int]]] = {}
         self._own_best = -math.inf
+        self._deferred: list[Record] = []
         self._drawing = False
         self._bell = Bell()
         writer.on_migrant = self._take_in
         ctx.rpc.serve(Draw, self._on_draw)
 
     def consider(self, record: Record) -> None:
-        score, best = record.fitness * self._ctx.sign, self._register.facts.best
+        score, best = self._score(record), self._register.facts.best
         if self._bar.admits(score, max(best.score, self._own_best) if best else None):
             self._own_best = max(self._own_best, score)
             self.send(record)
+        elif self._bar.score is None:
+            self._deferred = heapq.nlargest(DEFERRED, [*self._deferred, record], key=self._score)
+
+    def send_deferred(self) -> None:
+        """Results beyond this peer's share get a second look: when there is a bar, or when the run ends without."""
+        deferred, self._deferred, bar = self._deferred, [], self._bar.score
+        for record in deferred:
+            if bar is None or self._score(record) > bar:
+                self.send(record)
 
     def send(self, record: Record, must_stay: bool = False) -> None:
         self._state.post(record, must_stay)
@@ -85,9 +97,11 @@ class Migration:
 
     async def run(self) -> None:
         while True:
+            if self._bar.score is not None:
+                self.send_deferred()
             if self._state.outbox and self._writer.has_enough_peers():
                 unsent = [record for id, record in self._state.outbox.items() if id not in self._delivering]
-                unsent.sort(key=lambda record: (record.id not in self._receipts, -record.fitness * self._ctx.sign))
+                unsent.sort(key=lambda record: (record.id not in self._receipts, -self._score(record)))
                 for record in unsent[: DELIVERIES_AT_ONCE - len(self._delivering)]:
                     self._delivering.add(record.id)
                     self._ctx.spawn(self._deliver(record))
@@ -106,6 +120,9 @@ class Migration:
             await asyncio.sleep(RETRY_S)
         self._delivering.discard(record.id)
         self._bell.ring()
+
+    def _score(self, record: Record) -> float:
+        return record.fitness * self._ctx.sign
 
     def _take_in(self, record: Record) -> None:
         if self.takes_migrants:

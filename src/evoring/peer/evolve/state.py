@@ -103,7 +103,17 @@ class State:
     def take_salvaged(self, manifest: Manifest, results: list[tuple[int, Record]]) -> None:
         """Results that the last life's evaluator finished after its last commit count as that life's."""
         waiting = {(child.number, child.id) for child in manifest.head.waiting if child.id in self.children}
-        fresh = {record.id: record for job, record in results if (job, record.id) in waiting}
+        newest_job = max((child.number for child in manifest.head.waiting), default=0)
+        fresh: dict[bytes, Record] = {}
+        # Only an unbroken run from the commit onwards, so that a life's count always means its first so many.
+        reaches_commit = manifest.version.evaluations == 0
+        for job, record in results:
+            if (job, record.id) in waiting and reaches_commit:
+                fresh[record.id] = record
+            elif fresh or (job, record.id) in waiting or job > newest_job:
+                break
+            else:
+                reaches_commit = True
         for id, record in fresh.items():
             self.islands.add(self.children.pop(id).waiting.island, record)
             self.salvaged.append(record)

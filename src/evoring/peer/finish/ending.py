@@ -7,6 +7,7 @@ retired, the token's holder holds a fresh ballot, and declares only if it carrie
 
 import asyncio
 import math
+from collections.abc import Callable
 
 from evoring.model.search import StopRules
 from evoring.peer.context import Context
@@ -29,6 +30,7 @@ class Ending:
     def __init__(
         self, ctx: Context, register: Register, ledger: Ledger, state: State, breeder: Breeder, sender: Sender
     ) -> None:
+        self.before_done: Callable[[], None] = lambda: None
         self._ctx = ctx
         self._register = register
         self._ledger = ledger
@@ -113,6 +115,7 @@ class Ending:
         finished.set()
 
     async def _is_ready_to_be_done(self) -> bool:
+        self.before_done()
         if self._is_busy():
             return False
         self._breeder.failures.stop_if_hopeless(FAILURES_AT_THE_END)

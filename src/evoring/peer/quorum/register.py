@@ -25,7 +25,7 @@ from evoring.peer.quorum.poll import Poller, Question, Tally
 from evoring.peer.ring import peerset
 from evoring.peer.ring.members import NEWS_ROWS, Presence
 from evoring.peer.ring.news import NewsDesk
-from evoring.peer.ring.rpc import Message
+from evoring.peer.ring.rpc import ANYONE, Message
 from evoring.peer.waiting import now
 
 KEY = "facts"
@@ -162,6 +162,10 @@ class Register:
         members.merge(tally.answer.news)
         self.learn(tally.answer.facts or self.facts)
         return tally
+
+    async def hand_over(self, twin_address: str) -> None:
+        """The twin may have nobody else to learn the facts from."""
+        await self._ctx.rpc.call(ANYONE, Ballot(0, [], self.facts, False), 0.5, 4, twin_address)
 
     def carries(self, tally: Tally[Votes]) -> bool:
         return peerset.unpack(tally.answer.voted).bit_count() >= self._ctx.members.majority

@@ -1,7 +1,6 @@
 """The disk as the protocols use it: a write that fails is a result, and nothing is acknowledged on it."""
 
 import asyncio
-import contextlib
 import sqlite3
 from collections.abc import Callable
 from typing import TypeVar
@@ -25,6 +24,7 @@ class Store:
         self._log = log
         self._has_tables = False
         self._failed_at = 0.0
+        self._failures = 0
 
     @property
     def has_just_failed(self) -> bool:
@@ -66,17 +66,18 @@ class Store:
     async def _read(self, work: Callable[[sqlite3.Connection], T]) -> T | None:
         """A failed read looks like an empty disk to the caller, so a passing fault is waited out."""
         for _ in range(READ_TRIES - 1):
-            with contextlib.suppress(DiskError):
-                return await self._outcome(self._disk.read(work), passing=())
+            failures = self._failures
+            result = await self._outcome(self._disk.read(work))
+            if result is not None or failures == self._failures:
+                return result
             await asyncio.sleep(READ_RETRY_S)
         return await self._outcome(self._disk.read(work))
 
-    async def _outcome(
-        self, future: asyncio.Future[T], passing: tuple[type[DiskError], ...] = (DiskError,)
-    ) -> T | None:
+    async def _outcome(self, future: asyncio.Future[T]) -> T | None:
         try:
             return await future
-        except passing as error:
+        except DiskError as error:
+            self._failures += 1
             if self.trouble is None:
                 self._log("disk_error", error=str(error))
             self.trouble, self._failed_at = str(error), now()

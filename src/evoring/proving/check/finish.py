@@ -152,10 +152,12 @@ def unarchived(facts: Facts, made: list[Evaluation]) -> Iterator[Breach]:
     if finished_at(facts) == inf or not facts.history.all(Listing):
         return
     listing = facts.history.all(Listing)[0]
-    scores = sorted((fitness * facts.sign for _, fitness in listing.candidates), reverse=True)
+    # Entries that were lost with all their holders had raised the bar all the same.
+    admitted = {id: of_id[0].fitness for id, of_id in acknowledgements(facts).items()} | dict(listing.candidates)
+    scores = sorted((fitness * facts.sign for fitness in admitted.values()), reverse=True)
     rank = 1 if _short_of_room(facts, listing) else max(1, facts.setup.archive_size // 4)
     bar = scores[rank - 1] if len(scores) >= rank else -inf
-    present = {id[: facts.id_digits] for id in (*acknowledgements(facts), *dict(listing.candidates))}
+    present = {id[: facts.id_digits] for id in admitted}
     for each in made:
         if each.fitness is None or each.fitness * facts.sign <= bar or each.id in present or each.kind == "submitted":
             continue

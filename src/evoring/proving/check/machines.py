@@ -87,6 +87,8 @@ class Machines:
         """Whether the peer's disk at time `at` surely holds what it synced at some moment from `first` to `last`."""
         for process in reversed(self.of_peer[peer]):
             launch = process.launch
+            if any(first < rebuilt.time <= at for rebuilt in process.events.get("disk_rebuilt", ())):
+                return False  # a rebuild that had to wait for room can come long after the launch
             if not first < launch.time <= at or launch.disk == "intact":
                 continue
             if launch.disk != "old" or launch.copied_at is None or launch.copied_at < last:
