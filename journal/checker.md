@@ -106,7 +106,12 @@ operator was wrong in the others:
 | 101099, 109389 | A result looked missing from an island because the candidate that had outdone it was itself unreadable | The floor counts the stated number of unreadable candidates as rivals |
 | 100080 | A submit queued before a database rebuild was counted as the new boot's first evaluation | Submitted jobs that end before the new report belong to the old boot |
 | 109395 | A vote logged before a rebuild was taken to stand, by the checker and the operator alike | A rebuild ends the vote |
-| 100777, 102581, 104935, 106748, 106864 | A replacement was called needless by counting a retirement that had been lost with the disks | Not judged if the disks lost after a retirement and the absent make a majority |
+| 100777, 102581, 104935, 106748 | A replacement was called needless by counting a retirement that had been lost with the disks | Not judged if the disks lost after a retirement and the absent make a majority |
 | 203446 | The bar was worked out from the final archive, though entries lost with all their holders had raised it | It counts every acknowledged entry |
 | 204416 | A database that was rebuilt 11 s after the launch, once there was room, counted as kept from the launch | A rebuild is a loss at its own time |
-| 102481 | Boots on full disks went unrecorded, so the disks rightly counted as old | Not judged if such peers and the absent make a majority |
+| 102481, 106864 | Boots on full disks went unrecorded, so the disks rightly counted as old | Not judged if such peers and the absent make a majority |
+
+A second independent review then found three of these changes too wide. The worst: since a rebuild counted as a loss, a peer that
+rebuilt and emptied its database at *every* start passed with 171 of 212 entries gone. A rebuild without recorded damage is now a
+breach, and a planted bug. The full-disk excuse now lapses once the peer has voted. The count of rivals still sums unreadable
+candidates over all of a peer's lives, which loosened 7 of 767 comparisons in that review; that stands.

@@ -35,11 +35,7 @@ def watch(scenario, look=None, every_s=1.0, problem=None):
         patch.setattr(world, "Machine", make_machine)
         run = simulate(scenario, problem)
     assert not run.errors, run.errors[0]
-    breaches = [breach.message for verdict in run.report.verdicts for breach in verdict.breaches]
-    if scenario.search.archive.disk_mb < 1:  # the checker does not know that a used-up budget admits only records
-        assert [message for message in breaches if "would rank in the top" not in message] == []
-    else:
-        assert run.passed, run.failure
+    assert run.passed, run.failure
     return run
 
 

@@ -16,6 +16,7 @@ from evoring.peer.copies.restart import Restart
 from evoring.peer.evolve.state import State
 from evoring.peer.finish.ending import Ending
 from evoring.peer.finish.token import TokenRing
+from evoring.peer.peer import Peer
 from evoring.peer.quorum import catchup
 from evoring.peer.quorum.decisions import Decisions
 from evoring.peer.quorum.facts import Facts
@@ -207,6 +208,17 @@ def rounding_the_fitness(patch):
 @bug("progress", "empty-disk", "3 copies are due")
 def never_repairing(patch):
     patch(Repair, "run", lambda repair: asyncio.sleep(0))
+
+
+@bug("progress", "empty-disk", "nothing had damaged")
+def rebuilding_a_sound_database(patch):
+    run = Peer.run
+
+    async def rebuild_first(peer):
+        await peer._rebuild()
+        await run(peer)
+
+    patch(Peer, "run", rebuild_first)
 
 
 @bug("progress", "one-gone", "could have voted")

@@ -90,8 +90,4 @@ class Surveyor:
         me, owners = self._ctx.me, peerset.unpack(question.owners)
         held = [owner for owner in self._vault.manifests if peerset.has(owners, owner) and owner != me]
         copies = [Copy(owner, me, manifest.head.stamp) for owner in held for manifest in self._vault.of(owner)]
-        # When hundreds ask at once, each is vouched for by its holders and a few others, to keep answers small.
-        known = peerset.ids(owners)
-        if len(known) > 8:
-            known = held + self._ctx.rng.sample(known, 4)
-        return Findings(copies, {owner: heard for owner in known if (heard := self._heard_of(owner))})
+        return Findings(copies, {owner: heard for owner in peerset.ids(owners) if (heard := self._heard_of(owner))})

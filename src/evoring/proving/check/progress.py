@@ -9,7 +9,7 @@ from evoring.proving.check.facts import SETTLE_S, Facts
 from evoring.proving.check.finish import can_vote, finished_at, unarchived
 from evoring.proving.check.token import REPLACE_S
 from evoring.proving.check.verdict import Breach, Verdict, verdict
-from evoring.proving.history import OK, Call, Evaluation, Holdings, Listing, Mark
+from evoring.proving.history import OK, Call, Evaluation, Holdings, Launch, Listing, Mark
 
 # In a calm ring that can vote, a peer has its vote this long after its boot.
 CATCH_UP_S = 3.0
@@ -17,7 +17,7 @@ CATCH_UP_S = 3.0
 
 def check_progress(facts: Facts) -> Verdict:
     audit = facts.mark("audit")
-    breaches = [*_failed_processes(facts), *_needless_replacement(facts)]
+    breaches = [*_failed_processes(facts), *_needless_replacement(facts), *_needless_rebuilds(facts)]
     if audit < inf:
         breaches += [*_copies(facts), *_one_token(facts, audit), *_left_behind(facts, audit)]
         breaches += unarchived(facts, facts.history.all(Evaluation))
@@ -41,6 +41,14 @@ def _failed_processes(facts: Facts) -> Iterator[Breach]:
             yield facts.breach(process.end, process.peer, f"failed by itself: {process.exit.error}")
 
 
+def _needless_rebuilds(facts: Facts) -> Iterator[Breach]:
+    """A rebuild excuses what a disk loses, so it must answer damage that the scenario did."""
+    damaged = [launch for launch in facts.history.all(Launch) if launch.disk == "damaged"]
+    for event in facts.events("disk_rebuilt"):
+        if not any(launch.peer == event.peer and launch.time <= event.time for launch in damaged):
+            yield facts.breach(event.time, event.peer, "rebuilt a database that nothing had damaged")
+
+
 def _needless_replacement(facts: Facts) -> Iterator[Breach]:
     """The operator acts on the ring's own count of voters, so the remedy would also cure a ring that wrongly abstains.
 
@@ -57,7 +65,11 @@ def _needless_replacement(facts: Facts) -> Iterator[Breach]:
     lost = {p.peer for p in facts.machines.processes if first_retired < p.begin < before and p.launch.disk != "intact"}
     may_forget = len(lost) + facts.peers - len(up) >= facts.majority
     unrecorded = sum(
-        any(facts.conditions.suffers(p.peer, p.begin, p.begin + CATCH_UP_S, "full_disk") for p in own)
+        any(
+            facts.conditions.suffers(p.peer, p.begin, p.begin + CATCH_UP_S, "full_disk")
+            and all(later.first("voting") > before for later in own[index:])
+            for index, p in enumerate(own)
+        )
         for own in facts.machines.of_peer
     )
     if may_forget or unrecorded + facts.peers - len(up) >= facts.majority:
