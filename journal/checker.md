@@ -109,6 +109,7 @@ operator was wrong in the others:
 | 100777, 102581, 104935, 106748 | A replacement was called needless by counting a retirement that had been lost with the disks | Not judged if the disks lost after a retirement and the absent make a majority |
 | 203446 | The bar was worked out from the final archive, though entries lost with all their holders had raised it | It counts every acknowledged entry |
 | 204416 | A database that was rebuilt 11 s after the launch, once there was room, counted as kept from the launch | A rebuild is a loss at its own time |
+| 503132 | A peer whose database had been rebuilt 0.8 s earlier was taken to have had 3 s to catch up | Time counts from its last boot |
 | 102481, 106864 | Boots on full disks went unrecorded, so the disks rightly counted as old | Not judged if such peers and the absent make a majority |
 
 A second independent review then found three of these changes too wide. The worst: since a rebuild counted as a loss, a peer that

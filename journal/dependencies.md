@@ -92,7 +92,7 @@ its ports, where each port cost 120. A look-up of `localhost` takes 63 µs of CP
 
 ## The protocols
 
-The same reading went through `peer/`. These faults were shown by experiment; their fixes are not part of this note.
+The same reading went through `peer/`. These faults were shown by experiment; [bugs.md](bugs.md) has their fixes.
 
 - When `evaluate` raised at once for a moment, as when a file server restarts, all three peers of a healthy ring reached
   500 failures in a row and exited 2 within a second. No launcher restarts such a peer.

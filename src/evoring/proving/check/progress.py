@@ -59,7 +59,9 @@ def _needless_replacement(facts: Facts) -> Iterator[Breach]:
         return
     before = time - facts.skew_s - 0.001
     up = [process for process in facts.machines.processes if process.begin <= before < process.end]
-    had_time = all(process.first("boot") <= before - CATCH_UP_S for process in up)
+    # A process boots again once its database is rebuilt, which may have had to wait for room.
+    rebooted = any(before - CATCH_UP_S < event.time <= before for event in facts.events("boot"))
+    had_time = not rebooted and all(process.first("boot") <= before for process in up)
     # Lost disks may take a retirement with them, and a boot that a full disk could not record makes the disk look old.
     first_retired = min(facts.retired.values(), default=inf)
     lost = {p.peer for p in facts.machines.processes if first_retired < p.begin < before and p.launch.disk != "intact"}

@@ -1,0 +1,33 @@
+# Journal
+
+One file for each decision: the problem, what was tried, with numbers, and what failed. Figures here belong to the code of their
+day; the current ones are in [docs/performance.md](../docs/performance.md). The code, the checks and these notes are the work of
+language models.
+
+The baseline for later measurements is the tag `v0.1.0`, commit `02d99af52d52e2fa15c17c5ef313cf9be47280fa`: the first that ran the
+pitch search through crashes and passed every check. `evoring bench` prints its goodput.
+
+| Subject | Entry | Decision |
+|---|---|---|
+| Protocols | [Successor lists](successor-lists.md) | A fixed roster, sloppy quorums of full replicas, repair by pulling |
+| | [Ballots](ballots.md) | One register of facts; crash vectors compared by digest |
+| | [Token termination](token-termination.md) | Durable done reports, gathered by the token's holder |
+| Trade-offs | [Claims](claims.md) | The owner alone, not two of three |
+| | [The third copy](third-copy.md) | Wait for a holder, unless the other two are neighbours |
+| | [The delta interval](delta-interval.md) | 2 s |
+| Speed | [The beat](the-beat.md) | Wake-ups are the cost, so all peers work on one beat |
+| | [The evaluator's channel](evaluator-channel.md) | Batches, and a spool for crashes |
+| | [Disk and memory](disk-and-memory.md) | One thread, shared commits |
+| | [Soak and scale](soak-and-scale.md) | What levels off, and 2,000 peers |
+| | [Against Ray](against-ray.md) | The same cores, costs and crashes |
+| Proof | [Bugs](bugs.md) | Every bug found, how, and where the first design was wrong |
+| | [The simulator](simulator.md) | Our own event loop |
+| | [The checker](checker.md) | Excusing no more than the promises do |
+| | [The drill](drill.md), [the workload](workload.md) | Faults without privileges; a load that does not fade |
+| Search | [Migration](migration.md) | Selection, draws and sheltered islands |
+| | [The pitch model](pitch-model.md), [overfitting](overfitting.md) | Operators, and a charge for each input |
+| | [Reading logs](csv-library.md) | polars |
+| Trust | [The wire envelope](wire-envelope.md) | A key for each process, and no handshake |
+| | [TLS and the link](tls-and-the-link.md), [HTTP under a flood](http-under-flood.md) | Trust from the run file; a budget of loop time |
+| Use | [Settings files](settings-files.md), [the launcher](launcher.md) | |
+| Reviews | [Structure](structure.md), [the first hour](first-hour.md), [dependencies](dependencies.md) | What fresh eyes found |

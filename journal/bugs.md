@@ -1,0 +1,61 @@
+# The bugs that testing found in the ring
+
+Numbers are seeds of `evoring simulate --random`, on the code of the time; most are kept in `tests/proving/sim/regressions/`.
+*Independent* means a model that had not written the code, with its own harness or by reading. Mistakes of the checker are in
+[checker.md](checker.md), and those against our dependencies in [dependencies.md](dependencies.md).
+
+## Wrong answers and lost data
+
+| Bug | Found by | Fix |
+|---|---|---|
+| A peer on an intact but full disk looked empty, because opening it needed a write | 13, 69, 171 | The tables are found by a read |
+| A state with unreadable members replaced the holders' intact copies | 161 and a dozen like it | Each holder is asked before its copy is replaced |
+| Holders that had refused were shunned for 30 s, so copies went stale | 867 | They stay on the list |
+| An index vouched for an entry that a scan of the disk could not find | 975 | The scrub checks SQLite's structure |
+| `lost`, although the hub had found a copy: its holder was not yet in the newcomer's table | 2269, 3092 | A holder that has just answered counts as there |
+| A stale state on one side of a split, with a holder in reach: the poll was still waiting for the other side | 3290, 104681 | Likely holders are also asked directly; patience is 5 s, not 3 |
+| A twin fetched a copy while it moved on, or after it had been replaced | 3001, 104699, one drill | It fetches again |
+| Two twins that left at once handed their archives to each other | 101825 | A process gives its archive and facts to its own successor |
+| Wiped peers kept `new` after the run proved to be going on | Long scenarios; independent, on real peers | A start has an id ([ballots](ballots.md)) |
+| A wiped ring said that the archive was empty while one peer held the best | Independent, on real peers | 503 until every peer has answered |
+| An old disk passed as `resumed`: to save bytes, only a few peers vouched for each of many restarting at once | 500296 | All do |
+| A 404 just after a heal, without asking a holder that was still believed down | 102307 | A miss also asks the absent |
+| Results from the spool were credited to the wrong life, or with a gap | 4473, 5209, 103986 | Matched by job number, and only an unbroken run |
+| Salvage dropped a whole table whose row numbers had grown sparse | Independent reading | It gallops over damage and searches back |
+| One failed read at a start was taken for an empty disk | Independent reading | Reads are retried for 2 s |
+
+## The run stops, or does not end
+
+| Bug | Found by | Fix |
+|---|---|---|
+| The wait for done spun without yielding | The first run | |
+| Children inherited after a stop were never taken up | 260, 372, 516 | Absorbing feeds the breeder |
+| A peer that learned that it was done kept evaluating its queue | Long scenarios | It winds down first |
+| **One second in which every evaluation failed ended the whole ring for good** | Independent reading, then real peers | A peer stops only if nothing has ever worked; otherwise it backs off |
+| A flipped bit in the format number read as a later release | 2354 | The number is stored twice |
+| A peer back at a join address was found only after 22 s | 4 | Join addresses that no live peer has are probed |
+| `max()` of nothing when no owner of a copy was up | 4121 | |
+
+## Waste
+
+| Bug | Found by | Fix |
+|---|---|---|
+| After a cheap fill, each peer queued 166 s of children with stale parents | Drills of `kestrel`, where no child was bred in the window | Random and bred children have a cost estimate each |
+| The first peers of a starting ring copied their archives to each other: 933 MB on one disk | `kestrel-aged` on real machines | Repair to stand-ins waits 15 s while a quarter of the ring is missing |
+| Before the first bar, a peer's results beyond its share were never archived | 202340 | They get a second look |
+
+## What we learned about the testing
+
+- The first 1,200 random scenarios failed 26 times, and successive campaigns of 10,000 failed 14, 2, 6 and 1 times. Each new range of
+  seeds found something, so more campaigns would probably find more. Nearly all of the later ones needed several faults at once.
+- The worst bug, the outage, was out of the simulator's reach: its workload fails a fixed share of structures, never all of them for a
+  while. Reading found it.
+- The checker's excuses are code too. Both independent reviews found an excuse that hid a planted bug.
+
+## Where the first design was wrong
+
+- Its rule for voting after a power cut does not quite keep its own promise about the best, and its rule for `new` is not enough
+  ([ballots](ballots.md)).
+- Broadcasting each done report, and watchers that exchange notices, were not needed ([token](token-termination.md)).
+- It counted the calls that an evaluation needs. The cost turned out to be wake-ups ([the beat](the-beat.md)).
+- "If every evaluation fails, the peer stops" is safe only for a problem that has never worked.
