@@ -110,9 +110,9 @@ class State:
         for job, record in results:
             if (job, record.id) in waiting and reaches_commit:
                 fresh[record.id] = record
-            elif fresh or (job, record.id) in waiting or job > newest_job:
+            elif fresh or (job, record.id) in waiting:
                 break
-            else:
+            elif job <= newest_job:  # a later one, such as a submit, may have come before the commit or after
                 reaches_commit = True
         for id, record in fresh.items():
             self.islands.add(self.children.pop(id).waiting.island, record)
