@@ -1,0 +1,38 @@
+"""Which of the spool's results count as the last life's."""
+
+from random import Random
+from types import SimpleNamespace
+
+import pytest
+
+from evoring import Result
+from evoring.model.record import seal
+from evoring.model.search import Search
+from evoring.peer.copies.manifest import Waiting
+from evoring.peer.evolve.state import State
+
+
+def state_of(life):
+    members = SimpleNamespace(mine=SimpleNamespace(boot=life))
+    return State(SimpleNamespace(run=Search(), sign=1, rng=Random(life), life=life, members=members, wall_clock=float))
+
+
+@pytest.mark.parametrize(
+    ("spool", "salvaged"),
+    [
+        ([9, 10, 11], [10, 11]),
+        ([9, 15, 10, 11], [10, 11]),  # a submit, which jumps the queue
+        ([11, 12], []),  # the spool no longer reaches back to the commit
+        ([9, 10, 15, 11], [10]),
+    ],
+)
+def test_only_an_unbroken_run_after_the_commit_is_salvaged(spool, salvaged):
+    before, after = state_of(1), state_of(2)
+    before.count_evaluation(failed=False)
+    for job in (10, 11, 12):
+        before.add_child(Waiting(job, job.to_bytes(16), b"1", (), 0), ())
+    snapshot = before.snapshot(())
+    after.absorb(snapshot)
+    after.take_salvaged(snapshot.manifest, [(job, seal(job.to_bytes(16), b"1", (), Result(job))) for job in spool])
+    assert [record.fitness for record in after.salvaged] == salvaged
+    assert after.evaluations == 1 + len(salvaged)
