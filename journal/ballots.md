@@ -41,3 +41,8 @@ once, all 14,159 reads of the best were answered, with a p99 of 151 ms.
   and the four hold no evidence if they were simply down. The only full cure is to wait for every peer, which makes the best
   unreadable after any power cut that one machine in 600 does not survive. We kept the rule and made it stricter where loss *can*
   be seen (empty disks, and boots that the disk does not know). The guarantees now say that an absent peer counts as a lost disk.
+
+  Two narrower cures were thought through and not built. Reads could be refused after such a recovery until each absent peer has been
+  heard from or retired, while finishing and steering go on. That keeps the promise whole, and costs one operator's command after a
+  power cut. Or a value could be shown only once a majority *and a tenth* have synced it, but then seven peers of twelve could show no
+  new record. The first is the one to build.
