@@ -102,28 +102,20 @@ def test_sets_of_peers_cross_the_wire_and_count_nobody_twice(sets):
 
 
 @pytest.mark.parametrize(
-    ("peers", "missing", "doubtful", "retired", "enough"),
+    ("peers", "missing", "retired", "enough"),
     [
-        (1, 0, 1, 0, True),
-        (9, 0, 9, 0, True),  # nobody is left to wait for
-        (9, 1, 0, 0, False),  # a tenth rounds down
-        (10, 1, 0, 0, True),
-        (600, 60, 0, 0, True),
-        (600, 61, 0, 0, False),
-        (600, 60, 240, 0, True),
-        (600, 60, 241, 0, False),  # with the missing, a majority: a fact may be on their disks alone
-        (12, 0, 0, 3, True),  # the retired are not waited for,
-        (12, 1, 0, 3, False),  # nor do they count towards the tenth,
-        (12, 0, 0, 6, False),  # but they do not shrink the majority
+        (1, 0, 0, True),
+        (9, 0, 0, True),
+        (9, 1, 0, False),  # a tenth rounds down
+        (10, 1, 0, True),
+        (600, 60, 0, True),
+        (600, 61, 0, False),
+        (12, 0, 3, True),  # the retired are not waited for,
+        (12, 1, 3, False),  # nor do they count towards the tenth,
+        (12, 0, 6, False),  # but they do not shrink the majority
     ],
 )
-def test_who_must_answer_when_nobody_votes(peers, missing, doubtful, retired, enough):
+def test_who_must_answer_when_nobody_votes(peers, missing, retired, enough):
     facts = Facts(start=Start.RUNNING, retired=peerset.pack(peerset.of(range(peers - retired, peers))))
     agreed = peerset.of(range(peers - retired - missing))
-    assert is_nearly_everyone(agreed, peerset.of(range(doubtful)), facts, peers, placement.majority(peers)) == enough
-
-
-def test_a_new_ring_has_only_empty_disks_and_need_not_wait_for_the_last_tenth():
-    nine = peerset.of(range(9))
-    assert is_nearly_everyone(nine, nine, Facts(), 10, 6)
-    assert not is_nearly_everyone(nine, nine, Facts(start=Start.PROPOSED), 10, 6)
+    assert is_nearly_everyone(agreed, facts, peers, placement.majority(peers)) == enough

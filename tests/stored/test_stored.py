@@ -15,6 +15,7 @@ from evoring.peer.copies.manifest import Head
 from evoring.peer.evolve import claims
 from evoring.peer.finish import ledger
 from evoring.peer.quorum import register
+from evoring.peer.quorum.facts import Facts
 from evoring.peer.ring import news
 from evoring.peer.ring.members import Presence
 from evoring.peer.storage import meta
@@ -25,7 +26,7 @@ META_TYPES = {
     champion.KEY: Record,
     claims.KEY: dict[int, bytes],
     ledger.KEY: ledger.Sheet,
-    register.KEY: register.Saved,
+    register.KEY: Facts,
     news.KEY: list[Presence],
     "head": Head,
     "slots": bytes,

@@ -87,7 +87,9 @@ class TokenSighting(View, frozen=True):
 class Obstacle(View, frozen=True):
     """Something that harms the run or keeps it from finishing, and what would help."""
 
-    kind: Literal["not_started", "no_majority", "down", "few_copies", "disk", "failing", "no_token", "not_done"]
+    kind: Literal[
+        "not_started", "no_majority", "unheard", "down", "few_copies", "disk", "failing", "no_token", "not_done"
+    ]
     message: str
     peers: list[int]
     remedy: str

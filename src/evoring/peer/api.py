@@ -66,7 +66,7 @@ class PeerApi:
 
     @_in_the_boot
     async def start(self) -> None:
-        await self.boot.decisions.start()
+        await self.boot.opening.start()
         self.boot.token.make_first()
 
     @_in_the_boot

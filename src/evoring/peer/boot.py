@@ -30,11 +30,12 @@ from evoring.peer.ports import Ports
 from evoring.peer.quorum.catchup import CatchUp
 from evoring.peer.quorum.decisions import Decisions
 from evoring.peer.quorum.facts import Facts, Start
+from evoring.peer.quorum.opening import Opening
 from evoring.peer.quorum.poll import Poller
 from evoring.peer.quorum.register import Register
 from evoring.peer.ring.detector import Detector
 from evoring.peer.ring.news import NewsDesk
-from evoring.peer.waiting import Bell, now, within
+from evoring.peer.waiting import now, within
 
 JOIN_S = 1.0
 FACTS_S = 0.5
@@ -53,7 +54,8 @@ class Boot:
         poller = Poller(ctx)
         self.register = Register(ctx, poller, self.news)
         self.catch_up = CatchUp(ctx, self.register, self.detector)
-        self.decisions = Decisions(ctx, self.register, poller, self.detector)
+        self.decisions = Decisions(ctx, self.register, self.catch_up, self.detector)
+        self.opening = Opening(ctx, self.register, poller, self.catch_up)
 
         self.shelf = Shelf(ctx)
         self.bar = Bar(run)
@@ -88,8 +90,6 @@ class Boot:
         self.evolving = False
         self._began = (now(), int(ctx.wall_clock()))
         self._ticks = itertools.count()
-        self._facts_changed = Bell()
-        self.register.listeners += [self._facts_changed.ring, self._doubt_first_start]
 
     async def start(self, finished: asyncio.Event, salvaged: list[tuple[int, Record]], disk_was_damaged: bool) -> None:
         """Nothing is answered before the disk has been read, so an answer of "I hold nothing" is true."""
@@ -110,6 +110,8 @@ class Boot:
         for work in (self.repair.run(), self.holder.run(), self.token.run(), self.shelf.scrub()):
             ctx.spawn(work)
         ctx.spawn(keep_the_best(ctx, self.register, self.lookup, self.shelf))
+        await self.opening.running.wait()
+        await self.claims.run()
 
     async def wind_down(self) -> None:
         """Save everything, here and on the holders. An evaluation that takes long is left to the next boot."""
@@ -133,11 +135,13 @@ class Boot:
         ctx, reporter = self.ctx, self.restart.reporter
         if self.vault.of(ctx.me):
             self.register.learn(Facts(start=Start.RUNNING))
-        await self._await_start()
+        is_first_start = await self.opening.is_first_start()
+        if is_first_start:
+            reporter.report_first_start(disk_was_damaged)
+        await self.opening.running.wait()
         ctx.log("started")
-        ctx.spawn(self._serve_claims())
         self.ledger.set_running(not self.register.facts.finished)
-        if not reporter.is_first_start:
+        if not is_first_start:
             await self.restart.restore(salvaged, disk_was_damaged)
             ctx.spawn(self.restart.keep_asking())
             await within(FACTS_S, self.catch_up.done.wait())  # an old disk may not know that this peer is done
@@ -149,33 +153,6 @@ class Boot:
             ctx.spawn(work)
         await self.ending.report_done()
         self.migration.takes_migrants = False
-
-    async def _serve_claims(self) -> None:
-        await within(JOIN_S, self.detector.joined.wait())
-        await self.claims.run()
-
-    async def _await_start(self) -> None:
-        facts, reporter = self.register.facts, self.restart.reporter
-        while True:
-            if self.catch_up.saw_waiting and reporter.latest is None and not self._is_another_start():
-                reporter.is_first_start = True
-                reporter.report()
-            if facts.start == Start.RUNNING:
-                return
-            await self._facts_changed.wait(self.ctx.beat_in(0.0))
-            facts = self.register.facts
-
-    def _is_another_start(self) -> bool:
-        """The run was started without this boot. Perhaps those who said it was waiting had all lost their disks."""
-        facts = self.register.facts
-        return facts.start == Start.RUNNING and facts.start_id not in self.decisions.starts_seen
-
-    def _doubt_first_start(self) -> None:
-        reporter = self.restart.reporter
-        if reporter.is_first_start and self._is_another_start():
-            reporter.is_first_start = False
-            if self.evolving:
-                reporter.report()
 
     async def _keep_books(self) -> None:
         for turn in itertools.count(1):

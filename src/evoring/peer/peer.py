@@ -7,6 +7,7 @@ from collections.abc import Sequence
 from evoring.model.search import Run
 from evoring.peer.boot import Boot
 from evoring.peer.ports import DiskDamaged, DiskError, PeerStopped, Ports
+from evoring.peer.ring.rpc import ANYONE
 from evoring.peer.storage.salvage import salvage
 
 REBUILD_RETRY_S = 5.0
@@ -67,7 +68,7 @@ class Peer:
             return
         await boot.wind_down()
         if (twin := boot.detector.twin) is not None:
-            await boot.register.hand_over(twin.address)
+            await boot.register.exchange_with(ANYONE, twin.address)  # it may have nobody else to learn the facts from
             await boot.repair.hand_over(twin.address)
             stranded = boot.evolving and not boot.sender.fresh_copies()
             raise PeerStopped(

@@ -121,8 +121,14 @@ def _obstacles(boot: Boot) -> Iterator[views.Obstacle]:
     elif not boot.register.voting and down:
         message = "This peer does not vote yet. After many restarts at once, it must hear from more of the ring."
         yield views.Obstacle("no_majority", message, down, RESTART)
+    elif facts.start == Start.RUNNING and (unheard := [peer for peer in boot.catch_up.unheard if peer in down]):
+        message = "Most peers restarted together, and the best cannot be read until the rest have answered."
+        yield views.Obstacle("unheard", message, unheard, f"{RESTART} Or give up their disks, with `evoring retire`.")
     if facts.start < Start.RUNNING:
-        yield views.Obstacle("not_started", "The run is waiting to be started.", [], "Run `evoring start`.")
+        remedy = "Run `evoring start`."
+        if down and not boot.register.sure:
+            remedy += " But if it has been started before, bring back the absent peers instead: only they know of it."
+        yield views.Obstacle("not_started", "The run is waiting to be started.", [], remedy)
         return
     full = [row.peer for row in boot.ledger.rows.values() if row.disk_fails and members.is_alive(row.peer)]
     if full:

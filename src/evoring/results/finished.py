@@ -15,7 +15,7 @@ from evoring.model.errors import InvalidInput, NotFound
 from evoring.model.record import Record
 from evoring.model.search import Run
 from evoring.peer.quorum import register
-from evoring.peer.quorum.facts import Champion
+from evoring.peer.quorum.facts import Champion, Facts
 from evoring.peer.storage import archive, meta
 from evoring.results.collect import from_disks, untouched
 
@@ -32,13 +32,13 @@ class FinishedRing:
         folders = [folder.data(peer) for peer in range(run.peers)]
         champions = set()
         for data in folders:
-            saved = None
+            facts = None
             if any(data.glob(f"evoring-v*.run-{run.run_id}")):
                 with suppress(OSError, sqlite3.Error), untouched(data / DATABASE) as connection:
-                    saved = meta.get(connection, register.KEY, register.Saved)
-            if not (saved and saved.facts.finished and saved.facts.best):
+                    facts = meta.get(connection, register.KEY, Facts)
+            if not (facts and facts.finished and facts.best):
                 return None
-            champions.add(saved.facts.best)
+            champions.add(facts.best)
         return cls(run, folders, champions.pop()) if len(champions) == 1 else None
 
     def best(self) -> views.Best:

@@ -83,19 +83,24 @@ class Absorbed:
 class Reporter:
     def __init__(self, ctx: Context, state: State, evidence: Evidence) -> None:
         self.latest: RestartReport | None = None
-        self.is_first_start = False
         self.unreadable = 0
         self._ctx = ctx
         self._state = state
         self._evidence = evidence
         self._newest: Absorbed | None = None
         self._forks = -1
+        self._is_first_start = False
 
     def note_absorbed(self, stamp: Stamp, source: Literal["disk", "copy"], holder: int) -> None:
         self._forks += 1
         known = self._newest.stamp if self._newest else None
         if known is None or stamp.time > known.time or stamp.lineage.includes(known.lineage.current):
             self._newest = Absorbed(stamp, source, holder)
+
+    def report_first_start(self, disk_was_damaged: bool) -> None:
+        """A damaged disk may have been the last to know that the run had begun."""
+        self._is_first_start = not disk_was_damaged
+        self.report()
 
     def report(self) -> None:
         """Log the report, if it says anything new."""
@@ -119,7 +124,7 @@ class Reporter:
         evidence, newest = self._evidence, self._newest
         heard = evidence.heard
         last_heard = f" The ring last heard from this peer at {_clock(heard.time)}." if heard else ""
-        if newest is None and self.is_first_start:
+        if newest is None and self._is_first_start:
             return "new", "First start."
         if newest is None:
             return "lost", (

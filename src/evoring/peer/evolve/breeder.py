@@ -45,7 +45,7 @@ class Breeder:
         self._tried = IdSet(512)  # spares the owners of popular structures
         self._breeding: dict[int, tuple[int, tuple[Record, ...]]] = {}  # by job: island and parents
         self._evaluating: dict[int, Child] = {}
-        self._submitted: dict[int, asyncio.Future[Record | Failed]] = {}
+        self._submitted: dict[int, tuple[bytes, asyncio.Future[Record | Failed]]] = {}
         self._unsent: list[Job] = []
         self._next_island = itertools.cycle(range(state.islands.count))
         self._random_cost_s = self._bred_cost_s = 1.0  # apart, or a cheap fill would queue minutes of stale children
@@ -84,9 +84,9 @@ class Breeder:
     def submit(self, id: bytes, structure: bytes) -> asyncio.Future[Record | Failed]:
         """Evaluate for a client, ahead of everything else. The result goes to the outbox whatever its rank."""
         job = self._state.new_number()
-        self._submitted[job] = asyncio.get_running_loop().create_future()
+        self._submitted[job] = id, asyncio.get_running_loop().create_future()
         self._evaluator.submit([Evaluate(job, id, structure, (), urgent=True)])
-        return self._submitted[job]
+        return self._submitted[job][1]
 
     def withdraw(self) -> None:
         """Give up the children that have not begun."""
@@ -189,12 +189,13 @@ class Breeder:
 
     def _on_evaluated(self, output: Evaluated | Failed) -> None:
         state = self._state
-        if (client := self._submitted.pop(output.job, None)) is not None:
+        if output.job in self._submitted:
+            id, client = self._submitted.pop(output.job)
             state.count_evaluation(failed=isinstance(output, Failed))
             if isinstance(output, Evaluated):
                 self._migration.send(output.record, must_stay=True)
             else:
-                self._ctx.log("evaluation_failed", id=None, error=output.error, traceback=output.traceback)
+                self.failures.log(id, output)
             resolve(client, output.record if isinstance(output, Evaluated) else output)
             return
         if (child := self._evaluating.pop(output.job, None)) is None:

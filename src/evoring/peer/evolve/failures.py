@@ -40,12 +40,16 @@ class Failures:
             return
         self.in_a_row += 1
         self._last = failure
-        self._ctx.log("evaluation_failed", id=id and id.hex(), error=failure.error, traceback=failure.traceback)
+        self.log(id, failure)
         if not self.are_many:
             self._rests = 0
         elif not self._resting:
             self._resting = True
             self._ctx.spawn(self._rest())
+
+    def log(self, id: bytes | None, failure: Failed) -> None:
+        """Alone, for a client's structure: its failure says nothing about the problem."""
+        self._ctx.log("evaluation_failed", id=id and id.hex(), error=failure.error, traceback=failure.traceback)
 
     def stop_if_hopeless(self, after: int = TOO_MANY_IN_A_ROW) -> None:
         if self._last is not None and self.in_a_row >= after and not self.has_ever_worked():

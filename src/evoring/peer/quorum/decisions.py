@@ -1,14 +1,11 @@
 """What clients ask of the register: the best, and the operator's decisions. Each is durable once answered."""
 
-import asyncio
-from collections import deque
-
 from evoring.model.errors import Conflict, InvalidInput, Unsure
 from evoring.model.search import StopRules
 from evoring.peer.context import Context
 from evoring.peer.ports import BEAT_S
+from evoring.peer.quorum.catchup import CatchUp
 from evoring.peer.quorum.facts import Champion, Facts, Rules, Start
-from evoring.peer.quorum.poll import Poller, Question
 from evoring.peer.quorum.register import Register, Settled
 from evoring.peer.ring import peerset
 from evoring.peer.ring.detector import Detector
@@ -19,7 +16,6 @@ from evoring.peer.waiting import SharedRounds
 READ_SPACING_S = BEAT_S / 2
 FORWARD_SPACING_S = 0.01
 READ_HEDGE_S = 0.2
-START_BALLOTS = 20
 
 
 class Reading(Message, frozen=True):
@@ -31,104 +27,53 @@ class ReadBest(Request[Reading], frozen=True):
     offer: Champion | None
 
 
-class Starting(Question[bool], frozen=True):
-    """Only a boot that was told this may report itself as `new`."""
-
-    start_id: int
-
-    def combine(self, answers: list[bool]) -> bool:
-        return True
-
-
 class Decisions:
-    def __init__(self, ctx: Context, register: Register, poller: Poller, detector: Detector) -> None:
-        self.starts_seen: deque[int] = deque(maxlen=64)
-        self._poller = poller
+    def __init__(self, ctx: Context, register: Register, catch_up: CatchUp, detector: Detector) -> None:
         self._ctx = ctx
-        self._detector = detector
         self._register = register
+        self._catch_up = catch_up
+        self._detector = detector
         self._reads = SharedRounds(ctx.spawn, self._read, lambda: ctx.beat_in(0.0, READ_SPACING_S))
         self._forwarded = SharedRounds(ctx.spawn, self._forward, lambda: FORWARD_SPACING_S)
         ctx.rpc.serve(ReadBest, self._on_read)
-        ctx.rpc.serve(Starting, self._on_starting)
 
     async def best(self) -> Champion | None:
         reading = await self._forwarded.join(None)
-        if reading is None or not reading.sure:
-            raise self.no_majority()
-        return reading.best
-
-    async def start(self) -> None:
-        register = self._register
-        if (await self._settle()).start < Start.RUNNING:
-            await self._await_voters()
-            start_id = self._ctx.rng.getrandbits(62) + 1
-            await self._poller.poll(Starting(start_id))
-            register.learn(Facts(start=Start.PROPOSED, start_id=start_id))
-            await self._settle()
-            register.learn(Facts(start=Start.RUNNING))
-            await self._settle()
+        if reading is not None and reading.sure:
+            return reading.best
+        members = self._ctx.members
+        if self._register.voting and len(members.alive()) >= members.majority and (absent := self._catch_up.unheard):
+            raise Unsure(
+                f"peers {absent} have not answered since the others started, and may hold a better result; "
+                "start them, or retire them to give up what is on their disks"
+            )
+        raise self._register.no_majority()
 
     async def stop(self) -> None:
-        if (await self._settle()).start < Start.RUNNING:
+        register = self._register
+        if (await register.decide()).start < Start.RUNNING:
             raise Conflict("the run has not been started")
-        if not self._register.facts.stop_reason:
-            self._register.learn(Facts(stop_reason="an operator asked for the stop"))
-        await self._settle()
+        await register.decide(Facts(stop_reason=register.facts.stop_reason or "an operator asked for the stop"))
 
     async def set_rules(self, rules: StopRules) -> None:
-        facts = await self._settle()
+        facts = await self._register.decide()
         if facts.stop_reason or facts.finished:
             raise Conflict(f"the run has already ended: {facts.stop_reason or 'every peer is done'}")
         version = facts.rules.version + 1 if facts.rules else 1
-        self._register.learn(Facts(rules=Rules(version, self._ctx.rng.getrandbits(62), rules)))
-        await self._settle()
+        await self._register.decide(Facts(rules=Rules(version, self._ctx.rng.getrandbits(62), rules)))
 
     async def retire(self, peer: int) -> None:
         members = self._ctx.members
         if not 0 <= peer < members.size:
             raise InvalidInput(f"there is no peer {peer}; this ring has peers 0 to {members.size - 1}")
         if not peerset.has(self._register.facts.unretired(members.size), peer):
-            await self._settle()
+            await self._register.decide()
             return
         if await self._detector.anyone_reaches(peer):
             raise Conflict(f"peer {peer} is up; only a peer that is down can be retired")
-        await self._settle()
+        await self._register.decide()
         self._ctx.log("retired", peer=peer)
-        self._register.learn(Facts(retired=peerset.pack(1 << peer)))
-        await self._settle()
-
-    def no_majority(self) -> Unsure:
-        members = self._ctx.members
-        up = len(members.alive())
-        if up < members.majority:
-            return Unsure(f"this peer reaches {up} of {members.size} peers, and needs {members.majority} to be sure")
-        if self._register.facts.start < Start.RUNNING and up < members.size:
-            return Unsure(f"the run has not been started, as far as the {up} of {members.size} peers that are up know")
-        return Unsure(f"fewer than {members.majority} peers voted; some are down, or catching up after a restart")
-
-    def _on_starting(self, question: Starting, sender: int) -> bool:
-        self.starts_seen.append(question.start_id)
-        return True
-
-    async def _await_voters(self) -> None:
-        """A peer that is up should see the run waiting, or it would have to report its state as lost."""
-        size = self._ctx.members.size
-        for attempt in range(START_BALLOTS):
-            tally = await self._register.ballot(thorough=True, retry=True)
-            voted = peerset.unpack(tally.answer.voted)
-            wanted = self._register.facts.unretired(size).bit_count()
-            if tally.answered.bit_count() < wanted - wanted // 10 and self._register.facts.start == Start.WAITING:
-                raise Unsure(f"{tally.answered.bit_count()} of {size} peers are up; the start needs nine in ten")
-            if voted == tally.answered or attempt == START_BALLOTS - 1:
-                return
-            await asyncio.sleep(0.1)
-
-    async def _settle(self) -> Facts:
-        settled = await self._register.settle()
-        if settled is None:
-            raise self.no_majority()
-        return settled.facts
+        await self._register.decide(Facts(retired=peerset.pack(1 << peer)))
 
     async def _forward(self, wishes: list[None]) -> Reading | None:
         if len(self._ctx.members.alive()) < self._ctx.members.majority:
@@ -144,10 +89,4 @@ class Decisions:
         return Reading(settled is not None, settled.facts.best if settled else None)
 
     async def _read(self, wishes: list[None]) -> Settled | None:
-        register = self._register
-        if register.facts.start < Start.RUNNING:
-            # A ring that has lost most of its disks looks as if it were waiting. Whoever is absent may know better.
-            tally = await register.ballot(thorough=True)
-            if register.facts.start < Start.RUNNING and tally.answered != peerset.everyone(self._ctx.run.peers):
-                return None
-        return await register.settle(brief=True)
+        return await self._register.settle(for_best=True)

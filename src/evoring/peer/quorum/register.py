@@ -10,6 +10,8 @@ roster voted, and a peer votes only if:
 The third rule is a crash vector compared by digest. Without it a peer could confirm a write, lose its disk, catch up
 from peers that the write had not reached yet, and still count. With it, those peers know the new boot and abstain.
 
+A ballot that reads the best asks more of the second rule: it counts only the voters that are *sure*.
+
 Two ballots that carry share a voter, so the later one reads whatever the earlier one wrote. `settle` reads and then
 writes back, so what it returns is never less than anything that any peer returned before.
 """
@@ -19,13 +21,14 @@ from dataclasses import dataclass
 
 import msgspec
 
+from evoring.model.errors import Unsure
 from evoring.peer.context import Context
 from evoring.peer.quorum.facts import Facts
 from evoring.peer.quorum.poll import Poller, Question, Tally
 from evoring.peer.ring import peerset
 from evoring.peer.ring.members import NEWS_ROWS, Presence
 from evoring.peer.ring.news import NewsDesk
-from evoring.peer.ring.rpc import ANYONE, Message
+from evoring.peer.ring.rpc import Message
 from evoring.peer.waiting import now
 
 KEY = "facts"
@@ -37,10 +40,13 @@ NEW_BOOT_S = 1.0
 class Votes(Message, frozen=True):
     agreed: bytes = b""  # peers that meet rules 1 and 3
     voted: bytes = b""  # those of them that meet rule 2
-    doubtful: bytes = b""  # those of them whose disk is known to be empty or old
+    sure: bytes = b""  # those of them that may vouch for the best
     busy: bytes = b""  # peers with results that are not archived yet
     facts: Facts | None = None  # if other than the ballot's
     news: list[Presence] = msgspec.field(default_factory=list)
+
+    def voters(self, sure: bool) -> int:
+        return peerset.unpack(self.sure if sure else self.voted)
 
 
 class Ballot(Question[Votes], frozen=True):
@@ -57,16 +63,11 @@ class Ballot(Question[Votes], frozen=True):
         return Votes(
             peerset.union(answer.agreed for answer in answers),
             peerset.union(answer.voted for answer in answers),
-            peerset.union(answer.doubtful for answer in answers),
+            peerset.union(answer.sure for answer in answers),
             peerset.union(answer.busy for answer in answers),
             facts,
             list(dict.fromkeys(row for answer in answers for row in answer.news))[:NEWS_ROWS],
         )
-
-
-class Saved(Message, frozen=True):
-    facts: Facts
-    trusted: bool  # this disk has been through a catch-up, and is not known to be old
 
 
 @dataclass(frozen=True)
@@ -78,22 +79,25 @@ class Settled:
 class Register:
     def __init__(self, ctx: Context, poller: Poller, news: NewsDesk) -> None:
         self.facts = Facts()
-        self.voting_boot = 0  # the boot that has caught up
-        self.trusted = False
-        self.last_settled = Facts()
-        self.listeners: list[Callable[[], None]] = []
+        self.last_settled = Facts()  # on a sure majority
+        self.listeners: list[Callable[[], None]] = []  # told of new facts, and when this boot is admitted
         self.is_busy: Callable[[], bool] = lambda: False
         self._ctx = ctx
         self._poller = poller
         self._news = news
-        self._saved = Saved(self.facts, False)
+        self._voting_boot = self._sure_boot = 0
+        self._saved = self.facts
         self._saved_digest = self.facts.digest()
         self._only_me = peerset.pack(1 << ctx.me)
         ctx.rpc.serve(Ballot, self._on_ballot)
 
     @property
     def voting(self) -> bool:
-        return self.voting_boot == self._ctx.members.mine.boot
+        return self._voting_boot == self._ctx.members.mine.boot
+
+    @property
+    def sure(self) -> bool:
+        return self._sure_boot == self._ctx.members.mine.boot
 
     @property
     def copies(self) -> int:
@@ -101,52 +105,74 @@ class Register:
         return min(self._ctx.run.archive.copies, self.facts.unretired(self._ctx.run.peers).bit_count())
 
     async def load(self) -> None:
-        if saved := await self._ctx.store.get(KEY, Saved):
+        if saved := await self._ctx.store.get(KEY, Facts):
             self._note_saved(saved)
-            self.trusted = saved.trusted
-            self.learn(saved.facts)
+            self.learn(saved)
+
+    def admit(self, boot: int, sure: bool) -> None:
+        """The boot has caught up. Nothing comes of that if this peer has had to take another boot meanwhile."""
+        if boot != self._ctx.members.mine.boot or self.sure or (self.voting and not sure):
+            return
+        if not self.voting:
+            self._voting_boot = boot
+            self._ctx.log("voting")
+        if sure:
+            self._sure_boot = boot
+            self._ctx.log("sure")
+        self._tell_listeners()
 
     def learn(self, facts: Facts) -> None:
         merged = self.facts.merge(facts)
         if merged != self.facts:
             self.facts = merged
-            for listener in self.listeners:
-                listener()
+            self._tell_listeners()
 
     async def sync(self) -> bool:
         """Whether all that was known at the call is now on this disk."""
-        saved = Saved(self.facts, self.trusted)
+        saved = self.facts
         if saved != self._saved:
             if not await self._ctx.store.put(KEY, saved):
                 return False
             self._note_saved(saved)
         return True
 
-    async def settle(self, thorough: bool = False, brief: bool = False) -> Settled | None:
+    async def decide(self, decision: Facts | None = None) -> Facts:
+        """Make an operator's decision durable, or only read what has been decided. Raises Unsure."""
+        self.learn(decision or self.facts)
+        if (settled := await self.settle()) is None:
+            raise self.no_majority()
+        return settled.facts
+
+    async def settle(self, thorough: bool = False, for_best: bool = False) -> Settled | None:
         """Facts that a majority has synced, and that cover all that were settled before. None without a majority.
 
-        `thorough` also waits for the rest of the live peers. `brief` is for frequent reads.
+        `thorough` also waits for the rest of the live peers. `for_best` wants sure voters, and asks thriftily.
         """
-        members = self._ctx.members
         deadline = now() + SETTLE_S
         read: Facts | None = None
         busy = 0
         for attempt in range(BALLOTS_PER_SETTLE):
             written = self.facts
-            by_digest = brief and attempt == 0 and written == self.last_settled
-            tally = await self.ballot(by_digest=by_digest, thorough=thorough, retry=attempt > 0)
+            by_digest = for_best and attempt == 0 and written == self.last_settled
+            tally = await self.ballot(sure=for_best, by_digest=by_digest, thorough=thorough, retry=attempt > 0)
             busy |= peerset.unpack(tally.answer.busy)
-            if self.carries(tally):
+            if self.carries(tally, for_best):
                 read = read or written.merge(tally.answer.facts or written)
                 if written.covers(read):
-                    self.last_settled = self.last_settled.merge(written)
+                    if self.carries(tally, sure=True):
+                        self.last_settled = self.last_settled.merge(written)
                     return Settled(written, busy)
-            elif tally.answered.bit_count() < members.majority or now() > deadline or self._lacks_voters(tally):
+            elif now() > deadline or self._lacks_voters(tally, for_best):
                 break
         return None
 
     async def ballot(
-        self, by_digest: bool = False, thorough: bool = False, retry: bool = False, registers_boots: bool = False
+        self,
+        sure: bool = False,
+        by_digest: bool = False,
+        thorough: bool = False,
+        retry: bool = False,
+        registers_boots: bool = False,
     ) -> Tally[Votes]:
         members = self._ctx.members
         news = members.new_boots(float("inf") if retry else NEW_BOOT_S)
@@ -154,33 +180,43 @@ class Register:
 
         def enough(tally: Tally[Votes]) -> bool:
             # Once those who abstained are too many, waiting for stragglers cannot help; another ballot may.
-            abstained = tally.answered & ~peerset.unpack(tally.answer.voted)
+            abstained = tally.answered & ~tally.answer.voters(sure)
             hopeless = len(members.alive()) - abstained.bit_count() < members.majority <= tally.answered.bit_count()
-            return not thorough and (self.carries(tally) or (hopeless and not registers_boots))
+            return not thorough and (self.carries(tally, sure) or (hopeless and not registers_boots))
 
         tally = await self._poller.poll(ballot, enough, thrifty=by_digest)
         members.merge(tally.answer.news)
         self.learn(tally.answer.facts or self.facts)
         return tally
 
-    async def hand_over(self, twin_address: str) -> None:
-        """The twin may have nobody else to learn the facts from."""
-        await self._ctx.rpc.call(ANYONE, Ballot(0, [], self.facts, False), 0.5, 4, twin_address)
+    async def exchange_with(self, peer: int, address: str | None = None) -> bool:
+        """Give one peer the facts and take its own. Whether it answered."""
+        votes = await self._ctx.rpc.call(peer, Ballot(0, [], self.facts, False), 0.5, 4, address)
+        if votes is not None and votes.facts is not None:
+            self.learn(votes.facts)
+        return votes is not None
 
-    def carries(self, tally: Tally[Votes]) -> bool:
-        return peerset.unpack(tally.answer.voted).bit_count() >= self._ctx.members.majority
+    def carries(self, tally: Tally[Votes], sure: bool) -> bool:
+        return tally.answer.voters(sure).bit_count() >= self._ctx.members.majority
 
-    def _lacks_voters(self, tally: Tally[Votes]) -> bool:
-        not_caught_up = peerset.unpack(tally.answer.agreed) & ~peerset.unpack(tally.answer.voted)
-        return self._ctx.members.size - not_caught_up.bit_count() < self._ctx.members.majority
+    def no_majority(self) -> Unsure:
+        members = self._ctx.members
+        if (up := len(members.alive())) < members.majority:
+            return Unsure(f"this peer reaches {up} of {members.size} peers, and needs {members.majority} to be sure")
+        return Unsure(f"fewer than {members.majority} peers voted; some are down, or catching up after a restart")
+
+    def _lacks_voters(self, tally: Tally[Votes], sure: bool) -> bool:
+        members = self._ctx.members
+        not_caught_up = peerset.unpack(tally.answer.agreed) & ~tally.answer.voters(sure)
+        return min(tally.answered.bit_count(), members.size - not_caught_up.bit_count()) < members.majority
 
     def _on_ballot(self, ballot: Ballot, sender: int) -> Votes | Awaitable[Votes]:
         self._ctx.members.merge(ballot.news)
         if isinstance(ballot.facts, bytes):
             synced = ballot.facts == self._saved_digest
-            return self._vote(ballot, synced, same_facts=synced and self.facts == self._saved.facts)
+            return self._vote(ballot, synced, same_facts=synced and self.facts == self._saved)
         self.learn(ballot.facts)
-        if self._saved.facts.covers(ballot.facts) and not ballot.registers_boots:
+        if self._saved.covers(ballot.facts) and not ballot.registers_boots:
             return self._vote(ballot, True, same_facts=self.facts == ballot.facts)
         return self._vote_once_synced(ballot)
 
@@ -195,11 +231,15 @@ class Register:
         return Votes(
             me if agreed else b"",
             me if agreed and self.voting else b"",
-            me if agreed and not self.trusted else b"",
+            me if agreed and self.sure else b"",
             me if self.is_busy() else b"",
             None if same_facts else self.facts,
             [] if same_boots else members.new_boots(float("inf"))[-4:],
         )
 
-    def _note_saved(self, saved: Saved) -> None:
-        self._saved, self._saved_digest = saved, saved.facts.digest()
+    def _note_saved(self, saved: Facts) -> None:
+        self._saved, self._saved_digest = saved, saved.digest()
+
+    def _tell_listeners(self) -> None:
+        for listener in self.listeners:
+            listener()
