@@ -1,6 +1,10 @@
+import gc
 import shutil
+import socket
 import ssl
+import struct
 import subprocess
+import weakref
 
 import msgspec
 import pytest
@@ -9,7 +13,8 @@ from evoring import Client
 from evoring.model.errors import InvalidInput
 from evoring.web import connections
 from evoring.web.tls import certificate_for
-from tests.web.fakes import FakeApi, make_run, serving
+from tests.ring.harness import until
+from tests.web.fakes import FakeApi, make_run, read_answer, serving
 
 
 def certificate_shown(served, name):
@@ -70,3 +75,23 @@ def test_curl_trusts_the_certificate_of_the_run_file(served, tmp_path, host):
     (tmp_path / "ring.pem").write_text(served.run.certificate)
     command = ["curl", "-4sSf", "--noproxy", "*", "--cacert", tmp_path / "ring.pem", "--oauth2-bearer", "token-one"]
     assert b'"fitness":0.38' in subprocess.check_output([*command, f"https://{host}:{served.port}/v1/best"])
+
+
+@pytest.mark.parametrize("ending", ["closed", "reset", "refused"])
+def test_an_ended_connection_frees_its_buffers_without_the_collector(served, ending):
+    """A peer makes so little garbage that a full collection comes only once in minutes."""
+    context = ssl.create_default_context(cadata=served.run.certificate)
+    head = b"Host: x\r\n" if ending == "refused" else served.head
+    gc.collect()
+    gc.disable()
+    try:
+        with context.wrap_socket(served.connect(), server_hostname="127.0.0.1") as sock:
+            sock.sendall(b"GET /v1/best HTTP/1.1\r\n" + head + b"\r\n")
+            assert read_answer(sock)[0] == (401 if ending == "refused" else 200)
+            sessions = [weakref.ref(each) for each in gc.get_objects() if issubclass(type(each), ssl.SSLObject)]
+            if ending == "reset":
+                sock.setsockopt(socket.SOL_SOCKET, socket.SO_LINGER, struct.pack("ii", 1, 0))
+        assert sessions
+        until(lambda: not any(session() for session in sessions), "the TLS session to be freed", patience_s=10)
+    finally:
+        gc.enable()

@@ -82,6 +82,8 @@ class Connection(asyncio.BufferedProtocol):
         self._forget()
         if self._transport is not None:
             self._http.connection_lost(error)
+            # A closed TLS transport still refers to us. In a cycle, its buffers would wait minutes for the collector.
+            self._transport = None
 
     def get_buffer(self, sizehint: int) -> memoryview:
         return self._door.buffer
