@@ -19,6 +19,8 @@ T = TypeVar("T")
 
 LAB_CHURN = 0.03  # the share of the peers that crash in a minute
 LARGE_RING = 100  # from here on a scenario is a lab's run with churn, not a storm of faults
+DISASTER_RING = 10  # from here on, a ring that has lost power can vote with a peer absent
+DISASTER_SHARE = 0.3
 
 _RULES: tuple[Rule, ...] = ("random", "neighbours", "host", "token_holder", "best_holders", "everyone")
 _DISKS: tuple[DiskState, ...] = ("intact", "empty", "old", "damaged", "full")
@@ -136,7 +138,35 @@ class _Small:
             *(self._stall, self._bad_disk, self._bad_network, self._clock_jump, self._operator),
         ]
         chosen = rng.sample(makers, rng.randint(1, 5))
-        return tuple(fault for _ in range(rng.randint(2, 8)) for fault in rng.choice(chosen)())
+        drawn = [fault for _ in range(rng.randint(2, 8)) for fault in rng.choice(chosen)()]
+        if self._peers >= DISASTER_RING and rng.random() < DISASTER_SHARE:
+            return (*drawn[: rng.choice((0, 1, 3))], *self._disaster())
+        return tuple(drawn)
+
+    def _disaster(self) -> list[Fault]:
+        """The whole ring goes down, and many disks come back old or empty while the few that know most are away."""
+        rng, peers = self._rng, self._peers
+        order = rng.sample(range(peers), peers)
+        away = rng.choice((1, 1, peers // 10, peers // 10 + 1))
+        majority = peers // 2 + 1
+        lost = rng.choice((majority - 1, majority, majority, peers, peers))  # counted with those that are away
+        at_s = round(self._duration_s * rng.uniform(0.3, 0.55), 3)
+        before_s, down_s = round(at_s * rng.uniform(0.6, 0.95), 3), round(rng.uniform(0.3, 3), 3)
+        late, blank, intact = tuple(order[:away]), tuple(order[away:lost]), tuple(order[lost:])
+        disk: DiskState = rng.choice(("old", "empty"))
+        trouble: list[Fault] = [
+            faults.PowerLoss(at_s=at_s, for_s=down_s, victims=blank, disk=disk, old_by_s=before_s),
+            faults.PowerLoss(at_s=at_s, for_s=down_s, victims=intact),
+            faults.PowerLoss(at_s=at_s, for_s=round(down_s + rng.uniform(3, 20), 3), victims=late),
+        ]
+        if away <= self._may_leave and rng.random() < 0.3:
+            trouble[-1] = faults.Leave(at_s=at_s, victims=late)
+        if rng.random() < 0.3:
+            trouble.append(faults.Retire(at_s=round(at_s + down_s + rng.uniform(0, 5), 3), victims=late))
+        if rng.random() < 0.7:  # so that the latest best is on a bare majority
+            since_s = round(at_s - before_s, 3)
+            trouble.append(faults.Partition(at_s=since_s, for_s=before_s + 0.1, victims=tuple(order[majority:])))
+        return [fault for fault in trouble if isinstance(fault, faults.Aimed) and fault.victims]
 
     def _some(self, items: Sequence[T]) -> list[T]:
         return self._rng.sample(items, self._rng.randint(1, len(items)))

@@ -25,7 +25,7 @@ class Story:
         for peer in range(peers):
             self.launch(0, peer, "empty")
             self.report(0.5, peer, "new")
-            self.event(0.5, peer, "voting")
+            self.catch_up(0.5, peer)
 
     def add(self, item):
         self.history.add(item)
@@ -37,6 +37,14 @@ class Story:
         self.pid[peer] = next(self._numbers)
         self.add(h.Launch(time, peer, self.pid[peer], disk, copied_at))
         self.event(time, peer, "boot", life=self.pid[peer])
+
+    def catch_up(self, time, peer):
+        self.event(time, peer, "voting")
+        self.event(time, peer, "sure")
+
+    def retire(self, time, peer, at=0):
+        self.call(time, at, "retire", argument=str(peer))
+        self.event(time, at, "retired", peer=peer)
 
     def kill(self, time, *peers):
         for peer in peers:

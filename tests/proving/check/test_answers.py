@@ -75,6 +75,39 @@ def test_a_refusal_is_right_only_without_a_majority(down, outcome):
     assert story.outcome("progress") == outcome
 
 
+def after_a_power_cut(disk="intact", retired_at=None):
+    """Peer 9 of 10 is gone. The rest vote, but none is sure."""
+    story = Story(10)
+    story.kill(20, *range(10))
+    for peer in range(9):
+        story.launch(21, peer, disk)
+        story.event(22, peer, "voting")
+    if retired_at:
+        story.retire(retired_at, 9)
+    story.audit(100, [])
+    story.call(101, 0, "best", status=503)
+    return story
+
+
+@pytest.mark.parametrize(
+    ("disk", "retired_at", "outcome"),
+    [("intact", None, "kept"), ("intact", 10, "breached"), ("empty", 10, "kept"), ("empty", 30, "breached")],
+)
+def test_after_a_power_cut_reads_wait_only_for_peers_that_are_not_known_to_be_retired(disk, retired_at, outcome):
+    assert after_a_power_cut(disk, retired_at).outcome("progress") == outcome
+
+
+@pytest.mark.parametrize(
+    ("down", "at", "outcome"), [(3, 31, "breached"), (3, 29, "not exercised"), (4, 31, "not exercised")]
+)
+def test_a_sure_majority_must_answer_reads_while_others_are_away(down, at, outcome):
+    story = archived()
+    story.event(1, 6, "started")
+    story.kill(20, *range(down))
+    story.call(at, 6, "best", status=503)
+    assert story.outcome("progress") == outcome
+
+
 def test_the_final_best_is_the_archives():
     story = audited()
     story.call(101, 0, "best", [(ID, 1.0)])

@@ -148,7 +148,7 @@ def test_only_a_majority_wiped_at_once_with_the_only_copies_excuses_a_fall(wiped
     story.call(10, 0, "best", [(ID, 2.0)])
     for peer in range(wiped):
         story.wipe(14 + peer * apart_s, peer)
-        story.event(17 + peer * apart_s, peer, "voting")
+        story.catch_up(17 + peer * apart_s, peer)
     story.call(60, 6, "best", [(key(2), 1.0)])
     assert story.outcome("P4") == ("kept" if excused else "breached")
 
@@ -163,3 +163,39 @@ def test_an_old_disk_that_is_newer_than_the_read_excuses_no_fall(copied_at, outc
     story.launch(13, 1, "old", copied_at)
     story.call(60, 2, "best", [(key(2), 1.0)])
     assert story.outcome("P4") == outcome
+
+
+def read_on_six_of_ten(lost, disk="old", copied_at=4):
+    story = Story(10)
+    story.cut_off(5, 15, 6, 7, 8, 9)
+    story.call(10, 0, "best", [(ID, 2.0)])
+    story.kill(14, *range(10))
+    for peer in (0, 1, 2, 3, 4, 6, 7, 8, 9):
+        story.launch(16, peer, *((disk, copied_at) if peer in lost else ()))
+    story.call(60, 6, "best", [(key(2), 1.0)])
+    return story
+
+
+@pytest.mark.parametrize("lost", [range(5), range(10)])
+@pytest.mark.parametrize(("retired_at", "outcome"), [(50, "kept"), (70, "breached")])
+def test_an_absent_machine_has_lost_nothing_until_it_is_retired(lost, retired_at, outcome):
+    story = read_on_six_of_ten(lost)
+    story.retire(retired_at, 5)
+    assert story.outcome("P4") == outcome
+
+
+@pytest.mark.parametrize(
+    ("lost", "status", "outcome"), [(range(10), 200, "kept"), (range(10), 503, "breached"), (range(9), 200, "breached")]
+)
+def test_an_operator_may_start_a_ring_anew_that_has_lost_nine_disks_in_ten(lost, status, outcome):
+    story = read_on_six_of_ten(lost, "empty", None)
+    story.call(40, 0, "start", status=status)
+    assert story.outcome("P4") == outcome
+
+
+def test_a_disk_that_is_newer_than_the_first_read_of_a_value_has_it():
+    story = read_on_six_of_ten(range(5), copied_at=9)
+    story.retire(50, 5)
+    assert story.outcome("P4") == "kept"
+    story.call(6, 0, "best", [(ID, 2.0)])
+    assert story.outcome("P4") == "breached"

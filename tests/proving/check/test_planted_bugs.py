@@ -20,11 +20,13 @@ from evoring.peer.peer import Peer
 from evoring.peer.quorum import catchup
 from evoring.peer.quorum.decisions import Decisions
 from evoring.peer.quorum.facts import Facts
-from evoring.peer.quorum.register import Ballot, Register, Settled
+from evoring.peer.quorum.opening import Opening
+from evoring.peer.quorum.register import Ballot, Register, Settled, Votes
 from evoring.peer.ring import peerset
 from evoring.proving.faults import Choice, Kill, Leave, Partition, PowerLoss
 from evoring.proving.scenario import Load, Machines, RingSettings, load
 from evoring.proving.sim import simulate
+from evoring.proving.workload import Shape
 
 # Tiny islands set records often, and one peer is read fast enough to meet those that have reached only a few others.
 RACING_READS = {
@@ -54,7 +56,16 @@ ONE_GONE = {
     "ring": RingSettings(peers=12),
     "faults": (Leave(at_s=3, victims=(5,)), Kill(at_s=6, for_s=2, victims="everyone")),
 }
+# Islands that change slowly fill most of each disk, so damage is likely to hit a candidate that holders must have.
+DAMAGED_DISKS = {
+    "duration_s": 130.0,
+    "ring": RingSettings(peers=3),
+    "search": Search(islands=IslandSettings(count=2, population=30), archive=ArchiveSettings(size=5)),
+    "workload": Shape(cost_s=2.0, weights_bytes=6000),
+    "faults": (Kill(at_s=15, for_s=1, repeat=6, every_s=20, victims=(2,), disk="damaged"),),
+}
 SCENARIOS = {
+    "damaged-disks": DAMAGED_DISKS,
     "one-gone": ONE_GONE,
     "racing-reads": RACING_READS,
     "wiped-voter": WIPED_VOTER,
@@ -125,6 +136,28 @@ def reporting_a_state_that_was_not_loaded(patch):
     patch(State, "absorb", lambda state, snapshot: absorb(state, replace(snapshot, records={})))
 
 
+@bug("P2", "wiped-but-one", "started over")
+def saying_new_without_hearing_everyone(patch):
+    is_first_start = Opening.is_first_start
+
+    async def ask_only_the_voters(opening):
+        await opening._catch_up.done.wait()
+        return not opening.running.is_set() or await is_first_start(opening)
+
+    patch(Opening, "is_first_start", ask_only_the_voters)
+
+
+@bug("P2", "damaged-disks", "gave up")
+def never_mending_a_damaged_disk(patch):
+    complete = Restart._complete
+
+    async def fetch_only_copies(restart, snapshot, holders):
+        is_own = snapshot.manifest.head.stamp in restart.evidence.on_disk
+        return holders if is_own else await complete(restart, snapshot, holders)
+
+    patch(Restart, "_complete", fetch_only_copies)
+
+
 @bug("P3", "calm", "times in one")
 def listing_every_replica(patch):
     patch(listing, "_distinct", list)
@@ -135,8 +168,8 @@ def reading_the_best_without_the_write_back(patch):
     async def read_only(decisions, wishes):
         register = decisions._register
         ballot = Ballot(decisions._ctx.members.boots_digest, [], Facts(), False)
-        tally = await register._poller.poll(ballot, register.carries)
-        return Settled(tally.answer.facts or Facts(), 0) if register.carries(tally) else None
+        tally = await register._poller.poll(ballot, lambda tally: register.carries(tally, sure=True))
+        return Settled(tally.answer.facts or Facts(), 0) if register.carries(tally, sure=True) else None
 
     patch(Decisions, "_read", read_only)
 
@@ -147,9 +180,14 @@ def voting_before_catching_up(patch):
 
     def vote_at_once(register, *arguments, **keywords):
         votes = vote(register, *arguments, **keywords)
-        return replace(votes, voted=votes.agreed)
+        return replace(votes, voted=votes.agreed, sure=votes.agreed)
 
     patch(Register, "_vote", vote_at_once)
+
+
+@bug("P4", "old-disks-one-late", "although earlier")
+def reading_the_best_from_voters_that_are_not_sure(patch):
+    patch(Votes, "voters", lambda votes, sure: peerset.unpack(votes.voted))
 
 
 def declare_when(patch, is_time):
@@ -225,10 +263,29 @@ def rebuilding_a_sound_database(patch):
 def waiting_for_every_peer_after_a_power_cut(patch):
     is_enough = catchup.is_nearly_everyone
 
-    def is_everyone(agreed, doubtful, facts, peers, *rest):
-        return not facts.unretired(peers) & ~agreed and is_enough(agreed, doubtful, facts, peers, *rest)
+    def is_everyone(agreed, facts, peers, majority):
+        return not facts.unretired(peers) & ~agreed and is_enough(agreed, facts, peers, majority)
 
     patch(catchup, "is_nearly_everyone", is_everyone)
+
+
+@bug("progress", "one-gone", "in the audit with 503")
+def never_becoming_sure_after_a_power_cut(patch):
+    admit = Register.admit
+    patch(Register, "admit", lambda register, boot, sure: admit(register, boot, sure and not register.facts.best))
+
+
+@bug("progress", "never-returns", "a majority was sure")
+def refusing_reads_while_any_peer_is_away(patch):
+    best = Decisions.best
+
+    async def wait_for_everyone(decisions):
+        register, members = decisions._register, decisions._ctx.members
+        if register.facts.unretired(members.size) & ~peerset.of(members.alive()):
+            raise register.no_majority()
+        return await best(decisions)
+
+    patch(Decisions, "best", wait_for_everyone)
 
 
 def scenario(name):

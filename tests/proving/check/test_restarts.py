@@ -2,12 +2,13 @@
 
 import pytest
 
-from evoring.proving.history import Event
+from evoring.proving.history import Evaluation, Event
 from tests.proving.check.story import Story, key
 
 
-def restart(disk, outcome, kept, state_time=None):
-    story = Story()
+def restart(disk, outcome, kept, state_time=None, peers=7):
+    story = Story(peers)
+    story.event(0.6, 0, "started")
     life = story.work(0, 60, 0)
     story.kill(60.5, 0)
     story.launch(70, 0, disk, 20 if disk == "old" else None)
@@ -105,16 +106,40 @@ def test_candidates_may_be_given_up_as_unreadable_only_if_no_holder_has_them(hol
     assert story.outcome("P2") == verdict
 
 
+@pytest.mark.parametrize(("made", "holders_wiped", "verdict"), [(40, 2, "breached"), (40, 3, "kept"), (55, 2, "kept")])
+def test_a_damaged_disk_must_be_mended_with_all_that_a_holder_must_have(made, holders_wiped, verdict):
+    story = restart("damaged", "recovered", 60)
+    given_up = [each.id for each in story.history.all(Evaluation) if each.end == made]
+    story.event(73, 0, "restart", **story.history.all(Event)[-1].fields, unreadable=1, source="disk", given_up=given_up)
+    story.wipe(60.5, *story.order[1 : 1 + holders_wiped])
+    assert story.outcome("P2") == verdict
+
+
+@pytest.mark.parametrize(("unreadable_in_the_end", "verdict"), [(1, "kept"), (0, "breached")])
+def test_a_candidate_that_was_mended_has_outdone_nothing_unseen(unreadable_in_the_end, verdict):
+    story = Story(population=1)
+    for unreadable in (1, unreadable_in_the_end):
+        story.event(2 - unreadable, 0, "restart", outcome="lost", lives={}, life=story.pid[0], unreadable=unreadable)
+    story.evaluate(5, 0, key(1), 2.0)
+    life = story.pid[0]
+    story.kill(10, 0)
+    story.launch(11, 0)
+    story.report(12, 0, "resumed", {life: 1})
+    story.call(20, 0, "islands", islands=(((key(2), 1.0),),))
+    assert story.outcome("P2") == verdict
+
+
 @pytest.mark.parametrize(
-    ("wiped", "owns_up", "verdict"), [(4, True, "kept"), (4, False, "breached"), (3, True, "breached")]
+    ("wiped", "started_anew", "verdict"),
+    [(10, False, "kept"), (9, False, "breached"), (9, True, "kept"), (8, True, "breached")],
 )
-def test_a_wiped_ring_may_pass_for_new_only_until_the_run_turns_out_to_be_going_on(wiped, owns_up, verdict):
-    story = restart("empty", "new", 0)
-    story.wipe(60.5, *story.order[1:wiped])
-    story.cut_off(60, 100, 0)
-    story.event(75, 0, "started")
-    if owns_up:
-        story.report(78, 0, "lost")
+def test_new_is_true_only_if_every_disk_is_lost_or_an_operator_starts_anew(wiped, started_anew, verdict):
+    story = restart("empty", "new", 0, peers=10)
+    story.wipe(60.5, *range(1, wiped))
+    story.kill(60.5, *range(wiped, 10))
+    if started_anew:
+        story.call(71, 0, "start", took_s=2)
+    story.report(78, 0, "lost")
     assert story.outcome("P2") == verdict
 
 

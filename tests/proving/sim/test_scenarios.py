@@ -81,6 +81,11 @@ def waited_after_the_wipe(run):
     return not evaluations(run, 8.1, run.scenario.duration_s + run.scenario.settle_s)
 
 
+def reads(run, begin_s, end_s):
+    calls = (call for call in run.history.all(Call) if call.operation in ("best", "top"))
+    return {call.status for call in calls if call.status and begin_s < call.begin - run.zero_s < end_s}
+
+
 EXPECTED = {
     "calm": [lambda run: not accused(run) and len(events(run, "token_replaced")) <= 1],
     "starved-peer": [lambda run: set(accused(run)) <= {2}],
@@ -107,6 +112,11 @@ EXPECTED = {
     "half-made-copy": [lambda run: outcomes(run)[0] == "recovered"],
     "confirmed-then-wiped": [exercised("P4")],
     "wiped-ring": [waited_after_the_wipe],
+    "old-disks-one-late": [lambda run: reads(run, 18, 31) == {503} and reads(run, 35, 40) == {200}],
+    "wiped-but-one": [
+        lambda run: reads(run, 11, 24) == {503} and reads(run, 28, 40) == {200},
+        lambda run: "new" not in outcomes(run).values(),
+    ],
     "mass-rejoin": [hardly_evaluated_twice, lambda run: "mass_rejoin" in [m.name for m in run.history.all(Mark)]],
     "half-split": [all_done_before_the_heal, lambda run: finished_s(run) > healed_s(run)],
     "minority-has-every-done": [all_done_before_the_heal, lambda run: finished_s(run) > healed_s(run)],

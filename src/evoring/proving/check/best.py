@@ -5,6 +5,7 @@ from collections.abc import Iterator
 from math import inf
 
 from evoring.proving.check.facts import Facts
+from evoring.proving.check.quorum import is_lost, lost_at_once, started_anew
 from evoring.proving.check.verdict import Breach, Verdict, verdict
 from evoring.proving.history import OK, Call
 
@@ -15,8 +16,9 @@ SPREAD_S = 2.0
 def check_best(facts: Facts) -> Verdict:
     reads = [call for call in facts.calls("best", "top", "status") if _names_a_best(call)]
     breaches, excused = [], 0
-    for earlier, later in _falls(facts, reads):
-        if _wiped_out(facts, earlier, later):
+    for higher, later in _falls(facts, reads):
+        earlier = next((read for read in higher if not _wiped_out(facts, read, later)), None)
+        if earlier is None:
             excused += 1
             continue
         message = f"{_tell(facts, later)}, although earlier {_tell(facts, earlier)}"
@@ -41,56 +43,42 @@ def _names_a_best(call: Call) -> bool:
     return call.status == OK or (call.status == 404 and call.operation == "best")
 
 
-def _falls(facts: Facts, reads: list[Call]) -> Iterator[tuple[Call, Call]]:
-    """Each read that shows less than an earlier one, with the latest such earlier one."""
+def _falls(facts: Facts, reads: list[Call]) -> Iterator[tuple[tuple[Call, Call], Call]]:
+    """Each read that shows less than earlier ones, with the last and the first of those.
+
+    A value has reached the most peers by the last, and the most old disks by the first.
+    """
 
     def depth(call: Call) -> float:
         return -call.candidates[0][1] * facts.sign if call.candidates else inf
 
     by_end = sorted(reads, key=lambda call: call.end, reverse=True)
     peaks: list[Call] = []  # ended reads that no later one has matched, so highest first
+    records: list[Call] = []  # ended reads that no earlier one had matched, so highest last
     for read in sorted(reads, key=lambda call: call.begin):
         while by_end and by_end[-1].end + facts.skew_s < read.begin:
             ended = by_end.pop()
+            if not records or depth(ended) < depth(records[-1]):
+                records.append(ended)
             del peaks[bisect_left(peaks, depth(ended), key=depth) :]
             peaks.append(ended)
         if higher := bisect_left(peaks, depth(read), key=depth):
-            yield peaks[higher - 1], read
+            yield (peaks[higher - 1], next(each for each in records if depth(each) < depth(read))), read
 
 
 def _wiped_out(facts: Facts, earlier: Call, later: Call) -> bool:
-    """The promise's one limit: a majority lost its disks at once, and nobody else that can be asked has the value."""
-    machines = facts.machines
+    """The promise's one limit: a majority lost its disks at once, and the value had reached nobody else.
+
+    An operator who starts a wiped ring anew gives up what the absent know.
+    """
+    if started_anew(facts, earlier.begin, earlier.end, later.end):
+        return True
     written = earlier.begin, earlier.end + SPREAD_S
-    if any(
-        facts.reachable(earlier.peer, peer, *written)
-        and machines.disk_keeps(peer, *written, later.end)
-        and facts.reachable(later.peer, peer, later.begin, later.end)
-        for peer in range(facts.peers)
-    ):
+    there = [peer for peer in range(facts.peers) if facts.machines.ran_within(peer, earlier.begin, earlier.end)]
+    holders = (peer for peer in there if facts.reachable(earlier.peer, peer, *written))
+    if not all(is_lost(facts, peer, *written, later.end) for peer in holders):
         return False
-    return majority_wiped(facts, earlier.begin, earlier.end, later.end)
-
-
-def majority_wiped(facts: Facts, begin: float, written: float, end: float) -> bool:
-    """Whether at one moment up to `end` a majority had lost what it synced from `begin` to `written`, and not yet
-    caught up again. A disk that is back, and old but not that old, has lost nothing."""
-    machines = facts.machines
-    kept = [machines.running(p, end, end) and machines.disk_keeps(p, begin, written, end) for p in range(facts.peers)]
-    spans = [list(blank_spans(facts, peer)) for peer in range(facts.peers) if not kept[peer]]
-    moments = [begin, *(first for own in spans for first, _ in own if begin < first <= end)]
-    return any(sum(any(a <= at <= b for a, b in own) for own in spans) >= facts.majority for at in moments)
-
-
-def blank_spans(facts: Facts, peer: int) -> Iterator[tuple[float, float]]:
-    """When the peer had lost what its disk held, and had not caught up again."""
-    processes = facts.machines.of_peer[peer]
-    for index, process in enumerate(processes):
-        later = processes[index + 1 :]
-        if not later:
-            yield process.end, inf  # a machine that never returns takes its disk with it
-        elif later[0].launch.disk != "intact":
-            yield min(process.end, later[0].begin), min(each.first("voting") for each in later)
+    return lost_at_once(facts, there, earlier.begin, earlier.end, later.end) >= facts.majority
 
 
 def _tell(facts: Facts, read: Call) -> str:

@@ -8,9 +8,9 @@ from math import inf
 
 from evoring.peer.archive.shelf import LEAST_CHARGE_BYTES
 from evoring.proving.check.archive import acknowledgements
-from evoring.proving.check.best import blank_spans
 from evoring.proving.check.facts import Facts
 from evoring.proving.check.machines import Process
+from evoring.proving.check.quorum import can_vote
 from evoring.proving.check.restarts import may_be_torn
 from evoring.proving.check.verdict import Breach, Verdict, verdict
 from evoring.proving.check.work import held
@@ -27,19 +27,6 @@ def finished_at(facts: Facts) -> float:
     """The first time that anyone said so."""
     told = [call.end for call in facts.answered("status") if call.state == "finished"]
     return min([*told, *(event.time for event in facts.events("finished"))], default=inf)
-
-
-def can_vote(facts: Facts, time: float) -> bool:
-    """Whether the peers that are up, if nothing is wrong with them, have or must soon get a voting majority."""
-    up = [process for peer in range(facts.peers) if (process := facts.machines.running(peer, time, time))]
-    unretired = [peer for peer in range(facts.peers) if facts.retired.get(peer, inf) > time]
-    absent = sum(not facts.machines.running(peer, time, time) for peer in unretired)
-    if sum(process.first("voting") <= time for process in up) >= facts.majority:
-        return True
-    # If those who are absent and those who lost their disks make a majority, the absent alone may know something.
-    blank = sum(any(begin <= time <= end for begin, end in blank_spans(facts, process.peer)) for process in up)
-    enough = len(up) >= facts.majority and absent <= len(unretired) // 10
-    return enough and (absent == 0 or absent + blank < facts.majority)
 
 
 def must_finish(facts: Facts) -> bool:

@@ -104,8 +104,9 @@ def _split_at_rebuilds(process: Process) -> Iterator[Process]:
         time, launch = rebuilt.time, process.launch
         if process.first("restart") > time:
             # It had no state to lose yet, but its vote is gone.
-            if later := [event for event in process.events.pop("voting", ()) if event.time > time]:
-                process.events["voting"] = later
+            for name in ("voting", "sure"):
+                if later := [event for event in process.events.pop(name, ()) if event.time > time]:
+                    process.events[name] = later
             continue
         before = Process(launch, Exit(time, launch.peer, launch.pid, "exited"))
         after = Process(replace(launch, time=time, disk="damaged"), process.exit)

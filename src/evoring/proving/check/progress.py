@@ -6,18 +6,22 @@ from itertools import pairwise
 from math import inf
 
 from evoring.proving.check.facts import SETTLE_S, Facts
-from evoring.proving.check.finish import can_vote, finished_at, unarchived
+from evoring.proving.check.finish import finished_at, unarchived
+from evoring.proving.check.quorum import can_read, can_vote, has_majority
 from evoring.proving.check.token import REPLACE_S
 from evoring.proving.check.verdict import Breach, Verdict, verdict
 from evoring.proving.history import OK, Call, Evaluation, Holdings, Launch, Listing, Mark
 
 # In a calm ring that can vote, a peer has its vote this long after its boot.
 CATCH_UP_S = 3.0
+# This long after the last fault, launch or exit, nothing of it is left to excuse a refusal.
+QUIET_S = 10.0
 
 
 def check_progress(facts: Facts) -> Verdict:
     audit = facts.mark("audit")
     breaches = [*_failed_processes(facts), *_needless_replacement(facts), *_needless_rebuilds(facts)]
+    breaches += _needless_refusals(facts)
     if audit < inf:
         breaches += [*_copies(facts), *_one_token(facts, audit), *_left_behind(facts, audit)]
         breaches += unarchived(facts, facts.history.all(Evaluation))
@@ -62,23 +66,24 @@ def _needless_replacement(facts: Facts) -> Iterator[Breach]:
     # A process boots again once its database is rebuilt, which may have had to wait for room.
     rebooted = any(before - CATCH_UP_S < event.time <= before for event in facts.events("boot"))
     had_time = not rebooted and all(process.first("boot") <= before for process in up)
-    # Lost disks may take a retirement with them, and a boot that a full disk could not record makes the disk look old.
-    first_retired = min(facts.retired.values(), default=inf)
-    lost = {p.peer for p in facts.machines.processes if first_retired < p.begin < before and p.launch.disk != "intact"}
-    may_forget = len(lost) + facts.peers - len(up) >= facts.majority
-    unrecorded = sum(
-        any(
-            facts.conditions.suffers(p.peer, p.begin, p.begin + CATCH_UP_S, "full_disk")
-            and all(later.first("voting") > before for later in own[index:])
-            for index, p in enumerate(own)
-        )
-        for own in facts.machines.of_peer
-    )
-    if may_forget or unrecorded + facts.peers - len(up) >= facts.majority:
-        return
     if had_time and can_vote(facts, before - CATCH_UP_S) and can_vote(facts, before):
         silent = tuple(sorted(process.peer for process in up if process.first("voting") > before))
         yield Breach(time, silent, f"a peer had to be replaced, although peers {list(silent)} could have voted")
+
+
+def _needless_refusals(facts: Facts) -> Iterator[Breach]:
+    """A majority that is sure of the best must tell it, whoever else is absent."""
+    changes = [time for process in facts.machines.processes for time in (process.begin, process.end)]
+    changes += [event.time for event in facts.events("boot")]
+    for call in facts.calls("best", "top"):
+        since = call.begin - QUIET_S
+        asked = facts.machines.running(call.peer, since, call.end)
+        if call.status in (OK, 404) or not asked or max(asked.first("started"), asked.first("voting")) > since:
+            continue
+        faulty = any(condition.begin <= call.end and since <= condition.end for condition in facts.conditions.all)
+        if not faulty and not any(since <= time <= call.end for time in changes) and has_majority(facts, "sure", since):
+            message = f"answered {call.operation} with {call.status} {call.message}, though a majority was sure"
+            yield facts.breach(call.end, call.peer, message)
 
 
 def _copies(facts: Facts) -> Iterator[Breach]:
@@ -115,6 +120,7 @@ def _one_token(facts: Facts, audit: float) -> Iterator[Breach]:
 def _left_behind(facts: Facts, audit: float) -> Iterator[Breach]:
     expected = ["restart"] if facts.events("started") else []
     expected += ["voting"] if expected and can_vote(facts, audit) else []
+    expected += ["sure"] if expected and can_read(facts, audit) else []
     expected += ["finished"] if finished_at(facts) < audit else []
     for peer in range(facts.peers):
         process = facts.machines.running(peer, audit - SETTLE_S, audit)
@@ -143,6 +149,7 @@ def _service(facts: Facts, audit: float) -> Iterator[Breach]:
             message = f"gave {call.candidates[0]} as the best; the archive lists {top * facts.sign}"
             yield facts.breach(call.end, call.peer, message)
         nothing_to_give = call.status == 404 and not (call.argument in listed if call.argument else listed)
-        if call.status != OK and not nothing_to_give:
+        may_refuse = call.operation in ("best", "top") and not can_read(facts, audit)
+        if call.status != OK and not nothing_to_give and not may_refuse:
             message = f"answered {call.operation} {call.argument} in the audit with {call.status} {call.message}"
             yield facts.breach(call.end, call.peer, message)

@@ -10,12 +10,12 @@ from math import inf
 from typing import NamedTuple
 
 from evoring.peer.copies.manifest import LIVES_KEPT
-from evoring.proving.check.best import SPREAD_S, majority_wiped
 from evoring.proving.check.facts import Facts
 from evoring.proving.check.machines import Process
+from evoring.proving.check.quorum import lost_at_once, started_anew
 from evoring.proving.check.verdict import Breach, Verdict, verdict
 from evoring.proving.check.work import held
-from evoring.proving.history import Call, Event
+from evoring.proving.history import Call, Evaluation, Event
 
 FRESH_S = 15.0
 STATE_COPIES = 3
@@ -52,7 +52,7 @@ def restarts(facts: Facts) -> Iterator[tuple[Process, Event, list[Rollback]]]:
 
 
 def check_restarts(facts: Facts) -> Verdict:
-    kinds = (_unannounced, _needlessly_torn)
+    kinds = (_unannounced, _started_over, _needlessly_torn)
     breaches = [breach for process in facts.machines.processes for kind in kinds for breach in kind(facts, process)]
     outcomes: dict[str, int] = {}
     excused = 0
@@ -88,6 +88,19 @@ def _unannounced(facts: Facts, process: Process) -> Iterator[Breach]:
         yield facts.breach(process.evaluations[0].end, process.peer, "evaluated before it reported how it had started")
 
 
+def _started_over(facts: Facts, process: Process) -> Iterator[Breach]:
+    """After the start, `new` is true only in a ring that has lost every disk, or that an operator starts anew."""
+    starts = [event.time for event in facts.events("started")[:1]] + [call.end for call in facts.answered("start")]
+    since = max((time for time in starts if time + facts.skew_s < process.begin), default=None)
+    for report in process.events.get("restart", ()):
+        if since is None or report.fields["outcome"] != "new":
+            continue
+        lost = lost_at_once(facts, range(facts.peers), since, since, report.time)
+        if lost < facts.peers and not started_anew(facts, since, process.begin, report.time):
+            message = f"started over as `new`, though only {lost} of {facts.peers} disks had lost the run"
+            yield facts.breach(report.time, process.peer, message)
+
+
 def _age_s(facts: Facts, rollback: Rollback, successor: Process) -> float:
     """For how long the crashed process had had a result that the new state lacks, and could have saved it."""
     crash = min(rollback.process.end, successor.begin)
@@ -98,8 +111,6 @@ def _fault(facts: Facts, process: Process, report: Event, rollback: Rollback) ->
     """Why a state that is too old, or none at all, is not acceptable here; None if it is."""
     peer, outcome, since = process.peer, report.fields["outcome"], rollback.since
     crash = min(rollback.process.end, process.begin)
-    if outcome == "new" and not _could_not_know(facts, process, report, since):
-        return "it started over"
     saved = since, since + FRESH_S + facts.conditions.stalled_s(peer, since, crash)
     could_save = saved[1] <= crash and not facts.conditions.suffers(peer, since, crash, "full_disk")
     if could_save and facts.machines.disk_keeps(peer, *saved, report.time):
@@ -113,14 +124,6 @@ def _fault(facts: Facts, process: Process, report: Event, rollback: Rollback) ->
     if outcome == "recovered" and true_clock and saved[1] < (claimed or 0.0) <= crash:
         return f"it understated the loss, dating its state {facts.when(claimed)}"
     return None
-
-
-def _could_not_know(facts: Facts, process: Process, report: Event, since: float) -> bool:
-    """A wiped ring looks like a new one. But if the run then goes on with no new `start`, the peer must own up."""
-    corrected = process.events["restart"][-1].fields["outcome"] != "new"
-    started_again = any(call.end > process.begin for call in facts.calls("start"))
-    cut_short = process.end < process.first("started") + FRESH_S or process.first("started") == inf
-    return majority_wiped(facts, since, since + SPREAD_S, report.time) and (corrected or started_again or cut_short)
 
 
 def _fresh_holder(facts: Facts, process: Process, report: Event, crashed: Process, since: float) -> int | None:
@@ -172,15 +175,26 @@ def may_be_torn(facts: Facts, peer: int, made: float) -> bool:
 
 
 def _needlessly_torn(facts: Facts, process: Process) -> Iterator[Breach]:
-    """A copy must be taken whole. A damaged disk is another matter: it may name candidates that no copy has yet."""
+    """A copy must be taken whole. A damaged disk may name candidates that no copy has yet, but must get the others."""
     earlier = [other for other in facts.machines.of_peer[process.peer] if other.begin < process.begin]
-    for report in process.events.get("restart", ())[-1:]:
-        if not earlier or not report.fields.get("unreadable") or report.fields["source"] != "copy":
-            return
-        holder = _fresh_holder(facts, process, report, earlier[-1], earlier[-1].first("restart"))
+    reports = process.events.get("restart")
+    if not earlier or not reports or not reports[-1].fields.get("unreadable"):
+        return
+    crashed, report = earlier[-1], reports[-1]
+    copied = _in_state_by(facts, crashed, min(crashed.end, process.begin) - COPY_S)
+    owed = [id for id in report.fields.get("given_up", ()) if id[: facts.id_digits] in copied]
+    if owed or report.fields["source"] == "copy":
+        holder = _fresh_holder(facts, process, report, crashed, crashed.first("restart"))
         if holder is not None:
-            message = f"gave up {report.fields['unreadable']} candidates though peer {holder} must have had them"
-            yield facts.breach(report.time, process.peer, message)
+            what = owed[0] if owed else f"{report.fields['unreadable']} candidates"
+            yield facts.breach(report.time, process.peer, f"gave up {what} though peer {holder} must have had a copy")
+
+
+def _in_state_by(facts: Facts, process: Process, time: float) -> set[str]:
+    """What the process had bred, or was seen to hold, by then. When a migrant arrived is otherwise unknown."""
+    looks = (call for call in facts.answered("islands") if call.peer == process.peer and process.begin < call.begin)
+    seen = {id[: facts.id_digits] for call in looks if call.end < time for island in call.islands for id, _ in island}
+    return seen | {each.id for each in process.evaluations if each.end < time and each.kind != "submitted"}
 
 
 def _overstated(facts: Facts, process: Process, call: Call) -> Iterator[Breach]:
@@ -192,13 +206,20 @@ def _overstated(facts: Facts, process: Process, call: Call) -> Iterator[Breach]:
     members = {id[: facts.id_digits] for island in call.islands for id, _ in island}
     scores = sorted((fitness * facts.sign for island in call.islands for _, fitness in island), reverse=True)
     # A candidate that was given up as unreadable may have been one of those that outdid a result.
-    told = (each.events.get("restart", ()) for each in facts.machines.of_peer[process.peer])
-    rivals = facts.setup.population - sum(max((r.fields.get("unreadable", 0) for r in own), default=0) for own in told)
+    told = (report for each in facts.machines.of_peer[process.peer] for report in each.events.get("restart", [])[-1:])
+    rivals = facts.setup.population - sum(report.fields.get("unreadable", 0) for report in told)
     floor = inf if rivals < 1 else scores[rivals - 1] if len(scores) >= rivals else -inf
     for earlier in facts.machines.of_peer[process.peer]:
         for each in earlier.evaluations[: 0 if earlier is process else held(reports[-1], earlier) or 0]:
             entered = each.fitness is not None and each.kind in ("new", "fill") and each.fitness * facts.sign > floor
-            if entered and each.id not in members and not may_be_torn(facts, process.peer, each.end):
+            missing = entered and each.id not in members and _worst_score(facts, each.id) > floor
+            if missing and not may_be_torn(facts, process.peer, each.end):
                 message = f"reported that it had kept {each.id}, from {facts.when(each.end)}, but its islands lack it"
                 yield facts.breach(call.end, process.peer, message)
                 return
+
+
+def _worst_score(facts: Facts, id: str) -> float:
+    """An id is on the islands once, with whichever of its results came first."""
+    results = (each.fitness for each in facts.history.all(Evaluation) if each.id == id)
+    return min(fitness * facts.sign for fitness in results if fitness is not None)
