@@ -1,4 +1,7 @@
+import contextlib
+import ctypes
 import gc
+import os
 import shutil
 import socket
 import ssl
@@ -11,6 +14,7 @@ import pytest
 
 from evoring import Client
 from evoring.model.errors import InvalidInput
+from evoring.proving.drill.procfs import memory_bytes
 from evoring.web import connections
 from evoring.web.tls import certificate_for
 from tests.ring.harness import until
@@ -95,3 +99,60 @@ def test_an_ended_connection_frees_its_buffers_without_the_collector(served, end
         until(lambda: not any(session() for session in sessions), "the TLS session to be freed", patience_s=10)
     finally:
         gc.enable()
+
+
+def test_an_idle_connection_keeps_nothing_of_a_large_answer(served):
+    served.api.blob = bytes(16 * 2**20)
+    id = next(iter(served.api.entries))
+
+    def download(held):
+        client = held.enter_context(Client(served.run, f"https://{served.address}", patience_s=30))
+        assert len(client.weights(id)) == len(served.api.blob)
+        client.best()  # by now the peer is done with the download
+        ctypes.CDLL(None).malloc_trim(0)
+        return memory_bytes([os.getpid()])[1]
+
+    with contextlib.ExitStack() as held:
+        first, *_, last = (download(held) for _ in range(6))
+    assert last - first < len(served.api.blob)
+
+
+def test_a_request_may_arrive_in_pieces_and_its_answer_ends_with_a_farewell(served):
+    incoming, outgoing = ssl.MemoryBIO(), ssl.MemoryBIO()
+    context = ssl.create_default_context(cadata=served.run.certificate)
+    tls = context.wrap_bio(incoming, outgoing, server_hostname="127.0.0.1")
+
+    def complete(step):
+        while True:
+            try:
+                return step()
+            except ssl.SSLWantReadError:
+                for byte in outgoing.read():
+                    sock.sendall(bytes([byte]))
+                received = sock.recv(65536)
+                assert received, "closed with no close_notify"
+                incoming.write(received)
+
+    with served.connect() as sock:
+        sock.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
+        complete(tls.do_handshake)
+        tls.write(b"GET /v1/best HTTP/1.1\r\nConnection: close\r\n" + served.head + b"\r\n")
+        assert b'"fitness":0.38' in b"".join(iter(lambda: complete(tls.read), b""))
+
+
+def test_a_client_of_an_older_tls_is_told_why_it_is_refused(served):
+    context = ssl.create_default_context(cadata=served.run.certificate)
+    context.maximum_version = ssl.TLSVersion.TLSv1_2
+    with served.connect() as sock, pytest.raises(ssl.SSLError, match="PROTOCOL_VERSION"):
+        context.wrap_socket(sock, server_hostname="127.0.0.1")
+
+
+def test_a_damaged_record_ends_its_connection_and_no_other(served):
+    context = ssl.create_default_context(cadata=served.run.certificate)
+    with Client(served.run, f"https://{served.address}") as other:
+        other.best()
+        with context.wrap_socket(served.connect(), server_hostname="127.0.0.1") as sock:
+            os.write(sock.fileno(), b"\x17\x03\x03\x00\x40" + bytes(0x40))
+            with pytest.raises(ssl.SSLError, match="BAD_RECORD_MAC"):
+                sock.recv(1)
+        assert other.best().fitness == 0.38

@@ -8,13 +8,14 @@ import asyncio
 import socket
 import ssl
 import time
-from collections.abc import Callable
+from collections.abc import Callable, Iterable
 from typing import Any, cast
 
 from evoring.web import limits
 from evoring.web.access import is_loopback
 from evoring.web.answers import overloaded
 from evoring.web.budget import Budget
+from evoring.web.session import Session
 
 _TLS_HANDSHAKE = b"\x16"
 _READ_BYTES = 16 * 1024  # bounds what one connection can have parsed before it waits for a turn
@@ -28,6 +29,7 @@ class Connection(asyncio.BufferedProtocol):
     def __init__(self, door: "Door", budget: Budget, http: asyncio.Protocol) -> None:
         self.budget = budget
         self.private = False  # nobody on the network can read it
+        self.tls: Session | None = None
         self.trusted = False
         self.busy = False  # a request with a token is being served
         self.quiet_since = time.monotonic()
@@ -82,18 +84,25 @@ class Connection(asyncio.BufferedProtocol):
         self._forget()
         if self._transport is not None:
             self._http.connection_lost(error)
-            # A closed TLS transport still refers to us. In a cycle, its buffers would wait minutes for the collector.
-            self._transport = None
+        self._transport = self.tls = None  # the buffers go now, whoever still refers to this connection
 
     def get_buffer(self, sizehint: int) -> memoryview:
         return self._door.buffer
 
     def buffer_updated(self, nbytes: int) -> None:
         with self.budget.timing():
-            self._http.data_received(bytes(self._door.buffer[:nbytes]))
+            text = bytes(self._door.buffer[:nbytes])
+            if self.tls is not None:
+                text = self.tls.open(text)
+                if replies := self.tls.replies():
+                    self._send([replies])
+            if text:
+                self._http.data_received(text)
+            if self.tls is not None and self.tls.has_ended:
+                self.close()
         self.budget.charge(limits.READ_PRICE_S + nbytes * limits.BYTE_PRICE_S)
         if self._head_bytes is not None:
-            self._head_bytes += nbytes
+            self._head_bytes += len(text)
             if self._head_bytes >= limits.HEAD_BYTES:
                 self._pause("head")
         if "budget" not in self._pauses and not self.budget.is_open():
@@ -108,6 +117,18 @@ class Connection(asyncio.BufferedProtocol):
 
     # What the parser calls.
 
+    def write(self, text: bytes) -> None:
+        self.writelines([text])
+
+    def writelines(self, texts: Iterable[bytes]) -> None:
+        self._send(texts if self.tls is None else self.tls.seal(texts))
+
+    def close(self) -> None:
+        if self.tls is not None:
+            self._send([self.tls.farewell()])
+        if self._transport is not None:
+            self._transport.close()
+
     def pause_reading(self) -> None:
         self._pause("parser")
 
@@ -116,6 +137,10 @@ class Connection(asyncio.BufferedProtocol):
 
     def __getattr__(self, name: str) -> Any:
         return getattr(self._transport, name)
+
+    def _send(self, chunks: Iterable[bytes]) -> None:
+        if self._transport is not None and not self._transport.is_closing():
+            self._transport.writelines(chunks)
 
     def _pause(self, reason: str) -> None:
         if not self._pauses and self._transport is not None and not self._transport.is_closing():
@@ -137,7 +162,6 @@ class Door:
         self.budget = Budget(limits.DOOR_SHARE, limits.BURST_S)
         self._crowded_until = 0.0
         self._tls_for = tls_for
-        self._tls_class = _metered_tls(self.budget)
 
     @property
     def is_crowded(self) -> bool:
@@ -184,29 +208,16 @@ class Door:
                 sock.setblocking(False)
                 sock.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
                 await _readable(sock)
-                tls = None
                 if sock.recv(1, socket.MSG_PEEK) == _TLS_HANDSHAKE:
                     await self.budget.turn(limits.HANDSHAKE_PRICE_S)
-                    tls = self._tls_for(sock.getsockname()[0])
-                    tls.sslobject_class = self._tls_class
-                connection.private = tls is not None or is_loopback(remote_ip)
+                    connection.tls = Session(self._tls_for(sock.getsockname()[0]))
+                connection.private = connection.tls is not None or is_loopback(remote_ip)
                 handed = sock.dup()
-            await asyncio.get_running_loop().connect_accepted_socket(lambda: connection, handed, ssl=tls)
+            await asyncio.get_running_loop().connect_accepted_socket(lambda: connection, handed)
         except OSError:
             connection.connection_lost(None)
         finally:
             connection.opening = None
-
-
-def _metered_tls(budget: Budget) -> type[ssl.SSLObject]:
-    """A handshake's cost varies tenfold with the curve that the system's OpenSSL settings prefer, so it is measured."""
-
-    class Metered(ssl.SSLObject):
-        def do_handshake(self) -> None:
-            with budget.timing():
-                super().do_handshake()
-
-    return Metered
 
 
 async def _readable(sock: socket.socket) -> None:
