@@ -84,6 +84,7 @@ class Reporter:
     def __init__(self, ctx: Context, state: State, evidence: Evidence) -> None:
         self.latest: RestartReport | None = None
         self.unreadable = 0
+        self.given_up: list[str] = []  # the ids of the first few of those
         self._ctx = ctx
         self._state = state
         self._evidence = evidence
@@ -118,7 +119,7 @@ class Reporter:
         )
         if report != self.latest:
             self.latest = report
-            self._ctx.log("restart", **msgspec.structs.asdict(report))
+            self._ctx.log("restart", **msgspec.structs.asdict(report), given_up=self.given_up)
 
     def _judge(self) -> tuple[Outcome, str]:
         evidence, newest = self._evidence, self._newest

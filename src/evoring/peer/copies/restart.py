@@ -10,6 +10,7 @@ import itertools
 from collections.abc import Callable
 from typing import Literal
 
+from evoring.model.candidate import ID_BYTES
 from evoring.model.record import Record
 from evoring.peer.context import Context
 from evoring.peer.copies.manifest import Life, Manifest, Snapshot, Stamp
@@ -29,6 +30,7 @@ ASK_AGAIN_S = 0.3
 ASK_AGAIN_TIMES = 40
 LIKELY_HOLDERS = 10
 MANIFEST_TRIES = 3
+IDS_LOGGED = 32
 
 
 class Restart:
@@ -189,9 +191,10 @@ class Restart:
                 self._report()
 
     def _count_unreadable(self) -> None:
-        gaps = [(snapshot, len(snapshot.manifest.refs() - snapshot.records.keys())) for snapshot in self._torn]
+        gaps = [(snapshot, snapshot.manifest.refs() - snapshot.records.keys()) for snapshot in self._torn]
         self._torn = [snapshot for snapshot, gap in gaps if gap]
-        self.reporter.unreadable = sum(gap for _, gap in gaps)
+        self.reporter.unreadable = sum(len(gap) for _, gap in gaps)
+        self.reporter.given_up = sorted({ref[:ID_BYTES].hex() for _, gap in gaps for ref in gap})[:IDS_LOGGED]
 
     async def _on_holding(self, request: Holding, sender: int) -> bool | None:
         if self.reporter.latest is None:
