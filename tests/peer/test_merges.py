@@ -21,10 +21,10 @@ peersets = st.integers(0, 2**12).map(peerset.pack)
 facts = st.builds(
     Facts,
     start=st.sampled_from(Start),
-    start_id=small,
     best=st.none() | st.builds(lambda score, n: Champion(score, an_id(n), b"%d" % n), st.floats(-1, 1), small),
     rules=st.none() | st.builds(lambda v, tie: Rules(v, tie, StopRules(evaluations=1 + 3 * v + tie)), small, small),
-    stop_reason=st.sampled_from(["", "asked", "reached"]),
+    rule_met=st.sampled_from(["", "lasted", "reached"]),
+    stop_asked=st.booleans(),
     done=peersets,
     retired=peersets,
     exhausted=st.booleans(),
@@ -48,12 +48,17 @@ def test_facts_are_a_semilattice(a, b, c):
 
 @untimed
 @given(facts, facts)
-def test_no_fact_is_ever_unsaid(a, b):
+def test_no_fact_is_ever_unsaid_but_what_followed_from_older_rules(a, b):
     merged = a.merge(b)
     assert merged.start == max(a.start, b.start)
     assert merged.finished == (a.finished or b.finished) and merged.exhausted == (a.exhausted or b.exhausted)
-    assert bool(merged.stop_reason) == bool(a.stop_reason or b.stop_reason)
-    assert merged.awaited(12) == a.awaited(12) & b.awaited(12)
+    assert merged.stop_asked == (a.stop_asked or b.stop_asked)
+    if a.rules == b.rules:
+        assert bool(merged.stop_reason) == bool(a.stop_reason or b.stop_reason)
+        assert merged.awaited(12) == a.awaited(12) & b.awaited(12)
+    else:
+        newer = a if merged.rules == a.rules else b
+        assert (merged.rule_met, merged.done) == (newer.rule_met, newer.done)
     assert merged.unretired(12) == a.unretired(12) & b.unretired(12)
     for each in (a, b):
         assert each.best is None or merged.best.score >= each.best.score

@@ -143,7 +143,8 @@ class PeerApi:
 
     async def status(self, read_best: bool = True) -> views.Status:
         best = await within(STATUS_BEST_S, _caught(self.best())) if read_best else None
-        return status.of_ring(self.boot, views.Ranked(best.id, best.fitness) if isinstance(best, views.Best) else None)
+        ranked = views.Ranked(best.id, best.fitness) if isinstance(best, views.Best) else None
+        return status.of_ring(self.boot, ranked, best_refused=isinstance(best, Unsure))
 
     async def this_peer(self) -> views.ThisPeer:
         return status.of_peer(self.boot)

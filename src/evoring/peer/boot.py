@@ -54,8 +54,8 @@ class Boot:
         poller = Poller(ctx)
         self.register = Register(ctx, poller, self.news)
         self.catch_up = CatchUp(ctx, self.register, self.detector)
-        self.decisions = Decisions(ctx, self.register, self.catch_up, self.detector)
-        self.opening = Opening(ctx, self.register, poller, self.catch_up)
+        self.decisions = Decisions(ctx, self.register, self.detector)
+        self.opening = Opening(ctx, self.register, self.catch_up)
 
         self.shelf = Shelf(ctx)
         self.bar = Bar(run)
@@ -80,10 +80,8 @@ class Boot:
         self.ledger.listeners.append(self.claims.settle)
         self.migration = Migration(ctx, self.state, self.bar, self.shelf, self.writer, self.register)
         self.breeder = Breeder(ctx, ports.evaluator, self.state, self.sender, self.migration)
-        self.ending = Ending(ctx, self.register, self.ledger, self.state, self.breeder, self.sender)
+        self.ending = Ending(ctx, self.register, self.ledger, self.state, self.breeder, self.migration, self.sender)
         self.breeder.failures.has_ever_worked = lambda: bool(self.register.facts.best or self.state.islands.records)
-        self.ending.before_done = self.migration.send_deferred
-        self.migration.on_delivered = self.ending.look
         self.token.on_pulse = lambda: ctx.spawn(self.ending.on_pulse())
 
         self.serving = False
@@ -145,14 +143,13 @@ class Boot:
             await self.restart.restore(salvaged, disk_was_damaged)
             ctx.spawn(self.restart.keep_asking())
             await within(FACTS_S, self.catch_up.done.wait())  # an old disk may not know that this peer is done
-        self.evolving = self.migration.takes_migrants = True
+        self.evolving = True
         self.restart.on_absorbed = self.breeder.feed
         if reporter.latest and reporter.latest.outcome == "lost":
             ctx.spawn(self.migration.refill())
         for work in (self.sender.run(), self.migration.run(), self.breeder.run(), self._keep_books()):
             ctx.spawn(work)
-        await self.ending.report_done()
-        self.migration.takes_migrants = False
+        await self.ending.run()
 
     async def _keep_books(self) -> None:
         for turn in itertools.count(1):
@@ -178,6 +175,9 @@ class Boot:
         saved = self.sender.committed.manifest if self.sender.committed else None
         home = self.shelf.segments.get(ctx.members.positions[ctx.me])
         share_bytes = home.size_bytes * self.register.copies if home else 0
+        # Being stuck outlasts a restart, or under churn the peers would never all be stuck at once.
+        last = self.ledger.rows.get(ctx.me)
+        was_stuck = last is not None and last.stuck and last.evaluations == self.state.evaluations
         return Row(
             peer=ctx.me,
             boot=ctx.members.mine.boot,
@@ -194,4 +194,5 @@ class Boot:
             outcome=OUTCOMES.index(report.outcome),
             started=self._began[1],
             evaluations_fail=self.breeder.failures.are_many,
+            stuck=self.breeder.is_stuck or (was_stuck and not self.breeder.is_evaluating),
         )

@@ -8,6 +8,7 @@ from evoring.peer.boot import Boot
 from evoring.peer.finish.ending import EXHAUSTED
 from evoring.peer.finish.ledger import OUTCOMES
 from evoring.peer.quorum.facts import Start
+from evoring.peer.quorum.register import BRING_BACK
 from evoring.peer.ring import peerset
 
 TOKEN_OVERDUE_S = 20.0
@@ -36,7 +37,7 @@ def of_peer(boot: Boot) -> views.ThisPeer:
     )
 
 
-def of_ring(boot: Boot, best: views.Ranked | None) -> views.Status:
+def of_ring(boot: Boot, best: views.Ranked | None, best_refused: bool) -> views.Status:
     ctx, facts, token = boot.ctx, boot.register.facts, boot.token
     members, rows, bar = ctx.members, boot.ledger.sheet().rows, boot.bar.score
     return views.Status(
@@ -60,7 +61,7 @@ def of_ring(boot: Boot, best: views.Ranked | None) -> views.Status:
         bar=bar * ctx.sign if bar is not None and math.isfinite(bar) else None,
         token=views.TokenSighting(token.seen.identity[0], token.seen.hops, token.last_holder, token.last_seen),
         best=best,
-        obstacles=list(_obstacles(boot)),
+        obstacles=list(_obstacles(boot, best_refused)),
     )
 
 
@@ -111,24 +112,18 @@ def _remaining_s(boot: Boot) -> float | None:
     return max(0.0, min(estimates)) if estimates else None
 
 
-def _obstacles(boot: Boot) -> Iterator[views.Obstacle]:
+def _obstacles(boot: Boot, best_refused: bool) -> Iterator[views.Obstacle]:
     members, facts = boot.ctx.members, boot.register.facts
     size, up = members.size, len(members.alive())
     down = [peer for peer in peerset.ids(facts.unretired(size)) if not members.is_alive(peer)]
     if up < members.majority:
         message = f"This peer reaches {up} of {size} peers. Reading the best and finishing need {members.majority}."
         yield views.Obstacle("no_majority", message, down, f"Mend the network, or ask another peer. {RESTART}")
-    elif not boot.register.voting and down:
-        message = "This peer does not vote yet. After many restarts at once, it must hear from more of the ring."
-        yield views.Obstacle("no_majority", message, down, RESTART)
-    elif facts.start == Start.RUNNING and (unheard := [peer for peer in boot.catch_up.unheard if peer in down]):
-        message = "Most peers restarted together, and the best cannot be read until the rest have answered."
-        yield views.Obstacle("unheard", message, unheard, f"{RESTART} Or give up their disks, with `evoring retire`.")
+    elif (best_refused or not boot.register.sure) and (absent := boot.register.absent()):
+        waits = "The best cannot be read" if facts.start == Start.RUNNING else "The run cannot start"
+        yield views.Obstacle("unheard", f"{waits} until the absent peers have answered.", absent, BRING_BACK)
     if facts.start < Start.RUNNING:
-        remedy = "Run `evoring start`."
-        if down and not boot.register.sure:
-            remedy += " But if it has been started before, bring back the absent peers instead: only they know of it."
-        yield views.Obstacle("not_started", "The run is waiting to be started.", [], remedy)
+        yield views.Obstacle("not_started", "The run is waiting to be started.", [], "Run `evoring start`.")
         return
     full = [row.peer for row in boot.ledger.rows.values() if row.disk_fails and members.is_alive(row.peer)]
     if full:

@@ -60,6 +60,7 @@ class Waiting(Message, frozen=True):
     structure: bytes
     parents: tuple[bytes, ...]  # refs
     island: int
+    restarts: int = 0  # of the peer, while this child was the next to be evaluated
 
 
 class Stamp(Message, frozen=True):

@@ -48,6 +48,7 @@ class Sender:
         self._confirmed: dict[int, tuple[Manifest, float]] = {}
         self._sending: dict[int, tuple[Snapshot, asyncio.Task[None]]] = {}
         self._refusing: set[int] = set()
+        self._overdue: set[int] = set()  # a delta may still be on its way to them, so they pull what they lack
         self._away: dict[int, float] = {}  # holders that are down, and since when
         self._state_bytes = 0
         ctx.members.listeners.append(self._on_change)
@@ -151,10 +152,12 @@ class Sender:
         stored: Stored | None = Stored.SEND_WHOLE
         if holder not in self._confirmed:
             await self.before_first_copy(holder)
-        else:
+        elif holder not in self._overdue:
             delta = _delta(self._confirmed[holder][0], snapshot)
             if (size := sum(len(record.body) for record in delta.records)) <= DELTA_BYTES:
                 stored = await rpc.call(holder, delta, transfer_timeout_s(size) / 3, tries=1 if size else 3)
+                if stored is None and size:
+                    self._overdue.add(holder)
         if stored == Stored.SEND_WHOLE:
             size = sum(len(record.body) for record in snapshot.records.values())
             stored = await rpc.call(holder, Whole(self._ctx.me, snapshot.manifest), transfer_timeout_s(size // 20))
@@ -162,6 +165,7 @@ class Sender:
             self._confirmed[holder] = (snapshot.manifest, began)
             self.settled_claims = max(self.settled_claims, snapshot.settled_claims)
             self._refusing.discard(holder)
+            self._overdue.discard(holder)
         elif stored == Stored.CANNOT:
             self._refusing.add(holder)
         del self._sending[holder]

@@ -8,6 +8,8 @@ import itertools
 import math
 from collections.abc import Callable
 
+import msgspec
+
 from evoring.model.record import Record
 from evoring.peer.context import Context
 from evoring.peer.copies.manifest import Waiting
@@ -16,10 +18,11 @@ from evoring.peer.evolve.claims import Claim, Verdict
 from evoring.peer.evolve.failures import Failures
 from evoring.peer.evolve.idset import IdSet
 from evoring.peer.evolve.migration import Migration
+from evoring.peer.evolve.repeats import Repeats
 from evoring.peer.evolve.state import Child, State
 from evoring.peer.ports import WITHDRAWN, Bred, Breed, Evaluate, Evaluated, Evaluator, Failed, Job
 from evoring.peer.ring.placement import segment_of
-from evoring.peer.waiting import now, resolve
+from evoring.peer.waiting import now, resolve, within
 
 AHEAD_S = 1.5
 AHEAD_JOBS = 4
@@ -27,15 +30,15 @@ MAX_AHEAD_JOBS = 256
 LOW_S = 0.4
 CLAIM_S = 0.25
 CLAIM_PATIENCE_S = 5.0
-REPEATS_BEFORE_TRYING_BOTH = 100  # in a row: `breed` has converged, or `random` cannot fill the islands
-REPEATS_BEFORE_GIVING_UP = 2000
+SUSPECT_RESTARTS = 2
+FATAL_RESTARTS = 5
+COMMIT_WAIT_S = 1.0
 
 
 class Breeder:
     def __init__(self, ctx: Context, evaluator: Evaluator, state: State, sender: Sender, migration: Migration) -> None:
         self.allowance: Callable[[], float] = lambda: math.inf  # how many more evaluations may be begun
         self.on_progress: Callable[[], None] = lambda: None
-        self.exhausted = False
         self.failures = Failures(ctx, self.feed)
         self._ctx = ctx
         self._evaluator = evaluator
@@ -49,7 +52,8 @@ class Breeder:
         self._unsent: list[Job] = []
         self._next_island = itertools.cycle(range(state.islands.count))
         self._random_cost_s = self._bred_cost_s = 1.0  # apart, or a cheap fill would queue minutes of stale children
-        self._repeats = 0
+        self._repeats = Repeats(ctx, state.islands, migration, self.feed)
+        self._alone: Child | None = None  # nothing else is begun until it has ended
         self._paused = False
 
     @property
@@ -61,6 +65,10 @@ class Breeder:
         return bool(self._evaluating or self._submitted)
 
     @property
+    def is_stuck(self) -> bool:
+        return self._repeats.stuck and not self._evaluating
+
+    @property
     def _cost_s(self) -> float:
         islands = self._state.islands
         return self._random_cost_s if len(islands.records) < len(islands.slots) else self._bred_cost_s
@@ -68,6 +76,8 @@ class Breeder:
     async def run(self) -> None:
         for record in self._state.salvaged:
             self._migration.consider(record)
+        if self._state.inherited:
+            await self._blame_the_restart_on(self._state.inherited[0])
         while True:
             self.feed()
             evaluations = self._state.evaluations
@@ -100,21 +110,37 @@ class Breeder:
 
     def feed(self) -> None:
         state = self._state
-        while state.inherited:
+        while state.inherited and (state.inherited[0] is self._alone or not self._is_held_back()):
             self._claim(state.inherited.pop(0))
-        room = min(self._ahead(self._cost_s), 0 if self._paused else self.allowance(), self.failures.room)
+        rests = self._paused or self._repeats.resting or self._is_held_back()
+        room = 0 if rests else min(self._ahead(self._cost_s), self.allowance(), self.failures.room)
         while (under_way := len(self._breeding) + len(state.children)) < room:
             island, job = next(self._next_island), state.new_number()
-            size = state.islands.size(island)
-            at_random = size < state.islands.population
-            if self._repeats > REPEATS_BEFORE_TRYING_BOTH and size:
-                at_random = self._ctx.rng.random() < 0.5
-            if not at_random and under_way >= self._ahead(self._bred_cost_s):
+            source = self._repeats.parents_from(island)
+            if source is not None and under_way >= self._ahead(self._bred_cost_s):
                 break
-            parents = () if at_random else state.islands.parents(island)
+            parents = () if source is None else state.islands.parents(source)
             self._breeding[job] = (island, parents)
             self._unsent.append(Breed(job, self._ctx.rng.getrandbits(63), parents))
         self._send()
+
+    async def _blame_the_restart_on(self, child: Child) -> None:
+        """An evaluation may take the whole peer down, by using all its memory, and would do so at every start."""
+        state, waiting = self._state, child.waiting
+        if waiting.restarts >= FATAL_RESTARTS:
+            state.inherited.remove(state.children.pop(waiting.id))
+            state.failures += 1
+            self._tried.add(waiting.id)
+            error = f"the peer went down {waiting.restarts + 1} times before this evaluation could end"
+            self.failures.log(waiting.id, Failed(waiting.number, error, "", 0.0))
+            return
+        child.waiting = msgspec.structs.replace(waiting, restarts=waiting.restarts + 1)
+        if child.waiting.restarts >= SUSPECT_RESTARTS:
+            self._alone = child
+        await within(COMMIT_WAIT_S, asyncio.shield(self._sender.commit()))
+
+    def _is_held_back(self) -> bool:
+        return self._alone is not None and self._state.children.get(self._alone.waiting.id) is self._alone
 
     def _ahead(self, cost_s: float) -> int:
         """Capped by the population, since a child bred far ahead has stale parents."""
@@ -133,7 +159,7 @@ class Breeder:
         elif isinstance(output, Bred):
             state, id = self._state, output.id
             if id in state.children or id in state.islands or self._tried.touch(id):
-                self._note_repeat()
+                self._repeats.note_repeat(at_random=not parents)
             else:
                 waiting = Waiting(state.new_number(), id, output.structure, tuple(each.ref for each in parents), island)
                 self._claim(state.add_child(waiting, parents))
@@ -159,7 +185,7 @@ class Breeder:
         if self._paused:
             return
         if verdict == Verdict.GRANTED and len(self._evaluating) < self.allowance():
-            self._repeats = 0
+            self._repeats.note_new(at_random=not child.parents)
             self._evaluating[child.waiting.number] = child
             self._unsent.append(Evaluate(child.waiting.number, id, child.waiting.structure, child.parents))
         else:
@@ -167,7 +193,7 @@ class Breeder:
             if verdict == Verdict.KNOWN:
                 self._tried.add(id)
             if verdict != Verdict.GRANTED:
-                self._note_repeat()
+                self._repeats.note_repeat(at_random=not child.parents)
             self.on_progress()
         # Otherwise the job goes with the next batch, which saves a system call for each.
         queued = len(self._evaluating) - len(self._unsent) - self._evaluator.slots
@@ -207,6 +233,7 @@ class Breeder:
         if withdrawn:
             return
         self._tried.add(id)
+        self._repeats.note_new(at_random=False)  # it may have children that nobody has tried
         if child.parents:
             self._bred_cost_s = _blend(self._bred_cost_s, output.seconds)
         else:
@@ -219,10 +246,6 @@ class Breeder:
             state.islands.add(child.waiting.island, output.record)
             self._migration.consider(output.record)
             self._migration.now_and_then()
-
-    def _note_repeat(self) -> None:
-        self._repeats += 1
-        self.exhausted |= self._repeats > REPEATS_BEFORE_GIVING_UP
 
 
 def _blend(estimate_s: float, sample_s: float) -> float:

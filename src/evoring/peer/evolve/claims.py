@@ -21,7 +21,7 @@ from evoring.peer.ring.rpc import Message, Request
 from evoring.peer.waiting import Bell, now
 
 KNOWN_BUCKETS = 4096  # 131,072 ids in 1 MB, for each segment
-GRANTS = 20_000
+GRANTS = 20_000  # in all; a peer that is alone has no other to make its results safe
 REPLICAS = 2
 FETCHED_SEGMENTS = 6  # behind a longer run of absent peers, nobody has the books
 PASS_ON_EVERY_S = 1.0
@@ -122,10 +122,11 @@ class Claims:
 
     def settle(self) -> None:
         """Call when the ledger has moved."""
+        room = GRANTS // max(len(self._books), 1)
         for book in self._books.values():
             for id, (peer, boot, number) in list(book.grants.items()):
                 reported_boot, settled = self._settled_claims(peer)
-                if (boot == reported_boot and number < settled) or len(book.grants) > GRANTS:
+                if (boot == reported_boot and number < settled) or len(book.grants) > room:
                     book.known.add(id)
                     del book.grants[id]
                 elif boot < reported_boot:

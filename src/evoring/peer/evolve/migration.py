@@ -16,11 +16,11 @@ from evoring.peer.archive.shelf import Shelf
 from evoring.peer.archive.writes import Writer
 from evoring.peer.context import Context
 from evoring.peer.evolve.state import State
+from evoring.peer.evolve.window import Window
 from evoring.peer.quorum.register import Register
 from evoring.peer.ring.rpc import Request, transfer_timeout_s
-from evoring.peer.waiting import Bell, resolve
+from evoring.peer.waiting import Bell, now, resolve
 
-DELIVERIES_AT_ONCE = 32
 DEFERRED = 64
 RETRY_S = 0.5
 DRAW_BYTES = 2_000_000
@@ -46,7 +46,7 @@ class Migration:
         self._shelf = shelf
         self._writer = writer
         self._register = register
-        self._delivering: set[bytes] = set()
+        self._window = Window()
         self._receipts: dict[bytes, asyncio.Future[list[int]]] = {}
         self._own_best = -math.inf
         self._deferred: list[Record] = []
@@ -85,7 +85,7 @@ class Migration:
             self._state.islands.exchange()
         if settings.draw_every and evaluations % settings.draw_every == 0 and not self._drawing:
             self._drawing = True
-            self._ctx.spawn(self._draw_one())
+            self._ctx.spawn(self.draw_one())
 
     async def refill(self) -> None:
         """For a peer whose state is lost."""
@@ -100,15 +100,18 @@ class Migration:
             if self._bar.score is not None:
                 self.send_deferred()
             if self._state.outbox and self._writer.has_enough_peers():
-                unsent = [record for id, record in self._state.outbox.items() if id not in self._delivering]
+                unsent = [record for id, record in self._state.outbox.items() if id not in self._window]
                 unsent.sort(key=lambda record: (record.id not in self._receipts, -self._score(record)))
-                for record in unsent[: DELIVERIES_AT_ONCE - len(self._delivering)]:
-                    self._delivering.add(record.id)
+                for record in unsent:
+                    if record.id not in self._receipts and not self._window.has_room(len(record.body)):
+                        break
+                    self._window.enter(record.id, len(record.body))
                     self._ctx.spawn(self._deliver(record))
             self._receipts = {id: receipt for id, receipt in self._receipts.items() if id in self._state.outbox}
             await self._bell.wait(self._ctx.beat_in(RETRY_S if self._state.outbox else 4 * RETRY_S))
 
     async def _deliver(self, record: Record) -> None:
+        began = now()
         if holders := await self._writer.archive(record, urgent=record.id in self._receipts):
             self._ctx.log("archived", id=record.id.hex(), fitness=record.fitness, holders=holders)
             if self._state.outbox.get(record.id) is record:
@@ -118,7 +121,7 @@ class Migration:
             self.on_delivered()
         else:
             await asyncio.sleep(RETRY_S)
-        self._delivering.discard(record.id)
+        self._window.leave(record.id, now() - began)
         self._bell.ring()
 
     def _score(self, record: Record) -> float:
@@ -128,7 +131,7 @@ class Migration:
         if self.takes_migrants:
             self._state.islands.add_migrant(record)
 
-    async def _draw_one(self) -> None:
+    async def draw_one(self) -> None:
         for peer in self._ctx.members.others(1):
             await self._draw(peer, Draw(self._ctx.rng.randrange(DRAW_AMONG), 1))
         self._drawing = False

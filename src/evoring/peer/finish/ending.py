@@ -1,24 +1,26 @@
 """Stop rules, this peer's done report, and the declaration that the run is finished (P5, P7).
 
-A peer is done when a stop rule is met, nothing is in flight, its outbox is empty and its state is saved. Done is final,
-and migrants never wake a peer, so acknowledgements do the job of Safra's message counts. When every peer is done or
-retired, the token's holder holds a fresh ballot, and declares only if it carries and nobody has results left.
+A peer is done when a stop rule is met, nothing is in flight, its outbox is empty and its state is saved. Migrants never
+wake a peer, so acknowledgements do the job of Safra's message counts; only news that the rules had changed does. When
+every peer is done or retired, the token's holder holds a fresh ballot, and declares only if it carries and nobody has
+results left.
 """
 
 import asyncio
 import math
-from collections.abc import Callable
 
 from evoring.model.search import StopRules
 from evoring.peer.context import Context
 from evoring.peer.copies.sender import Sender
 from evoring.peer.evolve.breeder import Breeder
+from evoring.peer.evolve.migration import Migration
 from evoring.peer.evolve.state import State
 from evoring.peer.finish.ledger import Ledger
+from evoring.peer.finish.token import lap_s
 from evoring.peer.quorum.facts import Facts, Start
 from evoring.peer.quorum.register import Register
 from evoring.peer.ring import peerset
-from evoring.peer.waiting import Bell, within
+from evoring.peer.waiting import Bell, now, within
 
 LOOK_EVERY_S = 1.0
 FLUSH_S = 2.0
@@ -28,20 +30,29 @@ EXHAUSTED = "the search space has run out: no new structure could be bred"
 
 class Ending:
     def __init__(
-        self, ctx: Context, register: Register, ledger: Ledger, state: State, breeder: Breeder, sender: Sender
+        self,
+        ctx: Context,
+        register: Register,
+        ledger: Ledger,
+        state: State,
+        breeder: Breeder,
+        migration: Migration,
+        sender: Sender,
     ) -> None:
-        self.before_done: Callable[[], None] = lambda: None
         self._ctx = ctx
         self._register = register
         self._ledger = ledger
         self._state = state
         self._breeder = breeder
+        self._migration = migration
         self._sender = sender
+        self._all_stuck_since = math.inf
+        self._announced: str | None = None
         self._declared = False
         self._bell = Bell()
         self._finished = Bell()
         breeder.allowance = self._allowance
-        breeder.on_progress = self.look
+        breeder.on_progress = migration.on_delivered = self.look
         register.is_busy = self._is_busy
         register.listeners += [self.look, self._finished.ring]
         ledger.listeners.append(self.look)
@@ -64,41 +75,34 @@ class Ending:
             return "this peer is done or retired"
         if limit is not None and self._state.evaluations >= limit:
             return f"this peer has made its {limit:,} evaluations"
-        return EXHAUSTED if self._breeder.exhausted else None
+        return EXHAUSTED if facts.exhausted and self._breeder.is_stuck else None
 
     def look(self) -> None:
         self._apply_ring_wide_rules()
-        if self.reason():
+        if self.reason() or self._announced:
             self._bell.ring()
 
-    async def report_done(self) -> None:
-        """Runs once the islands are restored. A peer that learns that it was done before winds down all the same."""
-        announced = None
+    async def run(self) -> None:
+        """From when the islands are restored. A peer that learns that it was done before winds down all the same."""
+        register = self._register
         while True:
-            self._apply_ring_wide_rules()
-            if reason := self.reason():
-                if reason != announced:
-                    announced = reason
-                    self._ctx.log("stopping", reason=reason)
-                    self._breeder.withdraw()
-                if await self._is_ready_to_be_done():
-                    break
-            elif announced:  # the rules were changed in time
-                announced = None
-                self._breeder.feed()
-            await self._bell.wait(self._ctx.beat_in(LOOK_EVERY_S))
-        self._ctx.log("done", reason=self.reason())
-        self._register.learn(Facts(done=peerset.pack(1 << self._ctx.me), exhausted=self._breeder.exhausted))
-        await self._register.sync()
+            self._migration.takes_migrants = True
+            await self._wind_down()
+            self._migration.takes_migrants = False
+            self._ctx.log("done", reason=self.reason())
+            register.learn(Facts(rules=register.facts.rules, done=peerset.pack(1 << self._ctx.me)))
+            await register.sync()
+            while self.done or register.facts.finished:
+                await self._bell.wait(3600)
 
     async def on_pulse(self) -> None:
         """Spreads the facts, gathers done reports, and finishes the run if it can."""
-        register = self._register
+        register, peers = self._register, self._ctx.run.peers
         await register.settle(thorough=True)
-        if register.facts.finished or register.facts.awaited(self._ctx.run.peers):
+        if register.facts.finished or register.facts.awaited(peers):
             return
         settled = await register.settle(thorough=True)
-        if settled is not None and not settled.busy and not register.facts.finished:
+        if settled and not settled.busy and not register.facts.finished and not register.facts.awaited(peers):
             self._declared = True
             self._ctx.log("finished", declared=True)
             register.learn(Facts(finished=True))
@@ -114,8 +118,25 @@ class Ending:
             await asyncio.sleep(LOOK_EVERY_S)
         finished.set()
 
+    async def _wind_down(self) -> None:
+        """Waits for a reason to stop, and then until this peer is ready to be done."""
+        while True:
+            self._apply_ring_wide_rules()
+            self._note_exhaustion()
+            reason = self.reason()
+            if reason != self._announced:
+                self._announced = reason
+                if reason:
+                    self._ctx.log("stopping", reason=reason)
+                    self._breeder.withdraw()
+                else:
+                    self._breeder.feed()
+            if reason and await self._is_ready_to_be_done():
+                return
+            await self._bell.wait(self._ctx.beat_in(LOOK_EVERY_S))
+
     async def _is_ready_to_be_done(self) -> bool:
-        self.before_done()
+        self._migration.send_deferred()
         if self._is_busy():
             return False
         self._breeder.failures.stop_if_hopeless(FAILURES_AT_THE_END)
@@ -138,7 +159,18 @@ class Ending:
     def _apply_ring_wide_rules(self) -> None:
         facts = self._register.facts
         if facts.start == Start.RUNNING and not facts.stop_reason and (reason := self._ring_wide_reason()):
-            self._register.learn(Facts(stop_reason=reason))
+            self._register.learn(Facts(rules=facts.rules, rule_met=reason))
+
+    def _note_exhaustion(self) -> None:
+        """Rows are up to a lap old, so they have to agree for longer than that."""
+        peers, rows = self._ctx.run.peers, self._ledger.rows
+        awaited = peerset.ids(self._register.facts.awaited(peers)) if self._breeder.is_stuck else []
+        if not awaited or not all(peer in rows and rows[peer].stuck for peer in awaited):
+            self._all_stuck_since = math.inf
+        elif now() - self._all_stuck_since > 2 * lap_s(peers):
+            self._register.learn(Facts(exhausted=True))
+        else:
+            self._all_stuck_since = min(self._all_stuck_since, now())
 
     def _ring_wide_reason(self) -> str | None:
         rules, best = self.rules, self._register.facts.best

@@ -37,7 +37,8 @@ class Row(Message, frozen=True, gc=False):
     disk_fails: bool
     outcome: int  # index into OUTCOMES
     started: int  # Unix seconds
-    evaluations_fail: bool = False
+    evaluations_fail: bool
+    stuck: bool  # it finds no new structure
 
 
 class Sample(Message, frozen=True):

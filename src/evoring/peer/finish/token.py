@@ -55,6 +55,10 @@ class Exchange(Request[Sheet], frozen=True):
     sheet: Sheet
 
 
+def lap_s(peers: int) -> float:
+    return max(LAP_S, HOP_S * peers)
+
+
 class TokenRing:
     def __init__(self, ctx: Context, ledger: Ledger, register: Register) -> None:
         self.on_pulse: Callable[[], object] = lambda: None  # the holder's duty
@@ -80,8 +84,8 @@ class TokenRing:
         return now() - self._heard_at
 
     @property
-    def lap_s(self) -> float:
-        return max(LAP_S, HOP_S * len(self._ctx.members.alive()))
+    def _lap_s(self) -> float:
+        return lap_s(len(self._ctx.members.alive()))
 
     async def run(self) -> None:
         self._ctx.spawn(self._watch())
@@ -90,7 +94,7 @@ class TokenRing:
             await self._arrived.wait(3600)
             if (mark := self.held) is None:
                 continue
-            hold_ends = now() + self.lap_s / len(self._ctx.members.alive())
+            hold_ends = now() + self._lap_s / len(self._ctx.members.alive())
             mark = self._pulse_if_due(mark)
             await asyncio.sleep(hold_ends - now())
             await self._pass(mark)
@@ -190,12 +194,12 @@ class TokenRing:
     async def _keep_in_touch(self) -> None:
         has_history = False
         while True:
-            if not has_history or now() - self._visited_at > 3 * self.lap_s:
+            if not has_history or now() - self._visited_at > 3 * self._lap_s:
                 for peer in self._ctx.members.others(1):
                     if sheet := await self._ctx.rpc.call(peer, Exchange(self._ledger.sheet()), 2.0):
                         self._ledger.merge(sheet)
                         has_history = True
-            await asyncio.sleep(2 * self.lap_s if has_history else 1.0)
+            await asyncio.sleep(2 * self._lap_s if has_history else 1.0)
 
     def _on_exchange(self, request: Exchange, sender: int) -> Sheet:
         self._ledger.merge(request.sheet)

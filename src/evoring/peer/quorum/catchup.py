@@ -25,7 +25,7 @@ from evoring.peer.ring.rpc import Message, Request
 from evoring.peer.waiting import Bell, SharedRounds, now
 
 RETRY_S = (0.05, 0.1, 0.2, 0.4, 0.5, 0.5, 0.5, 0.5, 1.0)
-LONGEST_WAIT_S = 10.0
+LONGEST_WAIT_S = 60.0
 
 
 class Census(Message, frozen=True):
@@ -49,7 +49,7 @@ def is_nearly_everyone(agreed: int, facts: Facts, peers: int, majority: int) -> 
 class CatchUp:
     def __init__(self, ctx: Context, register: Register, detector: Detector) -> None:
         self.done = asyncio.Event()  # voting, for the first time in this life
-        self.waiting_boot = 0  # the boot that got its vote before the start of the run
+        self.saw_waiting = False  # while sure
         self._ctx = ctx
         self._register = register
         self._detector = detector
@@ -61,11 +61,11 @@ class CatchUp:
         register.listeners.append(self._changed.ring)
 
     @property
-    def unheard(self) -> list[int]:
+    def _unheard(self) -> list[int]:
         """The peers that keep this boot from being sure."""
         if self._register.sure:
             return []
-        return peerset.ids(self._register.facts.unretired(self._ctx.run.peers) & ~self._answered)
+        return peerset.ids(self._register.facts.keepers(self._ctx.run.peers) & ~self._answered)
 
     async def run(self) -> None:
         await self._detector.joined.wait()
@@ -89,29 +89,28 @@ class CatchUp:
                     await self._weigh(census, agreed, boot)
             await asyncio.sleep(RETRY_S[min(attempt, len(RETRY_S) - 1)] * (1 + members.size / 300))
             if register.voting:
-                await self._await_the_unheard(min(attempt / 4, LONGEST_WAIT_S) * (1 + members.size / 300))
+                await self._await_the_unheard(min(attempt**2 / 4, LONGEST_WAIT_S) * (1 + members.size / 300))
             attempt += 1
 
     async def _weigh(self, census: Census, agreed: int, boot: int) -> None:
         members, register = self._ctx.members, self._register
-        voted, sure = (peerset.unpack(each).bit_count() >= members.majority for each in (census.voted, census.sure))
-        sure = sure or not self.unheard
+        voted = register.is_majority(peerset.unpack(census.voted), sure=False)
+        sure = register.is_majority(peerset.unpack(census.sure), sure=True) or not self._unheard
         waiting = register.facts.start == Start.WAITING
         enough = voted or register.voting or is_nearly_everyone(agreed, register.facts, members.size, members.majority)
         if enough and await register.sync():
-            if waiting:
-                self.waiting_boot = boot
+            self.saw_waiting |= waiting and sure
             register.admit(boot, sure)
             self.done.set()
 
     async def _await_the_unheard(self, patience_s: float) -> None:
         """They may stay away for days, which is too long to keep the hub busy. Or the hub may not reach them."""
         ends = now() + patience_s
-        while self.unheard and now() < ends:
-            present = [peer for peer in self.unheard if self._ctx.members.is_alive(peer)]
+        while self._unheard and now() < ends:
+            present = [peer for peer in self._unheard if self._ctx.members.is_alive(peer)]
             answered = await asyncio.gather(*(self._register.exchange_with(peer) for peer in present))
             self._answered |= peerset.of(itertools.compress(present, answered))
-            if self.unheard:
+            if self._unheard:
                 await self._changed.wait(ends - now())
 
     async def _ask(self) -> Census | None:

@@ -1,10 +1,9 @@
 """What clients ask of the register: the best, and the operator's decisions. Each is durable once answered."""
 
-from evoring.model.errors import Conflict, InvalidInput, Unsure
+from evoring.model.errors import Conflict, InvalidInput
 from evoring.model.search import StopRules
 from evoring.peer.context import Context
 from evoring.peer.ports import BEAT_S
-from evoring.peer.quorum.catchup import CatchUp
 from evoring.peer.quorum.facts import Champion, Facts, Rules, Start
 from evoring.peer.quorum.register import Register, Settled
 from evoring.peer.ring import peerset
@@ -28,10 +27,9 @@ class ReadBest(Request[Reading], frozen=True):
 
 
 class Decisions:
-    def __init__(self, ctx: Context, register: Register, catch_up: CatchUp, detector: Detector) -> None:
+    def __init__(self, ctx: Context, register: Register, detector: Detector) -> None:
         self._ctx = ctx
         self._register = register
-        self._catch_up = catch_up
         self._detector = detector
         self._reads = SharedRounds(ctx.spawn, self._read, lambda: ctx.beat_in(0.0, READ_SPACING_S))
         self._forwarded = SharedRounds(ctx.spawn, self._forward, lambda: FORWARD_SPACING_S)
@@ -39,28 +37,26 @@ class Decisions:
 
     async def best(self) -> Champion | None:
         reading = await self._forwarded.join(None)
-        if reading is not None and reading.sure:
-            return reading.best
-        members = self._ctx.members
-        if self._register.voting and len(members.alive()) >= members.majority and (absent := self._catch_up.unheard):
-            raise Unsure(
-                f"peers {absent} have not answered since the others started, and may hold a better result; "
-                "start them, or retire them to give up what is on their disks"
-            )
-        raise self._register.no_majority()
+        if reading is None or not reading.sure:
+            raise self._register.no_majority()
+        return reading.best
 
     async def stop(self) -> None:
         register = self._register
         if (await register.decide()).start < Start.RUNNING:
             raise Conflict("the run has not been started")
-        await register.decide(Facts(stop_reason=register.facts.stop_reason or "an operator asked for the stop"))
+        await register.decide(Facts(stop_asked=True))
 
     async def set_rules(self, rules: StopRules) -> None:
+        """Peers that are done by now stay done."""
+        await self._register.ballot(thorough=True)
         facts = await self._register.decide()
-        if facts.stop_reason or facts.finished:
+        if facts.stop_reason or not facts.awaited(self._ctx.run.peers):
             raise Conflict(f"the run has already ended: {facts.stop_reason or 'every peer is done'}")
+        if rules == (facts.rules.rules if facts.rules else self._ctx.run.stop):
+            return
         version = facts.rules.version + 1 if facts.rules else 1
-        await self._register.decide(Facts(rules=Rules(version, self._ctx.rng.getrandbits(62), rules)))
+        await self._register.decide(Facts(rules=Rules(version, self._ctx.rng.getrandbits(62), rules), done=facts.done))
 
     async def retire(self, peer: int) -> None:
         members = self._ctx.members

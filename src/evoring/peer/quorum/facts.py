@@ -1,4 +1,8 @@
-"""The facts of a run. Every field only grows, so two sets of facts merge in any order and nothing is ever unsaid."""
+"""The facts of a run. They only grow, so two sets of facts merge in any order.
+
+A peer that has missed a change of the stop rules may conclude from the old ones that the run should stop, or that it is
+done. So such conclusions count only beside the rules that they were drawn from.
+"""
 
 import enum
 import hashlib
@@ -6,7 +10,7 @@ import hashlib
 import msgspec
 
 from evoring.model.search import StopRules
-from evoring.peer.ring import peerset
+from evoring.peer.ring import peerset, placement
 from evoring.peer.ring.rpc import Message
 
 
@@ -34,25 +38,31 @@ class Rules(Message, frozen=True):
 
 class Facts(Message, frozen=True):
     start: Start = Start.WAITING
-    start_id: int = 0  # tells this start from that of a run whose disks are mostly lost
     best: Champion | None = None
     rules: Rules | None = None  # replaces those of the run file
-    stop_reason: str = ""
-    done: bytes = b""
+    rule_met: str = ""  # under `rules`
+    done: bytes = b""  # under `rules`
+    stop_asked: bool = False
     retired: bytes = b""
-    exhausted: bool = False  # some peer could find no new structure
+    exhausted: bool = False  # no peer could find a new structure
     finished: bool = False
+
+    @property
+    def stop_reason(self) -> str:
+        return self.rule_met or ("an operator asked for the stop" if self.stop_asked else "")
 
     def merge(self, other: "Facts") -> "Facts":
         if other == self:
             return self
+        rules = max(filter(None, (self.rules, other.rules)), key=lambda r: (r.version, r.tie_break), default=None)
+        current = [facts for facts in (self, other) if facts.rules == rules]
         return Facts(
             max(self.start, other.start),
-            max(self.start_id, other.start_id),
             max(filter(None, (self.best, other.best)), default=None),
-            max(filter(None, (self.rules, other.rules)), key=lambda r: (r.version, r.tie_break), default=None),
-            max(self.stop_reason, other.stop_reason),
-            peerset.union((self.done, other.done)),
+            rules,
+            max(facts.rule_met for facts in current),
+            peerset.union(facts.done for facts in current),
+            self.stop_asked or other.stop_asked,
             peerset.union((self.retired, other.retired)),
             self.exhausted or other.exhausted,
             self.finished or other.finished,
@@ -66,7 +76,12 @@ class Facts(Message, frozen=True):
 
     def awaited(self, peers: int) -> int:
         """The peers that are neither done nor retired."""
-        return peerset.everyone(peers) & ~peerset.unpack(self.done) & ~peerset.unpack(self.retired)
+        return 0 if self.finished else self.unretired(peers) & ~peerset.unpack(self.done)
+
+    def keepers(self, peers: int) -> int:
+        """The peers that keep the best. A retired one is not waited for after a restart, so it never counts."""
+        unretired = self.unretired(peers)
+        return unretired if unretired.bit_count() >= placement.majority(peers) else peerset.everyone(peers)
 
     def unretired(self, peers: int) -> int:
         return peerset.everyone(peers) & ~peerset.unpack(self.retired)

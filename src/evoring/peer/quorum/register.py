@@ -35,6 +35,10 @@ KEY = "facts"
 SETTLE_S = 3.0
 BALLOTS_PER_SETTLE = 6
 NEW_BOOT_S = 1.0
+BRING_BACK = (
+    "Start them again. To give up what is on their disks, start their ids on other machines with "
+    "`evoring launch --ids`; if they are at most a tenth of the ring, `evoring retire` does too."
+)
 
 
 class Votes(Message, frozen=True):
@@ -197,13 +201,24 @@ class Register:
         return votes is not None
 
     def carries(self, tally: Tally[Votes], sure: bool) -> bool:
-        return tally.answer.voters(sure).bit_count() >= self._ctx.members.majority
+        return self.is_majority(tally.answer.voters(sure), sure)
+
+    def is_majority(self, voters: int, sure: bool) -> bool:
+        counted = voters & self.facts.keepers(self._ctx.run.peers) if sure else voters
+        return counted.bit_count() >= self._ctx.members.majority
+
+    def absent(self) -> list[int]:
+        """The keepers of the best that are down."""
+        members = self._ctx.members
+        return [peer for peer in peerset.ids(self.facts.keepers(members.size)) if not members.is_alive(peer)]
 
     def no_majority(self) -> Unsure:
         members = self._ctx.members
         if (up := len(members.alive())) < members.majority:
             return Unsure(f"this peer reaches {up} of {members.size} peers, and needs {members.majority} to be sure")
-        return Unsure(f"fewer than {members.majority} peers voted; some are down, or catching up after a restart")
+        if absent := self.absent():
+            return Unsure(f"the peers that are up cannot be sure without peers {absent}. {BRING_BACK}")
+        return Unsure(f"fewer than {members.majority} peers voted; some are still catching up after their start")
 
     def _lacks_voters(self, tally: Tally[Votes], sure: bool) -> bool:
         members = self._ctx.members

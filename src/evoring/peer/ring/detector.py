@@ -222,4 +222,5 @@ class Detector:
         self._members.renumber(above)
         self._own_boots.add(self._members.mine.boot)
         if self.joined.is_set():
+            self._ctx.log("renumbered", boot=self._members.mine.boot)
             self._news.announce(self._members.mine)
