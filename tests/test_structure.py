@@ -22,7 +22,7 @@ FUNCTION_LINES = 70
 PACKAGES = ["model", "peer", "web", "client", "host", "launch", "results", "pitch", "proving", "cli"]
 PEER_PARTS = [
     "ports", "waiting", "storage", "ring.peerset", "ring.placement", "ring.members", "ring.rpc", "context",
-    "ring", "quorum", "archive", "copies", "evolve", "copies.report", "copies.restart", "finish",
+    "ring", "quorum", "archive", "copies", "evolve", "restart", "finish",
     "boot", "status", "peer", "api",
 ]  # fmt: skip
 

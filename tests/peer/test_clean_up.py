@@ -60,8 +60,11 @@ def test_a_crash_while_spare_entries_are_dropped_and_a_holder_lags_costs_no_copy
     def run_with(*faults):
         drops.clear()
         # Stand-ins gather spare copies, and those whom they stood in for come back empty, with slow disks.
-        outage = Kill(at_s=0, for_s=15, victims=(0, 1), disk="empty"), SlowDisk(at_s=14, victims=(0, 1), sync_s=1.5)
-        scenario = calm(archive=ArchiveSettings(size=200, disk_mb=0.01), duration_s=60, faults=(*outage, *faults))
+        outage = (
+            Kill(at_s=0, for_s=15, victims=(0, 1), disk="empty"),
+            SlowDisk(at_s=14, victims=(0, 1), sync_s=12),
+        )
+        scenario = calm(archive=ArchiveSettings(size=200, disk_mb=0.01), duration_s=180, faults=(*outage, *faults))
         return watch(scenario, lambda stage, machines: ring.update(stage=stage, machines=machines))
 
     monkeypatch.setattr(Shelf, "drop", note_the_drop)
@@ -112,6 +115,9 @@ def test_in_a_soak_disk_and_memory_level_off(monkeypatch):
     def look(stage, machines):
         if stage.now() < 240:
             disk_bytes.append(sum(len(machine.medium.image()) for machine in machines))
+            for id in evolving(machines):  # too small to show in the bytes of so short a run
+                assert len(meta.keys(machines[id].medium.connection, "head/")) <= 2 * len(machines)
+            assert len(evolving(machines)[0].ledger.history) <= 2 * ledger.HISTORY_SAMPLES
             memory_bytes.append(held_bytes(evolving(machines)[0]))
 
     faults = (

@@ -4,13 +4,14 @@ from functools import reduce
 from hashlib import blake2b
 
 import msgspec
-from hypothesis import given, settings
+from hypothesis import example, given, settings
 from hypothesis import strategies as st
 
 from evoring.model.record import REF_BYTES
 from evoring.model.search import ArchiveSettings, Run, StopRules
 from evoring.peer.archive.bar import Bar
 from evoring.peer.copies.manifest import EMPTY_SLOT, LIVES_KEPT, Head, Life, Lineage, Manifest, Stamp
+from evoring.peer.copies.vault import Vault
 from evoring.peer.evolve.idset import BUCKET_BYTES, MARK_BYTES, IdSet
 from evoring.peer.quorum.facts import Champion, Facts, Rules, Start
 from evoring.peer.ring import peerset
@@ -70,7 +71,9 @@ def test_no_fact_is_ever_unsaid_but_what_followed_from_older_rules(a, b):
 def test_facts_cross_the_wire_with_their_digest(a, b):
     received = msgspec.msgpack.decode(msgspec.msgpack.encode(a), type=Facts)
     assert (received, received.digest()) == (a, a.digest())
-    assert a == b or a.digest() != b.digest()
+    for field in Facts.__struct_fields__:  # two random facts hardly ever differ in just one
+        other = msgspec.structs.replace(a, **{field: getattr(b, field)})
+        assert a == other or a.digest() != other.digest()
 
 
 def life(number, step=5):
@@ -140,10 +143,22 @@ def test_a_delta_rebuilds_the_manifest_and_names_exactly_what_to_fetch_and_to_de
     assert (changes.gained, changes.lost) == (new.refs() - old.refs(), old.refs() - new.refs())
 
 
+@untimed
+@given(manifests(), manifests())
+def test_storing_a_fork_deletes_no_candidate_of_the_version_beside_it(held, fork):
+    stamp = Stamp(Lineage(life(2)), 0.0, ())
+    fork = Manifest(msgspec.structs.replace(fork.head, stamp=stamp), fork.slots)
+    vault = Vault(None)
+    vault.manifests, vault._refs = {0: {held.version.life: held}}, {0: held.refs()}
+    plan = vault.plan(0, fork)
+    assert (plan.kept, plan.unwanted, plan.lacking) == ([held], set(), fork.refs() - held.refs())
+
+
 IDS_A_BUCKET = BUCKET_BYTES // MARK_BYTES
 
 
 @untimed
+@example([(False, 0), (True, IDS_A_BUCKET)])
 @given(st.lists(st.tuples(st.booleans(), st.integers(0, 2 * IDS_A_BUCKET))))
 def test_a_bucket_of_ids_forgets_the_least_recently_used(steps):
     ids, warmest_first = IdSet(1), []
@@ -168,8 +183,8 @@ def test_sets_of_ids_merge_to_their_union_while_there_is_room():
     mine = id_set(range(200), 64)
     for _ in range(2):
         mine.merge(id_set(range(100, 300), 64).buckets)
+    assert sum(map(len, mine.buckets.values())) == 300 * MARK_BYTES  # first, as a touch removes repeats
     assert [number for number in range(400) if mine.touch(an_id(number))] == list(range(300))
-    assert sum(map(len, mine.buckets.values())) == 300 * MARK_BYTES
 
 
 def test_a_full_set_of_ids_keeps_its_size_and_those_that_were_merged_last():

@@ -14,7 +14,9 @@ from evoring.peer.evolve.state import State
 
 def state_of(life):
     members = SimpleNamespace(mine=SimpleNamespace(boot=life))
-    return State(SimpleNamespace(run=Search(), sign=1, rng=Random(life), life=life, members=members, wall_clock=float))
+    return State(
+        SimpleNamespace(run=Search(), sign=1, rng=Random(life), began=0, life=life, members=members, wall_clock=float)
+    )
 
 
 @pytest.mark.parametrize(
@@ -23,6 +25,7 @@ def state_of(life):
         ([9, 10, 11], [10, 11]),
         ([9, 15, 10, 11], [10, 11]),  # a submit, which jumps the queue
         ([11, 12], []),  # the spool no longer reaches back to the commit
+        ([15, 10, 11], []),  # nor does a submit show that it does
         ([9, 10, 15, 11], [10]),
     ],
 )

@@ -17,7 +17,7 @@ def calm(peers=6, islands=None, archive=None, stop=None, **changes):
     return replace(scenario, ring=ring, search=search, clients=replace(scenario.clients, per_second=0), **changes)
 
 
-def watch(scenario, look=None, every_s=1.0, problem=None):
+def watch(scenario, look=None, every_s=1.0, problem=None, must_pass=True):
     """Runs a scenario that has to pass, and calls `look(stage, machines)` again and again."""
     machines = []
 
@@ -35,7 +35,7 @@ def watch(scenario, look=None, every_s=1.0, problem=None):
         patch.setattr(world, "Machine", make_machine)
         run = simulate(scenario, problem)
     assert not run.errors, run.errors[0]
-    assert run.passed, run.failure
+    assert run.passed or not must_pass, run.failure
     return run
 
 

@@ -1,7 +1,6 @@
 """Assembles the parts of one boot, and takes them through a start and a shutdown."""
 
 import asyncio
-import itertools
 from collections.abc import Sequence
 
 from evoring.model.record import Record
@@ -15,16 +14,15 @@ from evoring.peer.archive.shelf import Shelf
 from evoring.peer.archive.writes import Writer
 from evoring.peer.context import Context
 from evoring.peer.copies.holder import Holder
-from evoring.peer.copies.restart import Restart
 from evoring.peer.copies.sender import Sender
-from evoring.peer.copies.survey import Surveyor
 from evoring.peer.copies.vault import Vault
 from evoring.peer.evolve.breeder import Breeder
 from evoring.peer.evolve.claims import Claims
 from evoring.peer.evolve.migration import Migration
 from evoring.peer.evolve.state import State
+from evoring.peer.finish.bookkeeper import Bookkeeper
 from evoring.peer.finish.ending import Ending
-from evoring.peer.finish.ledger import OUTCOMES, Ledger, Row
+from evoring.peer.finish.ledger import Ledger
 from evoring.peer.finish.token import TokenRing
 from evoring.peer.ports import Ports
 from evoring.peer.quorum.catchup import CatchUp
@@ -33,14 +31,14 @@ from evoring.peer.quorum.facts import Facts, Start
 from evoring.peer.quorum.opening import Opening
 from evoring.peer.quorum.poll import Poller
 from evoring.peer.quorum.register import Register
+from evoring.peer.restart.restore import Restart
+from evoring.peer.restart.survey import Surveyor
 from evoring.peer.ring.detector import Detector
 from evoring.peer.ring.news import NewsDesk
-from evoring.peer.waiting import now, within
+from evoring.peer.waiting import within
 
 JOIN_S = 1.0
 FACTS_S = 0.5
-SAMPLE_EVERY_S = 2.0
-SAMPLES_PER_SAVE = 10
 DRAIN_S = 1.0
 FLUSH_S = 3.0
 
@@ -66,7 +64,6 @@ class Boot:
         self.listing = Listing(ctx, self.shelf, self.register, poller)
 
         self.ledger = Ledger(ctx, self.bar)
-        self.ledger.own_row = self._own_row
         self.token = TokenRing(ctx, self.ledger, self.register)
 
         self.state = State(ctx)
@@ -83,11 +80,21 @@ class Boot:
         self.ending = Ending(ctx, self.register, self.ledger, self.state, self.breeder, self.migration, self.sender)
         self.breeder.failures.has_ever_worked = lambda: bool(self.register.facts.best or self.state.islands.records)
         self.token.on_pulse = lambda: ctx.spawn(self.ending.on_pulse())
+        self.bookkeeper = Bookkeeper(
+            ctx,
+            self.ledger,
+            self.token,
+            self.register,
+            self.state,
+            self.breeder,
+            self.sender,
+            self.restart.reporter,
+            self.shelf,
+            self.repair,
+        )
 
         self.serving = False
         self.evolving = False
-        self._began = (now(), int(ctx.wall_clock()))
-        self._ticks = itertools.count()
 
     async def start(self, finished: asyncio.Event, salvaged: list[tuple[int, Record]], disk_was_damaged: bool) -> None:
         """Nothing is answered before the disk has been read, so an answer of "I hold nothing" is true."""
@@ -125,9 +132,7 @@ class Boot:
             await asyncio.sleep(0.05)
 
     async def _save_the_rest(self) -> None:
-        if self.register.facts.finished and (best := self.register.facts.best):
-            self.ledger.record_sample(self.evaluations, best.score)
-        await asyncio.gather(self.register.sync(), self.ledger.save(), self.claims.save(), self.news.save())
+        await asyncio.gather(self.register.sync(), self.bookkeeper.close(), self.claims.save(), self.news.save())
 
     async def _start_search(self, salvaged: list[tuple[int, Record]], disk_was_damaged: bool) -> None:
         ctx, reporter = self.ctx, self.restart.reporter
@@ -142,57 +147,11 @@ class Boot:
         if not is_first_start:
             await self.restart.restore(salvaged, disk_was_damaged)
             ctx.spawn(self.restart.keep_asking())
-            await within(FACTS_S, self.catch_up.done.wait())  # an old disk may not know that this peer is done
+            await within(FACTS_S, self.catch_up.has_voted.wait())  # an old disk may not know that this peer is done
         self.evolving = True
         self.restart.on_absorbed = self.breeder.feed
         if reporter.latest and reporter.latest.outcome == "lost":
             ctx.spawn(self.migration.refill())
-        for work in (self.sender.run(), self.migration.run(), self.breeder.run(), self._keep_books()):
+        for work in (self.sender.run(), self.migration.run(), self.breeder.run(), self.bookkeeper.run()):
             ctx.spawn(work)
         await self.ending.run()
-
-    async def _keep_books(self) -> None:
-        for turn in itertools.count(1):
-            await asyncio.sleep(self.ctx.beat_in(SAMPLE_EVERY_S))
-            last = self.ledger.history[-1] if self.ledger.history else None
-            if not (self.register.facts.finished and last and last.best_score == self.token.best_score):
-                self.ledger.record_sample(self.evaluations, self.token.best_score)
-            if turn % SAMPLES_PER_SAVE == 0 or (turn < SAMPLES_PER_SAVE and turn % 2 == 0):
-                self.ctx.spawn(self.ledger.save(patience_s=SAMPLE_EVERY_S))
-
-    @property
-    def evaluations(self) -> int:
-        """Ring-wide, as far as this peer has heard."""
-        own = self.ledger.rows.get(self.ctx.me)
-        return self.ledger.others_evaluations + (
-            own.evaluations if own and not self.evolving else self.state.evaluations
-        )
-
-    def _own_row(self) -> Row | None:
-        ctx, report = self.ctx, self.restart.reporter.latest
-        if report is None or not self.evolving:
-            return None
-        saved = self.sender.committed.manifest if self.sender.committed else None
-        home = self.shelf.segments.get(ctx.members.positions[ctx.me])
-        share_bytes = home.size_bytes * self.register.copies if home else 0
-        # Being stuck outlasts a restart, or under churn the peers would never all be stuck at once.
-        last = self.ledger.rows.get(ctx.me)
-        was_stuck = last is not None and last.stuck and last.evaluations == self.state.evaluations
-        return Row(
-            peer=ctx.me,
-            boot=ctx.members.mine.boot,
-            tick=next(self._ticks),
-            life=ctx.life,
-            step=saved.version.step if saved else 0,
-            time=int(saved.head.stamp.time) if saved else self._began[1],
-            evaluations=self.state.evaluations,
-            failures=self.state.failures,
-            settled_claims=self.sender.settled_claims,
-            fill_percent=int(share_bytes / (ctx.run.archive.disk_mb * 1e4)),
-            missing_copies=self.repair.missing_copies(),
-            disk_fails=ctx.store.trouble is not None,
-            outcome=OUTCOMES.index(report.outcome),
-            started=self._began[1],
-            evaluations_fail=self.breeder.failures.are_many,
-            stuck=self.breeder.is_stuck or (was_stuck and not self.breeder.is_evaluating),
-        )

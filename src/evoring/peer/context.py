@@ -22,6 +22,7 @@ class Context:
         self.log = ports.log
         self.wall_clock: Callable[[], float] = ports.wall_clock
         self.life = ports.rng.getrandbits(48)  # names this boot for good; its boot id may be renumbered
+        self.began = int(ports.wall_clock())
         self.tasks = asyncio.TaskGroup()
         self.store = Store(ports.disk, ports.log)
         self.members = Members(run.peers, me, ports.network.address, ports.network.host, ports.rng)

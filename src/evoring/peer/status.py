@@ -48,7 +48,7 @@ def of_ring(boot: Boot, best: views.Ranked | None, best_refused: bool) -> views.
         down=[peer for peer in range(members.size) if not members.is_alive(peer)],
         not_done=peerset.ids(facts.awaited(members.size)),
         retired=peerset.ids(peerset.unpack(facts.retired)),
-        evaluations=boot.evaluations,
+        evaluations=boot.bookkeeper.evaluations,
         failures=sum(row.failures for row in rows),
         evaluations_per_minute=0.0 if facts.finished else boot.ledger.evaluations_per_minute,
         elapsed_s=boot.ledger.elapsed_s,
@@ -106,7 +106,7 @@ def _remaining_s(boot: Boot) -> float | None:
         return 0.0
     totals = [rules.evaluations, rules.evaluations_per_peer and rules.evaluations_per_peer * boot.ctx.run.peers]
     rate = ledger.evaluations_per_minute / 60
-    estimates = [(total - boot.evaluations) / rate for total in totals if total and rate]
+    estimates = [(total - boot.bookkeeper.evaluations) / rate for total in totals if total and rate]
     if rules.duration_s:
         estimates.append(rules.duration_s - ledger.elapsed_s)
     return max(0.0, min(estimates)) if estimates else None

@@ -11,8 +11,6 @@ from evoring.peer.archive import listing
 from evoring.peer.archive.repair import Repair
 from evoring.peer.archive.shelf import Shelf
 from evoring.peer.archive.writes import Writer
-from evoring.peer.copies.report import Reporter
-from evoring.peer.copies.restart import Restart
 from evoring.peer.evolve.state import State
 from evoring.peer.finish.ending import Ending
 from evoring.peer.finish.token import TokenRing
@@ -22,6 +20,8 @@ from evoring.peer.quorum.decisions import Decisions
 from evoring.peer.quorum.facts import Facts
 from evoring.peer.quorum.opening import Opening
 from evoring.peer.quorum.register import Ballot, Register, Settled, Votes
+from evoring.peer.restart.report import Reporter
+from evoring.peer.restart.restore import Restart
 from evoring.peer.ring import peerset
 from evoring.proving.faults import Choice, Kill, Leave, Partition, PowerLoss
 from evoring.proving.scenario import Load, Machines, RingSettings, load
@@ -141,7 +141,7 @@ def saying_new_without_hearing_everyone(patch):
     is_first_start = Opening.is_first_start
 
     async def ask_only_the_voters(opening):
-        await opening._catch_up.done.wait()
+        await opening._catch_up.has_voted.wait()
         return not opening.running.is_set() or await is_first_start(opening)
 
     patch(Opening, "is_first_start", ask_only_the_voters)

@@ -137,7 +137,7 @@ class Repair:
     def _is_premature(self, index: int, peer: int) -> bool:
         """When a whole ring starts, the first peers up would copy their archives to each other for nothing."""
         members = self._ctx.members
-        is_stand_in = (members.positions[peer] - index) % members.size >= self._register.copies
+        is_stand_in = members.distance(index, peer) >= self._register.copies
         return is_stand_in and now() < self._ring_due and len(members.alive()) < 0.75 * members.size
 
     async def _keep_supplied(self, index: int, peer: int) -> None:
@@ -181,8 +181,8 @@ class Repair:
                 if self._shelf.size_bytes <= 2 * self._ctx.run.archive.disk_mb * 1e6:
                     break
                 targets = self._targets(index)
-                farthest = max(((members.positions[peer] - index) % members.size for peer in targets), default=0)
-                is_spare = farthest < (members.positions[self._ctx.me] - index) % members.size
+                farthest = max((members.distance(index, peer) for peer in targets), default=0)
+                is_spare = farthest < members.distance(index, self._ctx.me)
                 if is_spare and len(targets) == self._register.copies and index in self._shelf.segments:
                     ranks = self._shelf.segments[index].ranks()
                     if all(await asyncio.gather(*(self._ctx.spawn(self._supply(index, peer)) for peer in targets))):

@@ -16,7 +16,7 @@ from evoring.peer.ring.placement import segment_of
 from evoring.peer.ring.rpc import Request, transfer_timeout_s
 from evoring.peer.waiting import first_successes
 
-STAND_INS = 12
+SPARE_HOLDERS = 12
 HEDGE_S = 0.5
 PATIENCE_S = 0.3  # long enough to share the sync of the holder's next batch of results
 HEDGE_BYTES_PER_S = 5e6
@@ -77,7 +77,7 @@ class Writer:
 
         copies = self._register.copies
         nearest = self._ctx.members.holders(segment_of(record.id, self._ctx.run.peers))
-        attempts = (self._ctx.spawn(keep_on(peer)) for peer in list(itertools.islice(nearest, copies + STAND_INS)))
+        attempts = (self._ctx.spawn(keep_on(peer)) for peer in list(itertools.islice(nearest, copies + SPARE_HOLDERS)))
         holders = await first_successes(attempts, copies, _hedge_s(request))
         if len(holders) < copies:
             return []

@@ -1,1 +1,1 @@
-"""Island state on disk and on other peers, and getting it back after a restart (P2)."""
+"""Island state on disk and on other peers (P2)."""

@@ -117,10 +117,9 @@ class Holder:
         members = self._ctx.members
         if len(self._vault.manifests) <= 1 + COPIES + CACHED_OWNERS:
             return False
-        here = members.positions[self._ctx.me]
         return owner == max(
             (other for other in self._vault.manifests if members.is_alive(other)),
-            key=lambda other: (here - members.positions[other]) % members.size,
+            key=lambda other: members.distance(members.positions[other], self._ctx.me),
             default=None,
         )
 

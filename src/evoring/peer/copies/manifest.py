@@ -3,6 +3,10 @@
 Each process of a peer is a *life*. A state descends from a line of lives, and from several lines if histories have
 forked and been merged. One version *covers* another if it holds all of its work; if neither covers the other, they
 are a fork. The lineage is a version vector, cut to the last few lives.
+
+Earlier lives lie beyond a *horizon*, and count as covered. A life that starts alone from an old disk takes a low boot
+id although it is recent. So a life is beyond the horizon only if both its boot id and its time say so. A clock that is
+ahead can at worst make a version be merged twice.
 """
 
 from typing import NamedTuple
@@ -22,34 +26,46 @@ class Life(Message, frozen=True):
     boot: int  # orders the lives
     step: int  # grows with every commit
     evaluations: int  # made in this life
+    began: int = 0  # Unix seconds
+
+
+class Horizon(Message, frozen=True, order=True):
+    began: int = 0
+    boot: int = 0
+    evaluations: int = 0  # of the lives beyond it
+
+    def hides(self, life: Life) -> bool:
+        return life.boot <= self.boot and life.began <= self.began
+
+    def moved_past(self, life: Life) -> "Horizon":
+        return Horizon(max(self.began, life.began), max(self.boot, life.boot), self.evaluations + life.evaluations)
 
 
 class Lineage(Message, frozen=True):
     current: Life
     earlier: tuple[Life, ...] = ()  # oldest first
-    horizon: int = 0  # lives up to this boot are no longer listed
-    evaluations_before: int = 0  # theirs
+    horizon: Horizon = Horizon()
 
     @property
     def evaluations(self) -> int:
-        return self.evaluations_before + sum(life.evaluations for life in (*self.earlier, self.current))
+        return self.horizon.evaluations + sum(life.evaluations for life in (*self.earlier, self.current))
 
     def includes(self, other: Life) -> bool:
         for life in (self.current, *self.earlier):
             if life.life == other.life:
                 return life.step >= other.step
-        return other.boot <= self.horizon
+        return self.horizon.hides(other)
 
     def absorb(self, other: "Lineage") -> "Lineage":
         """Keep the current life, and descend from `other` too, whose current life must not lie beyond the horizon."""
-        horizon, before = max((self.horizon, self.evaluations_before), (other.horizon, other.evaluations_before))
+        horizon = max(self.horizon, other.horizon)
         by_step = sorted((*self.earlier, *other.earlier, other.current), key=lambda life: life.step)
         latest = {life.life: life for life in by_step if life.life != self.current.life}
-        lives = sorted(latest.values(), key=lambda life: life.boot)
-        lives = [life for life in lives if life.boot > horizon or life is other.current]
+        lives = sorted(latest.values(), key=lambda life: (life.began, life.boot))
+        lives = [life for life in lives if not horizon.hides(life) or life is other.current]
         for life in lives[:-LIVES_KEPT]:
-            horizon, before = max(horizon, life.boot), before + life.evaluations
-        return Lineage(self.current, tuple(lives[-LIVES_KEPT:]), horizon, before)
+            horizon = horizon.moved_past(life)
+        return Lineage(self.current, tuple(lives[-LIVES_KEPT:]), horizon)
 
 
 class Waiting(Message, frozen=True):

@@ -127,7 +127,7 @@ class Sender:
 
     def _is_far(self, peer: int) -> bool:
         members = self._ctx.members
-        return (members.positions[peer] - members.positions[self._ctx.me]) % members.size >= FAR_PLACES
+        return members.distance(members.positions[self._ctx.me], peer) >= FAR_PLACES
 
     def _is_lagging(self, peer: int) -> bool:
         return peer in self._confirmed and now() - self._confirmed[peer][1] > LAGGING_S

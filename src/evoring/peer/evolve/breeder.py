@@ -27,6 +27,7 @@ from evoring.peer.waiting import now, resolve, within
 AHEAD_S = 1.5
 AHEAD_JOBS = 4
 MAX_AHEAD_JOBS = 256
+MAX_AHEAD_BYTES = 2_000_000  # of structures, which travel in every manifest
 LOW_S = 0.4
 CLAIM_S = 0.25
 CLAIM_PATIENCE_S = 5.0
@@ -54,6 +55,7 @@ class Breeder:
         self._random_cost_s = self._bred_cost_s = 1.0  # apart, or a cheap fill would queue minutes of stale children
         self._repeats = Repeats(ctx, state.islands, migration, self.feed)
         self._alone: Child | None = None  # nothing else is begun until it has ended
+        self._structure_bytes = 1  # the largest so far
         self._paused = False
 
     @property
@@ -145,7 +147,8 @@ class Breeder:
     def _ahead(self, cost_s: float) -> int:
         """Capped by the population, since a child bred far ahead has stale parents."""
         jobs = min(AHEAD_JOBS + math.ceil(AHEAD_S / cost_s), MAX_AHEAD_JOBS, 8 + len(self._state.islands.slots) // 4)
-        return jobs * self._evaluator.slots
+        slots = self._evaluator.slots
+        return min(jobs * slots, max(MAX_AHEAD_BYTES // self._structure_bytes, 2 * slots))
 
     def _send(self) -> None:
         if self._unsent:
@@ -158,6 +161,7 @@ class Breeder:
             self.failures.note(None, output)
         elif isinstance(output, Bred):
             state, id = self._state, output.id
+            self._structure_bytes = max(self._structure_bytes, len(output.structure))
             if id in state.children or id in state.islands or self._tried.touch(id):
                 self._repeats.note_repeat(at_random=not parents)
             else:

@@ -211,7 +211,7 @@ class Claims:
 
     def _on_get_table(self, request: GetTable, sender: int) -> Table:
         members, segment = self._ctx.members, request.segment
-        is_nearer = (members.positions[sender] - segment) % members.size < (self._home - segment) % members.size
+        is_nearer = members.distance(segment, sender) < members.distance(segment, self._ctx.me)
         if request.take_over and is_nearer and members.is_alive(sender):
             self._serving.discard(segment)
         return self._books[segment].table() if segment in self._books else Table({}, {})

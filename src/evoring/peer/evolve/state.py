@@ -39,7 +39,7 @@ class State:
 
     @property
     def lineage(self) -> Lineage:
-        current = Life(self._ctx.life, self._ctx.members.mine.boot, self._step, self._made)
+        current = Life(self._ctx.life, self._ctx.members.mine.boot, self._step, self._made, self._ctx.began)
         return msgspec.structs.replace(self._lineage, current=current)
 
     def new_number(self) -> int:
@@ -119,7 +119,7 @@ class State:
             self.salvaged.append(record)
         self.inherited = [child for child in self.inherited if child.waiting.id not in fresh]
         last = manifest.version
-        later = Life(last.life, last.boot, last.step + bool(fresh), last.evaluations + len(fresh))
+        later = Life(last.life, last.boot, last.step + bool(fresh), last.evaluations + len(fresh), last.began)
         self._descend_from(msgspec.structs.replace(manifest.head.stamp.lineage, current=later))
 
     def _descend_from(self, lineage: Lineage) -> None:

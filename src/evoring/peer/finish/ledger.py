@@ -12,7 +12,7 @@ from evoring.peer.archive.bar import Bar
 from evoring.peer.archive.shelf import Rank
 from evoring.peer.context import Context
 from evoring.peer.copies.manifest import Life
-from evoring.peer.copies.survey import Heard
+from evoring.peer.restart.survey import Heard
 from evoring.peer.ring.rpc import Message
 from evoring.peer.waiting import now
 
@@ -87,7 +87,7 @@ class Ledger:
 
     def heard_of(self, peer: int) -> Heard | None:
         row = self.rows.get(peer)
-        return Heard(Life(row.life, row.boot, row.step, 0), row.time) if row else None
+        return Heard(Life(row.life, row.boot, row.step, 0, row.started), row.time) if row else None
 
     def settled_claims(self, peer: int) -> tuple[int, int]:
         row = self.rows.get(peer)

@@ -105,7 +105,7 @@ class TokenRing:
         while self.held is arrived and mark.identity == self.seen.identity:
             willing = (p for p in members.clockwise(here + 1) if p not in tried and p not in members.suspects)
             peer = next(willing, self._ctx.me)
-            distance = (members.positions[peer] - here - 1) % members.size + 1
+            distance = members.distance(here + 1, peer) + 1
             onward = Mark(mark.identity, mark.travel + distance, mark.hops + 1, mark.pulses)
             if await self._ctx.rpc.call(peer, Token(onward, self._ledger.sheet(), self._register.facts), PASS_S):
                 self._passed_to, self._visited = peer, max(self._visited, mark, key=_progress)

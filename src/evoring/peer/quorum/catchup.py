@@ -48,7 +48,7 @@ def is_nearly_everyone(agreed: int, facts: Facts, peers: int, majority: int) -> 
 
 class CatchUp:
     def __init__(self, ctx: Context, register: Register, detector: Detector) -> None:
-        self.done = asyncio.Event()  # voting, for the first time in this life
+        self.has_voted = asyncio.Event()  # in this life
         self.saw_waiting = False  # while sure
         self._ctx = ctx
         self._register = register
@@ -101,7 +101,7 @@ class CatchUp:
         if enough and await register.sync():
             self.saw_waiting |= waiting and sure
             register.admit(boot, sure)
-            self.done.set()
+            self.has_voted.set()
 
     async def _await_the_unheard(self, patience_s: float) -> None:
         """They may stay away for days, which is too long to keep the hub busy. Or the hub may not reach them."""

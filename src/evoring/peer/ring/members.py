@@ -85,6 +85,10 @@ class Members:
             if self._is_alive[peer]:
                 yield peer
 
+    def distance(self, position: int, peer: int) -> int:
+        """How many places clockwise from a position the peer sits."""
+        return (self.positions[peer] - position) % self.size
+
     def owner(self, segment: int) -> int:
         usual = self.order[segment]
         return usual if self._is_alive[usual] else next(self.clockwise(segment))

@@ -13,8 +13,8 @@ import msgspec
 from evoring.model.views import Outcome, RestartReport
 from evoring.peer.context import Context
 from evoring.peer.copies.manifest import Stamp
-from evoring.peer.copies.survey import Copy, Heard, Surveyed, newer
 from evoring.peer.evolve.state import State
+from evoring.peer.restart.survey import Copy, Heard, Surveyed, newer
 from evoring.peer.ring import peerset
 from evoring.peer.waiting import now
 

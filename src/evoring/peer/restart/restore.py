@@ -14,12 +14,12 @@ from evoring.model.candidate import ID_BYTES
 from evoring.model.record import Record
 from evoring.peer.context import Context
 from evoring.peer.copies.manifest import Life, Manifest, Snapshot, Stamp
-from evoring.peer.copies.report import Evidence, Reporter
 from evoring.peer.copies.sender import Sender
-from evoring.peer.copies.survey import Surveyor
 from evoring.peer.copies.transfer import GetManifest, Holding, pull_records
 from evoring.peer.copies.vault import Vault
 from evoring.peer.evolve.state import State
+from evoring.peer.restart.report import Evidence, Reporter
+from evoring.peer.restart.survey import Surveyor
 from evoring.peer.ring.detector import Detector
 from evoring.peer.waiting import now
 

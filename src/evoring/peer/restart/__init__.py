@@ -1,0 +1,1 @@
+"""How a peer that starts finds its islands again, and what it reports (P2)."""

@@ -1,0 +1,94 @@
+"""Problems that are valid, but unlike the usual workload."""
+
+from msgspec.structs import replace
+
+from evoring import Result
+from evoring.model.search import IslandSettings
+from evoring.proving.faults import Churn, Kill
+from evoring.proving.history import Evaluation
+from evoring.proving.sim.evaluator import Logged
+from evoring.proving.workload import Shape
+from tests.peer.watched import calm, events, evolving, watch
+
+
+class GrowsFromOne:
+    """As in NEAT, every search begins with the same minimal structure."""
+
+    def random(self, rng):
+        return [0]
+
+    def breed(self, parents, rng):
+        return [*parents[0].structure[-5:], rng.getrandbits(30)]
+
+    def evaluate(self, structure, parents):
+        return Result(float(sum(structure)))
+
+
+class OneFatalChild(GrowsFromOne):
+    bred = 0
+
+    def random(self, rng):
+        return [rng.getrandbits(30)]
+
+    def breed(self, parents, rng):
+        self.bred += 1
+        return [-1] if self.bred == 20 else super().breed(parents, rng)
+
+
+class HugeStructures(GrowsFromOne):
+    def random(self, rng):
+        return [rng.getrandbits(30), "x" * 60_000]
+
+    def breed(self, parents, rng):
+        return self.random(rng)
+
+    def evaluate(self, structure, parents):
+        return Result(float(structure[0]))
+
+
+def test_every_peer_finds_work_although_random_gives_one_structure():
+    run = watch(calm(peers=8, duration_s=40, workload=Shape(cost_s=4)), problem=GrowsFromOne())
+    made = [sum(each.peer == peer for each in run.history.all(Evaluation)) for peer in range(8)]
+    assert min(made) >= 8
+    assert {event.fields["reason"] for event in events(run, "done")} == {"an operator asked for the stop"}
+
+
+def test_a_space_that_runs_out_ends_the_run_while_peers_keep_crashing():
+    faults = (Churn(per_minute=1.0, down_s=3),)
+    run = watch(calm(peers=12, duration_s=90, workload=Shape(cost_s=0.2, weights_bytes=10, space=60), faults=faults))
+    assert len({each.id for each in run.history.all(Evaluation)}) == 60
+    assert events(run, "finished")[0].time < run.zero_s + 60
+    assert "run out" in events(run, "done")[0].fields["reason"]
+
+
+def test_a_child_that_takes_its_peer_down_is_given_up_and_no_other(monkeypatch):
+    fatal, deaths = [], []
+
+    def begin(logged, structure):
+        fatal.extend([logged._process[0]] * (structure == [-1]))
+        return 0.5
+
+    def look(stage, machines):
+        if fatal:
+            machine = machines[fatal.pop()]
+            deaths.append(machine.id)
+            machine.take_down("kill")
+            stage.loop.call_later(1, machine.relaunch, Kill(), 0, [other.address for other in machines])
+
+    monkeypatch.setattr(Logged, "cost_s", begin)
+    run = watch(calm(peers=3, islands=IslandSettings(count=1, population=4), duration_s=60), look, 0.1, OneFatalChild())
+    (failure,) = events(run, "evaluation_failed")
+    assert "went down 6 times" in failure.fields["error"]
+    assert deaths == [failure.peer] * 6
+    assert sum(each.peer == failure.peer and each.end > failure.time for each in run.history.all(Evaluation)) > 40
+
+
+def test_huge_structures_do_not_swell_the_manifest():
+    waiting = []
+
+    def look(stage, machines):
+        waiting.extend(len(boot.state.children) for boot in evolving(machines).values())
+
+    scenario = calm(peers=1, islands=IslandSettings(count=2, population=200), duration_s=1, workload=Shape(cost_s=0.02))
+    watch(replace(scenario, warm_up=2, settle_s=1), look, 0.1, HugeStructures())
+    assert 20 < max(waiting) <= 2_000_000 // 60_000
