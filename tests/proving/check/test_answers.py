@@ -108,6 +108,18 @@ def test_a_sure_majority_must_answer_reads_while_others_are_away(down, at, outco
     assert story.outcome("progress") == outcome
 
 
+@pytest.mark.parametrize(("disk", "outcome"), [("intact", "breached"), ("empty", "kept")])
+def test_a_new_boot_id_ends_a_vote_only_after_a_lost_disk(disk, outcome):
+    story = audited()
+    story.kill(20, 0, 1, 2, 3)
+    story.launch(21, 3, disk)
+    story.report(22, 3, "lost")
+    story.catch_up(22, 3)
+    story.event(25, 3, "renumbered")
+    story.call(101, 6, "best", status=503)
+    assert story.outcome("progress") == outcome
+
+
 def test_the_final_best_is_the_archives():
     story = audited()
     story.call(101, 0, "best", [(ID, 1.0)])

@@ -184,13 +184,10 @@ def test_an_absent_machine_has_lost_nothing_until_it_is_retired(lost, retired_at
     assert story.outcome("P4") == outcome
 
 
-@pytest.mark.parametrize(
-    ("lost", "status", "outcome"), [(range(10), 200, "kept"), (range(10), 503, "breached"), (range(9), 200, "breached")]
-)
-def test_an_operator_may_start_a_ring_anew_that_has_lost_nine_disks_in_ten(lost, status, outcome):
-    story = read_on_six_of_ten(lost, "empty", None)
-    story.call(40, 0, "start", status=status)
-    assert story.outcome("P4") == outcome
+def test_an_operators_start_excuses_no_fall():
+    story = read_on_six_of_ten(range(10), "empty", None)
+    story.call(40, 0, "start")
+    assert story.outcome("P4") == "breached"
 
 
 def test_a_disk_that_is_newer_than_the_first_read_of_a_value_has_it():

@@ -129,16 +129,13 @@ def test_a_candidate_that_was_mended_has_outdone_nothing_unseen(unreadable_in_th
     assert story.outcome("P2") == verdict
 
 
-@pytest.mark.parametrize(
-    ("wiped", "started_anew", "verdict"),
-    [(10, False, "kept"), (9, False, "breached"), (9, True, "kept"), (8, True, "breached")],
-)
-def test_new_is_true_only_if_every_disk_is_lost_or_an_operator_starts_anew(wiped, started_anew, verdict):
+@pytest.mark.parametrize(("wiped", "retired", "verdict"), [(10, (), "kept"), (9, (), "breached"), (9, (9,), "kept")])
+def test_new_is_true_only_if_every_disk_is_lost(wiped, retired, verdict):
     story = restart("empty", "new", 0, peers=10)
     story.wipe(60.5, *range(1, wiped))
     story.kill(60.5, *range(wiped, 10))
-    if started_anew:
-        story.call(71, 0, "start", took_s=2)
+    for peer in retired:
+        story.retire(71, peer)
     story.report(78, 0, "lost")
     assert story.outcome("P2") == verdict
 

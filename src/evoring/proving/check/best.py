@@ -5,7 +5,7 @@ from collections.abc import Iterator
 from math import inf
 
 from evoring.proving.check.facts import Facts
-from evoring.proving.check.quorum import is_lost, lost_at_once, started_anew
+from evoring.proving.check.quorum import is_lost, lost_at_once
 from evoring.proving.check.verdict import Breach, Verdict, verdict
 from evoring.proving.history import OK, Call
 
@@ -67,12 +67,7 @@ def _falls(facts: Facts, reads: list[Call]) -> Iterator[tuple[tuple[Call, Call],
 
 
 def _wiped_out(facts: Facts, earlier: Call, later: Call) -> bool:
-    """The promise's one limit: a majority lost its disks at once, and the value had reached nobody else.
-
-    An operator who starts a wiped ring anew gives up what the absent know.
-    """
-    if started_anew(facts, earlier.begin, earlier.end, later.end):
-        return True
+    """The promise's one limit: a majority lost its disks at once, and the value had reached nobody else."""
     written = earlier.begin, earlier.end + SPREAD_S
     there = [peer for peer in range(facts.peers) if facts.machines.ran_within(peer, earlier.begin, earlier.end)]
     holders = (peer for peer in there if facts.reachable(earlier.peer, peer, *written))

@@ -7,7 +7,7 @@ from math import inf
 
 from evoring.proving.check.facts import SETTLE_S, Facts
 from evoring.proving.check.finish import finished_at, unarchived
-from evoring.proving.check.quorum import can_read, can_vote, has_majority
+from evoring.proving.check.quorum import can_read, can_vote, is_sure
 from evoring.proving.check.token import REPLACE_S
 from evoring.proving.check.verdict import Breach, Verdict, verdict
 from evoring.proving.history import OK, Call, Evaluation, Holdings, Launch, Listing, Mark
@@ -74,14 +74,14 @@ def _needless_replacement(facts: Facts) -> Iterator[Breach]:
 def _needless_refusals(facts: Facts) -> Iterator[Breach]:
     """A majority that is sure of the best must tell it, whoever else is absent."""
     changes = [time for process in facts.machines.processes for time in (process.begin, process.end)]
-    changes += [event.time for event in facts.events("boot")]
+    changes += [event.time for event in (*facts.events("boot"), *facts.events("renumbered"), *facts.events("retired"))]
     for call in facts.calls("best", "top"):
         since = call.begin - QUIET_S
         asked = facts.machines.running(call.peer, since, call.end)
         if call.status in (OK, 404) or not asked or max(asked.first("started"), asked.first("voting")) > since:
             continue
         faulty = any(condition.begin <= call.end and since <= condition.end for condition in facts.conditions.all)
-        if not faulty and not any(since <= time <= call.end for time in changes) and has_majority(facts, "sure", since):
+        if not faulty and not any(since <= time <= call.end for time in changes) and is_sure(facts, since):
             message = f"answered {call.operation} with {call.status} {call.message}, though a majority was sure"
             yield facts.breach(call.end, call.peer, message)
 

@@ -4,26 +4,46 @@ An absent machine has lost nothing. A disk is lost once it has come back empty, 
 retired its peer.
 """
 
-from collections.abc import Iterable, Iterator
+from collections.abc import Iterable, Iterator, Sequence
 from itertools import pairwise
 from math import inf
 
 from evoring.proving.check.facts import Facts
+from evoring.proving.check.machines import Process
 
 
 def can_vote(facts: Facts, time: float) -> bool:
     """Whether the peers that are up, if nothing is wrong with them, have or must soon get a voting majority."""
-    return has_majority(facts, "voting", time) or _nearly_all_up(facts, time, absent_share=0.1)
+    return _has_majority(facts, range(facts.peers), "voting", time) or _nearly_all_up(facts, time, absent_share=0.1)
 
 
 def can_read(facts: Facts, time: float) -> bool:
     """The same for a majority that is sure of the best. Without one, any absent peer may be the last to know it."""
-    return has_majority(facts, "sure", time) or _nearly_all_up(facts, time, absent_share=0.0)
+    all_up = all(facts.machines.running(peer, time, time) for peer in _keepers(facts, time))
+    return is_sure(facts, time) or (all_up and _nearly_all_up(facts, time, absent_share=0.0))
 
 
-def has_majority(facts: Facts, event: str, time: float) -> bool:
-    up = (facts.machines.running(peer, time, time) for peer in range(facts.peers))
-    return sum(process.first(event) <= time for process in up if process) >= facts.majority
+def is_sure(facts: Facts, time: float) -> bool:
+    return _has_majority(facts, _keepers(facts, time), "sure", time)
+
+
+def _keepers(facts: Facts, time: float) -> Sequence[int]:
+    """Retired peers do not vouch for the best, unless the rest are too few."""
+    unretired = [peer for peer in range(facts.peers) if facts.retired.get(peer, inf) > time]
+    return unretired if len(unretired) >= facts.majority else range(facts.peers)
+
+
+def _has_majority(facts: Facts, among: Iterable[int], event: str, time: float) -> bool:
+    up = (facts.machines.running(peer, time, time) for peer in among)
+    return sum(_has_earned(facts, process, event, time) for process in up if process) >= facts.majority
+
+
+def _has_earned(facts: Facts, process: Process, event: str, time: float) -> bool:
+    """A peer that has lost a disk may hear of a higher boot id of its own. It then takes a new one, with no vote."""
+    could_be_outranked = any(each.launch.disk != "intact" for each in facts.machines.of_peer[process.peer][1:])
+    renumbered = process.events.get("renumbered", ()) if could_be_outranked else ()
+    since = max((each.time for each in renumbered if each.time <= time), default=-inf)
+    return any(since <= each.time <= time for each in process.events.get(event, ()))
 
 
 def _nearly_all_up(facts: Facts, time: float, absent_share: float) -> bool:
@@ -58,12 +78,3 @@ def _blank_spans(facts: Facts, peer: int) -> Iterator[tuple[float, float]]:
         if successor.launch.disk != "intact":
             yield min(process.end, successor.begin), min(each.first("sure") for each in processes[index:])
     yield facts.retired.get(peer, inf), inf
-
-
-def started_anew(facts: Facts, since: float, after: float, until: float) -> bool:
-    """Whether, from `after` to `until`, a ring that had lost nine in ten of its disks of `since` accepted a `start`."""
-    return any(
-        lost_at_once(facts, range(facts.peers), since, since, call.end) >= facts.peers - facts.peers // 10
-        for call in facts.answered("start")
-        if after < call.end and call.begin < until
-    )

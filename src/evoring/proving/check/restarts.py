@@ -12,7 +12,7 @@ from typing import NamedTuple
 from evoring.peer.copies.manifest import LIVES_KEPT
 from evoring.proving.check.facts import Facts
 from evoring.proving.check.machines import Process
-from evoring.proving.check.quorum import lost_at_once, started_anew
+from evoring.proving.check.quorum import lost_at_once
 from evoring.proving.check.verdict import Breach, Verdict, verdict
 from evoring.proving.check.work import held
 from evoring.proving.history import Call, Evaluation, Event
@@ -71,8 +71,9 @@ def check_restarts(facts: Facts) -> Verdict:
             )
             breaches.append(facts.breach(report.time, process.peer, message))
     for call in facts.answered("islands"):
-        if asked := facts.machines.running(call.peer, call.begin, call.end):
-            breaches += _overstated(facts, asked, call)
+        asked = [p for p in facts.machines.of_peer[call.peer] if p.begin <= call.end and call.begin < p.end]
+        if len(asked) == 1:  # either of two twins may have answered
+            breaches += _overstated(facts, asked[0], call)
     told = ", ".join(f"{count:,} {outcome}" for outcome, count in sorted(outcomes.items())) or "no restarts"
     return verdict(
         "P2",
@@ -89,14 +90,14 @@ def _unannounced(facts: Facts, process: Process) -> Iterator[Breach]:
 
 
 def _started_over(facts: Facts, process: Process) -> Iterator[Breach]:
-    """After the start, `new` is true only in a ring that has lost every disk, or that an operator starts anew."""
+    """After the start, `new` is true only in a ring that has lost every disk."""
     starts = [event.time for event in facts.events("started")[:1]] + [call.end for call in facts.answered("start")]
     since = max((time for time in starts if time + facts.skew_s < process.begin), default=None)
     for report in process.events.get("restart", ()):
         if since is None or report.fields["outcome"] != "new":
             continue
         lost = lost_at_once(facts, range(facts.peers), since, since, report.time)
-        if lost < facts.peers and not started_anew(facts, since, process.begin, report.time):
+        if lost < facts.peers:
             message = f"started over as `new`, though only {lost} of {facts.peers} disks had lost the run"
             yield facts.breach(report.time, process.peer, message)
 

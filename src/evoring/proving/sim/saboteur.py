@@ -113,7 +113,8 @@ class Saboteur:
     def _retire(self, peer: int) -> None:
         """Retiring needs a voting majority. Without one, the operator's remedy is to start the id on a new machine."""
         stage, machine = self._stage, self._machines[peer]
-        latest = {e.pid: e.event for e in stage.history.all(history.Event) if e.event in ("boot", "voting")}
+        steps = ("boot", "renumbered", "voting")
+        latest = {e.pid: e.event for e in stage.history.all(history.Event) if e.event in steps}
         voted = {pid for pid, event in latest.items() if event == "voting"}
         voters = sum(each.processes[0].pid in voted for each in self._machines if each.processes)
         healed = stage.now() >= self.heal_at

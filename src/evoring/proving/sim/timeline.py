@@ -13,7 +13,7 @@ from evoring.proving.sim.world import Simulation
 
 Line = tuple[float, tuple[int, ...], str]  # when, which peers, what
 
-_MILESTONES = {"restart", "token_replaced", "disk_error", "disk_rebuilt", "retired", "done", "finished"}
+_MILESTONES = {"restart", "renumbered", "token_replaced", "disk_error", "disk_rebuilt", "retired", "done", "finished"}
 _OPERATOR = {"start", "stop", "retire", "stop_rules"}
 _PEERS_NAMED = 12
 
