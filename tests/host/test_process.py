@@ -57,6 +57,10 @@ class OnePeer:
         return [event for event in map(json.loads, lines) if event["event"] == name]
 
 
+def told(process):
+    return [line.partition(" peer 0: ")[2] for line in process.communicate(timeout=60)[1].splitlines()]
+
+
 @pytest.fixture
 def held():
     with contextlib.ExitStack() as stack:
@@ -72,7 +76,9 @@ def test_a_signal_ends_the_peer_and_its_workers_quietly(tmp_path, held, signal_n
     assert {(peer, pid) for peer, pid, _ in one.evaluations()} == {("0", str(process.pid))}
     assert "numpy" not in Path(f"/proc/{process.pid}/maps").read_text()
     process.send_signal(signal_number)
-    assert (process.communicate(timeout=60)[1], process.returncode) == ("", 0)
+    listening, *others = told(process)
+    assert process.returncode == 0 and listening.endswith(f" and for clients at {one.http}.")
+    assert sorted(others) == ["Caught up with the ring.", "First start.", "The run has been started."]
     assert not any(is_alive(worker) for _, _, worker in one.evaluations())
     assert one.events("restart", events)[0]["outcome"] == "new"
     assert not (one.data / "events.jsonl").exists()
@@ -97,17 +103,19 @@ def test_a_batch_job_exits_after_the_finish(tmp_path, held):
     process = one.launch("--exit-when-finished")
     one.start()
     assert process.wait(60) == 0
-    assert one.events("finished")
+    assert one.events("finished") and told(process)[-1] == "The run has finished."
 
 
 def test_a_database_of_garbage_is_rebuilt(tmp_path, held):
     one = OnePeer(tmp_path, held)
     one.data.mkdir()
     (one.data / "peer.db").write_bytes(os.urandom(100_000))
-    one.launch()
+    process = one.launch()
     one.start()
     wait_for(lambda: one.ask("best"))
     assert one.events("disk_rebuilt")
+    process.terminate()
+    assert one.events("restart")[-1]["message"] in told(process)
 
 
 def test_a_peer_outlasts_a_disk_that_is_full_from_the_start(tmp_path, held):

@@ -2,6 +2,7 @@
 
 from pathlib import Path
 
+from evoring.cli.narration import Narrator
 from evoring.host.process import PeerOptions, run_peer
 from evoring.model.files import load_run
 
@@ -62,4 +63,4 @@ def peer(
         machine=machine,
         exit_when_finished=exit_when_finished,
     )
-    run_peer(load_run(run_file), options)
+    run_peer(load_run(run_file), options, witness=Narrator(id))

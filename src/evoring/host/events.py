@@ -5,7 +5,7 @@ import os
 import stat
 import time
 from collections import deque
-from collections.abc import Callable
+from collections.abc import Callable, Mapping
 from pathlib import Path
 
 import msgspec
@@ -13,6 +13,8 @@ import msgspec
 ROTATE_BYTES = 16 * 1024 * 1024
 OLD_FILES = 3
 BACKLOG_LINES = 1000
+
+Witness = Callable[[str, Mapping[str, object]], None]
 
 _encode = msgspec.json.Encoder(enc_hook=str).encode
 
@@ -24,7 +26,8 @@ class EventFile:
     `events.jsonl` becomes `events.jsonl.1`, and so on: the higher the number, the older.
     """
 
-    def __init__(self, path: Path, wall_clock: Callable[[], float] = time.time) -> None:
+    def __init__(self, path: Path, wall_clock: Callable[[], float] = time.time, witness: Witness | None = None) -> None:
+        self._witness = witness  # hears of each event, even while the file cannot be written
         self._path = path
         self._wall_clock = wall_clock
         self._descriptor: int | None = None
@@ -43,6 +46,8 @@ class EventFile:
             self._write_backlog()
         except OSError:
             self.close()
+        if self._witness:
+            self._witness(event, fields)
 
     def open(self) -> int:
         """Raises OSError. Logging opens the file by itself; this is for finding a wrong path early."""

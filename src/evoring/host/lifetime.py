@@ -4,7 +4,6 @@ import asyncio
 import contextlib
 import gc
 import importlib
-import os
 import signal
 import time
 from collections.abc import Callable, Coroutine
@@ -14,7 +13,7 @@ from typing import Any
 from evoring.host.disk import ThreadedDisk
 from evoring.host.evaluator.pool import WorkerPool
 from evoring.host.evaluator.probe import check_identity
-from evoring.host.events import EventFile
+from evoring.host.events import EventFile, Witness
 from evoring.host.folder import DATABASE, EVENTS, OUT_OF_SPACE, SPOOL
 from evoring.host.network.addresses import Address
 from evoring.host.network.door import Door, Refused
@@ -33,13 +32,20 @@ SHUTDOWN_S = 15.0
 
 
 class Lifetime:
-    def __init__(self, run: Run, options: PeerOptions, premises: Premises, adapt: Callable[[Ports], Ports]) -> None:
+    def __init__(
+        self,
+        run: Run,
+        options: PeerOptions,
+        premises: Premises,
+        adapt: Callable[[Ports], Ports],
+        witness: Witness | None,
+    ) -> None:
         self._run = run
         self._options = options
         self._premises = premises
         self._adapt = adapt
         self._told_to_exit = asyncio.Event()
-        self._log = EventFile(options.events or premises.folder.path / EVENTS)
+        self._log = EventFile(options.events or premises.folder.path / EVENTS, witness=witness)
 
     async def run(self) -> None:
         loop = asyncio.get_running_loop()
@@ -68,7 +74,8 @@ class Lifetime:
             ports = self._adapt(Ports(network, disk, pool, Random(), time.time, self._log))
             peer = Peer(self._run, self._options.id, ports, self._options.join)
             gc.freeze()
-            self._greet(network)
+            http = Address(*self._premises.http.getsockname()[:2])
+            self._log("listening", peers=network.address, clients=str(http))
             await self._serve(peer, network)
 
     async def _qualify(self, door: Door) -> None:
@@ -92,11 +99,6 @@ class Lifetime:
         if self._options.events is not None:
             _unless_full(self._log.open, f"cannot write events to {self._options.events}")
         _unless_full(self._premises.folder.claim, f"cannot use {self._premises.folder.path} as the data folder")
-
-    def _greet(self, network: SocketNetwork) -> None:
-        if os.isatty(1):
-            http = Address(*self._premises.http.getsockname()[:2])
-            print(f"Peer {self._options.id} listens for peers at {network.address} and for clients at {http}.")
 
     async def _serve(self, peer: Peer, network: SocketNetwork) -> None:
         """However it ends, the peer gets to save its state."""

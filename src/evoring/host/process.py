@@ -10,6 +10,7 @@ from collections.abc import Callable
 from contextlib import ExitStack
 from typing import TYPE_CHECKING
 
+from evoring.host.events import Witness
 from evoring.host.premises import PeerOptions, take_premises
 from evoring.model.search import Run
 
@@ -21,7 +22,12 @@ __all__ = ["PeerOptions", "run_peer"]
 DESCRIPTORS = 16384  # enough for every connection that the network allows; the usual soft limit is 1024
 
 
-def run_peer(run: Run, options: PeerOptions, adapt: "Callable[[Ports], Ports]" = lambda ports: ports) -> None:
+def run_peer(
+    run: Run,
+    options: PeerOptions,
+    adapt: "Callable[[Ports], Ports]" = lambda ports: ports,
+    witness: Witness | None = None,
+) -> None:
     """Returns after SIGTERM or SIGINT. Raises Unsure if another start may help, any other EvoringError if not.
 
     `adapt` may wrap the ports, as a drill does to inject faults. It is called inside the running loop.
@@ -37,4 +43,4 @@ def run_peer(run: Run, options: PeerOptions, adapt: "Callable[[Ports], Ports]" =
 
         from evoring.host.lifetime import Lifetime
 
-        uvloop.run(Lifetime(run, options, premises, adapt).run())
+        uvloop.run(Lifetime(run, options, premises, adapt, witness).run())

@@ -1,0 +1,51 @@
+"""The few events that `evoring peer` also tells on standard error. The event log has them all."""
+
+import os
+import select
+import sys
+import time
+from collections.abc import Callable, Mapping
+from contextlib import suppress
+
+from evoring.cli.terminal import plain
+
+REPEAT_AFTER_S = 600.0
+
+_LINES = {
+    "listening": "Listening for peers at {peers} and for clients at {clients}.",
+    "voting": "Caught up with the ring.",
+    "restart": "{message}",
+    "started": "The run has been started.",
+    "disk_rebuilt": "Warning: the database has been made anew, with what could be saved of it.",
+    "stopping": "Finishing up: {reason}.",
+    "done": "Done. The run ends when every peer is.",
+    "finished": "The run has finished.",
+}
+_RECURRING = {
+    "evaluation_failed": "Warning: an evaluation failed (the event log has each failure): {error}",
+    "disk_error": "Warning: the disk fails: {error}",
+    "refused": "Warning: {message}",
+}
+
+
+class Narrator:
+    def __init__(self, peer: int, clock: Callable[[], float] = time.monotonic) -> None:
+        self._peer = peer
+        self._clock = clock
+        self._quiet_until: dict[str, float] = {}
+
+    def __call__(self, event: str, fields: Mapping[str, object]) -> None:
+        if event in _LINES:
+            self._tell(_LINES[event].format_map(fields))
+        elif event in _RECURRING and (now := self._clock()) >= self._quiet_until.get(event, now):
+            self._quiet_until[event] = now + REPEAT_AFTER_S
+            self._tell(_RECURRING[event].format_map(fields))
+
+    def _tell(self, text: str) -> None:
+        """A paused terminal or a pipe that nobody reads loses the line, since waiting would stop the heartbeats."""
+        if sys.stderr is None:  # it was closed, and its number may now be the database's
+            return
+        line = f"{time.strftime('%Y-%m-%d %H:%M:%S')} peer {self._peer}: {plain(' '.join(text.split()))}"
+        with suppress(OSError):
+            if select.select([], [sys.stderr], [], 0)[1]:
+                os.write(sys.stderr.fileno(), line.encode("ascii", "backslashreplace")[: select.PIPE_BUF - 1] + b"\n")
