@@ -111,6 +111,13 @@ def from_disks(run: Run, folders: Sequence[Path], top: int) -> Collected:
     return Collected(_ranked(list(found.values()), run), notes)
 
 
+def fitnesses(database: Path, notes: list[str]) -> list[tuple[bytes, float]]:
+    """Of each entry on one disk. Unless the disk is damaged, no weights are read."""
+    with suppress(OSError, sqlite3.Error, UnicodeDecodeError), untouched(database) as connection:
+        return [(id, fitness) for id, fitness, _ in archive.labels(connection)]
+    return [(record.id, record.fitness) for record in _records(database, notes)]
+
+
 def history_from_disks(run: Run, folders: Sequence[Path]) -> list[Sample]:
     """Every peer keeps the run's progress; the one that saw the most has the best account."""
     histories: list[list[ledger.Sample]] = [[]]

@@ -19,6 +19,7 @@ from evoring.model.search import Run
 from evoring.results.collect import Collected
 
 _METRIC_COLUMNS = 200
+_encode = json.JSONEncoder(sort_keys=True).encode
 
 
 def destination(asked: Path | None) -> Path:
@@ -82,4 +83,4 @@ def _write_table(path: Path, candidates: Sequence[Candidate]) -> None:
 
 def _inert(value: object) -> str:
     """JSON never begins as a formula does. A spreadsheet that splits at semicolons must find none inside it."""
-    return json.dumps(value, sort_keys=True).replace(";", "\\u003b")
+    return _encode(value).replace(";", "\\u003b")

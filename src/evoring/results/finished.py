@@ -1,5 +1,7 @@
 """Answers reads of a finished ring from its disks, so that its results can be looked at with no peer running."""
 
+import heapq
+import math
 import sqlite3
 from contextlib import suppress
 from pathlib import Path
@@ -17,7 +19,7 @@ from evoring.model.search import Run
 from evoring.peer.quorum import register
 from evoring.peer.quorum.facts import Champion, Facts
 from evoring.peer.storage import archive, meta
-from evoring.results.collect import from_disks, untouched
+from evoring.results.collect import fitnesses, untouched
 
 
 class FinishedRing:
@@ -48,12 +50,15 @@ class FinishedRing:
     def top(self, k: int) -> views.Top:
         if not 1 <= k <= limits.TOP_K:
             raise InvalidInput(f"k must be from 1 to {limits.TOP_K}")
-        best, sign = self.best(), self._run.problem.sign
-        head = (self._champion.score, best.id)
-        collected = from_disks(self._run, self._folders, top=0)
-        below = [each for each in collected.candidates if each.id != best.id and (each.fitness * sign, each.id) < head]
-        ranked = [views.Ranked(best.id, best.fitness), *(views.Ranked(each.id, each.fitness) for each in below)]
-        return views.Top(ranked[:k], len(collected.notes))
+        head, sign = (self._champion.score, self._champion.id), self._run.problem.sign
+        scores: dict[bytes, float] = {}
+        notes: list[str] = []
+        for data in self._folders:
+            for id, fitness in fitnesses(data / DATABASE, notes):
+                scores[id] = max(fitness * sign, scores.get(id, -math.inf))
+        scores.pop(self._champion.id, None)
+        below = heapq.nlargest(k - 1, ((score, id) for id, score in scores.items() if (score, id) < head))
+        return views.Top([views.Ranked(id.hex(), score * sign + 0.0) for score, id in (head, *below)], len(notes))
 
     def get(self, id: str, local: bool = False) -> views.Entry:
         found, holders = self._find(id)
