@@ -17,6 +17,7 @@ from evoring.web.access import viewing_key
 from evoring.web.link import Endpoint, Link, Request
 
 T = TypeVar("T")
+AnyPage = TypeVar("AnyPage", views.Page, views.FullPage)
 
 _RETRY_PAUSE_S = 0.25
 _REASONS_SHOWN = 5
@@ -82,15 +83,15 @@ class Client:
         return self._read(f"/v1/top?k={k:d}", views.Top)
 
     def page(self, after: str | None = None) -> views.Page:
-        return self._read("/v1/candidates" + ("" if after is None else f"?after={parse_id(after).hex()}"), views.Page)
+        return self._read(_page_path(after), views.Page)
 
     def pages(self) -> Iterator[views.Page]:
         """The whole archive. Each page says how many peers could not be asked."""
-        page = self.page()
-        yield page
-        while page.next is not None:
-            page = self.page(page.next)
-            yield page
+        return self._pages("", views.Page)
+
+    def full_pages(self) -> Iterator[views.FullPage]:
+        """The same, with each entry's structure, metrics and parents."""
+        return self._pages("&full=true", views.FullPage)
 
     def archive(self) -> Iterator[views.Ranked]:
         """Every entry that a reachable peer holds, each once."""
@@ -138,6 +139,14 @@ class Client:
     def _read(self, path: str, view: type[T]) -> T:
         return _decode(self._call(Request("GET", path)), view)
 
+    def _pages(self, options: str, view: type[AnyPage]) -> Iterator[AnyPage]:
+        after = None
+        while True:
+            page = self._read(_page_path(after) + options, view)
+            yield page
+            if (after := page.next) is None:
+                return
+
     def _call(self, request: Request) -> bytes:
         deadline = time.monotonic() + self._patience_s
         while True:
@@ -173,6 +182,10 @@ class Client:
 class _Refusal(msgspec.Struct):
     message: str
     unreachable: tuple[int, ...] = ()
+
+
+def _page_path(after: str | None) -> str:
+    return f"/v1/candidates?after={'' if after is None else parse_id(after).hex()}"
 
 
 def _candidate_path(id: str, part: str, local: bool) -> str:

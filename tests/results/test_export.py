@@ -25,7 +25,7 @@ from evoring.peer.storage import archive, schema
 from evoring.pitch import PitchProblem
 from evoring.pitch.data.dataset import WARM_UP, WINDOW
 from evoring.pitch.data.generated import write_logs
-from evoring.results.collect import from_disks
+from evoring.results.collect import fitnesses, from_disks
 from tests.pitch.support import evaluated, search
 from tests.ring.harness import ask, contents, evoring, refusal, write_search
 
@@ -213,3 +213,14 @@ def test_seeds_bring_their_weights_and_are_scored_on_the_new_flights(pitch):
     assert seeded.evaluate(child, []) == plain.evaluate(child, seeds) != plain.evaluate(child, [])
     with pytest.raises(InvalidInput, match="not the folder of an export"):
         load(ProblemSettings(seed_from=str(pitch)))
+
+
+def test_fitnesses_come_from_the_records_when_a_label_is_damaged(tmp_path):
+    candidates = [hill(x) for x in range(1, 6)]
+    expected = sorted((bytes.fromhex(each.id), each.fitness) for each in candidates)
+    with closing(sqlite3.connect(database := tmp_path / "peer.db", isolation_level=None)) as connection:
+        schema.create(connection)
+        archive.put(connection, map(record, candidates))
+        assert sorted(fitnesses(database, [])) == expected
+        connection.execute("UPDATE archive SET fitness = 99 WHERE id = ?", expected[0][:1])
+    assert sorted(fitnesses(database, [])) == expected[1:]

@@ -1,9 +1,11 @@
 """From a search on real peers to a result, through the command line."""
 
+import csv
 import json
 import math
 import runpy
 import shutil
+import signal
 
 from evoring.model.export import read_manifest
 from evoring.pitch import PitchProblem
@@ -12,7 +14,7 @@ from evoring.pitch.net.network import Network
 from evoring.pitch.net.training import score
 from tests.results.test_try import EXAMPLE
 from tests.ring.conftest import launch, new_ring  # noqa: F401
-from tests.ring.harness import ask, contents, evoring
+from tests.ring.harness import ask, contents, evoring, write_search
 
 PITCH = """
 [islands]
@@ -72,3 +74,28 @@ def test_the_example_runs_is_exported_from_live_peers_and_seeds_another_run(tmp_
     second = ask("export", "--dir", tmp_path / "second", "--out", tmp_path / "out")
     assert second["notes"] == []
     assert second["candidates"][0]["rescored"] <= best.fitness
+
+
+def test_an_export_through_one_peer_is_whole_while_one_holder_is_silent_and_another_is_empty(tmp_path, new_ring):  # noqa: F811
+    ring = new_ring(write_search(tmp_path / "search"), 5)
+    ring.start()
+    for number in range(60):  # more than one page can carry
+        ring.anyone.submit({"x": 10 + number, "note": "n" * 60_000})
+    ring.anyone.stop()
+    ring.await_finish()
+    expected = {each.id: ring.anyone.get(each.id) for each in ring.anyone.archive()}
+    sizes = [len(page.candidates) for page in ring.anyone.full_pages()]
+    assert len(sizes) > 1 and sum(sizes) == len(expected) > 60
+
+    ring.kill(1)
+    shutil.rmtree(ring.data(1))
+    ring.processes[2].send_signal(signal.SIGSTOP)
+    ring.boot(1)
+    manifest = ask("export", ring.run_file, "--at", ring.http[1], "--wait", 60, "--out", tmp_path / "out")
+    with (tmp_path / "out" / "archive.csv").open() as table:
+        rows = list(csv.DictReader(table))
+    assert sorted(row["id"] for row in rows) == sorted(expected)
+    for row in rows:
+        entry, exported = expected[row["id"]], (float(row["fitness"]), json.loads(row["structure"]))
+        assert (*exported, row["parents"].split()) == (entry.fitness, entry.structure, entry.parents)
+    assert any("did not answer" in note for note in manifest["notes"])

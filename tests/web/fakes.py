@@ -99,6 +99,12 @@ class FakeApi:
         rest = sorted((each for each in self._ranked() if each.id > (after or "")), key=lambda each: each.id)
         return views.Page(rest[:PAGE], 0, rest[PAGE - 1].id if len(rest) > PAGE else None)
 
+    async def full_page(self, after):
+        page = await self.page(after)
+        entries = (self.entries[each.id] for each in page.candidates)
+        described = [views.Described(e.id, e.fitness, e.structure, e.metrics, e.parents) for e in entries]
+        return views.FullPage(described, page.unreachable, page.next)
+
     async def get(self, id, local=False):
         await self._note("get", id, local)
         return self._entry(id)

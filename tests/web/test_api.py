@@ -83,6 +83,7 @@ def test_a_bug_is_logged_and_not_shown(served, caplog):
         ("GET", "/v1/top?k=%C2%B2", None, 400, "whole number"),
         ("GET", "/v1/top?k=" + "9" * 5000, None, 400, "whole number"),
         ("GET", f"/v1/candidates/{ID}?local=maybe", None, 400, "true or false"),
+        ("GET", "/v1/candidates?full=maybe", None, 400, "full is true or false"),
         ("GET", "/v1/candidates/*", None, 400, "hex digits"),
         ("GET", "/v1/candidates/%ff", None, 400, "hex digits"),
         ("GET", "/v1/best/more", None, 404, "/v1/best/more"),

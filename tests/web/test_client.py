@@ -45,6 +45,8 @@ def test_reads_give_what_the_peer_holds(served, scheme):
         assert api.calls[-1] == ("get", winner.id, True)
         assert client.weights(winner.id) == api.blob
         assert [each.id for each in client.archive()] == sorted(api.entries)
+        described = [(each.id, each.structure) for page in client.full_pages() for each in page.candidates]
+        assert described == [(id, api.entries[id].structure) for id in sorted(api.entries)]
         assert client.status().down == api.down
         assert client.ring().members == api.members
         assert client.this_peer().restart.outcome == "new"

@@ -97,9 +97,9 @@ def test_stalled_downloads_hold_few_weights_and_not_for_long(served, connect, mo
     served.api.blob = bytes(16_000_000)
     path = f"/v1/candidates/{next(iter(served.api.entries))}/weights"
     began = time.monotonic()
-    for _ in range(limits.WEIGHTS_IN_FLIGHT):
+    for _ in range(limits.DOWNLOADS_IN_FLIGHT):
         connect().sendall(get(served, path.encode()))
-    wait_until(lambda: len(served.api.calls) == limits.WEIGHTS_IN_FLIGHT)
+    wait_until(lambda: len(served.api.calls) == limits.DOWNLOADS_IN_FLIGHT)
     served.api.blob = b"small"
     assert served.ask("GET", path) == (200, b"small")
     assert time.monotonic() - began > 0.9

@@ -1,6 +1,5 @@
 """`evoring export`."""
 
-from contextlib import ExitStack
 from pathlib import Path
 from typing import Annotated
 
@@ -9,13 +8,11 @@ from cyclopts import Parameter, validators
 
 from evoring.cli.target import ANY, Json, RunFile, Target
 from evoring.cli.terminal import print_json, say, warn
-from evoring.launch.folder import RingFolder
 from evoring.model.export import Exported
 from evoring.model.search import ProblemSettings
 from evoring.results.collect import from_disks, from_ring
 from evoring.results.export import destination, write_export
 
-READERS = 16
 Disks = Annotated[
     tuple[Path, ...],
     Parameter(consume_multiple=True, help="Read these --data folders of stopped peers, and ask no ring."),
@@ -44,11 +41,8 @@ def export(
     if disks := stopped_disks(target, run.peers, data):
         collected = from_disks(run, disks, top)
     else:
-        with ExitStack() as held:
-            clients = [held.enter_context(target.connect(run_file, usual_wait_s=10.0))]
-            for first in range(1, min(READERS, len(target.addresses()))):
-                clients.append(held.enter_context(target.connect(run_file, usual_wait_s=10.0, first=first)))
-            collected = from_ring(clients, RingFolder(target.dir).data_here() if target.dir else [], top, warn)
+        with target.connect(run_file, usual_wait_s=10.0) as client:
+            collected = from_ring(client, top, warn)
     manifest = write_export(run, collected, top, out)
     if json:
         print_json({"path": str(out)} | msgspec.structs.asdict(manifest))

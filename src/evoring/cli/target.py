@@ -49,14 +49,12 @@ class Target:
         raise Unsure(f"no peer has been started in {self.dir}")
 
     @contextmanager
-    def connect(self, run_file: str | None, usual_wait_s: float = 0.0, first: int = 0) -> Iterator[Client]:
-        """`first` is the place in `addresses` of the peer to ask first."""
+    def connect(self, run_file: str | None, usual_wait_s: float = 0.0) -> Iterator[Client]:
         patience_s = usual_wait_s if self.wait is None else self.wait
         deadline = time.monotonic() + (self.wait or 0.0)
         while self.dir and not self.at and time.monotonic() < deadline and not RingFolder(self.dir).all_whereabouts():
             time.sleep(0.25)  # a batch job may still be queued
-        run, addresses = self.load_run(run_file), self.addresses()
-        with Client(run, addresses[first:] + addresses[:first], patience_s=patience_s) as client:
+        with Client(self.load_run(run_file), self.addresses(), patience_s=patience_s) as client:
             try:
                 yield client
             except Unsure as error:

@@ -27,10 +27,13 @@ class Acknowledged(Ranked, frozen=True):
     holders: list[int]
 
 
-class Entry(Ranked, frozen=True):
+class Described(Ranked, frozen=True):
     structure: Structure
     metrics: dict[str, float]
     parents: list[str]
+
+
+class Entry(Described, frozen=True):
     holders: list[int]
 
 
@@ -40,6 +43,12 @@ class Top(View, frozen=True):
 
 
 class Page(Top, frozen=True):
+    next: str | None
+
+
+class FullPage(View, frozen=True):
+    candidates: list[Described]
+    unreachable: int
     next: str | None
 
 

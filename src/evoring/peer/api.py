@@ -13,6 +13,7 @@ from evoring.model.errors import Conflict, EvaluationFailed, EvoringError, Inval
 from evoring.model.record import Record
 from evoring.model.search import StopRules
 from evoring.peer import status
+from evoring.peer.archive.lookup import Summary
 from evoring.peer.archive.shelf import Rank
 from evoring.peer.boot import Boot
 from evoring.peer.evolve.state import OUTBOX_ENTRIES
@@ -115,12 +116,17 @@ class PeerApi:
         return views.Page(self._ranked(ranks), unreachable, ranks[-1][1].hex() if has_more else None)
 
     @_in_the_boot
+    async def full_page(self, after: str | None) -> views.FullPage:
+        ranks, has_more, unreachable = await self.boot.listing.page(parse_id(after) if after else b"")
+        summaries = await self.boot.lookup.summaries(ranks)
+        listed = [views.Described(*_fields(id, each)) for (_, id), each in zip(ranks, summaries, strict=False)]
+        return views.FullPage(listed, unreachable, listed[-1].id if has_more or len(listed) < len(ranks) else None)
+
+    @_in_the_boot
     async def get(self, id: str, local: bool = False) -> views.Entry:
         key, lookup = parse_id(id), self.boot.lookup
         found = await (lookup.find_here(key) if local else lookup.find(key))
-        summary = found.summary
-        structure, parents = msgspec.json.decode(summary.structure), [parent.hex() for parent in summary.parents]
-        return views.Entry(key.hex(), summary.fitness, structure, summary.metrics, parents, sorted(found.holders))
+        return views.Entry(*_fields(key, found.summary), sorted(found.holders))
 
     @_in_the_boot
     async def weights(self, id: str, local: bool = False) -> bytes:
@@ -195,6 +201,11 @@ class PeerApi:
 
     def _ranked(self, ranks: list[Rank]) -> list[views.Ranked]:
         return [views.Ranked(id.hex(), self._fitness(score)) for score, id in ranks]
+
+
+def _fields(id: bytes, summary: Summary) -> tuple[str, float, Structure, dict[str, float], list[str]]:
+    parents = [parent.hex() for parent in summary.parents]
+    return id.hex(), summary.fitness, msgspec.json.decode(summary.structure), summary.metrics, parents
 
 
 def _succeeded(result: Record | Failed) -> Record:

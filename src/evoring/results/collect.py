@@ -1,13 +1,11 @@
 """Gathering the whole archive: from a running ring, or from the disks of one that has stopped."""
 
 import heapq
-import itertools
 import shutil
 import sqlite3
 import tempfile
 import time
 from collections.abc import Callable, Iterator, Sequence
-from concurrent.futures import ThreadPoolExecutor
 from contextlib import closing, contextmanager, suppress
 from pathlib import Path
 from typing import NamedTuple
@@ -17,15 +15,14 @@ from msgspec.structs import replace
 from evoring.client import Client
 from evoring.host.folder import DATABASE
 from evoring.model.candidate import Candidate
-from evoring.model.errors import InvalidInput, NotFound, Unsure
+from evoring.model.errors import InvalidInput
 from evoring.model.record import Record
 from evoring.model.search import Run
-from evoring.model.views import Ranked, Sample
+from evoring.model.views import Sample
 from evoring.peer.finish import ledger
 from evoring.peer.storage import archive, meta
 from evoring.peer.storage.salvage import salvage
 
-_READS_AT_ONCE = 4  # or one for each client, if that is more
 _REPORT_EVERY_S = 5.0
 
 
@@ -36,59 +33,19 @@ class Collected(NamedTuple):
     notes: list[str]  # what may be missing
 
 
-def from_ring(clients: Sequence[Client], nearby: Sequence[Path], top: int, report: Callable[[str], None]) -> Collected:
-    """The ring says what the archive holds.
-
-    A peer gives its clients only a small share of its core. So the entries themselves come from the `nearby` data
-    folders where they can, and otherwise from `clients`, each of which should ask another peer.
-    """
-    client = clients[0]
-    pages = list(client.pages())
-    listing = [each for page in pages for each in page.candidates]
-    at_hand = _glimpse(nearby)
-    unread = []
-
-    def describe(listed: Ranked, reader: Client) -> Candidate:
-        if known := at_hand.get((listed.id, listed.fitness)):
-            return known
-        try:
-            entry = reader.get(listed.id)
-        except (NotFound, Unsure):
-            unread.append(listed.id)
-            return Candidate(listed.id, None, listed.fitness)
-        return Candidate(entry.id, entry.structure, entry.fitness, b"", entry.metrics, tuple(entry.parents))
-
-    described, reported = [], time.monotonic()
-    with ThreadPoolExecutor(max(_READS_AT_ONCE, len(clients))) as threads:
-        for candidate in threads.map(describe, listing, itertools.cycle(clients)):
-            described.append(candidate)
-            if time.monotonic() - reported > _REPORT_EVERY_S:
-                reported = time.monotonic()
-                report(f"read {len(described):,} of {len(listing):,} entries")
-    ranked = _ranked(described, client.run)
-    for rank, candidate in enumerate(ranked[:top]):
-        if candidate.id in unread:
-            raise Unsure(f"no holder of candidate {candidate.id}, which ranks {rank + 1}, answers; try again")
-        ranked[rank] = replace(candidate, weights=client.weights(candidate.id))
-    notes = [f"entries whose holders stopped answering are listed with no structure: {len(unread)}"] if unread else []
-    if unreachable := max(page.unreachable for page in pages):
-        notes.append(f"{unreachable} of the peers did not answer; entries that only they hold are missing")
-    return Collected(ranked, notes)
-
-
-def _glimpse(folders: Sequence[Path]) -> dict[tuple[str, float], Candidate]:
-    """Some of what running peers hold, without weights.
-
-    It takes no lock and skips the log, so it cannot hold a peer up. A checkpoint under way may end a read early or
-    tear a record, which then fails its checksum.
-    """
-    found = {}
-    for folder in folders:
-        with suppress(sqlite3.Error, UnicodeDecodeError), closing(_open_as_it_is(folder / DATABASE)) as connection:
-            for record in archive.read_all(connection):
-                if (key := (record.id.hex(), record.fitness)) not in found:
-                    found[key] = replace(record.candidate(), weights=b"")
-    return found
+def from_ring(client: Client, top: int, report: Callable[[str], None]) -> Collected:
+    found: list[Candidate] = []
+    unreachable, reported = 0, time.monotonic()
+    for page in client.full_pages():
+        found += (Candidate(e.id, e.structure, e.fitness, b"", e.metrics, tuple(e.parents)) for e in page.candidates)
+        unreachable = max(unreachable, page.unreachable)
+        if page.next is not None and time.monotonic() - reported > _REPORT_EVERY_S:
+            reported = time.monotonic()
+            report(f"read {len(found):,} entries, about {int(page.next, 16) / 16 ** len(page.next):.0%} of the archive")
+    ranked = _ranked(found, client.run)
+    ranked[:top] = [replace(candidate, weights=client.weights(candidate.id)) for candidate in ranked[:top]]
+    missing = f"{unreachable} of the peers did not answer; entries that only they hold are missing"
+    return Collected(ranked, [missing] if unreachable else [])
 
 
 def from_disks(run: Run, folders: Sequence[Path], top: int) -> Collected:
@@ -148,13 +105,9 @@ def untouched(database: Path) -> Iterator[sqlite3.Connection]:
             shutil.copyfile(log, Path(scratch, log.name))
             connection = sqlite3.connect(shutil.copyfile(database, Path(scratch, database.name)))
         else:
-            connection = _open_as_it_is(database)
+            connection = sqlite3.connect(database.absolute().as_uri() + "?mode=ro&immutable=1", uri=True)
         with closing(connection):
             yield connection
-
-
-def _open_as_it_is(database: Path) -> sqlite3.Connection:
-    return sqlite3.connect(database.absolute().as_uri() + "?mode=ro&immutable=1", uri=True)
 
 
 def _records(database: Path, notes: list[str]) -> Iterator[Record]:

@@ -3,7 +3,7 @@
 BODY_BYTES = 256 * 1024
 HEAD_BYTES = 32 * 1024
 REQUESTS_IN_FLIGHT = 256
-WEIGHTS_IN_FLIGHT = 8
+DOWNLOADS_IN_FLIGHT = 8  # of weights and of full pages
 CONNECTIONS = 400  # with the peer's own sockets, within the usual limit of 1,024 open files
 BACKLOG = 2048
 
@@ -23,6 +23,7 @@ BYTE_PRICE_S = 2e-9
 LOOKUP_PRICE_S = 150e-6
 POLLED_PEER_PRICE_S = 60e-6
 ROW_PRICE_S = 3e-6
+FULL_PAGE_PRICE_S = 30e-3
 SUBMIT_PRICE_S = 500e-6
 SUBMIT_BYTE_PRICE_S = 0.3e-6
 

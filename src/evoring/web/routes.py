@@ -41,7 +41,7 @@ class Routes:
         self._budget = budget
         self._poll_price_s = min(run.peers, _POLL_FAN_OUT) * limits.POLLED_PEER_PRICE_S
         self._run = run
-        self._weights_slots = asyncio.Semaphore(limits.WEIGHTS_IN_FLIGHT)
+        self._download_slots = asyncio.Semaphore(limits.DOWNLOADS_IN_FLIGHT)
         # A * stands for the third part of the path.
         self._table: dict[str, dict[str, Handler]] = {
             "/": {"GET": self._dashboard},
@@ -91,14 +91,19 @@ class Routes:
 
     async def _page(self, request: web.BaseRequest) -> web.StreamResponse:
         self._budget.charge(self._poll_price_s)
-        return await self._listing(self._api.page(request.query.get("after") or None), rows=_USUAL_PAGE_ROWS)
+        after = request.query.get("after") or None
+        if not _flag(request, "full"):
+            return await self._listing(self._api.page(after), rows=_USUAL_PAGE_ROWS)
+        async with self._download_slots:
+            await self._budget.turn(limits.FULL_PAGE_PRICE_S)
+            return await send(request, as_json(await self._api.full_page(after)))
 
     async def _get(self, request: web.BaseRequest) -> web.StreamResponse:
         return as_json(await self._look_up(self._api.get, request))
 
     async def _weights(self, request: web.BaseRequest) -> web.StreamResponse:
         # Weights can be large, so the slot is held until they have left this process.
-        async with self._weights_slots:
+        async with self._download_slots:
             await self._budget.turn(0)  # many waits for a slot can end together
             weights = await self._look_up(self._api.weights, request)
             self._budget.charge(limits.LOOKUP_PRICE_S + len(weights) * limits.BYTE_PRICE_S)
@@ -128,7 +133,7 @@ class Routes:
         return as_json(listed)
 
     async def _look_up(self, call: Callable[[str, bool], Awaitable[T]], request: web.BaseRequest) -> T:
-        local = _is_local(request)
+        local = _flag(request, "local")
         self._budget.charge(limits.LOOKUP_PRICE_S)
         try:
             return await call(_subject(request), local)
@@ -172,10 +177,10 @@ def _number(name: str, text: str, least: int, most: int) -> int:
     return int(text)
 
 
-def _is_local(request: web.BaseRequest) -> bool:
-    text = request.query.get("local", "false")
+def _flag(request: web.BaseRequest, name: str) -> bool:
+    text = request.query.get(name, "false")
     if text.lower() not in ("true", "false", "1", "0"):
-        raise InvalidInput(f"local is true or false, not {text[:40]!r}")
+        raise InvalidInput(f"{name} is true or false, not {text[:40]!r}")
     return text.lower() in ("true", "1")
 
 

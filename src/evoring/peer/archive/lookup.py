@@ -9,7 +9,7 @@ import msgspec
 from evoring.model.errors import NotFound, Unsure
 from evoring.model.record import Record
 from evoring.peer.archive.repair import Repair
-from evoring.peer.archive.shelf import Shelf
+from evoring.peer.archive.shelf import Rank, Shelf
 from evoring.peer.context import Context
 from evoring.peer.quorum.poll import DIRECT_PEERS, Poller, Question
 from evoring.peer.quorum.register import Register
@@ -24,6 +24,11 @@ FETCH_HEDGE_S = 0.3
 REFETCH_S = 2.0
 CACHED_SUMMARIES = 1000
 CACHED_SUMMARY_BYTES = 2000
+BATCH_ENTRIES = 128
+BATCH_BYTES = 1_000_000  # of records, weights included
+BATCHES_AT_A_TIME = 64
+BATCHES_S = 1.0
+SUMMARIES_BYTES = 1_000_000
 
 
 class Summary(Message, frozen=True):
@@ -34,10 +39,21 @@ class Summary(Message, frozen=True):
     metrics: dict[str, float]
     parents: tuple[bytes, ...]
 
+    @property
+    def size_bytes(self) -> int:
+        return len(self.structure) + sum(len(name) + 24 for name in self.metrics)
+
 
 class Describe(Request[list[Summary]], frozen=True):
     traffic = "archive"
     id: bytes
+
+
+class DescribeBatch(Request[list[Summary]], frozen=True):
+    """Answered for the first few, up to one that the receiver lacks."""
+
+    traffic = "archive"
+    ranks: list[Rank]
 
 
 class Fetch(Request[list[Record]], frozen=True):
@@ -72,6 +88,7 @@ class Lookup:
         self._repair = repair
         self._summaries: dict[bytes, Summary] = {}  # least recently read first
         ctx.rpc.serve(Describe, self._on_describe)
+        ctx.rpc.serve(DescribeBatch, self._on_describe_batch)
         ctx.rpc.serve(Fetch, lambda request, _: self._here(request.id))
         ctx.rpc.serve(WhoHolds, self._on_who_holds)
         shelf.on_damaged = lambda id: ctx.spawn(self._fetch_again(id))
@@ -102,13 +119,24 @@ class Lookup:
         raise NotFound(f"no reachable peer holds {id.hex()}", tuple(unreachable))
 
     async def find_nearby(self, id: bytes) -> Found | None:
-        nearest = self._ctx.members.holders(segment_of(id, self._ctx.run.peers))
-        return await self._describe(id, list(itertools.islice(nearest, self._register.copies)), tries=1)
+        return await self._describe(id, self._nearest(id), tries=1)
 
     async def find_here(self, id: bytes) -> Found:
         for record in await self._shelf.get([id]):
             return Found(_summary(record), [self._ctx.me])
         raise NotFound(f"peer {self._ctx.me} does not hold {id.hex()}")
+
+    async def summaries(self, ranks: list[Rank]) -> list[Summary]:
+        """For the first of these listed entries, in order of id: as many as bounded work gives, and at least one."""
+        found: list[Summary] = []
+        ends, size_bytes = now() + BATCHES_S, 0
+        for _ in range(BATCHES_AT_A_TIME):
+            if len(found) == len(ranks) or size_bytes > SUMMARIES_BYTES or now() > ends:
+                break
+            batch = await self._batch(ranks[len(found) : len(found) + BATCH_ENTRIES])
+            found += batch
+            size_bytes += sum(summary.size_bytes for summary in batch)
+        return found
 
     async def fetch(self, id: bytes, holders: list[int]) -> Record | None:
         async def fetch_from(peer: int) -> Record | None:
@@ -122,6 +150,24 @@ class Lookup:
         if record := await self.fetch(id, found.holders):
             return record
         raise Unsure(f"the peers that hold {id.hex()} stopped answering")
+
+    async def _batch(self, ranks: list[Rank]) -> list[Summary]:
+        async def ask(peer: int) -> list[Summary] | None:
+            return await self._ctx.rpc.call(peer, DescribeBatch(ranks), transfer_timeout_s(BATCH_BYTES)) or None
+
+        first = ranks[0][1]
+        # The last holder of a segment also holds the next ones.
+        attempts = (self._ctx.spawn(ask(peer)) for peer in reversed(self._nearest(first)))
+        if batches := await first_successes(attempts, 1, FETCH_HEDGE_S):
+            return batches[0]
+        try:
+            return [(await self.find(first)).summary]
+        except NotFound:
+            raise Unsure(f"the peers that hold {first.hex()} stopped answering") from None
+
+    def _nearest(self, id: bytes) -> list[int]:
+        holders = self._ctx.members.holders(segment_of(id, self._ctx.run.peers))
+        return list(itertools.islice(holders, self._register.copies))
 
     async def _describe(self, id: bytes, peers: list[int], tries: int) -> Found | None:
         calls = {peer: self._ctx.rpc.call(peer, Describe(id), ASK_S, tries) for peer in peers}
@@ -155,12 +201,18 @@ class Lookup:
     async def _describe_from_disk(self, id: bytes) -> list[Summary]:
         for record in await self._here(id):
             summary = _summary(record)
-            if len(summary.structure) + 32 * len(summary.metrics) <= CACHED_SUMMARY_BYTES:
+            if summary.size_bytes <= CACHED_SUMMARY_BYTES:
                 self._summaries[id] = summary
                 if len(self._summaries) > CACHED_SUMMARIES:
                     del self._summaries[next(iter(self._summaries))]
             return [summary]
         return []
+
+    async def _on_describe_batch(self, request: DescribeBatch, sender: int) -> list[Summary]:
+        held = [id for _, id in itertools.takewhile(lambda rank: not self._shelf.lacks(rank), request.ranks)]
+        records = await self._shelf.get(self._shelf.first_that_fit(held, BATCH_BYTES))
+        # After a damaged record, which is left out, no position matches.
+        return [_summary(record) for id, record in zip(held, records, strict=False) if record.id == id]
 
     def _on_who_holds(self, question: WhoHolds, sender: int) -> Sightings:
         me = peerset.pack(1 << self._ctx.me)
