@@ -94,7 +94,13 @@ rare; everything else is a pass or two over the logs.
 The independent check removed the code that fetches unreadable candidates from holders, and every run still passed: once a
 report admitted any `unreadable`, all earlier results were excused. Now, with a fresh holder in reach, only results too new to
 have been copied are. That did not settle it: the checker cannot see *which* candidates were given up, and the independent
-check's own mutation still passed. The scenario `damaged-disk-mended` therefore has a direct test that nothing is given up.
+check's own mutation still passed. The scenario `damaged-disk-mended` therefore got a direct test that nothing is given up.
+
+Later the `restart` event was made to name them. Giving one up is a breach if the crashed process had bred it, or had been seen
+to hold it, 10 s before the crash, and a holder was surely in reach. The first version, on that scenario, caught a peer that never
+mends in only 1 of the 5 seeds in which it gave something up. It dated only the peer's own results, and with a crash every 12 s few
+of those were old enough. With the clients' reads of the islands as a second date, and slow islands that are damaged every 20 s, it
+catches 10 of 10. A migrant that no client has seen still cannot be dated.
 
 ## After campaigns of 10,000
 
@@ -114,5 +120,36 @@ operator was wrong in the others:
 
 A second independent review then found three of these changes too wide. The worst: since a rebuild counted as a loss, a peer that
 rebuilt and emptied its database at *every* start passed with 171 of 212 entries gone. A rebuild without recorded damage is now a
-breach, and a planted bug. The full-disk excuse now lapses once the peer has voted. The count of rivals still sums unreadable
-candidates over all of a peer's lives, which loosened 7 of 767 comparisons in that review; that stands.
+breach, and a planted bug. The full-disk excuse now lapses once the peer has voted. The count of rivals summed unreadable
+candidates over all reports, mended ones too, which loosened 7 of 767 comparisons in that review. It now takes each life's last report.
+
+## The checker had adopted the ring's weakness
+
+An independent harness made the best fall: ten peers split 6|4, a record read on the six, a power cut, five of them back on old
+disks and the sixth late. Ten thousand random scenarios had passed, for two reasons. The checker counted an absent machine as a lost
+disk and ignored a holder that could not be reached, so it would have excused the fall. And the generator had no move that brings
+back many old disks with one machine away. The same held for `new` after nine of ten disks were wiped, which was excused if the peer
+took it back.
+
+The rules now say what the promise says, and no more:
+
+- A disk is lost once it has come back empty, old or damaged, or its peer is retired. A fall is a breach if any other disk surely has
+  the value, reachable or not. Only peers that ran during the read count towards the lost majority.
+- A fall is held against the first higher read as well as the last. An old disk that was copied between the two has the value.
+- After the start, `new` is a breach unless every disk was lost at once.
+- Refusing is the cheap way to keep P4, so a refusal is a breach while a majority is sure and nothing has happened for 10 s. At the
+  audit it is one also if every unretired peer is up.
+
+For a while there was an excuse for an operator who starts a ring with nine tenths of its disks lost. The ring then stopped
+accepting such a start, and the excuse went. So did the one for boots on full disks, with the clause of the catch-up that needed it.
+
+On the peer code before the fix, `old-disks-one-late` breaches P4 in 12 of 16 seeds and `wiped-but-one` breaches P2 in 4 of 4. Of
+240 random scenarios, 47 had the new kind of disaster, and 10 breached P2 or P4 on that code.
+
+The campaigns on the fixed code loosened three rules:
+
+| Seed | What the checker said | What had happened | Change |
+|---|---|---|---|
+| 600302 | The islands lack a result that the report counts | With a noisy fitness, two forks had evaluated one id. The merge kept the result that was there, the worse, and that was then outdone | An id is owed by its worst result |
+| 601070 | The same | The empty islands were those of an older twin, which was waiting for room to rebuild | Islands are not judged while two processes run as one peer |
+| 601806 | A sure majority refused everything for two minutes | Ten of eleven disks were wiped, so boot ids began low again. The eleventh returned with higher ones, and four peers took new ids and lost their votes. With three absent they could not catch up. That is safe and has a remedy, but no event showed it | Peers log `renumbered`. It ends a vote for the checker and the operator, the checker only on a peer that has lost a disk |
