@@ -14,7 +14,6 @@ lock is held. Machines may share the folder; their peers then find each other th
 """
 
 import fcntl
-import socket
 from dataclasses import dataclass
 from pathlib import Path
 from typing import BinaryIO
@@ -82,11 +81,6 @@ class RingFolder:
         names = (path.stem.removeprefix("peer-") for path in self.path.glob("peer-*.json"))
         found = [(int(name), where) for name in names if name.isdecimal() and (where := self.whereabouts(int(name)))]
         return dict(sorted(found, key=lambda item: -item[1].since))
-
-    def data_here(self) -> list[Path]:
-        """The data folders of the peers that were last started on this machine."""
-        machine = socket.gethostname()
-        return [self.data(peer) for peer, where in self.all_whereabouts().items() if where.machine == machine]
 
     def record(self, peer: int, where: Whereabouts) -> None:
         path = self.path / f"peer-{peer}.json"

@@ -120,7 +120,9 @@ def _obstacles(boot: Boot, best_refused: bool) -> Iterator[views.Obstacle]:
         message = f"This peer reaches {up} of {size} peers. Reading the best and finishing need {members.majority}."
         yield views.Obstacle("no_majority", message, down, f"Mend the network, or ask another peer. {RESTART}")
     elif (best_refused or not boot.register.sure) and (absent := boot.register.absent()):
-        waits = "The best cannot be read" if facts.start == Start.RUNNING else "The run cannot start"
+        waits = (
+            "The best cannot be read, nor the run finished," if facts.start == Start.RUNNING else "The run cannot start"
+        )
         yield views.Obstacle("unheard", f"{waits} until the absent peers have answered.", absent, BRING_BACK)
     if facts.start < Start.RUNNING:
         yield views.Obstacle("not_started", "The run is waiting to be started.", [], "Run `evoring start`.")

@@ -2,8 +2,8 @@
 
 A peer is done when a stop rule is met, nothing is in flight, its outbox is empty and its state is saved. Migrants never
 wake a peer, so acknowledgements do the job of Safra's message counts; only news that the rules had changed does. When
-every peer is done or retired, the token's holder holds a fresh ballot, and declares only if it carries and nobody has
-results left.
+every peer is done or retired, the token's holder holds a fresh ballot, and declares only if it carries among sure peers
+and nobody has results left.
 """
 
 import asyncio
@@ -101,7 +101,7 @@ class Ending:
         await register.settle(thorough=True)
         if register.facts.finished or register.facts.awaited(peers):
             return
-        settled = await register.settle(thorough=True)
+        settled = await register.settle(thorough=True, sure=True)
         if settled and not settled.busy and not register.facts.finished and not register.facts.awaited(peers):
             self._declared = True
             self._ctx.log("finished", declared=True)

@@ -5,9 +5,9 @@ the facts. Normally it carries among sure peers, and the boot is *voting* and *s
 once for all who are waiting.
 
 When a majority has restarted together, no ballot can carry. The boot then votes once all but a tenth of the unretired
-roster have agreed, which is enough to stop, retire and finish. It is not enough for the best: an old disk looks like a
-good one, so the only peer that still has the value may be among the absent. The boot is sure only once every
-unretired peer has answered.
+roster have agreed, which is enough to stop the run and to retire peers. It is not enough for the best: an old disk
+looks like a good one, so the only peer that still has the value may be among the absent. The boot is sure only once
+every unretired peer has answered.
 """
 
 import asyncio

@@ -85,4 +85,4 @@ class Decisions:
         return Reading(settled is not None, settled.facts.best if settled else None)
 
     async def _read(self, wishes: list[None]) -> Settled | None:
-        return await self._register.settle(for_best=True)
+        return await self._register.settle(sure=True)

@@ -10,7 +10,8 @@ roster voted, and a peer votes only if:
 The third rule is a crash vector compared by digest. Without it a peer could confirm a write, lose its disk, catch up
 from peers that the write had not reached yet, and still count. With it, those peers know the new boot and abstain.
 
-A ballot that reads the best asks more of the second rule: it counts only the voters that are *sure*.
+A ballot that reads the best, or starts or finishes the run, asks more of the second rule: it counts only the voters
+that are *sure*.
 
 Two ballots that carry share a voter, so the later one reads whatever the earlier one wrote. `settle` reads and then
 writes back, so what it returns is never less than anything that any peer returned before.
@@ -147,26 +148,26 @@ class Register:
             raise self.no_majority()
         return settled.facts
 
-    async def settle(self, thorough: bool = False, for_best: bool = False) -> Settled | None:
+    async def settle(self, thorough: bool = False, sure: bool = False) -> Settled | None:
         """Facts that a majority has synced, and that cover all that were settled before. None without a majority.
 
-        `thorough` also waits for the rest of the live peers. `for_best` wants sure voters, and asks thriftily.
+        `thorough` also waits for the rest of the live peers. `sure` counts only sure voters.
         """
         deadline = now() + SETTLE_S
         read: Facts | None = None
         busy = 0
         for attempt in range(BALLOTS_PER_SETTLE):
             written = self.facts
-            by_digest = for_best and attempt == 0 and written == self.last_settled
-            tally = await self.ballot(sure=for_best, by_digest=by_digest, thorough=thorough, retry=attempt > 0)
+            by_digest = sure and not thorough and attempt == 0 and written == self.last_settled
+            tally = await self.ballot(sure, by_digest=by_digest, thorough=thorough, retry=attempt > 0)
             busy |= peerset.unpack(tally.answer.busy)
-            if self.carries(tally, for_best):
+            if self.carries(tally, sure):
                 read = read or written.merge(tally.answer.facts or written)
                 if written.covers(read):
                     if self.carries(tally, sure=True):
                         self.last_settled = self.last_settled.merge(written)
                     return Settled(written, busy)
-            elif now() > deadline or self._lacks_voters(tally, for_best):
+            elif now() > deadline or self._lacks_voters(tally, sure):
                 break
         return None
 
