@@ -49,3 +49,12 @@ groups:
           severity: critical
         annotations:
           summary: No scraped peer of run {{ $labels.run }} reaches a majority, so the best cannot be read.
+
+      - alert: EvoringPeersUnheard
+        # After most peers have restarted at once, the rest are needed however few they are.
+        expr: min by (run) (evoring_ring_obstacles{kind="unheard"}) > 0
+        for: 10m
+        labels:
+          severity: warning
+        annotations:
+          summary: The best of run {{ $labels.run }} cannot be read until absent peers return; `evoring status` names them.

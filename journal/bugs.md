@@ -16,7 +16,7 @@ Numbers are seeds of `evoring simulate --random`, on the code of the time; most 
 | A stale state on one side of a split, with a holder in reach: the poll was still waiting for the other side | 3290, 104681 | Likely holders are also asked directly; patience is 5 s, not 3 |
 | A twin fetched a copy while it moved on, or after it had been replaced | 3001, 104699, one drill | It fetches again |
 | Two twins that left at once handed their archives to each other | 101825 | A process gives its archive and facts to its own successor |
-| Wiped peers kept `new` after the run proved to be going on | Long scenarios; independent, on real peers | A start has an id ([ballots](ballots.md)) |
+| Wiped peers kept `new` after the run proved to be going on | Long scenarios; independent, on real peers | Only a [sure](sure-peers.md) peer says `new` |
 | A wiped ring said that the archive was empty while one peer held the best | Independent, on real peers | 503 until every peer has answered |
 | An old disk passed as `resumed`: to save bytes, only a few peers vouched for each of many restarting at once | 500296 | All do |
 | A 404 just after a heal, without asking a holder that was still believed down | 102307 | A miss also asks the absent |
@@ -24,6 +24,9 @@ Numbers are seeds of `evoring simulate --random`, on the code of the time; most 
 | That fix stopped at a committed submit, and so lost the results after it | Independent, on real peers | It steps over later jobs |
 | Salvage dropped a whole table whose row numbers had grown sparse | Independent reading | It gallops over damage and searches back |
 | One failed read at a start was taken for an empty disk | Independent reading | Reads are retried for 2 s |
+| **The best fell after a power cut with five old disks and one late machine of ten**; also after a repeated `start`, and with retired peers voting | Independent, on real peers | [Sure peers](sure-peers.md) |
+| A life that began alone from a disk over 16 restarts old counted as absorbed, and its work was deleted | Independent reading | The lineage's horizon has a time as well as a boot id |
+| Queued structures of 64 KB could swell a manifest past the largest message | Independent reading | The queue is bounded in bytes |
 
 ## The run stops, or does not end
 
@@ -35,6 +38,10 @@ Numbers are seeds of `evoring simulate --random`, on the code of the time; most 
 | **One second in which every evaluation failed ended the whole ring for good** | Independent reading, then real peers | A peer stops only if nothing has ever worked; otherwise it backs off |
 | A flipped bit in the format number read as a later release | 2354 | The number is stored twice |
 | A peer back at a join address was found only after 22 s | 4 | Join addresses that no live peer has are probed |
+| **One peer that missed an extension ended the run for good**; so did five old disks | Independent reading, and on real peers | [Premature ends](premature-ends.md) |
+| With few random structures, most peers reported done at once | Independent reading | The same |
+| A child that killed its peer did so at every start | Independent reading | The same |
+| Slow links jammed for good | Independent reading | [Congestion](congestion.md) |
 | `max()` of nothing when no owner of a copy was up | 4121 | |
 
 ## Waste
@@ -43,6 +50,7 @@ Numbers are seeds of `evoring simulate --random`, on the code of the time; most 
 |---|---|---|
 | After a cheap fill, each peer queued 166 s of children with stale parents | Drills of `kestrel`, where no child was bred in the window | Random and bred children have a cost estimate each |
 | The first peers of a starting ring copied their archives to each other: 933 MB on one disk | `kestrel-aged` on real machines | Repair to stand-ins waits 15 s while a quarter of the ring is missing |
+| A peer that was alone kept a grant for every evaluation | Independent reading | The bound is on all segments together |
 | Before the first bar, a peer's results beyond its share were never archived | 202340 | They get a second look |
 
 ## What we learned about the testing
@@ -50,13 +58,14 @@ Numbers are seeds of `evoring simulate --random`, on the code of the time; most 
 - The first 1,200 random scenarios failed 26 times, and successive campaigns of 10,000 failed 14, 2, 6 and 1 times. Each new range of
   seeds found something, so more campaigns would probably find more. Nearly all of the later ones needed several faults at once.
 - The worst bug, the outage, was out of the simulator's reach: its workload fails a fixed share of structures, never all of them for a
-  while. Reading found it.
+  while. Reading found it. A second reading, aimed at what the simulator never varies, found six more in a quarter of an hour,
+  in code that had just passed 10,000 scenarios.
 - The checker's excuses are code too. Both independent reviews found an excuse that hid a planted bug.
 
 ## Where the first design was wrong
 
 - Its rule for voting after a power cut does not quite keep its own promise about the best, and its rule for `new` is not enough
-  ([ballots](ballots.md)).
+  ([sure peers](sure-peers.md)).
 - Broadcasting each done report, and watchers that exchange notices, were not needed ([token](token-termination.md)).
 - It counted the calls that an evaluation needs. The cost turned out to be wake-ups ([the beat](the-beat.md)).
 - "If every evaluation fails, the peer stops" is safe only for a problem that has never worked.

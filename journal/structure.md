@@ -9,9 +9,14 @@ speed, so nothing failed. `pitch` imported `results` for one check. Moving the c
 Ruff's banned imports were the obvious guard for `peer/`, but a ban must name every way to reach the world. The test in
 `tests/test_structure.py` lists what is allowed instead, down to the names used of `asyncio`.
 
-Two knots remain between folders, with no cycle between modules. `peer/copies/restart.py` and `report.py` stand above
-`evolve`, while the rest of `copies` stands below it; the test's order says so. In `pitch`, `data`, `logs` and `net` import
-each other. Both would come apart by moving two or three files.
+Two knots remained between folders, with no cycle between modules. In `pitch`, `data`, `logs` and `net` import each other.
+The other, between `peer/copies` and `peer/evolve`, went when restarts got a folder of their own.
+
+## A second review
+
+It listed ten changes. We made that folder, moved the ledger's own row out of `boot.py`, wrote the distance round the ring once, and
+renamed what misled. We left the callbacks that parts set on each other after construction: each points from a lower part to a higher
+one, so a constructor cannot take it. We also left the claimant's side in the breeder, and the three small sets of peers that refuse.
 
 ## A remedy that hid bugs
 

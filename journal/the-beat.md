@@ -45,5 +45,11 @@ no clocks, but adds up to half a second to each claim and ties the transport to 
 - With the beat a ring process at 600 peers still ran 125 times a second, as claims arrive milliseconds apart. `SCHED_BATCH`, which
   stops a waking process from preempting the evaluator, should have merged those. On 32 peers it gave 1.18 ms, between two runs
   without it at 1.16 and 1.23 ms.
+- Separate runs differ by more than such changes, so we later switched them on and off every 1.5 to 2 s inside one run, on 48 peers on
+  six machines. Sleeping through the first 8 to 24 ms of each beat, to take all claims in one go, cut wake-ups from 76 to 63 a second and
+  CPU from 18.8 to 18.0–18.5 ms a second on one machine, and nothing on another. `SCHED_BATCH` seemed to save 7 to 9%. With the order
+  shuffled, that and a timer slack of 5 ms were within the gap between two identical settings at 50 ms, and saved 1 to 11% of the ring's
+  CPU at 0.8 s, at most 0.12% of a core. None was kept.
+- In those runs the evaluator had 97.2 to 98.1% of its core at 0.8 s, while the ring took 0.9 to 1.2%. The rest went to the machine.
 - Putting reads of the best wholly on the beat would save about 0.1% of a core and put their p99 near 280 ms, against a target
   of 300. They run on half beats.

@@ -93,12 +93,15 @@ class TokenSighting(View, frozen=True):
     last_seen: float | None
 
 
+ObstacleKind = Literal[
+    "not_started", "no_majority", "unheard", "down", "few_copies", "disk", "failing", "no_token", "not_done"
+]
+
+
 class Obstacle(View, frozen=True):
     """Something that harms the run or keeps it from finishing, and what would help."""
 
-    kind: Literal[
-        "not_started", "no_majority", "unheard", "down", "few_copies", "disk", "failing", "no_token", "not_done"
-    ]
+    kind: ObstacleKind
     message: str
     peers: list[int]
     remedy: str

@@ -66,7 +66,7 @@ class _Families(Collector):
         by_outcome = {outcome: outcomes[outcome] for outcome in get_args(views.Outcome)}
         lost_at = max((member.started or 0 for member in members if member.outcome == "lost"), default=None)
         token_age_s = None if status.token.last_seen is None else max(0, self._now - status.token.last_seen)
-        obstacles: Counter[str] = Counter(obstacle.kind for obstacle in status.obstacles)
+        obstacles = {kind: sum(each.kind == kind for each in status.obstacles) for kind in get_args(views.ObstacleKind)}
         yield self._family("ring_state", "1 for the state that the run is in.", states, by="state")
         yield self._family("ring_peers", "Peers of the roster.", counts, by="state")
         yield self._family("ring_evaluations", "Evaluations; a crash can roll some back.", status.evaluations)
