@@ -164,3 +164,12 @@ def test_pipelined_strangers_get_a_bounded_share_and_delay_no_known_client(serve
             assert client.best().fitness == 0.38
         assert (loop_cpu_s(served) - before_s) / (time.monotonic() - began) < 0.55
     assert len(served.api.calls) > 200
+
+
+def test_a_burst_of_full_pages_is_refused_and_not_queued(served, connect):
+    burst = [connect() for _ in range(60)]
+    for sock in burst:
+        sock.sendall(get(served, b"/v1/candidates?full=true"))
+    statuses = [read_answer(sock)[0] for sock in burst]
+    assert set(statuses) == {200, 429} and statuses.count(200) < 30
+    assert served.ask("GET", "/v1/best")[0] == 200

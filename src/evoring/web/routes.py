@@ -94,8 +94,8 @@ class Routes:
         after = request.query.get("after") or None
         if not _flag(request, "full"):
             return await self._listing(self._api.page(after), rows=_USUAL_PAGE_ROWS)
+        self._budget.charge(limits.FULL_PAGE_PRICE_S)  # now, or hundreds would queue for a slot unpaid
         async with self._download_slots:
-            await self._budget.turn(limits.FULL_PAGE_PRICE_S)
             return await send(request, as_json(await self._api.full_page(after)))
 
     async def _get(self, request: web.BaseRequest) -> web.StreamResponse:

@@ -26,7 +26,7 @@ CACHED_SUMMARIES = 1000
 CACHED_SUMMARY_BYTES = 2000
 BATCH_ENTRIES = 128
 BATCH_BYTES = 1_000_000  # of records, weights included
-BATCHES_AT_A_TIME = 64
+BATCHES_AT_A_TIME = 32  # bounds what one request makes the holders read
 BATCHES_S = 1.0
 SUMMARIES_BYTES = 1_000_000
 
