@@ -14,7 +14,6 @@ import pytest
 
 from evoring import Client
 from evoring.model.errors import InvalidInput
-from evoring.proving.drill.procfs import memory_bytes
 from evoring.web import connections
 from evoring.web.tls import certificate_for
 from tests.ring.harness import until
@@ -26,6 +25,18 @@ def certificate_shown(served, name):
     context.verify_flags |= ssl.VERIFY_X509_STRICT
     with context.wrap_socket(served.connect(), server_hostname=name) as sock:
         return sock.getpeercert(binary_form=True)
+
+
+def allocated_bytes():
+    """OpenSSL's too, which tracemalloc does not see. Resident memory would also count what is free but not returned."""
+    mallinfo2 = ctypes.CDLL(None).mallinfo2
+
+    class Totals(ctypes.Structure):
+        _fields_ = (("sizes", ctypes.c_size_t * 10),)
+
+    mallinfo2.restype = Totals
+    sizes = mallinfo2().sizes
+    return sizes[4] + sizes[7]  # hblkhd and uordblks
 
 
 def test_each_secret_and_run_has_its_own_certificate():
@@ -101,6 +112,7 @@ def test_an_ended_connection_frees_its_buffers_without_the_collector(served, end
         gc.enable()
 
 
+@pytest.mark.skipif(not hasattr(ctypes.CDLL(None), "mallinfo2"), reason="needs glibc 2.33")
 def test_an_idle_connection_keeps_nothing_of_a_large_answer(served):
     served.api.blob = bytes(16 * 2**20)
     id = next(iter(served.api.entries))
@@ -109,12 +121,11 @@ def test_an_idle_connection_keeps_nothing_of_a_large_answer(served):
         client = held.enter_context(Client(served.run, f"https://{served.address}", patience_s=30))
         assert len(client.weights(id)) == len(served.api.blob)
         client.best()  # by now the peer is done with the download
-        ctypes.CDLL(None).malloc_trim(0)
-        return memory_bytes([os.getpid()])[1]
+        return allocated_bytes()
 
     with contextlib.ExitStack() as held:
         first, *_, last = (download(held) for _ in range(6))
-    assert last - first < len(served.api.blob)
+    assert last - first < len(served.api.blob) // 4
 
 
 def test_a_request_may_arrive_in_pieces_and_its_answer_ends_with_a_farewell(served):
