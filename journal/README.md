@@ -21,6 +21,7 @@ pitch search through crashes and passed every check. `evoring bench` prints its 
 | Speed | [The beat](the-beat.md) | Wake-ups are the cost, so all peers work on one beat |
 | | [The evaluator's channel](evaluator-channel.md) | Batches, and a spool for crashes |
 | | [Disk and memory](disk-and-memory.md) | One thread, shared commits |
+| | [Full pages](full-pages.md) | Export asks one holder for a batch |
 | | [Soak and scale](soak-and-scale.md) | What levels off, and 2,000 peers |
 | | [Against Ray](against-ray.md) | The same cores, costs and crashes |
 | Proof | [Bugs](bugs.md) | Every bug found, how, and where the first design was wrong |

@@ -58,6 +58,6 @@ before they reach the slots under test. That is intended, so the test now lifts 
 The shares add up to 35% of a core, and a flood that uses both took 37%. Smaller shares would start to slow a hot peer's
 few hundred requests a second. Prices are fixed, so on a much slower machine the real share is larger.
 Neither the evaluation of a submit nor the work of answering another peer's lookups is charged. Strangers who hold all 400 connections delay new clients by seconds, though
-not those already connected. The table in [docs/security.md](../docs/security.md) was taken just before the prices for
-real peers were added. A repeat after them, while other jobs shared the pinned core (load 39), gave the peer 9 to 37%,
-but the evaluator as little as 3% and lags of up to 0.5 s; it needs repeating on a quiet machine.
+not those already connected. The table in [docs/security.md](../docs/security.md) was taken again after these prices, on a core
+of its own; the worst flood took 41%. An earlier repeat, while other jobs shared the pinned core (load 39), gave the evaluator as
+little as 3% and lags of up to 0.5 s.
