@@ -44,7 +44,7 @@ class Decisions:
     async def stop(self) -> None:
         register = self._register
         if (await register.decide()).start < Start.RUNNING:
-            raise Conflict("the run has not been started")
+            raise Conflict("the run has not been started") if register.sure else register.no_majority()
         await register.decide(Facts(stop_asked=True))
 
     async def set_rules(self, rules: StopRules) -> None:
