@@ -32,7 +32,7 @@ class OneFatalChild(GrowsFromOne):
 
     def breed(self, parents, rng):
         self.bred += 1
-        return [-1] if self.bred == 20 else super().breed(parents, rng)
+        return [-1] if self.bred in (20, 200) else super().breed(parents, rng)
 
 
 class HugeStructures(GrowsFromOne):
@@ -61,7 +61,7 @@ def test_a_space_that_runs_out_ends_the_run_while_peers_keep_crashing():
     assert "run out" in events(run, "done")[0].fields["reason"]
 
 
-def test_a_child_that_takes_its_peer_down_is_given_up_and_no_other(monkeypatch):
+def test_a_child_that_takes_its_peer_down_is_given_up_for_good_and_no_other(monkeypatch):
     fatal, deaths = [], []
 
     def begin(logged, structure):

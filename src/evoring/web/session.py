@@ -14,6 +14,7 @@ _RECORD_BYTES = 16 * 1024
 class Session:
     def __init__(self, context: ssl.SSLContext) -> None:
         self.has_ended = False  # by the client, or by a fault
+        self._has_failed = False
         self._incoming, self._outgoing = ssl.MemoryBIO(), ssl.MemoryBIO()
         self._tls = context.wrap_bio(self._incoming, self._outgoing, server_side=True)
 
@@ -27,7 +28,7 @@ class Session:
         except ssl.SSLWantReadError:
             return text
         except ssl.SSLError:
-            text = b""
+            text, self._has_failed = b"", True
         self.has_ended = True
         return text
 
@@ -45,6 +46,7 @@ class Session:
 
     def farewell(self) -> bytes:
         """Tells the client that nothing was cut off. Its own farewell is not awaited."""
-        with contextlib.suppress(ssl.SSLError):
-            self._tls.unwrap()
+        if not self._has_failed:  # OpenSSL forbids a shutdown after a fatal error
+            with contextlib.suppress(ssl.SSLError):
+                self._tls.unwrap()
         return self._outgoing.read()

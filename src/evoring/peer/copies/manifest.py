@@ -26,7 +26,7 @@ class Life(Message, frozen=True):
     boot: int  # orders the lives
     step: int  # grows with every commit
     evaluations: int  # made in this life
-    began: int = 0  # Unix seconds
+    began: int = 0  # Unix seconds, and no earlier than the lives that it descends from
 
 
 class Horizon(Message, frozen=True, order=True):

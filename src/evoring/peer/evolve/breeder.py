@@ -133,6 +133,8 @@ class Breeder:
             state.inherited.remove(state.children.pop(waiting.id))
             state.failures += 1
             self._tried.add(waiting.id)
+            # The claim settles as known, or the next peer that breeds this structure would go down as often.
+            self._ctx.spawn(self._ask_owner(Claim(waiting.id, self._ctx.members.mine.boot, waiting.number)))
             error = f"the peer went down {waiting.restarts + 1} times before this evaluation could end"
             self.failures.log(waiting.id, Failed(waiting.number, error, "", 0.0))
             return

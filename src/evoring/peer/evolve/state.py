@@ -33,13 +33,14 @@ class State:
         self._ctx = ctx
         self._lineage = Lineage(Life(ctx.life, 0, 0, 0))
         self._must_stay: set[bytes] = set()
+        self._began = ctx.began
         self._step = 0
         self._made = 0
         self._next_number = ctx.rng.getrandbits(15) << 16  # an evaluator may outlive a boot, and finish its jobs
 
     @property
     def lineage(self) -> Lineage:
-        current = Life(self._ctx.life, self._ctx.members.mine.boot, self._step, self._made, self._ctx.began)
+        current = Life(self._ctx.life, self._ctx.members.mine.boot, self._step, self._made, self._began)
         return msgspec.structs.replace(self._lineage, current=current)
 
     def new_number(self) -> int:
@@ -123,5 +124,6 @@ class State:
         self._descend_from(msgspec.structs.replace(manifest.head.stamp.lineage, current=later))
 
     def _descend_from(self, lineage: Lineage) -> None:
+        self._began = max(self._began, lineage.current.began)  # or a clock that was set back would age this life
         self._lineage = self.lineage.absorb(lineage)
         self.evaluations = self._lineage.evaluations
