@@ -153,3 +153,7 @@ The campaigns on the fixed code loosened three rules:
 | 600302 | The islands lack a result that the report counts | With a noisy fitness, two forks had evaluated one id. The merge kept the result that was there, the worse, and that was then outdone | An id is owed by its worst result |
 | 601070 | The same | The empty islands were those of an older twin, which was waiting for room to rebuild | Islands are not judged while two processes run as one peer |
 | 601806 | A sure majority refused everything for two minutes | Ten of eleven disks were wiped, so boot ids began low again. The eleventh returned with higher ones, and four peers took new ids and lost their votes. With three absent they could not catch up. That is safe and has a remedy, but no event showed it | Peers log `renumbered`. It ends a vote for the checker and the operator, the checker only on a peer that has lost a disk |
+
+The next campaign failed at 702604 and 704075. Every disk had been wiped or retired, so the ring was rightly new and empty. Then a
+backup from before the wipe was launched, and 0.1 to 0.2 s later a peer still said so. The checker had asked what was lost at the time of
+the answer, by when the backup counted as a disk that was never lost. It now also asks just before each backup's launch.

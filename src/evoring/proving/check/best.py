@@ -5,7 +5,7 @@ from collections.abc import Iterator
 from math import inf
 
 from evoring.proving.check.facts import Facts
-from evoring.proving.check.quorum import is_lost, lost_at_once
+from evoring.proving.check.quorum import is_lost, lost_at_once, low_points
 from evoring.proving.check.verdict import Breach, Verdict, verdict
 from evoring.proving.history import OK, Call
 
@@ -68,12 +68,16 @@ def _falls(facts: Facts, reads: list[Call]) -> Iterator[tuple[tuple[Call, Call],
 
 def _wiped_out(facts: Facts, earlier: Call, later: Call) -> bool:
     """The promise's one limit: a majority lost its disks at once, and the value had reached nobody else."""
+    return any(_is_gone(facts, earlier, time) for time in low_points(facts, earlier.end, later.end))
+
+
+def _is_gone(facts: Facts, earlier: Call, time: float) -> bool:
     written = earlier.begin, earlier.end + SPREAD_S
     there = [peer for peer in range(facts.peers) if facts.machines.ran_within(peer, earlier.begin, earlier.end)]
     holders = (peer for peer in there if facts.reachable(earlier.peer, peer, *written))
-    if not all(is_lost(facts, peer, *written, later.end) for peer in holders):
+    if not all(is_lost(facts, peer, *written, time) for peer in holders):
         return False
-    return lost_at_once(facts, there, earlier.begin, earlier.end, later.end) >= facts.majority
+    return lost_at_once(facts, there, earlier.begin, earlier.end, time) >= facts.majority
 
 
 def _tell(facts: Facts, read: Call) -> str:

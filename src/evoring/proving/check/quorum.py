@@ -72,6 +72,12 @@ def lost_at_once(facts: Facts, among: Iterable[int], first: float, last: float, 
     return max(sum(any(begin <= at <= end for begin, end in own) for own in spans) for at in moments)
 
 
+def low_points(facts: Facts, since: float, until: float) -> list[float]:
+    """When the ring may have held least. A disk from a backup can bring back what had been lost everywhere."""
+    restored = (process.begin for process in facts.machines.processes if process.launch.disk == "old")
+    return [until, *(time - 0.001 for time in restored if since < time <= until)]
+
+
 def _blank_spans(facts: Facts, peer: int) -> Iterator[tuple[float, float]]:
     processes = facts.machines.of_peer[peer]
     for index, (process, successor) in enumerate(pairwise(processes), 1):

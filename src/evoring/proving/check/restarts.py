@@ -12,7 +12,7 @@ from typing import NamedTuple
 from evoring.peer.copies.manifest import LIVES_KEPT
 from evoring.proving.check.facts import Facts
 from evoring.proving.check.machines import Process
-from evoring.proving.check.quorum import lost_at_once
+from evoring.proving.check.quorum import lost_at_once, low_points
 from evoring.proving.check.verdict import Breach, Verdict, verdict
 from evoring.proving.check.work import held
 from evoring.proving.history import Call, Evaluation, Event
@@ -90,13 +90,17 @@ def _unannounced(facts: Facts, process: Process) -> Iterator[Breach]:
 
 
 def _started_over(facts: Facts, process: Process) -> Iterator[Breach]:
-    """After the start, `new` is true only in a ring that has lost every disk."""
+    """After the start, `new` is true only in a ring that has lost every disk, and has not got the run back since."""
     starts = [event.time for event in facts.events("started")[:1]] + [call.end for call in facts.answered("start")]
     since = max((time for time in starts if time + facts.skew_s < process.begin), default=None)
     for report in process.events.get("restart", ()):
         if since is None or report.fields["outcome"] != "new":
             continue
-        lost = lost_at_once(facts, range(facts.peers), since, since, report.time)
+        lost = max(
+            lost_at_once(facts, range(facts.peers), since, since, time)
+            for time in low_points(facts, since, report.time)
+            if len({each.peer for each in facts.events("started") if time < each.time < process.begin}) < facts.majority
+        )
         if lost < facts.peers:
             message = f"started over as `new`, though only {lost} of {facts.peers} disks had lost the run"
             yield facts.breach(report.time, process.peer, message)
