@@ -2,7 +2,7 @@ import json
 
 from msgspec.structs import replace
 
-from evoring.cli import words
+from evoring.cli import board, words
 from evoring.cli.terminal import as_json, plain
 from evoring.model.search import StopRules
 from evoring.model.views import Entry, Member, Obstacle, Ranked, Status, TokenSighting
@@ -70,3 +70,24 @@ def test_users_text_cannot_command_the_terminal():
 def test_one_missing_copy_is_singular_and_a_run_that_waits_has_no_end_time():
     assert "; 1 is missing" in words.report(replace(HEALTHY, missing_copies=1), [], "link")
     assert "in about" not in words.report(replace(HEALTHY, state="waiting"), [], "link")
+
+
+def test_a_log_names_the_absent_peers_and_what_helps_once(capsys, monkeypatch):
+    monkeypatch.setattr(board, "LINE_EVERY_S", 0.0)
+    down = Obstacle("down", "Peers are down.", [9], "Retire them.")
+    unheard = Obstacle("unheard", "The best cannot be read.", [9], "Start them.")
+    log = board.Board()
+    for changes in ({"obstacles": [down]}, *[{"obstacles": [unheard, down]}] * 2):
+        log.show(None, replace(HEALTHY, **changes))
+    text = capsys.readouterr().out
+    assert text.count(" left. The best cannot be read.\n") == 2
+    assert text.count("(peer 9)\n  What helps: Start them.") == 1
+    assert "Retire" not in text
+    log.show(None, replace(HEALTHY, stop_reason="asked", obstacles=[down]))
+    assert "(peer 9)\n  What helps: Retire them." in capsys.readouterr().out
+
+
+def test_a_refused_best_does_not_pass_for_an_empty_archive():
+    refused = replace(HEALTHY, best=None, obstacles=[Obstacle("unheard", "", [9], "")])
+    assert "cannot be read now" in words.report(refused, [], "link")
+    assert "none can be read yet" in words.report(replace(refused, obstacles=[]), [], "link")

@@ -2,6 +2,7 @@
 
 import json
 import os
+import re
 import signal
 from dataclasses import replace
 
@@ -30,7 +31,7 @@ def test_a_rolling_restart_loses_nothing(tmp_path, new_ring):
 def test_the_client_commands_read_submit_and_change_the_stop_rules(tmp_path, new_ring):
     ring = new_ring(write_search(tmp_path, stop="duration_s = 100_000"), 3)
     ring.start()
-    evoring("start", *ring.at)
+    assert "started already" in evoring("start", *ring.at).stdout
     hostile = {"x": 0.25, "note": "\x1b[2J[bold]"}
     (file := tmp_path / "structure.json").write_text(json.dumps(hostile), encoding="utf-8-sig")
     answer = ask("submit", *ring.at, file)
@@ -66,8 +67,21 @@ def test_a_run_waits_for_a_dead_peer_until_it_is_retired(tmp_path, new_ring):
     until(lambda: ring.anyone.status().not_done == [3], "the others to be done")
     assert ring.anyone.status().state == "running"
     assert "evoring retire" in evoring("status", *ring.at).stdout
+    assert "(peer 3)" in evoring("stop", *ring.at).stdout
     assert ask("retire", *ring.at, 3, "--wait", 30) == {"retired": [3]}
     ring.await_finish(0, 1, 2)
+    assert "has finished" in evoring("start", *ring.at).stdout
+
+
+def test_start_says_whom_it_waits_for(tmp_path, launch):
+    run_file, dir = tmp_path / "run.toml", tmp_path / "ring"
+    evoring("init", write_search(tmp_path), "--peers", 3, "--out", run_file)
+    options = ("launch", run_file, "--host", "127.0.0.1", "--port", 0, "--http-port", 0, "--evaluators", 1)
+    launch(*options, "--ids", "0-1", dir=dir)
+    starter = launch("start", "--wait", 80, dir=dir)
+    until(lambda: re.search(r"still trying: .*peers \[?2\b", starter.output), "the absent peer to be named")
+    launch(*options, "--ids", 2, dir=dir)
+    assert "The run has started." in starter.wait()
 
 
 def test_of_two_live_processes_with_one_id_one_leaves_with_a_message(tmp_path, new_ring):

@@ -18,6 +18,7 @@ class Board:
 
         self._live = Live(auto_refresh=False, transient=True) if sys.stdout.isatty() else None
         self._next_line = 0.0
+        self._advised: set[str] = set()
 
     def __enter__(self) -> Self:
         if self._live:
@@ -29,7 +30,13 @@ class Board:
             self._live.stop()
 
     def show(self, client: Client, status: Status) -> None:
-        self.show_text(full_report(client, status) if self._live else words.one_line(status))
+        if self._live:
+            self.show_text(full_report(client, status))
+        elif time.monotonic() >= self._next_line:
+            pressing = words.pressing(status)
+            news = [words.advice(each) for each in pressing if each.kind not in self._advised]
+            self._advised = {each.kind for each in pressing}
+            self.show_text("\n".join([words.one_line(status), *news]))
 
     def show_text(self, text: str) -> None:
         if self._live:

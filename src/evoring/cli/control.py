@@ -1,31 +1,50 @@
 """Commands that steer a run. Each is durable once it has answered, and safe to repeat."""
 
+from contextlib import suppress
 from typing import Literal
 
 import msgspec
 
+from evoring.cli import words
 from evoring.cli.target import ANY, Json, RunFile, Target, with_operand
 from evoring.cli.terminal import print_json, say
-from evoring.cli.words import rules
-from evoring.model.errors import InvalidInput
+from evoring.client import Client
+from evoring.model.errors import EvoringError, InvalidInput, Unsure
 from evoring.model.files import convert
 from evoring.model.search import StopRules
 
 START_WAIT_S = 15.0  # peers that were launched a moment ago need a few seconds
+STARTED = {  # by the state before
+    "waiting": "The run has started.",
+    "running": "The run had been started already.",
+    "finished": "The run has finished, and cannot be started again.",
+}
 
 Rule = Literal["evaluations", "evaluations_per_peer", "duration_s", "target_fitness"]
 
 
 def start(run_file: RunFile = None, /, *, target: Target = ANY, json: Json = False) -> None:
-    with target.connect(run_file, START_WAIT_S) as client:
+    states: list[str] = []
+
+    def begin(client: Client) -> None:
+        if not states:  # a later look could see the effect of our own request
+            states.append(client.status().state)
         client.start()
-    print_json({"started": True}) if json else say("The run has started.")
+
+    target.insist(run_file, begin, START_WAIT_S)
+    print_json({"started": True}) if json else say(STARTED[states[0]])
 
 
 def stop(run_file: RunFile = None, /, *, target: Target = ANY, json: Json = False) -> None:
     with target.connect(run_file) as client:
         client.stop()
-    print_json({"stopping": True}) if json else say("Every peer is asked to finish up; `evoring status` follows them.")
+        print_json({"stopping": True}) if json else say("Every peer is asked to finish up.")
+        if not json:
+            with suppress(Unsure):
+                status = client.status()
+                say(words.headline(status) if status.state == "finished" else "`evoring status` follows them.")
+                for obstacle in words.pressing(status):
+                    say(words.advice(obstacle))
 
 
 def retire(run_file: RunFile = None, peer: str | None = None, /, *, target: Target = ANY, json: Json = False) -> None:
@@ -76,9 +95,34 @@ def stop_rules(
     convert(given, StopRules, "stop rules")
     if both := given.keys() & set(remove):
         raise InvalidInput(f"{min(both)} is both given and removed")
-    with target.connect(run_file) as client:
-        current = client.status().stop
-        if given or remove:
-            current = msgspec.structs.replace(current, **dict.fromkeys(remove), **given)
-            client.set_stop_rules(current)
-    print_json(current) if json else say(f"The run stops {rules(current)}.")
+    changes: dict[str, float | None] = {**dict.fromkeys(remove), **given}
+
+    def read_or_change(client: Client) -> StopRules:
+        known = client.status().stop
+        return _change_anywhere(client, target.addresses(), changes) if changes else known
+
+    current = target.insist(run_file, read_or_change)
+    print_json(current) if json else say(f"The run stops {words.rules(current)}.")
+
+
+def _change_anywhere(client: Client, addresses: list[str], changes: dict[str, float | None]) -> StopRules:
+    """Begins with the peer that has just answered, so that the error is a live peer's."""
+    errors: list[EvoringError] = []
+    for address in dict.fromkeys([client.address, *addresses]):
+        try:
+            with Client(client.run, address) as peer:
+                return _change_at(peer, changes)
+        except (Unsure, InvalidInput) as error:
+            errors.append(error)
+    raise errors[0]
+
+
+def _change_at(peer: Client, changes: dict[str, float | None]) -> StopRules:
+    """All the rules are replaced, so those of a peer that has missed a change would undo it."""
+    has_caught_up, status = peer.this_peer().voting, peer.status()
+    if not has_caught_up or any(each.kind == "no_majority" for each in status.obstacles):
+        advice = [words.advice(each) for each in status.obstacles if each.kind in words.UNSURE]
+        raise Unsure("\n".join([f"{peer.address} has not caught up, and may not know the newest rules", *advice]))
+    changed = msgspec.structs.replace(status.stop, **changes)
+    peer.set_stop_rules(changed)
+    return changed

@@ -70,7 +70,7 @@ def stopped_disks(target: Target, peers: int, given: tuple[Path, ...]) -> list[P
 def _table(entries: list[Exported]) -> str:
     lines = [f"{'rank':>4}  {'id':<32}  {'fitness':>12}  {'scored again':>12}"]
     for entry in entries:
-        again = "no" if entry.rescored is None else f"{entry.rescored:.6g}"
+        again = "no" if entry.rescored is None else f"{entry.rescored + 0.0:.6g}"
         lines.append(f"{entry.rank:>4}  {entry.id}  {entry.fitness:>12.6g}  {again:>12}")
     figures = entries[0].metrics | entries[0].assessment
     lines += ["", "The best:"] if figures else []

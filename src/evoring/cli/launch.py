@@ -76,7 +76,8 @@ def launch(
     plan = Plan(folder, share, address, port, http_port, join, evaluators, exit_when_finished, grace_s)
     _install(run, folder)
     with folder.claim(share):
-        say(f"Peers {spell_ids(share)} at {address}, each with {evaluators} of this machine's {cores} allowed cores.")
+        who = f"Peers {spell_ids(share)} at {address}, each" if len(share) > 1 else f"Peer {share[0]} at {address},"
+        say(f"{who} with {evaluators} of this machine's {cores} allowed cores.")
         if len(share) > cores:
             warn(f"{len(share)} peers share {cores} cores, so each evaluates more slowly")
         _supervise(plan)

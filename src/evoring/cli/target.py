@@ -4,14 +4,15 @@ A command takes `run_file: RunFile = None, /, *, target: Target = ANY` and calls
 """
 
 import time
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator
 from contextlib import contextmanager
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 from pathlib import Path
-from typing import TYPE_CHECKING, Annotated
+from typing import TYPE_CHECKING, Annotated, TypeVar
 
 from cyclopts import Parameter
 
+from evoring.cli.terminal import warn
 from evoring.client import Client
 from evoring.launch.folder import RingFolder
 from evoring.model.errors import InvalidInput, Unsure
@@ -20,6 +21,11 @@ from evoring.model.search import Run
 
 if TYPE_CHECKING:
     from evoring.results.finished import FinishedRing
+
+T = TypeVar("T")
+
+RETRY_S = 0.25
+TELL_EVERY_S = 5.0
 
 RunFile = Annotated[str | None, Parameter(help="The run file, or a client's copy of it. Not needed with --dir.")]
 Json = Annotated[bool, Parameter(help="Print JSON, for scripts.")]
@@ -51,9 +57,7 @@ class Target:
     @contextmanager
     def connect(self, run_file: str | None, usual_wait_s: float = 0.0) -> Iterator[Client]:
         patience_s = usual_wait_s if self.wait is None else self.wait
-        deadline = time.monotonic() + (self.wait or 0.0)
-        while self.dir and not self.at and time.monotonic() < deadline and not RingFolder(self.dir).all_whereabouts():
-            time.sleep(0.25)  # a batch job may still be queued
+        self._await_launch()
         with Client(self.load_run(run_file), self.addresses(), patience_s=patience_s) as client:
             try:
                 yield client
@@ -61,6 +65,29 @@ class Target:
                 if folder := self.stopped_folder():
                     raise _stopped(folder) from error
                 raise
+
+    def insist(self, run_file: str | None, action: Callable[[Client], T], usual_wait_s: float = 0.0) -> T:
+        """Repeat the whole of `action` while it is unsure, and say what it waits for."""
+        began, told = time.monotonic(), ""
+        deadline, tell_at = began + (usual_wait_s if self.wait is None else self.wait), began + TELL_EVERY_S
+        self._await_launch()
+        while True:
+            try:
+                with replace(self, wait=0.0).connect(run_file) as client:
+                    return action(client)
+            except Unsure as error:
+                if time.monotonic() >= deadline:
+                    raise
+                if time.monotonic() >= tell_at and str(error) != told:
+                    tell_at, told = time.monotonic() + TELL_EVERY_S, str(error)
+                    warn(f"still trying: {told}")
+            time.sleep(RETRY_S)
+
+    def _await_launch(self) -> None:
+        """A batch job may still be queued."""
+        deadline = time.monotonic() + (self.wait or 0.0)
+        while self.dir and not self.at and time.monotonic() < deadline and not RingFolder(self.dir).all_whereabouts():
+            time.sleep(RETRY_S)
 
     @contextmanager
     def read(self, run_file: str | None) -> Iterator["Client | FinishedRing"]:

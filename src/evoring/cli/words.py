@@ -7,28 +7,40 @@ import msgspec
 
 from evoring.launch.share import spell_ids
 from evoring.model.search import StopRules
-from evoring.model.views import Member, Ranked, Status
+from evoring.model.views import Member, Obstacle, Ranked, Status
 
 IDS_SHOWN = 200  # characters
 ROUTINE = ("not_started", "not_done", "down")  # obstacles that do not by themselves harm a run
+UNSURE = ("no_majority", "unheard")
 
 
 def report(status: Status, members: list[Member], link: str) -> str:
     rows = {
         "Progress": progress(status),
         "Ends": _end(status),
-        "Best": f"{status.best.fitness:.6g}  ({status.best.id})" if status.best else "none can be read yet",
+        "Best": _best(status),
         "Peers": _peers(status),
         "Restarts": losses(members) or "no peer lost work at its last start",
         "Copies": _copies(status),
         "Token": _token(status),
         "Dashboard": link,
     }
-    lines = [headline(status), "", _table(rows)]
-    for obstacle in status.obstacles:
-        who = f" ({_named(obstacle.peers)})" if obstacle.peers else ""
-        lines += ["", f"! {obstacle.message}{who}", f"  What helps: {obstacle.remedy}"]
-    return "\n".join(lines)
+    return "\n\n".join([headline(status), _table(rows), *map(advice, status.obstacles)])
+
+
+def advice(obstacle: Obstacle) -> str:
+    who = f" ({named(obstacle.peers)})" if obstacle.peers else ""
+    return f"! {obstacle.message}{who}\n  What helps: {obstacle.remedy}"
+
+
+def pressing(status: Status) -> list[Obstacle]:
+    """What somebody should act on. Peers that are down are routine until the finish waits for them."""
+    harmful = [each for each in status.obstacles if each.kind not in ROUTINE]
+    return harmful or [each for each in status.obstacles if each.kind == "down" and status.stop_reason]
+
+
+def absent(status: Status) -> list[int]:
+    return sorted(set(status.down) - set(status.retired))
 
 
 def headline(status: Status) -> str:
@@ -40,7 +52,7 @@ def headline(status: Status) -> str:
     doing = f"Finishing{reason}" if status.stop_reason else "Running"
     if any(obstacle.kind not in ROUTINE for obstacle in status.obstacles):
         return f"{doing}, and it needs attention: see below."
-    if down := len(set(status.down) - set(status.retired)):
+    if down := len(absent(status)):
         return f"{doing}, with {down} of {status.peers} peers down."
     return f"{doing}, and healthy."
 
@@ -49,11 +61,11 @@ def one_line(status: Status) -> str:
     """Progress for a log, where nothing can be redrawn."""
     best = f", best {status.best.fitness:.6g}" if status.best else ""
     left = f", about {duration(status.remaining_s)} left" if status.remaining_s and not status.stop_reason else ""
-    trouble = "".join(f"; {each.message}" for each in status.obstacles if each.kind not in ROUTINE)
+    trouble = " ".join(each.message for each in pressing(status))
     state = "finishing" if status.state == "running" and status.stop_reason else status.state
     return (
         f"[{duration(status.elapsed_s)}] {state}: {status.up}/{status.peers} peers up, "
-        f"{status.evaluations:,} evaluations{best}{left}{trouble}"
+        f"{status.evaluations:,} evaluations{best}{left}{trouble and '. '}{trouble}"
     )
 
 
@@ -108,18 +120,25 @@ def _end(status: Status) -> str:
     return f"in about {duration(status.remaining_s)} (it stops {rules(status.stop)})"
 
 
+def _best(status: Status) -> str:
+    if status.best:
+        return f"{status.best.fitness:.6g}  ({status.best.id})"
+    refused = status.state != "waiting" and any(each.kind in UNSURE for each in status.obstacles)
+    return "cannot be read now: see below" if refused else "none can be read yet"
+
+
 def _peers(status: Status) -> str:
-    lists = {"down": sorted(set(status.down) - set(status.retired)), "retired": status.retired}
+    lists = {"down": absent(status), "retired": status.retired}
     return f"{status.up} of {status.peers} up" + "".join(f"; {name}: {_ids(ids)}" for name, ids in lists.items() if ids)
 
 
 def losses(members: list[Member]) -> str:
     meanings = {"lost": "lost all island state", "recovered": "went back to a saved state, losing any later work"}
     lists = {outcome: [member.id for member in members if member.outcome == outcome] for outcome in meanings}
-    return "; ".join(f"{_named(ids)} {meanings[outcome]}" for outcome, ids in lists.items() if ids)
+    return "; ".join(f"{named(ids)} {meanings[outcome]}" for outcome, ids in lists.items() if ids)
 
 
-def _named(ids: list[int]) -> str:
+def named(ids: list[int]) -> str:
     return f"peer{'s' if len(ids) > 1 else ''} {_ids(ids)}"
 
 

@@ -1,5 +1,6 @@
 """Sees a ring on this machine from its start to its finish, as an operator would: through the HTTP API alone."""
 
+import math
 import time
 from collections.abc import Callable
 from contextlib import suppress
@@ -7,6 +8,7 @@ from contextlib import suppress
 from evoring.client import Client
 from evoring.launch import resume
 from evoring.launch.folder import RingFolder
+from evoring.launch.share import spell_ids
 from evoring.launch.supervisor import Supervisor
 from evoring.model.errors import Conflict, EvoringError, InvalidInput, Unsure
 from evoring.model.search import Run, StopRules
@@ -15,11 +17,13 @@ from evoring.model.views import Status
 POLL_S = 0.25
 ANSWER_TIMEOUT_S = 5.0
 SPREAD_PATIENCE_S = 10.0
+SILENT_S = 10.0
 
 
 class LocalRing:
     def __init__(self, folder: RingFolder, run: Run, supervisor: Supervisor, report: Callable[[str], None]) -> None:
         self._folder, self._run, self._supervisor, self._report = folder, run, supervisor, report
+        self._down_since: dict[int, float] = {}
 
     def connect(self, patience_s: float = 0.0) -> Client:
         addresses = [where.http for _, where in sorted(self._folder.all_whereabouts().items())]
@@ -37,12 +41,13 @@ class LocalRing:
             try:
                 with self.connect() as client:
                     status = client.status()
+                    self._notice_silent(status)
                     if status.state == "waiting":
-                        self._start(client, stop)
+                        self._start(client, stop, status.retired)
                         continue
                     self._apply(client, stop)
                     if status.state == "finished":
-                        self._await_spread()
+                        self._await_spread([peer for peer in status.retired if peer in status.down])
                         return
                     show(client, status)
             except (Unsure, InvalidInput) as error:  # the latter: another run has taken the port of a dead peer
@@ -54,10 +59,24 @@ class LocalRing:
         if self._supervisor.idle.is_set():
             raise EvoringError("no peer is running")
 
-    def _start(self, client: Client, stop: StopRules | None) -> None:
+    def _notice_silent(self, status: Status) -> None:
+        """A process that hangs is not replaced, and the ring's own advice is meant for machines that are gone."""
+        now, folder = time.monotonic(), self._folder
+        down = set(status.down) - set(status.retired)
+        self._down_since = {peer: self._down_since.get(peer, now) for peer in sorted(down)}
+        for peer, since in self._down_since.items():
+            if now - since > SILENT_S and folder.is_running(peer) and (where := folder.whereabouts(peer)):
+                self._down_since[peer] = math.inf
+                self._report(
+                    f"peer {peer} runs but does not answer (see {folder.log(peer)}). "
+                    f"If it hangs, `kill -9 {where.pid}` has it started again"
+                )
+
+    def _start(self, client: Client, stop: StopRules | None, retired: list[int]) -> None:
         """Only once every peer votes is it certain that none of them remembers a start."""
-        if not self._everyone(lambda peer: peer.this_peer().voting and peer.status().state == "waiting"):
-            raise Unsure("waiting for every peer to come up")
+        if not self._everyone(lambda peer: peer.this_peer().voting and peer.status().state == "waiting", retired):
+            down = spell_ids(list(self._down_since))
+            raise Unsure(f"not up yet: {down}" if down else "they are finding each other")
         if resume.told(self._folder):
             raise Conflict(
                 f"the run in {self._folder.path} was started before, but no peer has any trace of it: its state is "
@@ -86,18 +105,22 @@ class LocalRing:
         elif not told:  # someone else ran `evoring start`
             resume.remember(self._folder, applied)
 
-    def _await_spread(self) -> None:
+    def _await_spread(self, gone: list[int]) -> None:
         """Let every peer save that the run has finished before it is stopped."""
         deadline = time.monotonic() + SPREAD_PATIENCE_S
-        while not self._everyone(lambda peer: peer.status().state == "finished") and time.monotonic() < deadline:
+        while time.monotonic() < deadline and not self._everyone(_has_finished, gone):
             time.sleep(POLL_S)
 
-    def _everyone(self, holds: Callable[[Client], bool]) -> bool:
-        places = self._folder.all_whereabouts()
+    def _everyone(self, holds: Callable[[Client], bool], but: list[int]) -> bool:
+        places = {peer: where for peer, where in self._folder.all_whereabouts().items() if peer not in but}
         with suppress(Unsure, InvalidInput):
             for where in places.values():
                 with Client(self._run, where.http, timeout_s=ANSWER_TIMEOUT_S) as peer:
                     if not holds(peer):
                         return False
-            return len(places) >= self._run.peers
+            return len(places) + len(but) >= self._run.peers
         return False
+
+
+def _has_finished(peer: Client) -> bool:
+    return peer.status().state == "finished"
