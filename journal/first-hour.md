@@ -48,3 +48,24 @@ candidate.
 In the route example `evoring run` printed one winner and the export ranked another first. A route and its reverse have
 the same length; the ring breaks a tie toward the higher id, and the export broke it toward the lower. No test had equal
 fitnesses.
+
+## A second hour, with peers missing
+
+Another model did the same once the ring had begun to wait for absent peers, and then followed operations.md with 10
+peers on loopback. The search, kills, its own problems, logs, export and prediction gave no trouble, and a space of 64
+structures ended by itself after 64 evaluations. Starting the absent peer, starting its id on an empty disk and retiring
+it each ended the refusals. The stumbles were in what the commands left unsaid.
+
+| Stumble | Now |
+|---|---|
+| `start` was silent for its whole wait, which the manual sets to 10 minutes | It names the absent peers after 5 s. |
+| `start` on a finished run said "The run has started" | It says which state it found. |
+| `stop` did not mention that a dead peer would hold up the finish | It prints that obstacle. |
+| In a log, `evoring run` repeated that peers were absent, with no id and no remedy | Both are printed once, and so is the pid of a peer that hangs. |
+| Status showed a refused best as "none can be read yet" | "cannot be read now" |
+| With 2 of 10 absent, `retire` was offered and then refused | operations.md has a table of what works. |
+
+Two more came from reading the commands while fixing those, and were not seen in a run. `evoring run` waited for a
+retired peer before its start. And `stop-rules` read the rules at one peer and could write them back through another, so
+a cut-off peer's outdated rules would have undone an extension. It now reads and writes at one peer that has caught up. A
+change by someone else between the two requests can still be overwritten; only a conditional PUT would close that.
