@@ -157,3 +157,7 @@ The campaigns on the fixed code loosened three rules:
 The next campaign failed at 702604 and 704075. Every disk had been wiped or retired, so the ring was rightly new and empty. Then a
 backup from before the wipe was launched, and 0.1 to 0.2 s later a peer still said so. The checker had asked what was lost at the time of
 the answer, by when the backup counted as a disk that was never lost. It now also asks just before each backup's launch.
+
+A review then planted bugs in two of the new rules, and both passed. Any lasting fault switched off the rule against refusals, so a
+majority could refuse all through a partition; partitions and wrong clocks no longer do. And any `renumbered` ended a vote; now only
+one that another life's higher boot id forced.

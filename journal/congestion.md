@@ -22,4 +22,11 @@ Simulated seconds until the run had finished, one run each; the search itself en
 
 Both windows grow with each quick acknowledgement and halve at a slow one, and in both a holder that misses a delta pulls what it
 lacks. The window of bytes is slower on the worst link. We chose it because slow disks also make acknowledgements slow, and small
-entries should not then go one at a time; we did not measure that case. A client's submit passes the window.
+entries should not then go one at a time. A client's submit passes the window.
+
+## A wrong guess
+
+We had not measured slow disks, and a second review did. With syncs of 1 s everywhere the window sank to one entry of 25 KB all the same,
+and the time from a stop to the finish went from 10 s to 85 s. The window now discounts twice the peer's own last write, which brings
+back the 10 s. Learning the usual delay from an entry that went alone was tried too, and brought back the jam at 2 Mbit/s. On such disks
+2,120 entries are archived where 2,750 were before the window.

@@ -34,4 +34,5 @@ therefore evaluated first at every start: 9 crashes in 50 s on real processes, a
 
 Counting restarts on every waiting child would drop the innocent ones behind it. So only the first in line is counted, from its second
 restart it runs alone, and at the sixth it is logged as failed. The count is committed before evaluating begins, which adds a sync to
-each restart.
+each restart. At first the structure was merely dropped, so every peer that bred it again died six times too: 36 deaths in a ring of 6.
+It is now claimed once more, and so becomes known.

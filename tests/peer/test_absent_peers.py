@@ -7,7 +7,7 @@ from msgspec.structs import replace
 from evoring.model.errors import Unsure
 from evoring.model.search import StopRules
 from evoring.proving.clients import Clients
-from evoring.proving.faults import Kill, Leave, Partition, PowerLoss
+from evoring.proving.faults import Kill, Leave, Partition, PowerLoss, Stop
 from evoring.proving.history import Evaluation
 from tests.peer.watched import calm, events, watch
 
@@ -35,15 +35,15 @@ def test_after_most_peers_restart_the_best_waits_for_the_absent_one_until_it_is_
     steps = (4, 0, "best", None), *asks, (25, 1, "retire", 9), (27, 0, "best", None)
     _, (before, *refused, _, after) = operate(calm(peers=10, duration_s=30, faults=faults), *steps)
     for refusal, status in (refused[:2], refused[2:]):
-        assert isinstance(refusal, Unsure) and "peers [9]" in str(refusal)
-        assert status.best is None and ("unheard", [9]) in [(each.kind, each.peers) for each in status.obstacles]
+        assert isinstance(refusal, Unsure) and "peers 9," in str(refusal)
+        assert status.best is None and [(each.kind, each.peers) for each in status.obstacles] == [("unheard", [9])]
     assert after.fitness >= before.fitness
 
 
 def test_a_ring_that_was_wiped_but_for_an_absent_peer_cannot_be_started_again():
     faults = (Kill(at_s=5, for_s=25, victims=(9,)), Kill(at_s=5, for_s=1, victims=tuple(range(9)), disk="empty"))
     run, refusals = operate(calm(peers=10, duration_s=40, faults=faults), (15, 0, "start", None), (16, 0, "stop", None))
-    assert [isinstance(each, Unsure) and "peers [9]" in str(each) for each in refusals] == [True, True]
+    assert [isinstance(each, Unsure) and "peers 9," in str(each) for each in refusals] == [True, True]
     assert sum(event.fields["outcome"] == "new" for event in events(run, "restart")) == 10  # the true first starts
 
 
@@ -57,10 +57,21 @@ def test_retired_peers_that_return_do_not_make_a_majority_for_the_best():
 def test_a_peer_that_missed_an_extension_neither_ends_the_run_nor_stays_done():
     scenario = calm(stop=StopRules(duration_s=25), duration_s=60, faults=(Partition(at_s=2, for_s=35, victims=(3,)),))
     extend = (10, 0, "set_stop_rules", StopRules(duration_s=1e6))
-    run, _ = operate(replace(scenario, settle_s=5), extend, must_pass=False)  # the checker takes done for final
+    run, _ = operate(replace(scenario, settle_s=5), extend, must_pass=False)
+    (breach,) = (breach for verdict in run.report.verdicts for breach in verdict.breaches)
+    assert breach.peers == (3,) and "after it was done" in breach.message  # the checker takes done for final
     assert [event.fields["reason"] for event in events(run, "done", peer=3)] == [
         "the run has lasted its 25 s",
         "an operator asked for the stop",
     ]
     assert events(run, "finished")[0].time > run.zero_s + 60
     assert {each.peer for each in run.history.all(Evaluation) if each.begin > run.zero_s + 45} == set(range(6))
+
+
+def test_after_most_peers_restart_the_finish_waits_even_for_a_peer_that_is_done():
+    """Its disk may be the only one with newer stop rules."""
+    last_to_report, done_and_absent = Kill(at_s=3, for_s=12, victims=(0,)), Kill(at_s=12, for_s=28, victims=(9,))
+    faults = (last_to_report, Stop(at_s=5), done_and_absent, Kill(at_s=13, for_s=2, victims=tuple(range(1, 9))))
+    run = watch(calm(peers=10, duration_s=50, faults=faults))
+    assert {event.peer for event in events(run, "done") if event.time < run.zero_s + 25} == set(range(10))
+    assert run.zero_s + 40 < events(run, "finished")[0].time < run.zero_s + 50

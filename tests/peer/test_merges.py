@@ -48,6 +48,7 @@ def test_facts_are_a_semilattice(a, b, c):
 
 
 @untimed
+@example(Facts(rules=Rules(1, 0, StopRules()), rule_met="lasted", done=b"\x01"), Facts(rules=Rules(1, 1, StopRules())))
 @given(facts, facts)
 def test_no_fact_is_ever_unsaid_but_what_followed_from_older_rules(a, b):
     merged = a.merge(b)

@@ -3,6 +3,7 @@
 from msgspec.structs import replace
 
 from evoring.model.search import ArchiveSettings, IslandSettings
+from evoring.proving.faults import SlowDisk, Stop
 from evoring.proving.workload import Shape
 from tests.peer.watched import calm, events, watch
 
@@ -18,3 +19,10 @@ def test_the_first_results_are_all_archived_over_links_of_ten_megabits():
     run = watch(replace(scenario, search=search, machines=machines))
     assert len(events(run, "archived")) > 300
     assert events(run, "finished")[0].time < run.zero_s + 45
+
+
+def test_slow_disks_do_not_pass_for_a_full_link():
+    faults = (SlowDisk(sync_s=1.0, victims="everyone"), Stop(at_s=15))
+    scenario = calm(islands=IslandSettings(count=2, population=50), archive=ArchiveSettings(), duration_s=45)
+    run = watch(replace(scenario, faults=faults, workload=Shape(cost_s=0.2, weights_bytes=25_000)))
+    assert events(run, "finished")[0].time < run.zero_s + 35

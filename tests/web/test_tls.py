@@ -113,14 +113,18 @@ def test_an_ended_connection_frees_its_buffers_without_the_collector(served, end
 
 
 @pytest.mark.skipif(not hasattr(ctypes.CDLL(None), "mallinfo2"), reason="needs glibc 2.33")
-def test_an_idle_connection_keeps_nothing_of_a_large_answer(served):
+def test_an_idle_connection_keeps_nothing_of_a_large_answer(served, monkeypatch):
+    async def read_afresh(id, local=False):
+        return bytes(len(served.api.blob))
+
     served.api.blob = bytes(16 * 2**20)
+    monkeypatch.setattr(served.api, "weights", read_afresh)
     id = next(iter(served.api.entries))
 
     def download(held):
         client = held.enter_context(Client(served.run, f"https://{served.address}", patience_s=30))
         assert len(client.weights(id)) == len(served.api.blob)
-        client.best()  # by now the peer is done with the download
+        served.ask("GET", "/v1/best")  # by now the peer is done with the download, still that client's last answer
         return allocated_bytes()
 
     with contextlib.ExitStack() as held:

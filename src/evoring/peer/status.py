@@ -116,16 +116,18 @@ def _obstacles(boot: Boot, best_refused: bool) -> Iterator[views.Obstacle]:
     members, facts = boot.ctx.members, boot.register.facts
     size, up = members.size, len(members.alive())
     down = [peer for peer in peerset.ids(facts.unretired(size)) if not members.is_alive(peer)]
+    unnamed: list[int] = []
     if up < members.majority:
         message = f"This peer reaches {up} of {size} peers. Reading the best and finishing need {members.majority}."
         yield views.Obstacle("no_majority", message, down, f"Mend the network, or ask another peer. {RESTART}")
     elif (best_refused or not boot.register.sure) and (absent := boot.register.absent()):
-        waits = (
-            "The best cannot be read, nor the run finished," if facts.start == Start.RUNNING else "The run cannot start"
-        )
+        waits = "No best is read, and the run cannot finish," if facts.start else "The run cannot start"
         yield views.Obstacle("unheard", f"{waits} until the absent peers have answered.", absent, BRING_BACK)
+    else:
+        unnamed = down
     if facts.start < Start.RUNNING:
-        yield views.Obstacle("not_started", "The run is waiting to be started.", [], "Run `evoring start`.")
+        remedy = "Once every peer is up, run `evoring start`. If the run had started before, find its disks first."
+        yield views.Obstacle("not_started", "The run is waiting to be started.", [], remedy)
         return
     full = [row.peer for row in boot.ledger.rows.values() if row.disk_fails and members.is_alive(row.peer)]
     if full:
@@ -139,18 +141,21 @@ def _obstacles(boot: Boot, best_refused: bool) -> Iterator[views.Obstacle]:
         message = f"Results wait in outboxes until {boot.register.copies} peers can be reached."
         yield views.Obstacle("few_copies", message, down, RESTART)
     if not facts.finished:
-        yield from _obstacles_to_finishing(boot, down)
+        yield from _obstacles_to_finishing(boot, down, unnamed)
 
 
-def _obstacles_to_finishing(boot: Boot, down: list[int]) -> Iterator[views.Obstacle]:
-    facts = boot.register.facts
+def _obstacles_to_finishing(boot: Boot, down: list[int], unnamed: list[int]) -> Iterator[views.Obstacle]:
+    """`unnamed` are the peers that are down and that no other obstacle names."""
+    facts, rows = boot.register.facts, boot.ledger.rows
     awaited = peerset.ids(facts.awaited(boot.ctx.run.peers))
     if boot.token.silence_s > TOKEN_OVERDUE_S:
         message = f"No token has been seen for {boot.token.silence_s:.0f} s."
         yield views.Obstacle("no_token", message, [], "It is replaced by itself; check this peer's network and load.")
-    if gone := [peer for peer in down if peer in awaited]:
+    if gone := [peer for peer in unnamed if peer in awaited]:
+        stuck = not facts.done and all(peer in rows and rows[peer].stuck for peer in awaited if peer not in down)
+        message = "Peers are down, and the run cannot finish without them." + " The rest find no new structure." * stuck
         remedy = f"{RESTART} Or give them up for good, with `evoring retire`."
-        yield views.Obstacle("down", "Peers are down, and the run cannot finish without them.", gone, remedy)
+        yield views.Obstacle("down", message, gone, remedy)
     if (facts.stop_reason or facts.done) and (working := [peer for peer in awaited if peer not in down]):
         remedy = "Wait." if facts.stop_reason else "Wait, or end their search with `evoring stop`."
         yield views.Obstacle("not_done", "Peers are still evaluating or archiving their last results.", working, remedy)

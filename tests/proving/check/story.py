@@ -33,10 +33,10 @@ class Story:
     def event(self, time, peer, name, /, **fields):
         self.add(h.Event(time, peer, self.pid[peer], name, fields))
 
-    def launch(self, time, peer, disk="intact", copied_at=None):
+    def launch(self, time, peer, disk="intact", copied_at=None, boot=None):
         self.pid[peer] = next(self._numbers)
         self.add(h.Launch(time, peer, self.pid[peer], disk, copied_at))
-        self.event(time, peer, "boot", life=self.pid[peer])
+        self.event(time, peer, "boot", life=self.pid[peer], boot=boot or self.pid[peer])
 
     def catch_up(self, time, peer):
         self.event(time, peer, "voting")

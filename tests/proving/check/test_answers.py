@@ -108,14 +108,14 @@ def test_a_sure_majority_must_answer_reads_while_others_are_away(down, at, outco
     assert story.outcome("progress") == outcome
 
 
-@pytest.mark.parametrize(("disk", "outcome"), [("intact", "breached"), ("empty", "kept")])
-def test_a_new_boot_id_ends_a_vote_only_after_a_lost_disk(disk, outcome):
+@pytest.mark.parametrize(("boot", "outcome"), [(50, "breached"), (1, "kept")])
+def test_a_new_boot_id_ends_a_vote_only_if_an_earlier_life_outranks_the_old_one(boot, outcome):
     story = audited()
     story.kill(20, 0, 1, 2, 3)
-    story.launch(21, 3, disk)
+    story.launch(21, 3, "empty", boot=boot)
     story.report(22, 3, "lost")
     story.catch_up(22, 3)
-    story.event(25, 3, "renumbered")
+    story.event(25, 3, "renumbered", boot=51)
     story.call(101, 6, "best", status=503)
     assert story.outcome("progress") == outcome
 

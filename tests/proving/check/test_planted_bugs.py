@@ -288,6 +288,11 @@ def refusing_reads_while_any_peer_is_away(patch):
     patch(Decisions, "best", wait_for_everyone)
 
 
+@bug("progress", "side-of-one", "a majority was sure")
+def refusing_reads_while_any_peer_is_cut_off(patch):
+    BUGS["refusing_reads_while_any_peer_is_away"][0](patch)
+
+
 def scenario(name):
     return replace(load("calm"), **SCENARIOS[name]) if name in SCENARIOS else load(name)
 

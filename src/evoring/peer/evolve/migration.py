@@ -121,7 +121,8 @@ class Migration:
             self.on_delivered()
         else:
             await asyncio.sleep(RETRY_S)
-        self._window.leave(record.id, now() - began)
+        # Slow disks must not pass for a full link. This peer's own stands for the holders'.
+        self._window.leave(record.id, now() - began - 2 * self._ctx.store.write_s)
         self._bell.ring()
 
     def _score(self, record: Record) -> float:

@@ -37,8 +37,8 @@ SETTLE_S = 3.0
 BALLOTS_PER_SETTLE = 6
 NEW_BOOT_S = 1.0
 BRING_BACK = (
-    "Start them again. To give up what is on their disks, start their ids on other machines with "
-    "`evoring launch --ids`; if they are at most a tenth of the ring, `evoring retire` does too."
+    "Start them, with their disks. If those are gone, start the ids on any machine with `evoring launch --ids`. "
+    "`evoring retire` gives them up for good, but works only if at most a tenth of the ring is absent."
 )
 
 
@@ -218,7 +218,8 @@ class Register:
         if (up := len(members.alive())) < members.majority:
             return Unsure(f"this peer reaches {up} of {members.size} peers, and needs {members.majority} to be sure")
         if absent := self.absent():
-            return Unsure(f"the peers that are up cannot be sure without peers {absent}. {BRING_BACK}")
+            ids = ",".join(map(str, absent))
+            return Unsure(f"the ring has yet to hear from peers {ids}, which may know more than the rest. {BRING_BACK}")
         return Unsure(f"fewer than {members.majority} peers voted; some are still catching up after their start")
 
     def _lacks_voters(self, tally: Tally[Votes], sure: bool) -> bool:

@@ -221,6 +221,7 @@ class Detector:
     def _renumber(self, above: int) -> None:
         self._members.renumber(above)
         self._own_boots.add(self._members.mine.boot)
-        if self.joined.is_set():
+        if len(self._own_boots) > 1:
             self._ctx.log("renumbered", boot=self._members.mine.boot)
+        if self.joined.is_set():
             self._news.announce(self._members.mine)

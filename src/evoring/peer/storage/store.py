@@ -20,6 +20,7 @@ class Store:
     def __init__(self, disk: Disk, log: EventLog) -> None:
         self.trouble: str | None = None  # why the last write failed
         self.damaged = asyncio.Event()  # ends the boot, so that the database can be rebuilt
+        self.write_s = 0.0  # how long the last write took, beyond its patience
         self._disk = disk
         self._log = log
         self._has_tables = False
@@ -46,9 +47,10 @@ class Store:
             self._has_tables = bool(await self._outcome(self._disk.write(_create_tables)))
             if not self._has_tables:
                 return None
+        due = now() + patience_s
         result = await self._outcome(self._disk.write(work, patience_s=patience_s))
         if result is not None:
-            self.trouble = None
+            self.trouble, self.write_s = None, max(0.0, now() - due)
         return result
 
     async def get(self, key: str, kind: type[T]) -> T | None:

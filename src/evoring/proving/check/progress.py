@@ -72,16 +72,23 @@ def _needless_replacement(facts: Facts) -> Iterator[Breach]:
 
 
 def _needless_refusals(facts: Facts) -> Iterator[Breach]:
-    """A majority that is sure of the best must tell it, whoever else is absent."""
+    """A majority that is sure of the best must tell it, whoever else is absent or cut off."""
     changes = [time for process in facts.machines.processes for time in (process.begin, process.end)]
     changes += [event.time for event in (*facts.events("boot"), *facts.events("renumbered"), *facts.events("retired"))]
+    changes += facts.conditions.partition_changes(-inf, inf)
     for call in facts.calls("best", "top"):
         since = call.begin - QUIET_S
         asked = facts.machines.running(call.peer, since, call.end)
         if call.status in (OK, 404) or not asked or max(asked.first("started"), asked.first("voting")) > since:
             continue
-        faulty = any(condition.begin <= call.end and since <= condition.end for condition in facts.conditions.all)
-        if not faulty and not any(since <= time <= call.end for time in changes) and is_sure(facts, since):
+        during = [each for each in facts.conditions.all if each.begin <= call.end and since <= each.end]
+        if any(each.fault.kind not in ("partition", "clock_jump") for each in during):
+            continue
+        if any(since <= time <= call.end for time in changes):
+            continue
+        side = [peer for peer in range(facts.peers) if facts.conditions.clear(call.peer, peer, since, call.end)]
+        is_whole = not any(each.cuts(one, other) for each in during for one in side for other in side)
+        if is_whole and is_sure(facts, since, side):
             message = f"answered {call.operation} with {call.status} {call.message}, though a majority was sure"
             yield facts.breach(call.end, call.peer, message)
 

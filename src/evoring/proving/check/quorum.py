@@ -4,12 +4,14 @@ An absent machine has lost nothing. A disk is lost once it has come back empty, 
 retired its peer.
 """
 
-from collections.abc import Iterable, Iterator, Sequence
+from collections.abc import Container, Iterable, Iterator, Sequence
 from itertools import pairwise
 from math import inf
+from operator import attrgetter
 
 from evoring.proving.check.facts import Facts
 from evoring.proving.check.machines import Process
+from evoring.proving.history import Event
 
 
 def can_vote(facts: Facts, time: float) -> bool:
@@ -23,8 +25,9 @@ def can_read(facts: Facts, time: float) -> bool:
     return is_sure(facts, time) or (all_up and _nearly_all_up(facts, time, absent_share=0.0))
 
 
-def is_sure(facts: Facts, time: float) -> bool:
-    return _has_majority(facts, _keepers(facts, time), "sure", time)
+def is_sure(facts: Facts, time: float, among: Container[int] | None = None) -> bool:
+    keepers = [peer for peer in _keepers(facts, time) if among is None or peer in among]
+    return _has_majority(facts, keepers, "sure", time)
 
 
 def _keepers(facts: Facts, time: float) -> Sequence[int]:
@@ -39,11 +42,17 @@ def _has_majority(facts: Facts, among: Iterable[int], event: str, time: float) -
 
 
 def _has_earned(facts: Facts, process: Process, event: str, time: float) -> bool:
-    """A peer that has lost a disk may hear of a higher boot id of its own. It then takes a new one, with no vote."""
-    could_be_outranked = any(each.launch.disk != "intact" for each in facts.machines.of_peer[process.peer][1:])
-    renumbered = process.events.get("renumbered", ()) if could_be_outranked else ()
-    since = max((each.time for each in renumbered if each.time <= time), default=-inf)
+    """A process that another life of its peer outranks takes a new boot id, with no vote."""
+    others = (other for other in facts.machines.of_peer[process.peer] if other is not process)
+    rival = max((each.fields["boot"] for other in others for each in _boots(other, time)), default=0)
+    forced = (new.time for old, new in pairwise(_boots(process, time)) if old.fields["boot"] < rival)
+    since = max(forced, default=-inf)
     return any(since <= each.time <= time for each in process.events.get(event, ()))
+
+
+def _boots(process: Process, until: float) -> list[Event]:
+    events = [*process.events.get("boot", ()), *process.events.get("renumbered", ())]
+    return sorted((event for event in events if event.time <= until), key=attrgetter("time"))
 
 
 def _nearly_all_up(facts: Facts, time: float, absent_share: float) -> bool:
