@@ -39,3 +39,17 @@ def test_only_an_unbroken_run_after_the_commit_is_salvaged(spool, salvaged):
     after.take_salvaged(snapshot.manifest, [(job, seal(job.to_bytes(16), b"1", (), Result(job))) for job in spool])
     assert [record.fitness for record in after.salvaged] == salvaged
     assert after.evaluations == 1 + len(salvaged)
+
+
+@pytest.mark.parametrize(("spool", "salvaged"), [("done late waiting", 2), ("late waiting", 0)])
+def test_a_child_that_was_bred_after_the_commit_is_salvaged_too(spool, salvaged):
+    before, after = state_of(1), state_of(2)
+    jobs = {"done": before.new_number(), "waiting": before.new_number()}
+    before.count_evaluation(failed=False)
+    before.add_child(Waiting(jobs["waiting"], jobs["waiting"].to_bytes(16), b"1", (), 0), ())
+    snapshot = before.snapshot(())
+    jobs["late"] = before.new_number()
+    after.absorb(snapshot)
+    results = [(job, seal(job.to_bytes(16), b"1", (), Result(1.0))) for job in map(jobs.get, spool.split())]
+    after.take_salvaged(snapshot.manifest, results)
+    assert len(after.salvaged) == len(after.islands.records) == after.evaluations - 1 == salvaged

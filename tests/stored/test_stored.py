@@ -20,7 +20,7 @@ from evoring.peer.ring import news
 from evoring.peer.ring.members import Presence
 from evoring.peer.storage import meta
 from tests.ring.harness import events, until
-from tests.stored.write import answers, serving
+from tests.stored.write import answers, layouts, serving
 
 META_TYPES = {
     champion.KEY: Record,
@@ -52,3 +52,9 @@ def test_every_named_value_still_decodes(folder):
         kinds = {key: key.partition("/")[0] for key in meta.keys(connection, "")}
         assert set(kinds.values()) == META_TYPES.keys()
         assert [key for key, kind in kinds.items() if not meta.get(connection, key, META_TYPES[kind])] == []
+
+
+def test_no_field_has_moved_or_gone(folder):
+    now, then = layouts(), json.loads((folder / "layouts.json").read_bytes())
+    assert {"Facts", "Horizon", "Record", "Ballot"} <= then.keys()
+    assert {name: now[name][: len(fields)] for name, fields in then.items()} == then

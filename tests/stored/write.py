@@ -11,6 +11,7 @@ from pathlib import Path
 
 import msgspec
 
+import evoring.peer.api  # noqa: F401  (loads every message)
 from evoring.client import Client
 from evoring.launch.addresses import reserve
 from evoring.launch.process import PeerCommand, spawn
@@ -61,6 +62,13 @@ def answers(client):
     return msgspec.json.decode(msgspec.json.encode(told))
 
 
+def layouts():
+    """The fields of every struct that is sent or stored as an array, where only its place names a field."""
+    modules = (module for name, module in sys.modules.items() if name.startswith(("evoring.peer.", "evoring.model.")))
+    structs = (each for module in modules for each in vars(module).values() if isinstance(each, type(msgspec.Struct)))
+    return {each.__name__: list(each.__struct_fields__) for each in structs if each.__struct_config__.array_like}
+
+
 def write(target):
     with tempfile.TemporaryDirectory() as name:
         folder = Path(name)
@@ -74,6 +82,7 @@ def write(target):
         shutil.copytree(folder / "data", target / "data")
         shutil.copy(folder / "run.toml", target)
         (target / "answers.json").write_bytes(msgspec.json.encode(told) + b"\n")
+        (target / "layouts.json").write_bytes(msgspec.json.encode(layouts(), order="sorted") + b"\n")
 
 
 if __name__ == "__main__":

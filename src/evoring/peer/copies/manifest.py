@@ -91,6 +91,7 @@ class Head(Message, frozen=True):
     outbox: tuple[bytes, ...]  # refs
     waiting: tuple[Waiting, ...]
     outsiders: tuple[bytes, ...]  # refs of the outbox and of waiting children's parents that are on no island
+    last_job: int = 0  # a job with a higher number began after this version
 
 
 class Manifest(Message, frozen=True):

@@ -13,6 +13,7 @@ from evoring.peer.copies.manifest import Head, Life, Lineage, Manifest, Snapshot
 from evoring.peer.evolve.islands import Islands
 
 OUTBOX_ENTRIES = 256
+JOB_BITS = 16
 
 
 @dataclass(slots=True)
@@ -36,7 +37,7 @@ class State:
         self._began = ctx.began
         self._step = 0
         self._made = 0
-        self._next_number = ctx.rng.getrandbits(15) << 16  # an evaluator may outlive a boot, and finish its jobs
+        self._next_number = ctx.rng.getrandbits(15) << JOB_BITS  # an evaluator may outlive a boot, and finish its jobs
 
     @property
     def lineage(self) -> Lineage:
@@ -76,7 +77,7 @@ class State:
                     outsiders[ref] = child.parents[child.waiting.parents.index(ref)]
         waiting = tuple([child.waiting for child in self.children.values()])
         stamp = Stamp(self.lineage, self._ctx.wall_clock(), holders)
-        head = Head(stamp, self.failures, tuple(outbox), waiting, tuple(outsiders))
+        head = Head(stamp, self.failures, tuple(outbox), waiting, tuple(outsiders), self._next_number)
         settled = waiting[0].number if waiting else self._next_number + 1
         return Snapshot(Manifest(head, b"".join(self.islands.slots)), members | outsiders, settled)
 
@@ -104,19 +105,26 @@ class State:
     def take_salvaged(self, manifest: Manifest, results: list[tuple[int, Record]]) -> None:
         """Results that the last life's evaluator finished after its last commit count as that life's."""
         waiting = {(child.number, child.id) for child in manifest.head.waiting if child.id in self.children}
-        newest_job = max((child.number for child in manifest.head.waiting), default=0)
+        last_job = manifest.head.last_job
+        newest_job = max((child.number for child in manifest.head.waiting), default=last_job)
         fresh: dict[bytes, Record] = {}
         # Only an unbroken run from the commit onwards, so that a life's count always means its first so many.
-        reaches_commit = manifest.version.evaluations == 0
+        reaches_commit = False
         for job, record in results:
-            if (job, record.id) in waiting and reaches_commit:
+            was_waiting = (job, record.id) in waiting
+            is_later = was_waiting or 0 < job - last_job < 1 << JOB_BITS
+            reaches_commit |= was_waiting and manifest.version.evaluations == 0
+            if is_later and reaches_commit:
                 fresh[record.id] = record
-            elif fresh or (job, record.id) in waiting:
+            elif fresh or is_later:
                 break
-            elif job <= newest_job:  # a later one, such as a submit, may have come before the commit or after
+            elif job <= newest_job:  # a submit that was under way may have ended before the commit or after
                 reaches_commit = True
         for id, record in fresh.items():
-            self.islands.add(self.children.pop(id).waiting.island, record)
+            if child := self.children.pop(id, None):
+                self.islands.add(child.waiting.island, record)
+            else:
+                self.islands.add_migrant(record)
             self.salvaged.append(record)
         self.inherited = [child for child in self.inherited if child.waiting.id not in fresh]
         last = manifest.version
