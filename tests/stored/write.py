@@ -66,7 +66,8 @@ def layouts():
     """The fields of every struct that is sent or stored as an array, where only its place names a field."""
     modules = (module for name, module in sys.modules.items() if name.startswith(("evoring.peer.", "evoring.model.")))
     structs = (each for module in modules for each in vars(module).values() if isinstance(each, type(msgspec.Struct)))
-    return {each.__name__: list(each.__struct_fields__) for each in structs if each.__struct_config__.array_like}
+    arrays = (each for each in structs if each.__struct_config__.array_like and each.__module__ != "evoring.peer.ports")
+    return {each.__name__: list(each.__struct_fields__) for each in arrays}
 
 
 def write(target):
