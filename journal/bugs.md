@@ -23,6 +23,7 @@ Numbers are seeds of `evoring simulate --random`, on the code of the time; most 
 | Results from the spool were credited to the wrong life, or with a gap | 4473, 5209, 103986 | Matched by job number, and only an unbroken run |
 | That fix stopped at a committed submit, and so lost the results after it | Independent, on real peers | It steps over later jobs |
 | That one stepped over a child that had been bred and evaluated since the commit, and lost it | 802402 | A version records its last job number, and later results are salvaged too |
+| Then two lives with the same random job numbers could count a result twice | Independent reading | A life numbers its jobs above its ancestors' |
 | Salvage dropped a whole table whose row numbers had grown sparse | Independent reading | It gallops over damage and searches back |
 | One failed read at a start was taken for an empty disk | Independent reading | Reads are retried for 2 s |
 | **The best fell after a power cut with five old disks and one late machine of ten**; also after a repeated `start`, and with retired peers voting | Independent, on real peers | [Sure peers](sure-peers.md) |
@@ -44,6 +45,7 @@ Numbers are seeds of `evoring simulate --random`, on the code of the time; most 
 | With few random structures, most peers reported done at once | Independent reading | The same |
 | A child that killed its peer did so at every start | Independent reading | The same |
 | Slow links jammed for good | Independent reading | [Congestion](congestion.md) |
+| In a bridged split with a bare majority, each false accusation from the other side made reads fail until it was refuted | 1003523, once the checker judged refusals in partitions; 3 of 24 seeds under more load | A refusal waits up to 2 s while presence is changing; 0 of 24 |
 | `max()` of nothing when no owner of a copy was up | 4121 | |
 
 ## Waste

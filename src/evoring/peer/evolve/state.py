@@ -86,6 +86,7 @@ class State:
         head, records = snapshot.manifest.head, snapshot.records
         self._descend_from(head.stamp.lineage)
         self.failures = max(self.failures, head.failures)
+        self._next_number = max(self._next_number, head.last_job + (1 << JOB_BITS))  # clear of that life's spool
         self.absorb_members(snapshot)
         for waiting in head.waiting:
             is_new = waiting.id not in self.children and waiting.id not in self.islands

@@ -1,5 +1,7 @@
 """What clients ask of the register: the best, and the operator's decisions. Each is durable once answered."""
 
+import asyncio
+
 from evoring.model.errors import Conflict, InvalidInput
 from evoring.model.search import StopRules
 from evoring.peer.context import Context
@@ -10,11 +12,12 @@ from evoring.peer.ring import peerset
 from evoring.peer.ring.detector import Detector
 from evoring.peer.ring.hubs import Hub, ask_hub
 from evoring.peer.ring.rpc import Message, Request
-from evoring.peer.waiting import SharedRounds
+from evoring.peer.waiting import SharedRounds, now
 
 READ_SPACING_S = BEAT_S / 2
 FORWARD_SPACING_S = 0.01
 READ_HEDGE_S = 0.2
+REFUTE_S = 2.0
 
 
 class Reading(Message, frozen=True):
@@ -33,12 +36,17 @@ class Decisions:
         self._detector = detector
         self._reads = SharedRounds(ctx.spawn, self._read, lambda: ctx.beat_in(0.0, READ_SPACING_S))
         self._forwarded = SharedRounds(ctx.spawn, self._forward, lambda: FORWARD_SPACING_S)
+        self._presence_changed_at = float("-inf")
+        ctx.members.listeners.append(self._on_change)
         ctx.rpc.serve(ReadBest, self._on_read)
 
     async def best(self) -> Champion | None:
-        reading = await self._forwarded.join(None)
-        if reading is None or not reading.sure:
-            raise self._register.no_majority()
+        """A peer that is wrongly accused counts as down until it refutes that, so a refusal waits out such news."""
+        began = now()
+        while (reading := await self._forwarded.join(None)) is None or not reading.sure:
+            if now() - min(began, self._presence_changed_at) > REFUTE_S:
+                raise self._register.no_majority()
+            await asyncio.sleep(READ_SPACING_S)
         return reading.best
 
     async def stop(self) -> None:
@@ -70,6 +78,9 @@ class Decisions:
         await self._register.decide()
         self._ctx.log("retired", peer=peer)
         await self._register.decide(Facts(retired=peerset.pack(1 << peer)))
+
+    def _on_change(self, peer: int) -> None:
+        self._presence_changed_at = now()
 
     async def _forward(self, wishes: list[None]) -> Reading | None:
         if len(self._ctx.members.alive()) < self._ctx.members.majority:
