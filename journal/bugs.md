@@ -23,7 +23,8 @@ Numbers are seeds of `evoring simulate --random`, on the code of the time; most 
 | Results from the spool were credited to the wrong life, or with a gap | 4473, 5209, 103986 | Matched by job number, and only an unbroken run |
 | That fix stopped at a committed submit, and so lost the results after it | Independent, on real peers | It steps over later jobs |
 | That one stepped over a child that had been bred and evaluated since the commit, and lost it | 802402 | A version records its last job number, and later results are salvaged too |
-| Then two lives with the same random job numbers could count a result twice | Independent reading | A life numbers its jobs above its ancestors' |
+| Then two lives with the same random job numbers could count a result twice | Independent reading | A life numbers its jobs a random way above its ancestors'; a fixed way gave two lives from one state the same numbers |
+| `resumed` without 20 s of work: after a rollback of the whole ring the later life had the lower boot id, and news of it was dropped | 1200357, by the independent checker | The survey keeps the last life by time as well |
 | Salvage dropped a whole table whose row numbers had grown sparse | Independent reading | It gallops over damage and searches back |
 | One failed read at a start was taken for an empty disk | Independent reading | Reads are retried for 2 s |
 | **The best fell after a power cut with five old disks and one late machine of ten**; also after a repeated `start`, and with retired peers voting | Independent, on real peers | [Sure peers](sure-peers.md) |

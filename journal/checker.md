@@ -161,3 +161,7 @@ the answer, by when the backup counted as a disk that was never lost. It now als
 A review then planted bugs in two of the new rules, and both passed. Any lasting fault switched off the rule against refusals, so a
 majority could refuse all through a partition; partitions and wrong clocks no longer do. And any `renumbered` ended a vote; now only
 one that another life's higher boot id forced.
+
+The last independent check found that one slow disk, pause or lossy link anywhere still switched that rule off, and that a peer could
+lose its vote for good unnoticed. Its patch closed both. Two gaps that it found remain, both after *every* disk has been lost: `new`
+is then excused even from a peer that came back on a backup, and even once backups have restored the run everywhere.

@@ -37,7 +37,8 @@ class State:
         self._began = ctx.began
         self._step = 0
         self._made = 0
-        self._next_number = ctx.rng.getrandbits(15) << JOB_BITS  # an evaluator may outlive a boot, and finish its jobs
+        # Lives keep their job numbers apart: the spool, and an evaluator that outlives a boot, know a job by no more.
+        self._next_number = self._job_offset = ctx.rng.getrandbits(15) + 1 << JOB_BITS
 
     @property
     def lineage(self) -> Lineage:
@@ -86,7 +87,7 @@ class State:
         head, records = snapshot.manifest.head, snapshot.records
         self._descend_from(head.stamp.lineage)
         self.failures = max(self.failures, head.failures)
-        self._next_number = max(self._next_number, head.last_job + (1 << JOB_BITS))  # clear of that life's spool
+        self._next_number = max(self._next_number, head.last_job + self._job_offset)
         self.absorb_members(snapshot)
         for waiting in head.waiting:
             is_new = waiting.id not in self.children and waiting.id not in self.islands

@@ -14,7 +14,7 @@ from evoring.model.views import Outcome, RestartReport
 from evoring.peer.context import Context
 from evoring.peer.copies.manifest import Stamp
 from evoring.peer.evolve.state import State
-from evoring.peer.restart.survey import Copy, Heard, Surveyed, newer
+from evoring.peer.restart.survey import Copy, Heard, Surveyed, latest
 from evoring.peer.ring import peerset
 from evoring.peer.waiting import now
 
@@ -28,7 +28,7 @@ class Evidence:
         self.disk_was_damaged = False
         self.disk_is_behind = False
         self.copies: list[Copy] = []  # of earlier lives
-        self.heard: Heard | None = None
+        self.heard: list[Heard] = []
         self._ctx = ctx
         self._answered = 1 << ctx.me
         self._answered_at: dict[int, float] = {}
@@ -42,8 +42,7 @@ class Evidence:
         self._holders |= peerset.of({copy.holder for copy in surveyed.copies})
         self.copies = [copy for copy in self.copies if not peerset.has(answered, copy.holder)]
         self.copies += [copy for copy in surveyed.copies if copy.stamp.lineage.current.life != life]
-        if surveyed.heard and surveyed.heard.version.life != life:
-            self.heard = newer(self.heard, surveyed.heard)
+        self.heard = latest([*self.heard, *(heard for heard in surveyed.heard if heard.version.life != life)])
 
     def has_just_answered(self, peer: int) -> bool:
         """A hub may reach a peer that this one's young table does not show as up yet."""
@@ -66,9 +65,9 @@ class Evidence:
         newest = max(stamps, key=lambda stamp: (stamp.lineage.current.boot, stamp.lineage.current.step), default=None)
         if newest is None or not self.vouches_for(newest):
             return False
-        if self.heard and not newest.lineage.includes(self.heard.version):
-            same_life = self.heard.version.life == newest.lineage.current.life
-            if not same_life or self.heard.time - newest.time > COPY_LAG_S:
+        for heard in self.heard:
+            just_lags = heard.version.life == newest.lineage.current.life and heard.time - newest.time <= COPY_LAG_S
+            if not (just_lags or newest.lineage.includes(heard.version)):
                 return False
         return all(peerset.has(self._answered, peer) or not members.is_alive(peer) for peer in newest.holders)
 
@@ -123,8 +122,8 @@ class Reporter:
 
     def _judge(self) -> tuple[Outcome, str]:
         evidence, newest = self._evidence, self._newest
-        heard = evidence.heard
-        last_heard = f" The ring last heard from this peer at {_clock(heard.time)}." if heard else ""
+        times = [heard.time for heard in evidence.heard]
+        last_heard = f" The ring last heard from this peer at {_clock(max(times))}." if times else ""
         if newest is None and self._is_first_start:
             return "new", "First start."
         if newest is None:
@@ -139,7 +138,7 @@ class Reporter:
             origin = f"This peer's disk was {disk}. Its islands come from a copy on peer {newest.holder}"
         elif evidence.disk_was_damaged or self.unreadable:
             origin = "This peer's disk was damaged. Its islands come from what could be read, and from copies"
-        elif evidence.disk_is_behind or (heard and not self._state.lineage.includes(heard.version)):
+        elif evidence.disk_is_behind or not all(self._state.lineage.includes(each.version) for each in evidence.heard):
             origin = "This peer's disk is old, and no newer copy was found. Its islands come from that disk"
         elif not evidence.vouches_for(newest.stamp):
             origin = "Too few peers answer to confirm that this peer's disk is current. Its islands come from that disk"

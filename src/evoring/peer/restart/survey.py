@@ -27,32 +27,35 @@ class Heard(Message, frozen=True):
 
 class Findings(Message, frozen=True):
     copies: list[Copy]
-    heard: dict[int, Heard]
+    heard: dict[int, list[Heard]]
 
 
 class FindCopies(Question[Findings], frozen=True):
     owners: bytes
 
     def combine(self, answers: list[Findings]) -> Findings:
-        heard: dict[int, Heard] = {}
+        heard: dict[int, list[Heard]] = {}
         for answer in answers:
             for owner, news in answer.heard.items():
-                heard[owner] = newer(heard.get(owner), news)
+                heard[owner] = latest([*heard.get(owner, ()), *news])
         return Findings(list(dict.fromkeys(copy for answer in answers for copy in answer.copies)), heard)
 
 
 class Surveyed(Message, frozen=True):
     answered: bytes
     copies: list[Copy]
-    heard: Heard | None
+    heard: list[Heard]
 
 
 class SurveyForMe(Request[Surveyed], frozen=True):
     pass
 
 
-def newer(one: Heard | None, other: Heard) -> Heard:
-    return max(one or other, other, key=lambda heard: (heard.version.boot, heard.version.step))
+def latest(heard: list[Heard]) -> list[Heard]:
+    """The last by boot id and the last by time. A rollback of the whole ring can reorder the one, a clock the other."""
+    by_boot = sorted(heard, key=lambda each: (each.version.boot, each.version.step))
+    by_time = sorted(by_boot, key=lambda each: each.version.began)
+    return list(dict.fromkeys([*by_boot[-1:], *by_time[-1:]]))
 
 
 class Surveyor:
@@ -76,12 +79,12 @@ class Surveyor:
         findings = await self._ctx.rpc.call(peer, FindCopies(peerset.pack(1 << me)), 0.3, tries=4)
         if findings is None:
             return None
-        return Surveyed(peerset.pack(1 << peer), findings.copies, findings.heard.get(me))
+        return Surveyed(peerset.pack(1 << peer), findings.copies, findings.heard.get(me, []))
 
     async def _on_survey(self, request: SurveyForMe, sender: int) -> Surveyed:
         tally = await self._rounds.join(sender)
         copies = [copy for copy in tally.answer.copies if copy.owner == sender]
-        return Surveyed(peerset.pack(tally.answered), copies, tally.answer.heard.get(sender))
+        return Surveyed(peerset.pack(tally.answered), copies, tally.answer.heard.get(sender, []))
 
     async def _poll(self, owners: list[int]) -> Tally[Findings]:
         return await self._poller.poll(FindCopies(peerset.pack(peerset.of(set(owners)))))
@@ -90,4 +93,4 @@ class Surveyor:
         me, owners = self._ctx.me, peerset.unpack(question.owners)
         held = [owner for owner in self._vault.manifests if peerset.has(owners, owner) and owner != me]
         copies = [Copy(owner, me, manifest.head.stamp) for owner in held for manifest in self._vault.of(owner)]
-        return Findings(copies, {owner: heard for owner in peerset.ids(owners) if (heard := self._heard_of(owner))})
+        return Findings(copies, {owner: [heard] for owner in peerset.ids(owners) if (heard := self._heard_of(owner))})

@@ -7,7 +7,7 @@ from math import inf
 
 from evoring.proving.check.facts import SETTLE_S, Facts
 from evoring.proving.check.finish import finished_at, unarchived
-from evoring.proving.check.quorum import can_read, can_vote, is_sure
+from evoring.proving.check.quorum import can_read, can_vote, has_earned, is_sure
 from evoring.proving.check.token import REPLACE_S
 from evoring.proving.check.verdict import Breach, Verdict, verdict
 from evoring.proving.history import OK, Call, Evaluation, Holdings, Launch, Listing, Mark
@@ -75,15 +75,13 @@ def _needless_refusals(facts: Facts) -> Iterator[Breach]:
     """A majority that is sure of the best must tell it, whoever else is absent or cut off."""
     changes = [time for process in facts.machines.processes for time in (process.begin, process.end)]
     changes += [event.time for event in (*facts.events("boot"), *facts.events("renumbered"), *facts.events("retired"))]
-    changes += facts.conditions.partition_changes(-inf, inf)
+    changes += [time for each in facts.conditions.all for time in (each.begin, each.end)]
     for call in facts.calls("best", "top"):
         since = call.begin - QUIET_S
         asked = facts.machines.running(call.peer, since, call.end)
         if call.status in (OK, 404) or not asked or max(asked.first("started"), asked.first("voting")) > since:
             continue
         during = [each for each in facts.conditions.all if each.begin <= call.end and since <= each.end]
-        if any(each.fault.kind not in ("partition", "clock_jump") for each in during):
-            continue
         if any(since <= time <= call.end for time in changes):
             continue
         side = [peer for peer in range(facts.peers) if facts.conditions.clear(call.peer, peer, since, call.end)]
@@ -131,7 +129,10 @@ def _left_behind(facts: Facts, audit: float) -> Iterator[Breach]:
     expected += ["finished"] if finished_at(facts) < audit else []
     for peer in range(facts.peers):
         process = facts.machines.running(peer, audit - SETTLE_S, audit)
-        if process and (missing := [name for name in expected if name not in process.events]):
+        if process is None:
+            continue
+        lapsed = [name for name in ("voting", "sure") if not has_earned(facts, process, name, audit)]
+        if missing := [name for name in expected if name not in process.events or name in lapsed]:
             yield facts.breach(audit, peer, f"has been up since {facts.when(process.begin)} and never logged {missing}")
 
 

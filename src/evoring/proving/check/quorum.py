@@ -38,10 +38,10 @@ def _keepers(facts: Facts, time: float) -> Sequence[int]:
 
 def _has_majority(facts: Facts, among: Iterable[int], event: str, time: float) -> bool:
     up = (facts.machines.running(peer, time, time) for peer in among)
-    return sum(_has_earned(facts, process, event, time) for process in up if process) >= facts.majority
+    return sum(has_earned(facts, process, event, time) for process in up if process) >= facts.majority
 
 
-def _has_earned(facts: Facts, process: Process, event: str, time: float) -> bool:
+def has_earned(facts: Facts, process: Process, event: str, time: float) -> bool:
     """A process that another life of its peer outranks takes a new boot id, with no vote."""
     others = (other for other in facts.machines.of_peer[process.peer] if other is not process)
     rival = max((each.fields["boot"] for other in others for each in _boots(other, time)), default=0)
