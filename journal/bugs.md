@@ -47,6 +47,8 @@ Numbers are seeds of `evoring simulate --random`, on the code of the time; most 
 | A child that killed its peer did so at every start | Independent reading | The same |
 | Slow links jammed for good | Independent reading | [Congestion](congestion.md) |
 | In a bridged split with a bare majority, each false accusation from the other side made reads fail until it was refuted | 1003523, once the checker judged refusals in partitions; 3 of 24 seeds under more load | A refusal waits up to 2 s while presence is changing; 0 of 24 |
+| A token that arrived while a lower one was being held was dropped with it; two peers did that in step, every 5 s | 1306869 | The holder lets go only of the one that it held |
+| An entry damaged on all three holders was not fetched from a spare copy until its audit, 5 minutes later | 1301869 | The fetch also polls the ring |
 | `max()` of nothing when no owner of a copy was up | 4121 | |
 
 ## Waste

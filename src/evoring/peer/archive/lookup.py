@@ -1,6 +1,7 @@
 """Finding one entry. The peers that should hold it are asked first; a miss is believed only after a poll."""
 
 import asyncio
+import contextlib
 import itertools
 from collections.abc import Awaitable
 
@@ -22,6 +23,7 @@ STRAGGLERS_S = 0.08
 ASK_S = 0.12
 FETCH_HEDGE_S = 0.3
 REFETCH_S = 2.0
+POLL_EVERY = 5
 CACHED_SUMMARIES = 1000
 CACHED_SUMMARY_BYTES = 2000
 BATCH_ENTRIES = 128
@@ -222,8 +224,11 @@ class Lookup:
 
     async def _fetch_again(self, id: bytes) -> None:
         """Neighbours believe that this peer still has the entry, so they would not offer it before their audit."""
-        for _ in range(30):
+        for attempt in range(30):
             found = await self.find_nearby(id)
+            if found is None and attempt % POLL_EVERY == 1:  # a spare copy may be the last
+                with contextlib.suppress(NotFound, Unsure):
+                    found = await self.find(id)
             if found and (record := await self.fetch(id, found.holders)) and await self._shelf.put([record]):
                 return
             await asyncio.sleep(REFETCH_S)

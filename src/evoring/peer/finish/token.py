@@ -92,15 +92,16 @@ class TokenRing:
         self._ctx.spawn(self._keep_in_touch())
         while True:
             await self._arrived.wait(3600)
-            if (mark := self.held) is None:
+            if (arrived := self.held) is None:
                 continue
             hold_ends = now() + self._lap_s / len(self._ctx.members.alive())
-            mark = self._pulse_if_due(mark)
+            mark = self._pulse_if_due(arrived)
             await asyncio.sleep(hold_ends - now())
-            await self._pass(mark)
+            await self._pass(mark, arrived)
 
-    async def _pass(self, mark: Mark) -> None:
-        members, arrived = self._ctx.members, self.held
+    async def _pass(self, mark: Mark, arrived: Mark) -> None:
+        """Gives way if another token arrives meanwhile."""
+        members = self._ctx.members
         here, tried = members.positions[self._ctx.me], set()
         while self.held is arrived and mark.identity == self.seen.identity:
             willing = (p for p in members.clockwise(here + 1) if p not in tried and p not in members.suspects)
