@@ -23,6 +23,7 @@ pitch search through crashes and passed every check. `evoring bench` prints its 
 | | [Disk and memory](disk-and-memory.md) | One thread, shared commits |
 | | [Full pages](full-pages.md) | Export asks one holder for a batch |
 | | [Soak and scale](soak-and-scale.md) | What levels off, and 2,000 peers |
+| | [Three times at 600](six-hundred.md) | Every full-size run, and what differed |
 | | [Against Ray](against-ray.md) | The same cores, costs and crashes |
 | Proof | [Bugs](bugs.md) | Every bug found, how, and where the first design was wrong |
 | | [The simulator](simulator.md) | Our own event loop |
