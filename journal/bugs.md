@@ -25,6 +25,7 @@ Numbers are seeds of `evoring simulate --random`, on the code of the time; most 
 | That one stepped over a child that had been bred and evaluated since the commit, and lost it | 802402 | A version records its last job number, and later results are salvaged too |
 | Then two lives with the same random job numbers could count a result twice | Independent reading | A life numbers its jobs a random way above its ancestors'; a fixed way gave two lives from one state the same numbers |
 | `resumed` without 20 s of work: after a rollback of the whole ring the later life had the lower boot id, and news of it was dropped | 1200357, by the independent checker | The survey keeps the last life by time as well |
+| The same, when backups that returned earlier had overwritten that life's row in the ledger | The next independent check, 8 of 12 seeds of its scenario | A ledger remembers such a row until its peer is at work again |
 | Salvage dropped a whole table whose row numbers had grown sparse | Independent reading | It gallops over damage and searches back |
 | One failed read at a start was taken for an empty disk | Independent reading | Reads are retried for 2 s |
 | **The best fell after a power cut with five old disks and one late machine of ten**; also after a repeated `start`, and with retired peers voting | Independent, on real peers | [Sure peers](sure-peers.md) |

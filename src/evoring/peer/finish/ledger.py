@@ -20,6 +20,7 @@ KEY = "ledger"
 OUTCOMES: tuple[Outcome, ...] = typing.get_args(Outcome)
 HISTORY_SAMPLES = 300
 RATE_WINDOW_S = 60.0
+PROBED_S = 8.0
 
 
 class Row(Message, frozen=True, gc=False):
@@ -63,6 +64,8 @@ class Ledger:
         self.own_row: Callable[[], Row | None] = lambda: None
         self.listeners: list[Callable[[], None]] = []
         self.others_evaluations = 0
+        self._outranked: dict[int, Row] = {}  # lives that began later than one with a higher boot id
+        self._outranked_at: dict[int, float] = {}
         self._ctx = ctx
         self._bar = bar
         self._elapsed_s = 0.0
@@ -85,9 +88,9 @@ class Ledger:
     def set_running(self, running: bool) -> None:
         self._elapsed_s, self._running_since = self.elapsed_s, now() if running else None
 
-    def heard_of(self, peer: int) -> Heard | None:
-        row = self.rows.get(peer)
-        return Heard(Life(row.life, row.boot, row.step, 0, row.started), row.time) if row else None
+    def heard_of(self, peer: int) -> list[Heard]:
+        rows = (self.rows.get(peer), self._outranked.get(peer))
+        return [Heard(Life(row.life, row.boot, row.step, 0, row.started), row.time) for row in rows if row]
 
     def settled_claims(self, peer: int) -> tuple[int, int]:
         row = self.rows.get(peer)
@@ -105,6 +108,10 @@ class Ledger:
             known = rows.get(row.peer)
             if known is None or row.boot > known.boot or (row.boot == known.boot and row.tick > known.tick):
                 rows[row.peer] = row
+                if known is not None and row.life != known.life:
+                    self._note_outranked(known, row)
+                elif self._outranked and self._is_at_work(row):
+                    self._outranked.pop(row.peer, None)  # it has reported by now
         if own := self.own_row():
             rows[own.peer] = own
         total = sum(row.evaluations for row in rows.values())
@@ -118,6 +125,17 @@ class Ledger:
             self._merge_history(sheet.history)
         for listener in self.listeners:
             listener()
+
+    def _note_outranked(self, row: Row, by: Row) -> None:
+        """After a rollback of the whole ring, a backup can bring a higher boot id than that of a later life."""
+        kept = self._outranked.pop(row.peer, row)
+        last = max(row, kept, key=lambda each: each.started)
+        if last.started > by.started:
+            self._outranked[row.peer], self._outranked_at[row.peer] = last, now()
+
+    def _is_at_work(self, row: Row) -> bool:
+        """A backup's roster shows its peers as up, too, but only until they are probed."""
+        return self._ctx.members.is_alive(row.peer) and now() - self._outranked_at.get(row.peer, 0.0) > PROBED_S
 
     def record_sample(self, evaluations: int, best_score: float | None) -> None:
         self._recent.append((now(), evaluations))

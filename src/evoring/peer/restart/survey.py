@@ -59,7 +59,7 @@ def latest(heard: list[Heard]) -> list[Heard]:
 
 
 class Surveyor:
-    def __init__(self, ctx: Context, vault: Vault, poller: Poller, heard_of: Callable[[int], Heard | None]) -> None:
+    def __init__(self, ctx: Context, vault: Vault, poller: Poller, heard_of: Callable[[int], list[Heard]]) -> None:
         self._ctx = ctx
         self._vault = vault
         self._poller = poller
@@ -93,4 +93,4 @@ class Surveyor:
         me, owners = self._ctx.me, peerset.unpack(question.owners)
         held = [owner for owner in self._vault.manifests if peerset.has(owners, owner) and owner != me]
         copies = [Copy(owner, me, manifest.head.stamp) for owner in held for manifest in self._vault.of(owner)]
-        return Findings(copies, {owner: [heard] for owner in peerset.ids(owners) if (heard := self._heard_of(owner))})
+        return Findings(copies, {owner: heard for owner in peerset.ids(owners) if (heard := self._heard_of(owner))})
