@@ -65,6 +65,10 @@ Numbers are seeds of `evoring simulate --random`, on the code of the time; most 
 
 - The first 1,200 random scenarios failed 26 times, and successive campaigns of 10,000 failed 14, 2, 6 and 1 times. Each new range of
   seeds found something, so more campaigns would probably find more. Nearly all of the later ones needed several faults at once.
+- With a stricter checker and more disasters, the next seven campaigns of 10,000 failed 2, 1, 1, 0, 2, 0 and 0 times, each on new seeds.
+  The independent checks found more than the campaigns did, and several of their finds were in fixes of their earlier finds.
+- One suspicion is open. A ledger may forget an outranked life too early, on a row from the peer's own backup. That was shown on the
+  ledger alone, and no simulation has reached it.
 - The worst bug, the outage, was out of the simulator's reach: its workload fails a fixed share of structures, never all of them for a
   while. Reading found it. A second reading, aimed at what the simulator never varies, found six more in a quarter of an hour,
   in code that had just passed 10,000 scenarios.
