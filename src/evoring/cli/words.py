@@ -39,10 +39,6 @@ def pressing(status: Status) -> list[Obstacle]:
     return harmful or [each for each in status.obstacles if each.kind == "down" and status.stop_reason]
 
 
-def absent(status: Status) -> list[int]:
-    return sorted(set(status.down) - set(status.retired))
-
-
 def headline(status: Status) -> str:
     reason = f" ({status.stop_reason})" if status.stop_reason else ""
     if status.state == "finished":
@@ -52,7 +48,7 @@ def headline(status: Status) -> str:
     doing = f"Finishing{reason}" if status.stop_reason else "Running"
     if any(obstacle.kind not in ROUTINE for obstacle in status.obstacles):
         return f"{doing}, and it needs attention: see below."
-    if down := len(absent(status)):
+    if down := len(status.absent):
         return f"{doing}, with {down} of {status.peers} peers down."
     return f"{doing}, and healthy."
 
@@ -128,7 +124,7 @@ def _best(status: Status) -> str:
 
 
 def _peers(status: Status) -> str:
-    lists = {"down": absent(status), "retired": status.retired}
+    lists = {"down": status.absent, "retired": status.retired}
     return f"{status.up} of {status.peers} up" + "".join(f"; {name}: {_ids(ids)}" for name, ids in lists.items() if ids)
 
 

@@ -62,8 +62,7 @@ class LocalRing:
     def _notice_silent(self, status: Status) -> None:
         """A process that hangs is not replaced, and the ring's own advice is meant for machines that are gone."""
         now, folder = time.monotonic(), self._folder
-        down = set(status.down) - set(status.retired)
-        self._down_since = {peer: self._down_since.get(peer, now) for peer in sorted(down)}
+        self._down_since = {peer: self._down_since.get(peer, now) for peer in status.absent}
         for peer, since in self._down_since.items():
             if now - since > SILENT_S and folder.is_running(peer) and (where := folder.whereabouts(peer)):
                 self._down_since[peer] = math.inf

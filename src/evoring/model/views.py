@@ -130,6 +130,11 @@ class Status(View, frozen=True):
     best: Ranked | None  # read through the register; None if the archive is empty or no majority answered
     obstacles: list[Obstacle]
 
+    @property
+    def absent(self) -> list[int]:
+        """The peers that are down and not retired."""
+        return sorted(set(self.down) - set(self.retired))
+
 
 class Member(View, frozen=True):
     """One row of the ledger."""

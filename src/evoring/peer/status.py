@@ -146,13 +146,13 @@ def _obstacles(boot: Boot, best_refused: bool) -> Iterator[views.Obstacle]:
 
 def _obstacles_to_finishing(boot: Boot, down: list[int], unnamed: list[int]) -> Iterator[views.Obstacle]:
     """`unnamed` are the peers that are down and that no other obstacle names."""
-    facts, rows = boot.register.facts, boot.ledger.rows
+    facts = boot.register.facts
     awaited = peerset.ids(facts.awaited(boot.ctx.run.peers))
     if boot.token.silence_s > TOKEN_OVERDUE_S:
         message = f"No token has been seen for {boot.token.silence_s:.0f} s."
         yield views.Obstacle("no_token", message, [], "It is replaced by itself; check this peer's network and load.")
     if gone := [peer for peer in unnamed if peer in awaited]:
-        stuck = not facts.done and all(peer in rows and rows[peer].stuck for peer in awaited if peer not in down)
+        stuck = not facts.done and all(boot.ledger.is_stuck(peer) for peer in awaited if peer not in down)
         message = "Peers are down, and the run cannot finish without them." + " The rest find no new structure." * stuck
         remedy = f"{RESTART} Or give them up for good, with `evoring retire`."
         yield views.Obstacle("down", message, gone, remedy)

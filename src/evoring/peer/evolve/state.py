@@ -38,7 +38,7 @@ class State:
         self._step = 0
         self._made = 0
         # Lives keep their job numbers apart: the spool, and an evaluator that outlives a boot, know a job by no more.
-        self._next_number = self._job_offset = ctx.rng.getrandbits(15) + 1 << JOB_BITS
+        self._next_number = self._job_offset = (ctx.rng.getrandbits(15) + 1) << JOB_BITS
 
     @property
     def lineage(self) -> Lineage:
@@ -130,7 +130,7 @@ class State:
             self.salvaged.append(record)
         self.inherited = [child for child in self.inherited if child.waiting.id not in fresh]
         last = manifest.version
-        later = Life(last.life, last.boot, last.step + bool(fresh), last.evaluations + len(fresh), last.began)
+        later = msgspec.structs.replace(last, step=last.step + bool(fresh), evaluations=last.evaluations + len(fresh))
         self._descend_from(msgspec.structs.replace(manifest.head.stamp.lineage, current=later))
 
     def _descend_from(self, lineage: Lineage) -> None:

@@ -1,9 +1,9 @@
 """Stop rules, this peer's done report, and the declaration that the run is finished (P5, P7).
 
-A peer is done when a stop rule is met, nothing is in flight, its outbox is empty and its state is saved. Migrants never
-wake a peer, so acknowledgements do the job of Safra's message counts; only news that the rules had changed does. When
-every peer is done or retired, the token's holder holds a fresh ballot, and declares only if it carries among sure peers
-and nobody has results left.
+A peer is done when a stop rule is met, nothing is in flight, its outbox is empty and its state is saved. Only a change
+of the rules that it had missed wakes it again. Migrants never do, so acknowledgements do the job of Safra's message
+counts. When every peer is done or retired, the token's holder holds a fresh ballot, and declares only if it carries
+among sure peers and nobody has results left.
 """
 
 import asyncio
@@ -59,8 +59,7 @@ class Ending:
 
     @property
     def rules(self) -> StopRules:
-        rules = self._register.facts.rules
-        return rules.rules if rules else self._ctx.run.stop
+        return self._register.facts.stop_rules(self._ctx.run.stop)
 
     @property
     def done(self) -> bool:
@@ -163,9 +162,9 @@ class Ending:
 
     def _note_exhaustion(self) -> None:
         """Rows are up to a lap old, so they have to agree for longer than that."""
-        peers, rows = self._ctx.run.peers, self._ledger.rows
+        peers = self._ctx.run.peers
         awaited = peerset.ids(self._register.facts.awaited(peers)) if self._breeder.is_stuck else []
-        if not awaited or not all(peer in rows and rows[peer].stuck for peer in awaited):
+        if not awaited or not all(map(self._ledger.is_stuck, awaited)):
             self._all_stuck_since = math.inf
         elif now() - self._all_stuck_since > 2 * lap_s(peers):
             self._register.learn(Facts(exhausted=True))

@@ -57,6 +57,13 @@ class Sheet(Message, frozen=True):
     history: list[Sample]
 
 
+class _Outranked(typing.NamedTuple):
+    """A life that began later than one with a higher boot id."""
+
+    row: Row
+    since: float
+
+
 class Ledger:
     def __init__(self, ctx: Context, bar: Bar) -> None:
         self.rows: dict[int, Row] = {}
@@ -64,8 +71,7 @@ class Ledger:
         self.own_row: Callable[[], Row | None] = lambda: None
         self.listeners: list[Callable[[], None]] = []
         self.others_evaluations = 0
-        self._outranked: dict[int, Row] = {}  # lives that began later than one with a higher boot id
-        self._outranked_at: dict[int, float] = {}
+        self._outranked: dict[int, _Outranked] = {}
         self._ctx = ctx
         self._bar = bar
         self._elapsed_s = 0.0
@@ -89,8 +95,12 @@ class Ledger:
         self._elapsed_s, self._running_since = self.elapsed_s, now() if running else None
 
     def heard_of(self, peer: int) -> list[Heard]:
-        rows = (self.rows.get(peer), self._outranked.get(peer))
+        outranked = self._outranked.get(peer)
+        rows = (self.rows.get(peer), outranked.row if outranked else None)
         return [Heard(Life(row.life, row.boot, row.step, 0, row.started), row.time) for row in rows if row]
+
+    def is_stuck(self, peer: int) -> bool:
+        return peer in self.rows and self.rows[peer].stuck
 
     def settled_claims(self, peer: int) -> tuple[int, int]:
         row = self.rows.get(peer)
@@ -110,8 +120,8 @@ class Ledger:
                 rows[row.peer] = row
                 if known is not None and row.life != known.life:
                     self._note_outranked(known, row)
-                elif self._outranked and self._is_at_work(row):
-                    self._outranked.pop(row.peer, None)  # it has reported by now
+                elif row.peer in self._outranked and self._is_at_work(row.peer):
+                    del self._outranked[row.peer]  # it has reported by now
         if own := self.own_row():
             rows[own.peer] = own
         total = sum(row.evaluations for row in rows.values())
@@ -128,14 +138,14 @@ class Ledger:
 
     def _note_outranked(self, row: Row, by: Row) -> None:
         """After a rollback of the whole ring, a backup can bring a higher boot id than that of a later life."""
-        kept = self._outranked.pop(row.peer, row)
-        last = max(row, kept, key=lambda each: each.started)
+        kept = self._outranked.pop(row.peer, None)
+        last = kept.row if kept and kept.row.started > row.started else row
         if last.started > by.started:
-            self._outranked[row.peer], self._outranked_at[row.peer] = last, now()
+            self._outranked[row.peer] = _Outranked(last, now())
 
-    def _is_at_work(self, row: Row) -> bool:
+    def _is_at_work(self, peer: int) -> bool:
         """A backup's roster shows its peers as up, too, but only until they are probed."""
-        return self._ctx.members.is_alive(row.peer) and now() - self._outranked_at.get(row.peer, 0.0) > PROBED_S
+        return self._ctx.members.is_alive(peer) and now() - self._outranked[peer].since > PROBED_S
 
     def record_sample(self, evaluations: int, best_score: float | None) -> None:
         self._recent.append((now(), evaluations))

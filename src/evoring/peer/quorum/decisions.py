@@ -61,7 +61,7 @@ class Decisions:
         facts = await self._register.decide()
         if facts.stop_reason or not facts.awaited(self._ctx.run.peers):
             raise Conflict(f"the run has already ended: {facts.stop_reason or 'every peer is done'}")
-        if rules == (facts.rules.rules if facts.rules else self._ctx.run.stop):
+        if rules == facts.stop_rules(self._ctx.run.stop):
             return
         version = facts.rules.version + 1 if facts.rules else 1
         await self._register.decide(Facts(rules=Rules(version, self._ctx.rng.getrandbits(62), rules), done=facts.done))

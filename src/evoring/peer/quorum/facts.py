@@ -51,6 +51,9 @@ class Facts(Message, frozen=True):
     def stop_reason(self) -> str:
         return self.rule_met or ("an operator asked for the stop" if self.stop_asked else "")
 
+    def stop_rules(self, of_the_run_file: StopRules) -> StopRules:
+        return self.rules.rules if self.rules else of_the_run_file
+
     def merge(self, other: "Facts") -> "Facts":
         if other == self:
             return self

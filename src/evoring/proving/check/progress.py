@@ -81,9 +81,9 @@ def _needless_refusals(facts: Facts) -> Iterator[Breach]:
         asked = facts.machines.running(call.peer, since, call.end)
         if call.status in (OK, 404) or not asked or max(asked.first("started"), asked.first("voting")) > since:
             continue
-        during = [each for each in facts.conditions.all if each.begin <= call.end and since <= each.end]
         if any(since <= time <= call.end for time in changes):
             continue
+        during = [each for each in facts.conditions.all if each.begin <= call.end and since <= each.end]
         side = [peer for peer in range(facts.peers) if facts.conditions.clear(call.peer, peer, since, call.end)]
         is_whole = not any(each.cuts(one, other) for each in during for one in side for other in side)
         if is_whole and is_sure(facts, since, side):
