@@ -298,8 +298,8 @@ async def test_a_forged_refusal_cannot_stop_a_peer_in_a_ring(in_a_ring):
             if in_a_ring:
                 fellow.send(one.address, b"hello")
                 await until(lambda: one.got)
-            one.datagram_received(bytes([2, Kind.STRANGER]) + knock[2:26] + bytes(8), forger.advertised)
-            with contextlib.nullcontext() if in_a_ring else pytest.raises(Refused, match="wire version 2"):
+            one.datagram_received(bytes([99, Kind.STRANGER]) + knock[2:26] + bytes(8), forger.advertised)
+            with contextlib.nullcontext() if in_a_ring else pytest.raises(Refused, match="wire version 99"):
                 await one.door.keep_knocking()
 
 

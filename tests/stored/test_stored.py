@@ -6,10 +6,11 @@ import sqlite3
 from contextlib import closing
 from pathlib import Path
 
+import msgspec
 import pytest
 
 from evoring.host.folder import DATABASE
-from evoring.model.record import Record
+from evoring.model.record import Body, Record
 from evoring.peer.archive import champion
 from evoring.peer.copies.manifest import Head
 from evoring.peer.evolve import claims
@@ -54,7 +55,19 @@ def test_every_named_value_still_decodes(folder):
         assert [key for key, kind in kinds.items() if not meta.get(connection, key, META_TYPES[kind])] == []
 
 
-def test_no_field_has_moved_or_gone(folder):
+def test_no_stored_field_has_moved_or_gone(folder):
+    """Messages are not stored, and peers of another wire version refuse each other."""
     now, then = layouts(), json.loads((folder / "layouts.json").read_bytes())
-    assert {"Facts", "Horizon", "Record", "Ballot"} <= then.keys()
+    stored = {name for kind in [*META_TYPES.values(), Body] for name in structs_in(msgspec.inspect.type_info(kind))}
+    then = {name: fields for name, fields in then.items() if name in stored}
+    assert {"Facts", "Horizon", "Record", "Body", "Presence"} <= then.keys()
     assert {name: now[name][: len(fields)] for name, fields in then.items()} == then
+
+
+def structs_in(info):
+    if isinstance(info, msgspec.inspect.StructType):
+        yield info.cls.__name__
+    parts = info if isinstance(info, tuple) else msgspec.structs.astuple(info)
+    for part in parts:
+        if isinstance(part, tuple | msgspec.inspect.Type | msgspec.inspect.Field):
+            yield from structs_in(part)
