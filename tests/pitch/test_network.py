@@ -72,7 +72,7 @@ def test_onnx_predicts_the_same_from_raw_rows(tmp_path, name, steps):
 
 def test_a_wrong_onnx_graph_is_not_written(tmp_path, monkeypatch):
     monkeypatch.setitem(onnx_graph._OPERATORS, "gru", ("GRU", {"linear_before_reset": 0}))
-    with pytest.raises(EvoringError, match="onnxruntime differs"):
+    with pytest.raises(EvoringError, match="ONNX graph differs"):
         portable.write_onnx(network("gru"), tmp_path / "net.onnx")
     assert not (tmp_path / "net.onnx").exists()
 

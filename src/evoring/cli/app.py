@@ -1,5 +1,6 @@
 """The table of commands. Each is imported only when it is called, so that none pays for another's libraries."""
 
+import io
 import os
 import sys
 
@@ -48,11 +49,16 @@ command("bench", "drill:bench", "Measure the goodput of a local ring under crash
 
 
 def main() -> None:
+    if isinstance(sys.stdout, io.TextIOWrapper):
+        sys.stdout.reconfigure(errors="backslashreplace")  # as standard error does: the locale may be ASCII
     try:
         app()
     except EvoringError as error:
         warn(str(error))
         sys.exit(EXIT_TRY_AGAIN if isinstance(error, Unsure) else EXIT_REFUSED)
+    except UnicodeEncodeError as error:  # a path or an argument that the locale cannot spell
+        warn(f"{error.object[:200]!a} cannot be written as {error.encoding}; if it is UTF-8, set PYTHONUTF8=1")
+        sys.exit(EXIT_REFUSED)
     except BrokenPipeError:  # as in `evoring top | head`
         os.dup2(os.open(os.devnull, os.O_WRONLY), sys.stdout.fileno())
         sys.exit(EXIT_TRY_AGAIN)

@@ -10,6 +10,7 @@ from evoring.cli.target import Json
 from evoring.cli.terminal import print_json, say
 from evoring.host.evaluator.child import ONE_THREAD
 from evoring.model.errors import InvalidInput
+from evoring.model.extras import require_pitch_extra
 
 if TYPE_CHECKING:
     from evoring.pitch.check import Report
@@ -47,6 +48,7 @@ def check(
     test
         The names of the logs to hold out. Default: about a fifth of the rows.
     """
+    require_pitch_extra("polars", "reading flight logs")
     os.environ.update(ONE_THREAD)  # before numpy loads; on small matrices more threads only fight
     from evoring.pitch.check import check
     from evoring.pitch.options import parse_options

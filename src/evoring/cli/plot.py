@@ -10,6 +10,7 @@ from evoring.cli.target import ANY, RunFile, Target
 from evoring.cli.terminal import say, warn
 from evoring.host.evaluator.seeding import without_seeds
 from evoring.model.errors import EvoringError, InvalidInput, NotFound
+from evoring.model.extras import require_pitch_extra
 from evoring.model.search import ProblemSettings, Run
 from evoring.results import figures
 from evoring.results.collect import from_disks, history_from_disks
@@ -32,6 +33,7 @@ def plot(
     log
         The flight on which to show the best pitch network. Default: one of the run's test flights.
     """
+    require_pitch_extra("matplotlib", "drawing a plot")
     run, best, weights = target.load_run(run_file), None, b""
     is_pitch = run.problem.factory == ProblemSettings().factory
     if log and not is_pitch:
@@ -59,6 +61,7 @@ def _pitch_panels(run: Run, weights: bytes, log: Path | None) -> list[figures.Pa
 
     network = Network.decode(weights)
     if log:
+        require_pitch_extra("polars", "reading flight logs")
         forecast, _ = forecast_log(network, log, run.problem.options.get("time"), allow_missing=False)
     else:
         try:

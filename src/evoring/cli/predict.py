@@ -11,6 +11,7 @@ from evoring.cli.terminal import plain, warn
 from evoring.launch.folder import RingFolder
 from evoring.model.errors import InvalidInput
 from evoring.model.export import MANIFEST, read_candidate, read_manifest
+from evoring.model.extras import require_pitch_extra
 from evoring.results import figures
 
 if TYPE_CHECKING:
@@ -46,6 +47,7 @@ def predict(
     allow_missing
         Take a channel that the log lacks as average.
     """
+    require_pitch_extra("polars", "reading flight logs")
     from evoring.pitch.forecast import forecast_log
     from evoring.pitch.net.network import Network
 

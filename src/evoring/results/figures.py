@@ -5,6 +5,7 @@ from pathlib import Path
 from typing import TYPE_CHECKING, TypeAlias
 
 from evoring.model.errors import InvalidInput
+from evoring.model.extras import require_pitch_extra
 from evoring.model.views import Sample
 
 if TYPE_CHECKING:
@@ -14,6 +15,7 @@ Panel: TypeAlias = Callable[["Axes"], None]
 
 
 def save(panels: Sequence[Panel], path: Path) -> None:
+    require_pitch_extra("matplotlib", "drawing a plot")
     from matplotlib import rc_context
     from matplotlib.figure import Figure
 

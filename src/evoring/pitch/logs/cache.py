@@ -24,6 +24,7 @@ import msgspec
 import numpy as np
 
 from evoring.model.errors import InvalidInput
+from evoring.model.extras import require_pitch_extra
 from evoring.pitch.data.dataset import Dataset, Layout
 from evoring.pitch.logs.finding import find_logs
 from evoring.pitch.options import DataOptions
@@ -35,6 +36,7 @@ _TRAILER = struct.Struct("<QI")
 
 
 def load_logs(options: DataOptions) -> Dataset:
+    require_pitch_extra("polars", "reading flight logs")
     order = msgspec.json.encode({name: getattr(options, name) for name in DataOptions.__struct_fields__})
     stamps = [(os.fsencode(path.absolute()), _stamp(path)) for path in find_logs(options.data).values()]
     name = hashlib.sha256(order + msgspec.msgpack.encode([VERSION, stamps])).hexdigest()[:32] + ".flights"

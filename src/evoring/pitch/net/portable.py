@@ -7,6 +7,7 @@ from typing import Any
 import numpy as np
 
 from evoring.model.errors import EvoringError
+from evoring.model.extras import require_pitch_extra
 from evoring.pitch.arrays import Floats
 from evoring.pitch.data.dataset import WARM_UP, WINDOW
 from evoring.pitch.net.design import CLIP
@@ -23,18 +24,18 @@ def write_numpy(network: Network, path: Path) -> None:
 
 
 def write_onnx(network: Network, path: Path) -> None:
-    """Written only if onnxruntime agrees with our own forward pass."""
-    import onnxruntime  # type: ignore[import-untyped]
+    """Written only if ONNX's reference implementation agrees with our own forward pass."""
+    require_pitch_extra("onnx", "writing network.onnx")
+    from onnx.reference import ReferenceEvaluator  # not onnxruntime, which sends telemetry
 
     from evoring.pitch.net.onnx_graph import to_onnx
 
     model = to_onnx(network, {name: json.dumps(value) for name, value in _facts(network).items()})
-    session = onnxruntime.InferenceSession(model, providers=["CPUExecutionProvider"])
     rows = _probe(network)
-    (theirs,) = session.run(["change"], {"rows": rows.transpose(1, 0, 2)})
+    (theirs,) = np.asarray(ReferenceEvaluator(model).run(["change"], {"rows": rows.transpose(1, 0, 2)}))
     difference = np.abs(theirs.T / network.task.change_spread - network.change(rows)).max()
     if not difference < _TOLERANCE:
-        raise EvoringError(f"onnxruntime differs from numpy by {difference:.2g} of the target's usual change")
+        raise EvoringError(f"the ONNX graph differs from numpy by {difference:.2g} of the target's usual change")
     path.write_bytes(model)
 
 
