@@ -8,6 +8,7 @@ from bisect import bisect
 from collections.abc import Awaitable, Callable, Iterable, Sequence, Sized
 from functools import partial
 from itertools import accumulate, cycle
+from math import inf
 from random import Random
 from typing import Any, TypeAlias
 
@@ -15,6 +16,7 @@ from evoring.model import views
 from evoring.model.candidate import structure_id
 from evoring.model.errors import Conflict, EvoringError, InvalidInput
 from evoring.proving import history
+from evoring.proving.faults import Flood
 from evoring.proving.history import Item, Listing, Operation
 from evoring.proving.scenario import Scenario
 from evoring.proving.workload import submission
@@ -33,6 +35,7 @@ AUDIT_WEIGHTS = 2000
 AUDIT_WIDTH = 16
 RESUBMIT_SHARE = 0.15
 RECORD_SHARE = 0.3
+POOR_BONUS = -1000.0
 
 
 class Clients:
@@ -61,11 +64,11 @@ class Clients:
         self._submitted: list[object] = []
         self._best_score = 0.0
 
-    async def call(self, peer: int, operation: Operation, argument: Any = None) -> object:
+    async def call(self, peer: int, operation: Operation, argument: Any = None, timeout_s: float = 0.0) -> object:
         """Make and record one request. Returns the answer, or the error."""
         begin = self._clock()
         try:
-            async with asyncio.timeout(self._scenario.clients.timeout_s):
+            async with asyncio.timeout(timeout_s or self._scenario.clients.timeout_s):
                 answer = await self._request(peer, operation, argument)
         except (EvoringError, OSError) as error:
             answer = error
@@ -86,6 +89,15 @@ class Clients:
                 await asyncio.sleep(next_at - loop.time())
                 operation = self._rng.choices(operations, cum_weights=weights)[0]
                 requests.create_task(self._use(self._popular(self._peers), operation))
+
+    async def flood(self, flood: Flood, victims: Sequence[int]) -> None:
+        """Submit poor structures for as long as the flood lasts. Each machine makes its share."""
+        ends_s = min(flood.at_s + (flood.for_s or inf), self._scenario.duration_s)
+        async with asyncio.TaskGroup() as requests:
+            for _ in range(round((ends_s - flood.at_s) * flood.per_second / self._machines) if victims else 0):
+                structure = submission(self._rng.getrandbits(48), POOR_BONUS)
+                requests.create_task(self.call(self._rng.choice(victims), "submit", structure, flood.timeout_s))
+                await asyncio.sleep(self._machines / flood.per_second)
 
     def _gap_s(self) -> float:
         return self._rng.expovariate(self._scenario.clients.per_second / self._machines)

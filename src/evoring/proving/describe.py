@@ -2,9 +2,9 @@
 
 from collections import Counter
 from collections.abc import Iterable
+from typing import cast, get_args
 
-from evoring.proving import history
-from evoring.proving.faults import BadNetwork, ClockJump, FullDisk, Partition, Pause, SlowDisk, SlowPeer
+from evoring.proving import faults, history
 from evoring.proving.scenario import Scenario
 from evoring.proving.schedule import Action, Peers, severed
 
@@ -43,25 +43,21 @@ def condition(action: Action, victims: Peers, peers: int, now: float) -> history
     if not victims:
         return None
     match fault:
-        case Partition():
+        case faults.Partition():
             cuts = severed(fault, victims, peers)
             sides = tuple(tuple(sorted(side)) for side in cuts[0])
             if not all(sides):
                 return None
             item = history.Fault(now, key, "partition", sides=sides, one_way=len(cuts) == 1)
-        case BadNetwork():
+        case faults.BadNetwork():
             delay_s = fault.delay_s + fault.jitter_s + (fault.reorder_s if fault.reorder else 0.0)
             item = history.Fault(now, key, "network", victims, loss=fault.loss, delay_s=delay_s)
-        case Pause():
-            item = history.Fault(now, key, "pause", victims)
-        case SlowPeer():
+        case faults.SlowPeer():
             item = history.Fault(now, key, "slow_peer", victims, delay_s=fault.period_s * (1 - 1 / fault.factor))
-        case SlowDisk():
+        case faults.SlowDisk():
             item = history.Fault(now, key, "slow_disk", victims, delay_s=fault.sync_s)
-        case FullDisk():
-            item = history.Fault(now, key, "full_disk", victims)
-        case ClockJump():
-            item = history.Fault(now, key, "clock_jump", victims)
+        case faults.Lasting() if fault.kind in get_args(history.FaultKind):
+            item = history.Fault(now, key, cast(history.FaultKind, fault.kind), victims)
         case _:
             return None
     return item if action.phase == "begin" else history.Lifted(now, key)

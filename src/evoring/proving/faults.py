@@ -1,5 +1,7 @@
 """What a scenario can do to a ring, and to whom. Each struct is one `[[faults]]` table, named by its `kind`."""
 
+from collections.abc import Iterable
+from random import Random
 from typing import Annotated, Literal
 
 import msgspec
@@ -94,6 +96,32 @@ class SlowDisk(Lasting, frozen=True, kw_only=True, tag="slow_disk"):
 class FullDisk(Lasting, frozen=True, kw_only=True, tag="full_disk"):
     """Writes fail."""
 
+    twins_only: bool = False  # on the disks that twins of the victims bring, and not on the victims' own
+
+
+class StalledDisk(Lasting, frozen=True, kw_only=True, tag="stalled_disk"):
+    """No sync returns until the fault ends, and all that follows it waits."""
+
+
+class UnreadableDisk(Lasting, frozen=True, kw_only=True, tag="unreadable_disk"):
+    """I/O errors on a disk that is intact."""
+
+    share: Share = 1.0  # of the operations
+    writes_fail: bool = True
+
+
+DiskFault = SlowDisk | FullDisk | StalledDisk | UnreadableDisk
+
+
+def disk_error(faults: Iterable[DiskFault], rng: Random, *, writes: bool, of_twin: bool) -> str | None:
+    """What SQLite would say to one operation on a disk that is under these faults."""
+    for fault in faults:
+        if isinstance(fault, FullDisk) and writes and (of_twin or not fault.twins_only):
+            return "database or disk is full"
+        if isinstance(fault, UnreadableDisk) and (fault.writes_fail or not writes) and rng.random() < fault.share:
+            return "disk I/O error"
+    return None
+
 
 class SlowPeer(Lasting, frozen=True, kw_only=True, tag="slow_peer"):
     """A starved machine: the peer runs for one part in `factor` of every `period_s`."""
@@ -147,6 +175,14 @@ class Churn(Timed, frozen=True, kw_only=True, tag="churn"):
             raise ValueError("the shares of empty, old, damaged and full disks add up to more than 1")
 
 
+class Flood(Lasting, frozen=True, kw_only=True, tag="flood"):
+    """Clients submit new structures, worse than anything that the search finds, to the victims."""
+
+    victims: Victims = "everyone"
+    per_second: Annotated[float, Meta(gt=0, le=1e6)] = 10.0
+    timeout_s: Span = 10.0  # then the client closes its connection
+
+
 class Stop(Timed, frozen=True, kw_only=True, tag="stop"):
     """The operator asks the ring to finish up."""
 
@@ -167,11 +203,14 @@ Fault = (
     | Pause
     | SlowDisk
     | FullDisk
+    | StalledDisk
+    | UnreadableDisk
     | SlowPeer
     | ClockJump
     | BadNetwork
     | Partition
     | Churn
+    | Flood
     | Stop
     | Retire
     | Twin

@@ -25,7 +25,10 @@ SUFFIX = ".history.jsonl"
 Cost = Literal["slept", "burnt", "simulated"]
 DiskState = Literal["intact", "empty", "old", "damaged"]
 Ending = Literal["kill", "power_loss", "term", "exited"]
-FaultKind = Literal["partition", "network", "pause", "slow_peer", "slow_disk", "full_disk", "clock_jump"]
+FaultKind = Literal[
+    "partition", "network", "pause", "slow_peer", "clock_jump", "flood",
+    "slow_disk", "stalled_disk", "full_disk", "unreadable_disk",
+]  # fmt: skip
 Operation = Literal[
     "start", "stop", "retire", "stop_rules", "submit",
     "best", "top", "page", "get", "weights", "status", "peer", "islands",

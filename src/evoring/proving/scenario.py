@@ -4,8 +4,10 @@ A run goes: launch, `start`, warm-up, then time zero. Faults and clients last un
 heals, the ring gets `settle_s` to repair itself, the operator stops it, and an audit reads everything back.
 """
 
+from bisect import bisect
 from difflib import get_close_matches
 from importlib import resources
+from itertools import accumulate
 from pathlib import Path
 from typing import Annotated, Any, Literal
 
@@ -25,10 +27,17 @@ SHIPPED = resources.files("evoring.proving") / "scenarios"
 
 class RingSettings(Section, frozen=True):
     peers: Annotated[int, Meta(ge=1, le=limits.PEERS)] = 8
-    hosts: PeerCount = 0  # consecutive ids share a host; 0: each peer has its own
+    # How many, or the peers on each. Consecutive ids share a host; 0: each peer has its own.
+    hosts: PeerCount | tuple[Annotated[int, Meta(ge=1)], ...] = 0
     aged_archive_mb: Annotated[float, Meta(ge=0, le=1e6)] = 0.0  # each disk starts with this much history
 
+    def __post_init__(self) -> None:
+        if isinstance(self.hosts, tuple) and sum(self.hosts) != self.peers:
+            raise ValueError(f"the hosts have {sum(self.hosts)} peers in all, but the ring has {self.peers}")
+
     def host_of(self, peer: int) -> int:
+        if isinstance(self.hosts, tuple):
+            return bisect(list(accumulate(self.hosts)), peer)
         return peer * self.hosts // self.peers if 0 < self.hosts < self.peers else peer
 
 

@@ -48,6 +48,8 @@ class Shape(msgspec.Struct, frozen=True, forbid_unknown_fields=True, kw_only=Tru
     pool_size: Count = 10_000
     failure_share: Share = 0.0  # of structures; these fail every time
     noise: Annotated[float, Meta(ge=0, le=1e6)] = 0.0  # the spread of fitness between evaluations of one structure
+    trend: Annotated[float, Meta(ge=0, le=1e6)] = 1.0  # multiplies the drift; with 0 the search hardly improves
+    step: Annotated[float, Meta(ge=0, le=1e6)] = 0.0  # fitness is rounded to a multiple of this, which makes ties
     minimize: bool = False
     space: Annotated[int, Meta(ge=0, le=2**53)] = 0  # how many structures there are; 0: no end
 
@@ -126,9 +128,12 @@ class Landscape:
         # The first bytes of an id place it on the ring, so they are kept out of both draws.
         if _uniform(id[6:10]) < self.shape.failure_share:
             return None
-        score = _field(structure, "age") / self._tau + _field(structure, "bonus") - math.log(_uniform(id[10:]))
+        drift = self.shape.trend * _field(structure, "age") / self._tau
+        score = drift + _field(structure, "bonus") - math.log(_uniform(id[10:]))
         if self._kind(structure) == "fill":
             score -= math.log(self.shape.enter_share)  # as good as the members of an island that has long run
+        if self.shape.step:
+            score = round(score / self.shape.step) * self.shape.step
         return float(round(-score if self.shape.minimize else score, 9))
 
     def _kind(self, structure: Structure) -> Any:

@@ -6,7 +6,7 @@ from random import Random
 import pytest
 
 from evoring.peer.ports import WITHDRAWN, Bred, Breed, DiskDamaged, DiskError, Evaluate
-from evoring.proving.faults import BadNetwork
+from evoring.proving.faults import BadNetwork, FullDisk
 from evoring.proving.scenario import Machines
 from evoring.proving.sim.disk import Disk, Health, Medium
 from evoring.proving.sim.evaluator import Evaluator
@@ -206,7 +206,7 @@ def test_work_runs_in_order_and_a_failing_write_harms_no_other(world, disk):
 
 def test_a_full_disk_refuses_writes_and_serves_reads(world, disk):
     port, _, health = disk
-    health.full = 1
+    health.faults.append(FullDisk())
     write, read = port.write(insert(1)), port.read(rows)
     world.run(1)
     assert (type(write.exception()), read.result()) == (DiskError, [])

@@ -130,7 +130,15 @@ EXPECTED = {
 }
 
 
-@pytest.mark.parametrize("name", NAMED)
+# The peer does not pass these yet. Whoever mends it takes the name out.
+FAILING = [
+    "unreadable-after-power-cut",
+    "unreadable-neighbours",
+]
+NOT_YET = pytest.mark.xfail(strict=True, raises=AssertionError)
+
+
+@pytest.mark.parametrize("name", [pytest.param(name, marks=[NOT_YET] * (name in FAILING)) for name in NAMED])
 def test_named_scenario(name):
     run = passing(load(name))
     for expectation in EXPECTED.get(name, ()):

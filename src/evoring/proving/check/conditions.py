@@ -16,6 +16,8 @@ from evoring.proving.history import Fault, FaultKind, History, Lifted
 MILD_LOSS = 0.05
 MILD_DELAY_S = 0.25
 
+CANNOT_SAVE: tuple[FaultKind, ...] = ("full_disk", "stalled_disk", "unreadable_disk")
+
 
 class Condition(NamedTuple):
     begin: float
@@ -55,13 +57,13 @@ class Conditions:
 
     def stalled_s(self, peer: int, begin: float, end: float) -> float:
         """How much of the span the peer may have spent unable to act: paused, or in one slow step."""
-        paused = sum(min(end, c.end) - max(begin, c.begin) for c in self.on(peer, begin, end, "pause"))
+        paused = sum(min(end, c.end) - max(begin, c.begin) for c in self.on(peer, begin, end, "pause", "stalled_disk"))
         return paused + sum(c.fault.delay_s for c in self.on(peer, begin, end, "slow_peer", "slow_disk"))
 
     def well(self, peer: int, begin: float, end: float) -> bool:
         """Nothing was much wrong with this peer's own machine."""
         slowed_s = sum(c.fault.delay_s for c in self.on(peer, begin, end, "slow_peer", "slow_disk"))
-        return slowed_s <= MILD_DELAY_S and not self.suffers(peer, begin, end, "pause", "full_disk")
+        return slowed_s <= MILD_DELAY_S and not self.suffers(peer, begin, end, "pause", *CANNOT_SAVE)
 
     def clear(self, one: int, other: int, begin: float, end: float) -> bool:
         """Both peers were well, and the link between them worked both ways, for the whole span."""

@@ -10,6 +10,7 @@ from math import inf
 from typing import NamedTuple
 
 from evoring.peer.copies.manifest import LIVES_KEPT
+from evoring.proving.check.conditions import CANNOT_SAVE
 from evoring.proving.check.facts import Facts
 from evoring.proving.check.machines import Process
 from evoring.proving.check.quorum import lost_at_once, low_points
@@ -117,7 +118,7 @@ def _fault(facts: Facts, process: Process, report: Event, rollback: Rollback) ->
     peer, outcome, since = process.peer, report.fields["outcome"], rollback.since
     crash = min(rollback.process.end, process.begin)
     saved = since, since + FRESH_S + facts.conditions.stalled_s(peer, since, crash)
-    could_save = saved[1] <= crash and not facts.conditions.suffers(peer, since, crash, "full_disk")
+    could_save = saved[1] <= crash and not facts.conditions.suffers(peer, since, crash, *CANNOT_SAVE)
     if could_save and facts.machines.disk_keeps(peer, *saved, report.time):
         return "its own disk must have had them"
     if (holder := _fresh_holder(facts, process, report, rollback.process, since)) is not None:

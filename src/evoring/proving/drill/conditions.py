@@ -10,22 +10,25 @@ import dataclasses
 import math
 import os
 import sqlite3
+import threading
 import time
 from collections.abc import Callable
 from pathlib import Path
 from random import Random
-from typing import TypeVar
+from typing import Any, TypeVar
 
 import msgspec
 
 from evoring.peer.ports import Disk, DiskError, Network, Ports
 from evoring.proving.drill.layout import Layout
-from evoring.proving.faults import BadNetwork, ClockJump, FullDisk, Partition, SlowDisk
+from evoring.proving.faults import BadNetwork, ClockJump, DiskFault, Partition, SlowDisk, StalledDisk, disk_error
 from evoring.proving.schedule import severed
 
 T = TypeVar("T")
 
-PortFault = Partition | BadNetwork | SlowDisk | FullDisk | ClockJump
+PortFault = Partition | BadNetwork | DiskFault | ClockJump
+
+_STALL_LOOK_S = 0.05
 
 
 class Condition(msgspec.Struct, frozen=True):
@@ -60,7 +63,8 @@ class Plight:
         self.unheard = {other for senders, receivers in cuts if peer in receivers for other in senders}
         own = [each.fault for each in board.conditions if peer in each.victims]
         self.bad_networks = [fault for fault in own if isinstance(fault, BadNetwork)]
-        self.disk_full = any(isinstance(fault, FullDisk) for fault in own)
+        self.disk_faults = [fault for fault in own if isinstance(fault, DiskFault)]
+        self.disk_stalled = any(isinstance(fault, StalledDisk) for fault in own)
         self.sync_s = max((fault.sync_s for fault in own if isinstance(fault, SlowDisk)), default=0.0)
         self.clock_error_s = sum(fault.by_s for fault in own if isinstance(fault, ClockJump))
 
@@ -70,24 +74,26 @@ class Watcher:
 
     def __init__(self, path: Path, peer: int) -> None:
         self._path, self._peer = path, peer
+        self._lock = threading.Lock()  # a stalled disk asks from its own thread
         self._open()
 
     def __call__(self) -> Plight:
-        if os.fstat(self._file.fileno()).st_nlink == 0:
-            self._file.close()
-            self._open()
-        return self._plight
+        with self._lock:
+            if os.fstat(self._file.fileno()).st_nlink == 0:
+                self._file.close()
+                self._open()
+            return self._plight
 
     def _open(self) -> None:
         self._file = self._path.open("rb")
         self._plight = Plight(msgspec.json.decode(self._file.read(), type=Board), self._peer)
 
 
-def afflict(ports: Ports, plight: Callable[[], Plight]) -> Ports:
+def afflict(ports: Ports, plight: Callable[[], Plight], *, is_twin: bool = False) -> Ports:
     return dataclasses.replace(
         ports,
         network=FaultyNetwork(ports.network, plight, Random()),
-        disk=FaultyDisk(ports.disk, plight),
+        disk=FaultyDisk(ports.disk, plight, is_twin=is_twin),
         wall_clock=lambda: ports.wall_clock() + plight().clock_error_s,
     )
 
@@ -133,35 +139,36 @@ class FaultyNetwork:
 
 
 class FaultyDisk:
-    def __init__(self, real: Disk, plight: Callable[[], Plight]) -> None:
-        self._real, self._plight = real, plight
+    def __init__(self, real: Disk, plight: Callable[[], Plight], *, is_twin: bool = False) -> None:
+        self._real, self._plight, self._is_twin = real, plight, is_twin
+        self._rng = Random()
         self._last_stall_began = -math.inf
 
     def read(self, work: Callable[[sqlite3.Connection], T]) -> asyncio.Future[T]:
-        return self._real.read(work)
+        return self._refusal(writes=False) or self._real.read(work)
 
     def write(self, work: Callable[[sqlite3.Connection], T], *, patience_s: float = 0.0) -> asyncio.Future[T]:
         plight, asked = self._plight(), time.monotonic()
-        if plight.disk_full:
-            refusal: asyncio.Future[T] = asyncio.get_running_loop().create_future()
-            refusal.set_exception(_no_space())
-            refusal.exception()  # a write need not be awaited
-            return refusal
 
         def slowly(connection: sqlite3.Connection) -> T:
+            while self._plight().disk_stalled:
+                time.sleep(_STALL_LOOK_S)
             # Writes that wait together share one stall, as they share one sync.
             if asked > self._last_stall_began:
                 self._last_stall_began = time.monotonic()
                 time.sleep(plight.sync_s)
             return work(connection)
 
-        return self._real.write(slowly if plight.sync_s else work, patience_s=patience_s)
+        is_slow = plight.sync_s or plight.disk_stalled
+        return self._refusal(writes=True) or self._real.write(slowly if is_slow else work, patience_s=patience_s)
 
     async def rebuild(self, salvage: Callable[[sqlite3.Connection, sqlite3.Connection], None]) -> None:
-        if self._plight().disk_full:
-            raise _no_space()
-        await self._real.rebuild(salvage)
+        await (self._refusal(writes=False) or self._refusal(writes=True) or self._real.rebuild(salvage))
 
-
-def _no_space() -> DiskError:
-    return DiskError("database or disk is full")
+    def _refusal(self, *, writes: bool) -> asyncio.Future[Any] | None:
+        if not (error := disk_error(self._plight().disk_faults, self._rng, writes=writes, of_twin=self._is_twin)):
+            return None
+        refusal = asyncio.get_running_loop().create_future()
+        refusal.set_exception(DiskError(error))
+        refusal.exception()  # a write need not be awaited
+        return refusal

@@ -21,7 +21,7 @@ from evoring.proving.drill.fleet import Fleet, Process
 from evoring.proving.drill.gauges import Gauges
 from evoring.proving.drill.layout import Layout
 from evoring.proving.drill.seats import Seats
-from evoring.proving.faults import Crash, Kill, Leave, Pause, PowerLoss, Retire, SlowPeer, Stop, Terminate, Twin
+from evoring.proving.faults import Crash, Flood, Kill, Leave, Pause, PowerLoss, Retire, SlowPeer, Stop, Terminate, Twin
 from evoring.proving.schedule import Action, Cast, Peers
 
 _LOOK_UP_S = 3.0
@@ -164,6 +164,8 @@ class Director:
             self._resume(key)
         elif isinstance(fault, Pause):
             self._pause(key, victims)
+        elif isinstance(fault, Flood):
+            self._background(self._clients.flood(fault, victims))
         elif isinstance(fault, SlowPeer):
             self._starvers[key] = self._background(self._starve(key, victims, fault))
 

@@ -30,7 +30,7 @@ def main() -> None:
     def adapt(ports: "Ports") -> "Ports":
         from evoring.proving.drill.conditions import Watcher, afflict  # late, like the peer's own large imports
 
-        return afflict(ports, Watcher(board_file, given["id"]))
+        return afflict(ports, Watcher(board_file, given["id"]), is_twin="-twin-" in given["data"].name)
 
     try:
         run_peer(load_run(run_file), PeerOptions(join=tuple(join), **given), adapt)

@@ -16,12 +16,14 @@ from typing import Any, TypeVar
 from evoring.model.record import Record
 from evoring.peer.ports import DiskDamaged, DiskError
 from evoring.peer.storage.errors import translate
+from evoring.proving.faults import DiskFault, SlowDisk, StalledDisk, disk_error
 from evoring.proving.sim.loop import Event, Loop
 
 T = TypeVar("T")
 Work = Callable[[sqlite3.Connection], Any]
 
 HAND_OVER_S = 0.0001  # to the disk's thread and back
+STALL_LOOK_S = 0.05
 PAGE_BYTES = 4096
 JOURNAL_MODE_BYTES = slice(18, 20)
 
@@ -36,8 +38,9 @@ def _connect(image: bytes = b"") -> sqlite3.Connection:
 class Medium:
     """One peer's data folder: the database, and the evaluator's unsynced spool."""
 
-    def __init__(self, image: bytes = b"") -> None:
+    def __init__(self, image: bytes = b"", *, of_twin: bool = False) -> None:
         self.connection = _connect(image)
+        self.of_twin = of_twin
         self.spool: list[tuple[int, Record]] = []
 
     def image(self) -> bytes:
@@ -71,11 +74,10 @@ class Medium:
 
 @dataclass
 class Health:
-    """The faults that a machine's disk is under. Each list has one item for each fault."""
+    """How long a machine's disk takes for a sync, and the faults that it is under."""
 
     sync_s: float
-    slow_s: list[float] = field(default_factory=list)
-    full: int = 0
+    faults: list[DiskFault] = field(default_factory=list)
 
 
 class Disk:
@@ -85,7 +87,7 @@ class Disk:
         self._medium = medium
         self._health = health
         self._loop = loop
-        self._random = rng.random
+        self._rng = rng
         self._queue: deque[tuple[Work, bool, asyncio.Future[Any]]] = deque()
         self._due = float("inf")
         self._timer: Event | None = None
@@ -100,7 +102,7 @@ class Disk:
 
     async def rebuild(self, salvage: Callable[[sqlite3.Connection, sqlite3.Connection], None]) -> None:
         def replace(old: sqlite3.Connection) -> None:
-            self._check_space()
+            self._check(writes=True)
             new = _connect()
             new.execute("BEGIN")
             salvage(old, new)
@@ -138,7 +140,7 @@ class Disk:
         queue, self._timer = self._queue, None
         while queue and not queue[0][1]:
             work, _, future = queue.popleft()
-            _settle(future, self._attempt(work))
+            _settle(future, self._attempt(self._read, work))
         batch = []
         while queue and queue[0][1]:
             batch.append(queue.popleft())
@@ -147,11 +149,16 @@ class Disk:
         if batch:
             self._busy = True
             outcomes = [(future, self._attempt(self._write, work)) for work, _, future in batch]
-            sync_s = max([self._health.sync_s, *self._health.slow_s]) * (0.5 + self._random())
+            slow_s = (fault.sync_s for fault in self._health.faults if isinstance(fault, SlowDisk))
+            sync_s = max([self._health.sync_s, *slow_s]) * (0.5 + self._rng.random())
             self._loop.call_later(sync_s, self._synced, outcomes)
 
+    def _read(self, connection: sqlite3.Connection, work: Work) -> object:
+        self._check(writes=False)
+        return work(connection)
+
     def _write(self, connection: sqlite3.Connection, work: Work) -> object:
-        self._check_space()
+        self._check(writes=True)
         if not connection.in_transaction:
             connection.execute("BEGIN")
         connection.execute("SAVEPOINT work")
@@ -166,6 +173,9 @@ class Disk:
                 connection.execute("RELEASE work")
 
     def _synced(self, outcomes: list[tuple[asyncio.Future[Any], tuple[object, Exception | None]]]) -> None:
+        if any(isinstance(fault, StalledDisk) for fault in self._health.faults):
+            self._loop.call_later(STALL_LOOK_S, self._synced, outcomes)
+            return
         connection = self._medium.connection
         commit = self._attempt(_commit)
         if connection.in_transaction:
@@ -175,9 +185,9 @@ class Disk:
         self._busy = False
         self._arm()
 
-    def _check_space(self) -> None:
-        if self._health.full:
-            raise DiskError("database or disk is full")
+    def _check(self, *, writes: bool) -> None:
+        if error := disk_error(self._health.faults, self._rng, writes=writes, of_twin=self._medium.of_twin):
+            raise DiskError(error)
 
     def _attempt(self, work: Callable[..., object], *args: object) -> tuple[object, Exception | None]:
         try:

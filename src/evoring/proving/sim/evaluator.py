@@ -2,6 +2,7 @@
 
 import asyncio
 import math
+import re
 from collections import deque
 from collections.abc import Callable, Sequence
 from random import Random
@@ -64,6 +65,12 @@ class Logged:
         finally:
             id, cost_s = structure_id(structure).hex(), self._cost_s
             self._log(Evaluation(now - cost_s, now, *self._process, id, "new" if parents else "fill", fitness, cost_s))
+
+
+def _describe(error: Exception) -> tuple[str, str]:
+    """Without folders, so that a seed replays the same wherever the code is installed."""
+    line, traceback = user_code.describe(error)
+    return line, re.sub(r'File "[^"]*/', 'File "', traceback)
 
 
 class Evaluator:
@@ -132,7 +139,7 @@ class Evaluator:
             try:
                 self._unseen.append(Bred(job.job, *user_code.breed(self._problem, job.seed, parents)))
             except Exception as error:
-                self._unseen.append(Failed(job.job, *user_code.describe(error), 0.0))
+                self._unseen.append(Failed(job.job, *_describe(error), 0.0))
         self._finish(urgent=False)
 
     def _evaluate(self, job: Evaluate) -> None:
@@ -140,7 +147,7 @@ class Evaluator:
         try:
             record = user_code.evaluate(self._problem, job.id, job.structure, parents)
         except Exception as error:
-            self._unseen.append(Failed(job.job, *user_code.describe(error), self._evaluation_s))
+            self._unseen.append(Failed(job.job, *_describe(error), self._evaluation_s))
         else:
             self._spool((job.job, record))
             self._unseen.append(Evaluated(job.job, record, self._evaluation_s))

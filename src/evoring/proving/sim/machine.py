@@ -55,7 +55,7 @@ class Machine:
 
     def start_twin(self, join: Sequence[str]) -> None:
         if len(self.processes) == 1 and not self._terminating:
-            self._spawn(Medium(), self.new_address(), [self.address, *join], "empty", None)
+            self._spawn(Medium(of_twin=True), self.new_address(), [self.address, *join], "empty", None)
 
     def _spawn(
         self, medium: Medium, address: str, join: Sequence[str], disk: history.DiskState, copied_at: float | None

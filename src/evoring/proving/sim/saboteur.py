@@ -68,6 +68,8 @@ class Saboteur:
             case faults.Retire():
                 for peer in victims:
                     self._retire(peer)
+            case faults.Flood() if action.phase == "begin":
+                stage.loop.create_task(self._clients.flood(action.fault, victims))
             case faults.Partition():
                 self._partition(action.fault, victims, action.phase == "begin")
             case faults.SlowPeer() if action.phase == "begin":
@@ -168,10 +170,8 @@ class Saboteur:
                 machine.start_twin(self.join_list())
             case faults.Pause():
                 (machine.pause if begins else machine.resume)()
-            case faults.SlowDisk():
-                (machine.health.slow_s.append if begins else machine.health.slow_s.remove)(fault.sync_s)
-            case faults.FullDisk():
-                machine.health.full += 1 if begins else -1
+            case faults.SlowDisk() | faults.StalledDisk() | faults.FullDisk() | faults.UnreadableDisk():
+                (machine.health.faults.append if begins else machine.health.faults.remove)(fault)
             case faults.ClockJump():
                 machine.clock_error_s += fault.by_s if begins else -fault.by_s
             case faults.BadNetwork():
