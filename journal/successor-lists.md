@@ -38,3 +38,16 @@ runs; the published designs below were weighed from its notes and from memory, n
   before it sends that holder its first copy.
 - Row checksums were thought to be enough against damage. In scenario 975 a peer's index vouched for an entry that a scan
   of its disk could not find, so the ring had two copies and counted three. The scrub now ends with SQLite's own integrity check.
+
+## Machines of unequal size
+
+Version 0.2.0 walked the whole ring for a host that was not in the list yet. On machines of 12, 11 and 1 peers, the lone peer
+was the third host of every list, so it held all 24 segments, eight times its share.
+
+| Option | Result |
+|---|---|
+| Prefer new hosts among the first 9 peers only | Bounds the load at exactly three shares, which the randomness of keys then exceeds. Nine neighbours on one host leave a segment on one machine. |
+| Prefer new hosts among the first 5; if all five share a host, assign a distant peer that has room | Chosen. The lone peer holds 5 segments. The assignment is one sweep round the ring, made only when some list needs it. |
+
+With machines of 23 and 1 the two wishes contradict each other: a second machine for everything is the lone peer. The bound on
+the load wins, since a peer that is swamped keeps nothing safe.

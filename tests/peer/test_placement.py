@@ -1,7 +1,8 @@
 """Where keys and copies go, and who must answer before a restarted ring votes."""
 
 import asyncio
-from itertools import count, pairwise
+from collections import Counter
+from itertools import count, islice, pairwise
 from random import Random
 
 import pytest
@@ -48,7 +49,7 @@ def view(size, rows):
     """Peer 0's, after it has heard these rows."""
 
     async def hear():
-        members = Members(size, 0, "address", "host 0", Random(0))
+        members = Members(size, 0, "address", "host 0", Random(0), copies=3)
         members.renumber(0)
         members.merge(rows)
         return members
@@ -76,22 +77,41 @@ def test_news_gives_one_view_in_any_order(told, rng):
 
 @untimed
 @given(news())
-def test_a_successor_list_goes_clockwise_through_every_host_before_it_repeats_one(told):
+def test_a_successor_list_names_every_live_peer_once_and_prefers_new_hosts_among_the_nearest(told):
     members = view(*told)
-
-    def expected(position, beside=None):
-        order = members.order[position:] + members.order[:position]
-        live = [peer for peer in order if members.rows[peer] and members.rows[peer].up]
-        nearest = {members.rows[beside].host: beside} if beside in live else {}
-        for peer in live:
-            if peer != beside:
-                nearest.setdefault(members.rows[peer].host, peer)
-        return [peer for peer in dict.fromkeys([*nearest.values(), *live]) if peer != beside]
-
     for position, peer in enumerate(members.order):
-        assert list(members.holders(position)) == expected(position)
-        assert members.owner(position) == expected(position)[0]
-        assert list(members.successors(peer)) == expected(position + 1, beside=peer)
+        order = members.order[position:] + members.order[:position]
+        live = [each for each in order if members.rows[each] and members.rows[each].up]
+        holders, nearest = list(members.holders(position)), {}
+        for each in live[:5]:
+            nearest.setdefault(members.rows[each].host, each)
+        assert holders[: len(nearest)] == list(nearest.values())
+        assert sorted(holders) == sorted(live)
+        assert members.owner(position) == live[0]
+        assert list(members.successors(peer)) == [each for each in holders if each != peer]
+
+
+def check_spread(hosts):
+    """`hosts` has each peer's. Two hosts are demanded unless one has over four fifths of the peers."""
+    members = view(len(hosts), [Presence(peer, 1, 0, "a", f"host {host}") for peer, host in enumerate(hosts) if peer])
+    entries = [list(islice(members.holders(segment), 3)) for segment in range(len(hosts))]
+    islands = [[peer, *islice(members.successors(peer), 3)] for peer in range(len(hosts))]
+    for lists, share in ((entries, 3), (islands, 4)):
+        assert max(Counter(peer for holders in lists for peer in holders).values()) < 3 * share
+        if max(Counter(hosts).values()) <= 0.8 * len(hosts):
+            assert all(len({members.rows[peer].host for peer in holders}) > 1 for holders in lists)
+
+
+@pytest.mark.parametrize("sizes", [(12, 11, 1), (64, 64, 64, 8), (8, 8, 8), (23, 1), (480, 120), (1, 1, 20), (2, 1)])
+def test_copies_are_on_two_hosts_and_no_peer_holds_three_times_its_share(sizes):
+    check_spread([host for host, size in enumerate(sizes) for _ in range(size)])
+
+
+@untimed
+@given(st.lists(st.tuples(st.integers(0, 3), st.integers(1, 40)), max_size=8))
+def test_copies_are_spread_even_if_the_peers_of_a_host_sit_side_by_side(runs):
+    clockwise = [0, *(host for host, length in runs for _ in range(length))]
+    check_spread([clockwise[position] for position in placement.positions(len(clockwise))])
 
 
 @untimed

@@ -25,8 +25,9 @@ class Context:
         self.began = int(ports.wall_clock())
         self.tasks = asyncio.TaskGroup()
         self.store = Store(ports.disk, ports.log)
-        self.members = Members(run.peers, me, ports.network.address, ports.network.host, ports.rng)
-        self.rpc = Rpc(ports.network, self.members, self.spawn, ports.rng)
+        network = ports.network
+        self.members = Members(run.peers, me, network.address, network.host, ports.rng, max(run.archive.copies, 2))
+        self.rpc = Rpc(network, self.members, self.spawn, ports.rng)
 
     def beat_in(self, about_s: float, beat_s: float = BEAT_S) -> float:
         return until_beat(self.wall_clock(), about_s, beat_s)

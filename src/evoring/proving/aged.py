@@ -8,7 +8,7 @@ from random import Random
 from evoring.model.candidate import Result, Structure, canonical, structure_id
 from evoring.model.record import Record, seal
 from evoring.peer.evolve import claims, idset
-from evoring.peer.ring.placement import ring_order, segment_of
+from evoring.peer.ring.placement import LOOK_AHEAD, hosts_first, ring_order, segment_of
 from evoring.peer.storage import archive, meta, schema
 from evoring.proving.scenario import RingSettings, Scenario
 from evoring.proving.workload import weights_of
@@ -53,14 +53,6 @@ def _numbers_by_segment(total: int, peers: int) -> list[list[int]]:
 
 @functools.lru_cache(maxsize=1)
 def _usual_holders(ring: RingSettings, copies: int) -> list[list[int]]:
-    """By segment: the first peers clockwise, each on a host of its own while there are such."""
-    order, holders = ring_order(ring.peers), []
-    for segment in range(ring.peers):
-        clockwise = order[segment:] + order[:segment]
-        first_of_host: dict[int, int] = {}
-        for peer in clockwise:
-            first_of_host.setdefault(ring.host_of(peer), peer)
-            if len(first_of_host) == copies:
-                break
-        holders.append(list(dict.fromkeys([*first_of_host.values(), *clockwise[: 2 * copies]]))[:copies])
-    return holders
+    """By segment: the first peers clockwise, with new hosts preferred among the nearest."""
+    order, width = ring_order(ring.peers), copies + LOOK_AHEAD
+    return [hosts_first((order[at:] + order[:at])[:width], ring.host_of)[:copies] for at in range(ring.peers)]

@@ -37,7 +37,7 @@ class Presence(msgspec.Struct, array_like=True, frozen=True, gc=False):
 
 
 class Members:
-    def __init__(self, size: int, me: int, address: str, host: str, rng: Random) -> None:
+    def __init__(self, size: int, me: int, address: str, host: str, rng: Random, copies: int) -> None:
         self.size = size
         self.me = me
         self.majority = placement.majority(size)
@@ -52,6 +52,8 @@ class Members:
         self.on_contradiction: Callable[[Presence], None] = lambda row: None  # another row for this very peer
         self.on_doubt: Callable[[int], None] = lambda peer: None
         self._rng = rng
+        self._copies = copies
+        self._distant_holders: dict[int, int] | None = None
         self._is_alive = [False] * size
         self._alive: list[int] | None = None
         self._live_hosts: Counter[str] = Counter()
@@ -96,25 +98,21 @@ class Members:
     def owner_of(self, id: bytes) -> int:
         return self.owner(placement.segment_of(id, self.size))
 
-    def holders(self, position: int, beside: int | None = None) -> Iterator[int]:
-        """The successor list: live peers clockwise, those on a host already in the list last.
-
-        `beside` is a peer that counts as in the list but is not given.
-        """
-        hosts = {self._host(beside)} if beside is not None and self._is_alive[beside] else set()
-        skipped = []
-        walk = (peer for peer in self.clockwise(position) if peer != beside)
-        while len(hosts) < len(self._live_hosts) and (peer := next(walk, None)) is not None:
-            if self._host(peer) in hosts:
-                skipped.append(peer)
-            else:
-                hosts.add(self._host(peer))
-                yield peer
-        yield from skipped
-        yield from walk
+    def holders(self, position: int) -> Iterator[int]:
+        """The successor list: live peers clockwise, but among the nearest few those on a new host come first."""
+        walk = self.clockwise(position)
+        first = list(itertools.islice(walk, self._copies + placement.LOOK_AHEAD))
+        if len(self._live_hosts) > 1:
+            first = placement.hosts_first(first, self._host)
+            if self._host(first[0]) == self._host(first[1]):
+                if self._distant_holders is None:
+                    self._distant_holders = placement.distant_holders(list(self.clockwise(0)), self._host, self._copies)
+                if first[0] in self._distant_holders:
+                    first.insert(1, self._distant_holders[first[0]])
+        return itertools.chain(first, (peer for peer in walk if peer not in first))
 
     def successors(self, peer: int) -> Iterator[int]:
-        return self.holders(self.positions[peer] + 1, beside=peer)
+        return (other for other in self.holders(self.positions[peer]) if other != peer)
 
     def next_alive(self) -> int:
         """The first live peer after this one, which is this one if it is alone."""
@@ -185,7 +183,7 @@ class Members:
             self._count_host(peer, -1)
             self._is_alive[peer] = alive
             self._count_host(peer, +1)
-            self._alive = None
+            self._alive = self._distant_holders = None
             for listener in self.listeners:
                 listener(peer)
 

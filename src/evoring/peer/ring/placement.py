@@ -7,9 +7,12 @@ position; while it is down, the next live peer clockwise stands in.
 import functools
 import itertools
 import math
-from collections.abc import Container, Iterator
+from collections import Counter, defaultdict
+from collections.abc import Callable, Container, Hashable, Iterator
 
 STAND_INS = 6
+LOOK_AHEAD = 2  # peers beyond the usual holders, among which other hosts are preferred
+MAX_SHARES = 3  # no peer holds this many times an equal share
 
 
 @functools.cache
@@ -27,6 +30,34 @@ def ring_order(peers: int) -> list[int]:
 
 def segment_of(id: bytes, peers: int) -> int:
     return int.from_bytes(id[:8]) * peers >> 64
+
+
+def hosts_first(peers: list[int], host_of: Callable[[int], Hashable]) -> list[int]:
+    """The first peer of each host, and then the others."""
+    first: dict[Hashable, int] = {}
+    for peer in peers:
+        first.setdefault(host_of(peer), peer)
+    return list(dict.fromkeys([*first.values(), *peers]))
+
+
+def distant_holders(ring: list[int], host_of: Callable[[int], str], copies: int) -> dict[int, int]:
+    """For each peer whose look-ahead shows no other host: the next peer clockwise on another host that has room.
+
+    Some go without only if one host has nearly all the peers, for the few others could not hold a copy of everything.
+    """
+    twice, width = ring * 2, min(copies + LOOK_AHEAD, len(ring))
+    nearby = [hosts_first(twice[at : at + width], host_of) for at in range(len(ring))]
+    load = Counter(peer for peers in nearby for peer in peers[:copies])
+    waiting: defaultdict[str, list[int]] = defaultdict(list)
+    chosen = {}
+    for at, peer in enumerate(twice):
+        if at < len(ring) and len(set(map(host_of, nearby[at]))) == 1:
+            waiting[host_of(peer)].append(peer)
+        for host, peers in waiting.items():
+            while peers and host != host_of(peer) and load[peer] + 1 < MAX_SHARES * copies:
+                chosen[peers.pop()] = peer
+                load[peer] += 1
+    return chosen
 
 
 def with_stand_ins(peers: Iterator[int], count: int, refusing: Container[int]) -> list[int]:

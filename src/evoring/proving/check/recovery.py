@@ -3,10 +3,12 @@
 from bisect import bisect_left
 from collections import defaultdict
 from collections.abc import Iterable
+from itertools import islice
 from math import ceil, inf
 
 import msgspec
 
+from evoring.peer.ring.placement import LOOK_AHEAD, hosts_first
 from evoring.proving.check.facts import Facts
 from evoring.proving.check.finish import finished_at
 from evoring.proving.check.goodput import Window
@@ -109,14 +111,9 @@ def _repairs(facts: Facts, window: Window) -> tuple[list[float], int]:
 
 
 def _holders(facts: Facts, segment: int, time: float) -> list[int]:
-    """The first live peers from a segment, on different hosts as far as there are any."""
+    """The first live peers from a segment, with new hosts preferred among the nearest."""
     live = (peer for peer in facts.clockwise(segment) if facts.machines.running(peer, time, time))
-    by_host: dict[str, int] = {}
-    passed_over = []
-    while len(by_host) < facts.setup.copies and (peer := next(live, None)) is not None:
-        if by_host.setdefault(facts.machines.host(peer), peer) != peer:
-            passed_over.append(peer)
-    return [*by_host.values(), *passed_over][: facts.setup.copies]
+    return hosts_first(list(islice(live, facts.setup.copies + LOOK_AHEAD)), facts.machines.host)[: facts.setup.copies]
 
 
 def _restored_at(facts: Facts, holders: list[int], supplies: list[Event], gone: float) -> float:
