@@ -38,6 +38,8 @@ class IslandSettings(Section, frozen=True):
     tournament: Annotated[int, Meta(ge=1, le=1000)] = 8
     exchange_every: Annotated[int, Meta(ge=0)] = 50  # evaluations between moves among a peer's islands; 0: never
     draw_every: Annotated[int, Meta(ge=0)] = 50  # evaluations between draws from the archive; 0: never
+    parents: Annotated[int, Meta(ge=2, le=1000)] = 2  # `breed` gets two tournament winners, then the island's best
+    lookahead: Annotated[int, Meta(ge=0)] = 0  # the most children under way for each evaluator; 0: no limit of its own
 
 
 class ArchiveSettings(Section, frozen=True):

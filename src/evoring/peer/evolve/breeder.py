@@ -122,7 +122,7 @@ class Breeder:
             if source is not None and under_way >= self._ahead(self._bred_cost_s):
                 break
             parents = () if source is None else state.islands.parents(source)
-            self._breeding[job] = (island, parents)
+            self._breeding[job] = (island, parents[:2])
             self._unsent.append(Breed(job, self._ctx.rng.getrandbits(63), parents))
         self._send()
 
@@ -149,6 +149,7 @@ class Breeder:
     def _ahead(self, cost_s: float) -> int:
         """Capped by the population, since a child bred far ahead has stale parents."""
         jobs = min(AHEAD_JOBS + math.ceil(AHEAD_S / cost_s), MAX_AHEAD_JOBS, 8 + len(self._state.islands.slots) // 4)
+        jobs = min(jobs, self._ctx.run.islands.lookahead or jobs)
         slots = self._evaluator.slots
         return min(jobs * slots, max(MAX_AHEAD_BYTES // self._structure_bytes, 2 * slots))
 

@@ -22,6 +22,7 @@ class Islands:
         self.slots = [EMPTY_SLOT] * (settings.count * settings.population)  # refs, island after island
         self.records: dict[bytes, Record] = {}  # by ref
         self._tournament = settings.tournament
+        self._elite = settings.parents - 2
         self._open = range(settings.count - settings.count // 4)
         self._sign = sign
         self._rng = rng
@@ -62,11 +63,11 @@ class Islands:
         first = self._rng.choice(self._open)
         return self.add(min(self._open, key=lambda i: (self.size(i), (i - first) % self.count)), record)
 
-    def parents(self, island: int) -> tuple[Record, Record]:
-        """Two tournament winners, the better first."""
+    def parents(self, island: int) -> tuple[Record, ...]:
+        """Two tournament winners, the better first; then as many of the best as the settings ask for."""
         ranking = self._rankings[island]
-        places = sorted((self._winner(island), self._winner(island)))
-        return self.records[self.slots[ranking[places[1]][1]]], self.records[self.slots[ranking[places[0]][1]]]
+        winners = [ranking[place] for place in sorted((self._winner(island), self._winner(island)), reverse=True)]
+        return tuple([self.records[self.slots[slot]] for _, slot in winners + ranking[: -self._elite - 1 : -1]])
 
     def exchange(self) -> None:
         """Two open islands swap a tournament winner each."""
