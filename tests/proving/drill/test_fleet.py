@@ -1,6 +1,5 @@
 import asyncio
 import os
-import select
 import subprocess
 import sys
 import time
@@ -52,11 +51,19 @@ def with_fleet(tmp_path, body, cores=None):
     return [item for item in items if isinstance(item, history.Exit)]
 
 
+def has_exited(pid):
+    try:
+        return state(pid) == "Z"
+    except (FileNotFoundError, ProcessLookupError):
+        return True
+
+
 def test_no_peer_outlives_a_drill_that_is_killed(tmp_path):
     with subprocess.Popen([sys.executable, "-c", DRILL, tmp_path], stdout=subprocess.PIPE) as drill:
-        watches = [os.pidfd_open(int(pid)) for pid in drill.stdout.readline().split()]
+        pids = drill.stdout.readline().split()
+        assert [has_exited(int(pid)) for pid in pids] == [False, False]
         drill.kill()
-    assert [bool(select.select([watch], [], [], 20)[0]) for watch in watches] == [True, True]
+    asyncio.run(until(lambda: all(has_exited(int(pid)) for pid in pids)))
 
 
 def test_a_peer_and_its_evaluator_stand_still_until_every_pause_is_over(tmp_path):

@@ -9,6 +9,7 @@ import contextlib
 import os
 import signal
 import subprocess
+import threading
 import time
 from collections.abc import Callable, Iterator, Sequence
 from dataclasses import dataclass, field
@@ -77,8 +78,7 @@ class Fleet:
         self._record(history.Launch(began, peer, popen.pid, disk, copied_at, host, events.name))
         process = Process(peer, popen, data, http_address, output)
         self._processes.append(process)
-        watch = os.pidfd_open(popen.pid)
-        asyncio.get_running_loop().add_reader(watch, self._reap, process, watch)
+        threading.Thread(target=self._await_exit, args=(process, asyncio.get_running_loop()), daemon=True).start()
         return process
 
     def kill(self, process: Process) -> None:
@@ -156,9 +156,13 @@ class Fleet:
             process.up = False
             self._record(history.Exit(time.time(), process.peer, process.pid, how, error))
 
-    def _reap(self, process: Process, watch: int) -> None:
-        asyncio.get_running_loop().remove_reader(watch)
-        os.close(watch)
+    def _await_exit(self, process: Process, loop: asyncio.AbstractEventLoop) -> None:
+        """Leaves the reaping to the loop, which may be about to signal this pid. Not every Python has `pidfd_open`."""
+        with contextlib.suppress(ChildProcessError):  # Popen reaps it too, when it sends a signal
+            os.waitid(os.P_PID, process.pid, os.WEXITED | os.WNOWAIT)
+        loop.call_soon_threadsafe(self._reap, process)
+
+    def _reap(self, process: Process) -> None:
         code = process.popen.wait()
         if process.up:
             # SIGTERM kills a process that has not yet set up its handler, and has nothing to save.
