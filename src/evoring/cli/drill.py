@@ -1,7 +1,6 @@
 """`evoring drill`, `evoring drill check` and `evoring bench`."""
 
 import gc
-import os
 import shutil
 import sys
 import tempfile
@@ -15,6 +14,7 @@ from msgspec.structs import replace
 from rich.console import Console
 
 from evoring.cli.terminal import print_json, say, warn
+from evoring.host.resources import allowed_cores
 from evoring.model.errors import InvalidInput
 from evoring.model.files import load_toml
 from evoring.proving import check as checker
@@ -131,7 +131,7 @@ def bench(*, peers: int | None = None, duration_s: float = 60.0, cost: Cost = "b
     seed
         Decides who crashes when.
     """
-    standard, cores = load("kestrel-fast"), len(os.sched_getaffinity(0))
+    standard, cores = load("kestrel-fast"), allowed_cores()
     peers = max(4, min(BENCH_PEERS, cores)) if peers is None else peers
     requests = standard.clients.per_second * max(0, peers) / standard.ring.peers
     scenario = Variant(peers=peers, duration_s=duration_s, seed=seed, requests_per_second=requests).of(standard)

@@ -10,9 +10,10 @@ from cyclopts import Parameter, validators
 from msgspec.structs import replace
 
 from evoring.cli.terminal import say, warn
+from evoring.host.resources import allowed_cores
 from evoring.launch import resume
 from evoring.launch.folder import RingFolder
-from evoring.launch.share import allowed_cores, even_share, parse_ids, spell_ids
+from evoring.launch.share import even_share, parse_ids, spell_ids
 from evoring.launch.supervisor import Plan, Supervisor
 from evoring.model.errors import EvoringError, InvalidInput
 from evoring.model.files import load_run, write_run

@@ -11,10 +11,10 @@ from evoring.cli.board import Board
 from evoring.cli.init import new_run
 from evoring.cli.terminal import say, warn
 from evoring.client import Client, dashboard_link
+from evoring.host.resources import allowed_cores
 from evoring.launch import resume
 from evoring.launch.folder import RingFolder
 from evoring.launch.local import LocalRing
-from evoring.launch.share import allowed_cores
 from evoring.launch.supervisor import Plan, Supervisor
 from evoring.model.errors import EvoringError, InvalidInput, NotFound
 from evoring.model.files import load_search, with_directory, write_run

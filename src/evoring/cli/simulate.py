@@ -1,6 +1,5 @@
 """`evoring simulate`: scenarios on the real peer code, in virtual time."""
 
-import os
 import sys
 import time
 from collections import Counter
@@ -15,6 +14,7 @@ from rich.console import Console
 from rich.progress import MofNCompleteColumn, Progress
 
 from evoring.cli.terminal import print_json, say
+from evoring.host.resources import allowed_cores
 from evoring.launch.share import parse_ids
 from evoring.model import limits
 from evoring.model.errors import InvalidInput
@@ -130,7 +130,7 @@ def simulate(
     else:
         replay = "--random 1" if random else "SCENARIO"
         replay += (f" --peers {peers}" if peers else "") + (f" --churn {churn}" if churn else "")
-        passed = _run_many(runs, total, min(total, jobs or len(os.sched_getaffinity(0))), replay, json)
+        passed = _run_many(runs, total, min(total, jobs or allowed_cores()), replay, json)
     if not passed:
         sys.exit(1)
 

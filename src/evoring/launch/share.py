@@ -1,13 +1,8 @@
 """Which peers of a ring run on this machine."""
 
-import os
 import re
 
 from evoring.model.errors import InvalidInput
-
-
-def allowed_cores() -> int:
-    return len(os.sched_getaffinity(0))
 
 
 def even_share(machine: int, machines: int, peers: int) -> list[int]:

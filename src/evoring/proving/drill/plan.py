@@ -10,6 +10,7 @@ from typing import Literal
 import msgspec
 from msgspec.structs import replace
 
+from evoring.host.resources import allowed_cores
 from evoring.launch.creation import create_run
 from evoring.model.errors import InvalidInput
 from evoring.model.search import Run
@@ -48,7 +49,7 @@ class Plan:
 
     def cores(self) -> dict[int, int]:
         """The core of each peer that is pinned."""
-        allowed, peers = sorted(os.sched_getaffinity(0)), self.layout.own_peers
+        allowed, peers = sorted(os.sched_getaffinity(0))[-allowed_cores() :], self.layout.own_peers
         if self.pin and len(peers) > len(allowed):
             raise InvalidInput(
                 f"--pin needs a core for each of this machine's {len(peers)} peers; it has {len(allowed)}"
