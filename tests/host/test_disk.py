@@ -10,6 +10,7 @@ import threading
 
 import pytest
 
+from evoring.host import database as database_module
 from evoring.host.database import Database
 from evoring.host.disk import ThreadedDisk
 from evoring.peer.ports import DiskDamaged, DiskError
@@ -171,21 +172,77 @@ async def test_a_rebuild_that_fails_leaves_the_old_database(tmp_path):
         assert await disk.read(rows) == [1, 1000]
 
 
-@pytest.mark.parametrize("recovers", [True, False])
-def test_a_rebuild_counts_only_if_what_it_could_not_read_stays_unreadable(tmp_path, monkeypatch, recovers):
-    def failing_read(*_):
-        raise OSError(errno.EIO, "Input/output error")
+def failing_reads(monkeypatch, offsets):
+    pread = os.pread
 
+    def failing(descriptor, size, offset):
+        if offset in offsets:
+            raise OSError(errno.EIO, "Input/output error")
+        return pread(descriptor, size, offset)
+
+    monkeypatch.setattr(os, "pread", failing)
+
+
+def malformed(connection):
+    raise sqlite3.DatabaseError("database disk image is malformed")  # which is how SQLite words EIO
+
+
+@pytest.mark.parametrize("fault", ["every read fails", "a read fails for a while", "a bad sector", "it recovers"])
+def test_only_a_bad_sector_that_stays_is_damage_and_is_left_out_of_a_rebuild(tmp_path, monkeypatch, fault):
     def rescue_nothing(old, new):
         create(new)
-        if recovers:
+        if fault == "it recovers":
             monkeypatch.undo()
 
     with contextlib.closing(Database(tmp_path / "peer.db", lambda: None)) as database:
+        database.write([create, put(1, 2_000_000)])
+        failing_reads(monkeypatch, range(10**9) if fault == "every read fails" else [0])
+        assert isinstance(database.read(malformed).error, DiskError)
+        if fault != "a read fails for a while":
+            monkeypatch.setattr(database_module, "_BAD_SECTOR_S", 0.0)
+        assert isinstance(database.read(malformed).error, DiskDamaged) == (fault in ("a bad sector", "it recovers"))
+        assert (database.rebuild(rescue_nothing).error is None) == (fault == "a bad sector")
+        assert database.read(rows).value == ([] if fault == "a bad sector" else [1])
+
+
+def tables(connection):
+    return connection.execute("SELECT name FROM sqlite_master").fetchall()
+
+
+@pytest.mark.parametrize("error", [errno.ENOSPC, errno.EIO, errno.ESTALE])
+@pytest.mark.parametrize("is_there", [True, False])
+def test_a_file_that_cannot_be_opened_is_empty_only_if_there_was_no_room_to_create_it(tmp_path, error, is_there):
+    def prepare():
+        raise OSError(error, os.strerror(error))
+
+    if is_there:
+        with contextlib.closing(Database(tmp_path / "peer.db", lambda: None)) as database:
+            database.write([create])
+    value, failure = Database(tmp_path / "peer.db", prepare).read(tables)
+    assert value == [] if error == errno.ENOSPC and not is_there else isinstance(failure, DiskError)
+
+
+def test_a_full_disk_can_be_read(tmp_path):
+    with files_limited_to(0), contextlib.closing(Database(tmp_path / "peer.db", lambda: None)) as database:
+        assert database.read(tables).value == []
+    with contextlib.closing(Database(tmp_path / "peer.db", lambda: None)) as database:
         database.write([create, put(1)])
-        monkeypatch.setattr(os, "pread", failing_read)
-        assert isinstance(database.rebuild(rescue_nothing).error, DiskError) == recovers
-        assert database.read(rows).value == ([1] if recovers else [])
+        assert {path.stat().st_mode & 0o777 for path in tmp_path.iterdir()} == {0o600}
+    with files_limited_to(0), contextlib.closing(Database(tmp_path / "peer.db", lambda: None)) as database:
+        assert database.read(rows).value == [1]
+
+
+def test_a_file_system_that_goes_away_is_waited_for(tmp_path):
+    (mount := tmp_path / "mount").mkdir()
+    with contextlib.closing(Database(mount / "peer.db", lambda: None)) as database:
+        database.write([create, put(1)])
+        database.close()  # as after an error
+        away = mount.rename(tmp_path / "away")
+        mount.mkdir()
+        assert isinstance(database.read(rows).error, DiskError)
+        assert isinstance(database.rebuild(salvage).error, DiskError)
+        away.replace(mount)
+        assert database.read(rows).value == [1]
 
 
 def test_a_rebuild_cut_short_after_its_commit_point_is_finished(tmp_path):

@@ -1,19 +1,22 @@
 """Faults that pass must not end a peer, or be taken for an empty disk."""
 
-import asyncio
 import sqlite3
 
+import pytest
 from msgspec.structs import replace
 
 from evoring import Result
 from evoring.model.candidate import structure_id
 from evoring.model.record import seal
 from evoring.peer.ports import DiskError
-from evoring.peer.storage import blobs, schema, store
+from evoring.peer.storage import blobs, schema
+from evoring.peer.storage.errors import translate
 from evoring.peer.storage.salvage import salvage
+from evoring.peer.storage.store import Store, Unreadable
 from evoring.proving.history import Evaluation
 from evoring.proving.scenario import Load, load
 from evoring.proving.sim import simulate
+from tests.host.support import on_uvloop
 
 
 class FileServerGoesAway:
@@ -50,26 +53,59 @@ def test_a_ring_outlasts_a_spell_in_which_every_evaluation_fails():
     assert len({each.peer for each in evaluations[-200:] if each.fitness is not None}) == 5
 
 
-def test_a_read_that_fails_once_is_tried_again(monkeypatch):
-    monkeypatch.setattr(store, "READ_RETRY_S", 0)
-    connection = sqlite3.connect(":memory:")
-    schema.create(connection)
+class Flaky:
+    """A disk on which reads, writes or both fail while a test says so."""
 
-    class Hiccups:
-        reads = 0
+    def __init__(self):
+        self.connection = sqlite3.connect(":memory:")
+        self.reads_fail = self.writes_fail = False
 
-        async def read(self, work):
-            self.reads += 1
-            if self.reads % 2:
-                raise DiskError("disk I/O error")
-            return work(connection)
+    async def read(self, work):
+        return self._run(work, self.reads_fail)
 
-    async def read():
-        opened = store.Store(Hiccups(), lambda *_, **__: None)
-        await opened.open()
-        return await opened.read(lambda _: "there")
+    async def write(self, work, patience_s=0.0):
+        return self._run(work, self.writes_fail)
 
-    assert asyncio.run(read()) == "there"
+    def _run(self, work, fails):
+        if fails:
+            raise DiskError("disk I/O error")
+        try:
+            return work(self.connection)
+        except sqlite3.Error as error:
+            raise translate(error) from None
+
+
+def a_store(disk):
+    return Store(disk, lambda *_, **__: None)
+
+
+@on_uvloop
+async def test_only_an_absent_value_reads_as_absent():
+    store = a_store(disk := Flaky())
+    await store.open()
+    await store.put("key", 1)
+    assert await store.get("other", int) is None
+    disk.reads_fail = True
+    for read in (store.get("key", int), store.get("other", int), a_store(disk).open()):
+        with pytest.raises(Unreadable, match="I/O error"):
+            await read
+    disk.reads_fail = False
+    disk.connection.execute("UPDATE meta SET value = x'02'")
+    with pytest.raises(Unreadable, match="damaged"):
+        await store.get("key", int)
+    assert store.damaged.is_set()
+
+
+@on_uvloop
+async def test_a_database_that_cannot_be_upgraded_is_not_an_empty_one():
+    disk = Flaky()
+    disk.writes_fail = True
+    await (empty := a_store(disk)).open()
+    assert await empty.get("key", int) is None
+    schema.create(disk.connection)
+    disk.connection.execute("PRAGMA user_version = 0")
+    with pytest.raises(Unreadable):
+        await a_store(disk).open()
 
 
 def test_salvage_steps_over_a_damaged_page_however_high_the_row_numbers():

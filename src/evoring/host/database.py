@@ -8,7 +8,7 @@ from collections.abc import Callable, Sequence
 from pathlib import Path
 from typing import NamedTuple
 
-from evoring.host.folder import sync_folder
+from evoring.host.folder import OUT_OF_SPACE, sync_folder
 from evoring.peer.ports import DiskDamaged, DiskError
 from evoring.peer.storage.errors import translate
 
@@ -27,7 +27,8 @@ _SETTINGS = (
 _WAL_SETTINGS = ("journal_mode = WAL", "wal_autocheckpoint = 4096", f"journal_size_limit = {32 * 1024 * 1024}")
 _WRITE_VERSION_OFFSET = 18
 _CHECKPOINT_RETRY_S = 10.0
-_SURVEY_BYTES = 1024 * 1024
+_SURVEY_BYTES = 64 * 1024
+_BAD_SECTOR_S = 60.0
 
 
 class Outcome(NamedTuple):
@@ -46,12 +47,15 @@ class Database:
         self._connection: sqlite3.Connection | None = None
         self._shares_transactions = True
         self._next_checkpoint = 0.0
+        self._has_existed = False
+        self._unreadable: set[tuple[str, int]] = set()  # file and offset
+        self._unreadable_since = 0.0
 
     def read(self, work: Work) -> Outcome:
         try:
-            return Outcome(work(self._connect()))
+            return Outcome(work(self._connect_to_read()))
         except Exception as error:
-            return Outcome(error=_translated(error))
+            return self._diagnosed([Outcome(error=_translated(error))])[0]
 
     def write(self, works: Sequence[Work]) -> list[Outcome]:
         """Run each work exactly once, in as few transactions as possible. Success means committed and synced.
@@ -65,19 +69,20 @@ class Database:
             outcomes += self._transact(works[start:] if self._shares_transactions else works[start : start + 1])
         if len(works) > 1 and all(outcome.error is None for outcome in outcomes):
             self._shares_transactions = True
-        return outcomes
+        return self._diagnosed(outcomes)
 
     def rebuild(self, salvage: Salvage) -> Outcome:
         """The rename of the draft is the commit point. `_connect` does the rest, even after a crash.
 
-        SQLite reports a failed read as a malformed file, so a disk that is away for a moment looks like one that has
-        lost everything. The draft is therefore given up if anything that could not be read before it can be read after.
+        What a failing disk withholds would be left out of the draft, so the disk must be sound before and after.
         """
         try:
             self.close()
             self._prepare()
             self._finish_rebuild()
-            unreadable = self._unreadable_parts()
+            self._create()
+            _create_private(self._draft)
+            self._require_sound_disk()
             with (
                 contextlib.closing(_open(self._path, ())) as old,
                 contextlib.closing(_open(self._draft, (*_SETTINGS, "journal_mode = MEMORY"))) as new,
@@ -87,8 +92,7 @@ class Database:
                 new.execute("BEGIN")
                 salvage(old, new)
                 new.commit()
-            if unreadable - self._unreadable_parts():
-                raise DiskError("the disk was failing while the database was rebuilt, and has recovered since")
+            self._require_sound_disk()
             self._draft.rename(self._rebuilt)
             sync_folder(self._path.parent)
             self._connect()
@@ -150,9 +154,39 @@ class Database:
         if self._connection is None:
             self._prepare()
             self._finish_rebuild()
+            self._create()
             self._check_write_version()
             self._connection = _open(self._path, _SETTINGS + _WAL_SETTINGS)
+            self._has_existed = True
         return self._connection
+
+    def _connect_to_read(self) -> sqlite3.Connection:
+        """Where there is no room to create the file, the database is an empty one. Nothing else passes for that."""
+        try:
+            return self._connect()
+        except (OSError, sqlite3.OperationalError) as error:
+            may_lack_room = not isinstance(error, OSError) or error.errno in OUT_OF_SPACE
+            if self._has_existed or not may_lack_room or _size_bytes(self._path) or _size_bytes(self._rebuilt):
+                raise
+            return sqlite3.connect(":memory:")
+
+    def _create(self) -> None:
+        """A file that vanishes under a running peer is on a file system that has gone away, and may come back."""
+        if not self._has_existed:
+            _create_private(self._path)
+        elif not self._path.exists():
+            raise DiskError(f"{self._path} has disappeared")
+
+    def _diagnosed(self, outcomes: list[Outcome]) -> list[Outcome]:
+        """SQLite reports a read that failed as a malformed file."""
+        if any(isinstance(outcome.error, DiskDamaged) for outcome in outcomes):
+            self.close()
+            try:
+                self._require_sound_disk()
+            except (OSError, DiskError) as error:
+                fault = Outcome(error=_translated(error))
+                return [fault if isinstance(outcome.error, DiskDamaged) else outcome for outcome in outcomes]
+        return outcomes
 
     def _finish_rebuild(self) -> None:
         self._draft.unlink(missing_ok=True)
@@ -163,24 +197,45 @@ class Database:
             self._rebuilt.replace(self._path)
             sync_folder(self._path.parent)
 
-    def _unreadable_parts(self) -> set[tuple[str, int]]:
-        """Only while no connection is open, since closing any descriptor of a file drops this process's locks on it."""
-        parts = set()
+    def _require_sound_disk(self) -> None:
+        """Raises unless all can be read but for bad sectors: a small share, which has been the same for a minute.
+
+        Only while no connection is open, since closing any descriptor of a file drops this process's locks on it.
+        """
+        parts, unreadable, reason = 0, set(), ""
         for path in (str(self._path), f"{self._path}-wal"):
             with contextlib.suppress(FileNotFoundError), open(path, "rb") as file:
                 for offset in range(0, os.fstat(file.fileno()).st_size, _SURVEY_BYTES):
+                    parts += 1
                     try:
                         os.pread(file.fileno(), _SURVEY_BYTES, offset)
-                    except OSError:
-                        parts.add((path, offset))
-        return parts
+                    except OSError as error:
+                        unreadable.add((path, offset))
+                        reason = str(error)
+        if unreadable != self._unreadable:
+            self._unreadable, self._unreadable_since = unreadable, time.monotonic()
+            raise DiskError(reason or "the disk was failing, and has recovered since")
+        if unreadable and (time.monotonic() - self._unreadable_since < _BAD_SECTOR_S or len(unreadable) > parts / 10):
+            raise DiskError(reason)
 
     def _check_write_version(self) -> None:
         """SQLite takes damage to this byte to mean a read-only file, which would never lead to a rebuild."""
-        with contextlib.suppress(FileNotFoundError), self._path.open("rb") as file:
+        with self._path.open("rb") as file:
             file.seek(_WRITE_VERSION_OFFSET)
             if file.read(1) > b"\x02":
                 raise DiskDamaged("the header of the database is damaged")
+
+
+def _create_private(path: Path) -> None:
+    """SQLite would let every user read it. Its log takes the mode of the file."""
+    os.close(os.open(path, os.O_RDONLY | os.O_CREAT, 0o600))
+
+
+def _size_bytes(path: Path) -> int:
+    try:
+        return path.stat().st_size
+    except FileNotFoundError:
+        return 0
 
 
 def _open(path: Path, settings: Sequence[str]) -> sqlite3.Connection:

@@ -20,6 +20,10 @@ DATABASE = "peer.db"
 EVENTS = "events.jsonl"
 SPOOL = "spool"
 OUT_OF_SPACE = (errno.ENOSPC, errno.EDQUOT, errno.EFBIG)
+WRONG_PATH = (
+    *(errno.EACCES, errno.EPERM, errno.EROFS, errno.ELOOP, errno.ENAMETOOLONG),
+    *(errno.ENOENT, errno.EEXIST, errno.ENOTDIR, errno.EISDIR, errno.ENXIO),
+)  # any other error may pass
 
 _LABEL = re.compile(r"evoring-v(?P<version>\d+)\.(?:peer-(?P<peer>\d+)\.run-(?P<run>.*)|.*)", re.ASCII)
 
@@ -38,19 +42,23 @@ class DataFolder:
         except FileNotFoundError:
             pass
         except OSError as error:
-            raise InvalidInput(f"cannot use {self.path} as the data folder: {error.strerror}") from None
+            if error.errno in WRONG_PATH:
+                raise InvalidInput(f"cannot use {self.path} as the data folder: {error.strerror}") from None
+            self.is_fresh = False  # for all that is known; `claim` checks again
 
     def claim(self) -> None:
-        """Make the folder this peer's, durably. It may be repeated. Raises OSError, on a full disk for one."""
+        """Make the folder this peer's, and private. It may be repeated. Raises OSError, on a full disk for one."""
         if self._lock is None:
-            self.path.mkdir(parents=True, exist_ok=True)
+            self.path.mkdir(0o700, parents=True, exist_ok=True)
             self._lock_and_check()
+        with contextlib.suppress(PermissionError):  # another user's folder, or a file system without modes
+            self.path.chmod(self.path.stat().st_mode & ~0o077)
         label = self.path / f"evoring-v{FORMAT_VERSION}.peer-{self._peer}.run-{self._run}"
         if not label.exists():
             for parent in self.path.parents:  # any of them may be new, whoever made it
                 with contextlib.suppress(OSError):  # such as one that this user may enter but not read
                     sync_folder(parent)
-            label.touch()
+            label.touch(0o600)
             sync_folder(self.path)
 
     def close(self) -> None:

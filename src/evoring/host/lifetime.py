@@ -14,7 +14,7 @@ from evoring.host.disk import ThreadedDisk
 from evoring.host.evaluator.pool import WorkerPool
 from evoring.host.evaluator.probe import check_identity
 from evoring.host.events import EventFile, Witness
-from evoring.host.folder import DATABASE, EVENTS, OUT_OF_SPACE, SPOOL
+from evoring.host.folder import DATABASE, EVENTS, SPOOL, WRONG_PATH
 from evoring.host.network.addresses import Address
 from evoring.host.network.door import Door, Refused
 from evoring.host.network.transport import SocketNetwork, open_network
@@ -67,8 +67,9 @@ class Lifetime:
             folder = self._premises.folder
             disk = ThreadedDisk(folder.path / DATABASE, folder.claim)
             held.push_async_callback(disk.close)
-            if await disk.is_locked_by_another():  # the peer would take it for empty
-                raise Unsure(f"another process has {folder.path / DATABASE} open, here or on another machine")
+            await _first_of(self._refuse_if_locked(disk), self._told_to_exit.wait())
+            if self._told_to_exit.is_set():
+                return
             pool = WorkerPool(self._premises.workers, self._run.identity, folder.path / SPOOL)
             held.callback(pool.close)
             ports = self._adapt(Ports(network, disk, pool, Random(), time.time, self._log))
@@ -94,11 +95,17 @@ class Lifetime:
         for worker in self._premises.workers:
             check_identity(worker.wait_until_loaded(), self._run.identity)
 
+    async def _refuse_if_locked(self, disk: ThreadedDisk) -> None:
+        if await disk.is_locked_by_another():
+            path = self._premises.folder.path / DATABASE
+            raise Unsure(f"another process has {path} open, here or on another machine")
+
     def _claim_storage(self) -> None:
-        """A wrong path is refused. A full disk is not: the peer works without it, and keeps trying."""
+        """A wrong path is refused. A disk that is full or failing is not: the peer keeps trying."""
         if self._options.events is not None:
-            _unless_full(self._log.open, f"cannot write events to {self._options.events}")
-        _unless_full(self._premises.folder.claim, f"cannot use {self._premises.folder.path} as the data folder")
+            _refuse_wrong_path(self._log.open, f"cannot write events to {self._options.events}")
+        folder = self._premises.folder
+        _refuse_wrong_path(folder.claim, f"cannot use {folder.path} as the data folder")
 
     async def _serve(self, peer: Peer, network: SocketNetwork) -> None:
         """However it ends, the peer gets to save its state."""
@@ -169,9 +176,9 @@ async def _forever() -> None:
     await asyncio.Event().wait()
 
 
-def _unless_full(action: Callable[[], object], complaint: str) -> None:
+def _refuse_wrong_path(action: Callable[[], object], complaint: str) -> None:
     try:
         action()
     except OSError as error:
-        if error.errno not in OUT_OF_SPACE:
+        if error.errno in WRONG_PATH:
             raise InvalidInput(f"{complaint}: {error.strerror}") from None

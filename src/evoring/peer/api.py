@@ -63,7 +63,11 @@ class PeerApi:
 
     @property
     def boot(self) -> Boot:
-        return self._peer.boot
+        """Raises Unsure until the disk has been read, since the peer would pass for one of a run that has not begun."""
+        boot = self._peer.boot
+        if not boot.loaded:
+            raise Unsure(f"this peer has not read its disk yet: {boot.ctx.store.trouble or 'it is starting'}")
+        return boot
 
     @_in_the_boot
     async def start(self) -> None:

@@ -35,6 +35,7 @@ from evoring.peer.restart.restore import Restart
 from evoring.peer.restart.survey import Surveyor
 from evoring.peer.ring.detector import Detector
 from evoring.peer.ring.news import NewsDesk
+from evoring.peer.storage.store import until_readable
 from evoring.peer.waiting import within
 
 JOIN_S = 1.0
@@ -93,21 +94,19 @@ class Boot:
             self.repair,
         )
 
+        self.loaded = False
         self.serving = False
         self.evolving = False
 
     async def start(self, finished: asyncio.Event, salvaged: list[tuple[int, Record]], disk_was_damaged: bool) -> None:
         """Nothing is answered before the disk has been read, so an answer of "I hold nothing" is true."""
         ctx = self.ctx
-        await ctx.store.open()
-        await self.detector.load()
+        await until_readable(ctx.store.open)
+        for part in (self.detector, self.register, self.shelf, self.vault, self.ledger, self.claims):
+            await until_readable(part.load)
         ctx.log("boot", life=ctx.life, boot=ctx.members.mine.boot)
-        for part in (self.register, self.shelf, self.vault, self.ledger, self.claims):
-            await part.load()
-        if ctx.store.damaged.is_set():
-            return
         ctx.rpc.open(self.detector.hung_up)
-        self.serving = True
+        self.loaded = self.serving = True
         for work in (self.detector.run(), self.news.run(), self.catch_up.run(), self.ending.await_finish(finished)):
             ctx.spawn(work)
         ctx.spawn(self._start_search(salvaged, disk_was_damaged))

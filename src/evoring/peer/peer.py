@@ -1,14 +1,17 @@
-"""One peer, from its start to its end. It is a single boot, unless a damaged database makes it start afresh."""
+"""One peer, from its start to its end. It is a single boot, unless a fault of its disk makes it start afresh."""
 
 import asyncio
-import contextlib
+import sqlite3
 from collections.abc import Sequence
 
 from evoring.model.search import Run
 from evoring.peer.boot import Boot
 from evoring.peer.ports import DiskDamaged, DiskError, PeerStopped, Ports
 from evoring.peer.ring.rpc import ANYONE
+from evoring.peer.storage import meta
 from evoring.peer.storage.salvage import salvage
+from evoring.peer.storage.store import Unreadable
+from evoring.peer.waiting import within
 
 REBUILD_RETRY_S = 5.0
 
@@ -33,12 +36,15 @@ class Peer:
         rebuilt = False
         while True:
             await self._run_boot(rebuilt)
+            ctx = self.boot.ctx
+            if not self._shut_down.is_set():
+                addresses = [row.address for row in ctx.members.table()]
+                self.boot = Boot(ctx.run, ctx.me, self._ports, [*self._join, *addresses[:16]])
+                self._ports.evaluator.withdraw()
+                if rebuilt := ctx.store.damaged.is_set():
+                    await self._rebuild()
             if self._shut_down.is_set():
                 return
-            addresses = [row.address for row in self.boot.ctx.members.table()]
-            await self._rebuild()
-            rebuilt = True
-            self.boot = Boot(self.boot.ctx.run, self.boot.ctx.me, self._ports, [*self._join, *addresses[:16]])
 
     async def _run_boot(self, rebuilt: bool) -> None:
         boot, ctx = self.boot, self.boot.ctx
@@ -52,7 +58,7 @@ class Peer:
                     boot.serving = False
                     ctx.rpc.close()
                 raise _BootOver
-        except* _BootOver:
+        except* (_BootOver, Unreadable):
             pass
         except* PeerStopped as group:
             stopped += group.exceptions
@@ -64,7 +70,6 @@ class Peer:
         endings = (self._shut_down, ctx.store.damaged, boot.detector.twin_found)
         await asyncio.wait([ctx.spawn(event.wait()) for event in endings], return_when=asyncio.FIRST_COMPLETED)
         if ctx.store.damaged.is_set():
-            self._ports.evaluator.withdraw()
             return
         await boot.wind_down()
         if (twin := boot.detector.twin) is not None:
@@ -77,9 +82,22 @@ class Peer:
             )
 
     async def _rebuild(self) -> None:
+        store = self.boot.ctx.store
+        store.trouble = "the database is damaged, and is being rebuilt"
         while not self._shut_down.is_set():
-            with contextlib.suppress(DiskError, DiskDamaged):
-                await self._ports.disk.rebuild(salvage)
+            try:
+                await self._ports.disk.rebuild(_salvage)
+            except (DiskError, DiskDamaged) as error:
+                if store.trouble != (trouble := f"the database is damaged, and cannot be rebuilt yet: {error}"):
+                    self._ports.log("disk_error", error=trouble)
+                store.trouble = trouble
+                await within(REBUILD_RETRY_S, self._shut_down.wait())
+            else:
                 self._ports.log("disk_rebuilt")
+                store.trouble = None
                 return
-            await asyncio.sleep(REBUILD_RETRY_S)
+
+
+def _salvage(old: sqlite3.Connection, new: sqlite3.Connection) -> None:
+    salvage(old, new)
+    meta.delete_damaged(new)

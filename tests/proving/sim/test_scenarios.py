@@ -131,10 +131,7 @@ EXPECTED = {
 
 
 # The peer does not pass these yet. Whoever mends it takes the name out.
-FAILING = [
-    "unreadable-after-power-cut",
-    "unreadable-neighbours",
-]
+FAILING = []
 NOT_YET = pytest.mark.xfail(strict=True, raises=AssertionError)
 
 

@@ -157,7 +157,7 @@ class Holder:
     def _on_get_manifest(self, request: GetManifest, sender: int) -> list[Manifest]:
         return [manifest for manifest in self._vault.of(request.owner) if manifest.version.life == request.life]
 
-    async def _on_get_records(self, request: GetRecords, sender: int) -> list[Record] | None:
+    async def _on_get_records(self, request: GetRecords, sender: int) -> list[Record]:
         if request.owner != self._ctx.me:
             return await self._vault.read(request.owner, request.refs, PULL_BYTES)
         available = self._sender.records_for(sender)

@@ -45,7 +45,7 @@ class Vault:
     def lacking(self, owner: int, refs: set[bytes]) -> set[bytes]:
         return refs - self._refs.get(owner, set())
 
-    async def read(self, owner: int, refs: Sequence[bytes], room_bytes: float = float("inf")) -> list[Record] | None:
+    async def read(self, owner: int, refs: Sequence[bytes], room_bytes: float = float("inf")) -> list[Record]:
         """Those that are intact, until `room_bytes` is used. The damaged are forgotten, to be fetched again."""
 
         def work(connection: sqlite3.Connection) -> tuple[list[Record], list[bytes]]:
@@ -60,13 +60,12 @@ class Vault:
                     damaged.append(ref)
             return records, damaged
 
-        if (result := await self._ctx.store.read(work)) is None:
-            return None
-        if damaged := self._refs.get(owner, set()).intersection(result[1]):
+        records, unread = (await self._ctx.store.read(work) if refs else None) or ([], [])
+        if damaged := self._refs.get(owner, set()).intersection(unread):
             self._refs[owner] -= damaged
             self._tidy.discard(owner)
             self._damage_seen += 1
-        return result[0]
+        return records
 
     async def stage(self, owner: int, records: Sequence[Record]) -> bool:
         """Store candidates ahead of their manifest."""
@@ -138,7 +137,7 @@ def _read_everything(connection: sqlite3.Connection) -> tuple[dict[int, dict[int
     for key in meta.keys(connection, "head/"):
         head = meta.get(connection, key, Head)
         slots = meta.get(connection, key.replace("head/", "slots/"), bytes)
-        if head is not None and slots is not None:
+        if slots is not None:  # or a rebuild could not save them
             _, owner, life = key.split("/")
             manifests.setdefault(int(owner), {})[int(life)] = Manifest(head, slots)
     return manifests, blobs.inventory(connection)

@@ -6,6 +6,8 @@ not cover, it merges that fork and reports again.
 """
 
 import asyncio
+import contextlib
+import functools
 import itertools
 from collections.abc import Callable
 from typing import Literal
@@ -21,6 +23,7 @@ from evoring.peer.evolve.state import State
 from evoring.peer.restart.report import Evidence, Reporter
 from evoring.peer.restart.survey import Surveyor
 from evoring.peer.ring.detector import Detector
+from evoring.peer.storage.store import Unreadable, until_readable
 from evoring.peer.waiting import now
 
 PATIENCE_S = 5.0
@@ -120,7 +123,7 @@ class Restart:
     async def _read_disk(self, manifests: list[Manifest]) -> list[Snapshot]:
         snapshots = []
         for manifest in sorted(manifests, key=lambda manifest: -manifest.version.boot):
-            records = await self._vault.read(self._ctx.me, sorted(manifest.refs())) or []
+            records = await until_readable(functools.partial(self._vault.read, self._ctx.me, sorted(manifest.refs())))
             snapshots.append(Snapshot(manifest, {record.ref: record for record in records}))
         return snapshots
 
@@ -149,8 +152,9 @@ class Restart:
             if not manifests:
                 return False  # perhaps a twin has replaced it; the next survey shows by what
             snapshot, wanted = Snapshot(manifests[0], records), manifests[0].refs() - records.keys()
-            on_disk = await self._vault.read(me, sorted(wanted - self._vault.lacking(me, wanted))) or []
-            records.update((record.ref, record) for record in on_disk)
+            with contextlib.suppress(Unreadable):  # the holder has them too
+                on_disk = await self._vault.read(me, sorted(wanted - self._vault.lacking(me, wanted)))
+                records.update((record.ref, record) for record in on_disk)
             others = [copy.holder for copy in self.evidence.copies if self._ctx.members.is_alive(copy.holder)]
             if holder not in await self._complete(snapshot, list(dict.fromkeys([holder, *others]))):
                 return False

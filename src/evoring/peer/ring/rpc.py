@@ -14,6 +14,7 @@ from typing import Any, ClassVar, Generic, Literal, TypeVar
 
 import msgspec
 
+from evoring.model.errors import Unsure
 from evoring.peer.ports import Network
 from evoring.peer.ring.members import Members
 from evoring.peer.waiting import Spawn, resolve
@@ -208,7 +209,10 @@ class Rpc:
             reply(result)
 
     async def _reply_later(self, result: Awaitable[object], reply: Callable[[Any], None]) -> None:
-        reply(await result)
+        try:
+            reply(await result)
+        except Unsure:  # a failed read, for one: silence is the only answer that claims nothing
+            reply(None)
         self._handlers_waiting -= 1
 
 
