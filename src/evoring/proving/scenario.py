@@ -49,6 +49,8 @@ class Machines(Section, frozen=True):
     bandwidth_mb_s: Annotated[float, Meta(gt=0, le=1e6)] = 100.0
     sync_s: Time = 0.004
     launch_s: Time = 0.5  # from the launch of a process until the peer in it runs
+    cores: PeerCount = 0  # that all the peers share; launches then burn `launch_s`. 0: work costs no CPU time
+    burnt: bool = False  # evaluations use those cores too
 
 
 class Load(Section, frozen=True):

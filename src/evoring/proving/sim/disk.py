@@ -17,6 +17,7 @@ from evoring.model.record import Record
 from evoring.peer.ports import DiskDamaged, DiskError
 from evoring.peer.storage.errors import translate
 from evoring.proving.faults import DiskFault, SlowDisk, StalledDisk, disk_error
+from evoring.proving.sim.cpu import COMMIT_S
 from evoring.proving.sim.loop import Event, Loop
 
 T = TypeVar("T")
@@ -148,6 +149,7 @@ class Disk:
             self._due = float("inf")
         if batch:
             self._busy = True
+            self._loop.spend(COMMIT_S)
             outcomes = [(future, self._attempt(self._write, work)) for work, _, future in batch]
             slow_s = (fault.sync_s for fault in self._health.faults if isinstance(fault, SlowDisk))
             sync_s = max([self._health.sync_s, *slow_s]) * (0.5 + self._rng.random())

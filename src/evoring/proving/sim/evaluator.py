@@ -78,7 +78,8 @@ class Evaluator:
 
     slots = 1
 
-    def __init__(self, problem: Costed, medium: Medium, loop: Loop) -> None:
+    def __init__(self, problem: Costed, medium: Medium, loop: Loop, burnt: bool = False) -> None:
+        self._call_after = loop.call_after_burning if burnt else loop.call_later
         self._problem = problem
         self._medium = medium
         self._loop = loop
@@ -129,7 +130,7 @@ class Evaluator:
         elif queue := self._urgent or self._evaluations:
             job = queue.popleft()
             self._evaluation_s = self._problem.cost_s(msgspec.json.decode(job.structure))
-            self._loop.call_later(self._evaluation_s, self._evaluate, job)
+            self._call_after(self._evaluation_s, self._evaluate, job)
         else:
             self._busy = False
 

@@ -12,7 +12,10 @@ from collections import deque
 from collections.abc import Callable, Coroutine
 from contextvars import Context
 from heapq import heappop, heappush
-from typing import Any, TypeVar, TypeVarTuple
+from typing import TYPE_CHECKING, Any, TypeVar, TypeVarTuple
+
+if TYPE_CHECKING:
+    from evoring.proving.sim.cpu import Thread
 
 T = TypeVar("T")
 Ts = TypeVarTuple("Ts")
@@ -83,6 +86,9 @@ class Clock:
                 if loop.pauses:
                     loop.held.append(event)
                     continue
+                if loop.thread is not None:
+                    loop.thread.offer(event)
+                    continue
                 if loop is not self.current:
                     self.current = loop
                     asyncio._set_running_loop(loop)
@@ -103,11 +109,20 @@ class Loop(asyncio.AbstractEventLoop):
         self.held: list[list[Any]] = []
         self.pauses = 0
         self.dead = False
+        self.thread: Thread | None = None  # if its work costs CPU time
         self._failed = failed
         self._tasks: list[_Task] = []
         self._sweep_at = 64
 
-    def drain(self) -> None:
+    def spend(self, cpu_s: float) -> None:
+        if self.thread is not None:
+            self.thread.spend(cpu_s)
+
+    def call_after_burning(self, cpu_s: float, callback: Callable[..., object], *args: object) -> None:
+        (self.call_later if self.thread is None else self.thread.burn)(cpu_s, callback, *args)
+
+    def drain(self) -> int:
+        """How many callbacks ran."""
         ready, budget = self.ready, SPIN_CALLBACKS
         while ready:
             _, _, _, callback, args, context = ready.popleft()
@@ -124,6 +139,7 @@ class Loop(asyncio.AbstractEventLoop):
             budget -= 1
             if not budget:
                 raise Stuck(f"a process spins without waiting, in {getattr(callback, '__self__', callback)}")
+        return SPIN_CALLBACKS - budget
 
     def pause(self) -> None:
         self.pauses += 1

@@ -11,12 +11,13 @@ from random import Random
 from evoring.peer.ports import DATAGRAM_PAYLOAD_BYTES
 from evoring.proving.faults import BadNetwork
 from evoring.proving.scenario import Machines
+from evoring.proving.sim.cpu import BYTE_S, MESSAGE_S
 from evoring.proving.sim.loop import Clock, Loop
 
 RETRANSMIT_S = 0.2
 STREAM_GIVES_UP_S = 10.0
 STREAM_IDLE_S = 60.0  # then the dialer closes it, and would not hear of a death
-PAUSED_BUFFER = 256  # datagrams that a socket holds for a process that is not reading
+RECEIVE_BUFFER = 256  # datagrams that a socket holds for a process that is paused or behind
 
 Tap = Callable[[float, int, int | None, bytes, str], None]
 """Sees every payload: time, sender, receiver (None if nobody has the address), payload, and its fate."""
@@ -57,11 +58,16 @@ class Socket:
         network.sockets[address] = self
 
     def attach(self, receive: Callable[[bytes], None], hung_up: Callable[[str], None]) -> None:
-        self._receive, self._hung_up = receive, hung_up
+        def receive_at_a_cost(payload: bytes) -> None:
+            self._loop.spend(MESSAGE_S + BYTE_S * len(payload))
+            receive(payload)
+
+        self._receive, self._hung_up = receive if self._loop.thread is None else receive_at_a_cost, hung_up
 
     def send(self, address: str, payload: bytes) -> None:
         if not self.open:
             return
+        self._loop.spend(MESSAGE_S + BYTE_S * len(payload))
         network = self._network
         target = network.sockets.get(address)
         if len(payload) > DATAGRAM_PAYLOAD_BYTES:
@@ -78,7 +84,7 @@ class Socket:
     def _datagram(self, target: "Socket", payload: bytes) -> str:
         network = self._network
         at = network.clock.now + network.latency_s()
-        if target._loop.pauses and len(target._loop.held) > PAUSED_BUFFER:
+        if len(target._loop.held or (target._loop.thread.inputs if target._loop.thread else ())) > RECEIVE_BUFFER:
             return "buffer full"
         for bad in network.conditions[self.peer]:
             if network.random() < bad.loss:

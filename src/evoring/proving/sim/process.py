@@ -11,6 +11,7 @@ from evoring.peer.api import PeerApi
 from evoring.peer.peer import Peer
 from evoring.peer.ports import PeerStopped, Ports
 from evoring.proving import history
+from evoring.proving.sim.cpu import REQUEST_S, Thread
 from evoring.proving.sim.disk import Disk, Health, Medium
 from evoring.proving.sim.evaluator import Costed, Evaluator, Logged
 from evoring.proving.sim.network import Socket
@@ -42,16 +43,18 @@ class Process:
         self._place = place
         self._rng = stage.rng(f"process/{self.pid}")
         self.loop = stage.clock.new_loop(self._fail, offset_s=self._rng.uniform(0, 1000))
+        if stage.cores is not None:
+            self.loop.thread = Thread(stage.cores, self.loop)
         self._disk = Disk(medium, place.health, self.loop, self._rng)
         self._socket: Socket | None = None
         self._api: PeerApi | None = None
         self._waiting: dict[asyncio.Future[object], None] = {}  # clients' requests, in order
-        self.loop.call_later(stage.scenario.machines.launch_s * self._rng.uniform(0.7, 1.3), self._boot)
+        self.loop.call_after_burning(stage.scenario.machines.launch_s * self._rng.uniform(0.7, 1.3), self._boot)
 
     def _boot(self) -> None:
         stage, place = self._stage, self._place
         self._socket = Socket(stage.network, self.loop, place.id, self.address, place.host)
-        evaluator = Evaluator(self._problem(), self.medium, self.loop)
+        evaluator = Evaluator(self._problem(), self.medium, self.loop, stage.scenario.machines.burnt)
         ports = Ports(self._socket, self._disk, evaluator, stage.rng(f"peer/{self.pid}"), place.wall_clock, self._log)
         self.peer = Peer(stage.run, place.id, ports, self._join)
         self._api = PeerApi(self.peer)
@@ -122,6 +125,7 @@ class Process:
     async def _serve(
         self, method: Callable[..., Any], arguments: tuple[Any, ...], answer: asyncio.Future[object]
     ) -> None:
+        self.loop.spend(REQUEST_S)
         try:
             result = await method(*arguments)
         except EvoringError as error:

@@ -7,6 +7,7 @@ from evoring.model.candidate import Problem
 from evoring.model.search import Run
 from evoring.proving.history import History
 from evoring.proving.scenario import Scenario
+from evoring.proving.sim.cpu import Cores
 from evoring.proving.sim.loop import Clock
 from evoring.proving.sim.network import Network, Tap
 
@@ -21,6 +22,8 @@ class Stage:
         self.errors: list[str] = []
         self.network = Network(self.clock, scenario.machines, scenario.ring.peers, self.rng("network"), tap)
         self.pids = 0
+        cores = scenario.machines.cores
+        self.cores = Cores(cores, self.clock.new_loop(lambda error: self.fail("the cores", error))) if cores else None
         search = scenario.search
         self.run = Run(
             problem=search.problem,

@@ -187,15 +187,15 @@ class _World:
             await asyncio.sleep(USAGE_EVERY_S)
 
     async def _sample(self, machine: Machine) -> None:
-        pid = machine.processes[0].pid
+        pid, thread = machine.processes[0].pid, machine.processes[0].loop.thread
         try:
             peer = await machine.request("peer", None)
         except (EvoringError, OSError):
             return
         assert isinstance(peer, views.ThisPeer)
-        now = self._stage.now()
+        now, cpu_s = self._stage.now(), thread.used_s if thread else None
         self._stage.history.add(
-            Usage(now, machine.id, pid, sent_bytes=peer.sent_bytes, sent_messages=peer.sent_messages)
+            Usage(now, machine.id, pid, cpu_s, sent_bytes=peer.sent_bytes, sent_messages=peer.sent_messages)
         )
 
     def _close(self) -> None:

@@ -1,0 +1,66 @@
+"""Prints what a ring did, ten seconds to a line, to show whether it recovers from overload.
+
+    python -m studies.overload studies/overload/launch.toml     simulates the scenario
+    python -m studies.overload LOGS                             reads the logs of `evoring drill SCENARIO --logs LOGS`
+
+For a drill, give it as many cores as the scenario's `machines.cores`, with `taskset`.
+"""
+
+import sys
+from collections import Counter, defaultdict
+from pathlib import Path
+
+import msgspec
+
+from evoring.peer.ring.rpc import Envelope
+from evoring.proving.check import check
+from evoring.proving.drill.logs import collect
+from evoring.proving.drill.outside import OutsideFaults
+from evoring.proving.history import OK, Call, Evaluation, Event, History, Launch, Mark
+from evoring.proving.scenario import load
+from evoring.proving.sim import simulate
+
+STEP_S = 10
+COLUMNS = ("boot", "voting", "lost", "peer_down", "tokens", "supplied", "evaluations", "reads", "answered")
+
+
+def simulated(path: Path, messages: defaultdict[int, Counter[str]]) -> History:
+    def tap(time: float, sender: int, receiver: int | None, payload: bytes, fate: str) -> None:
+        messages[int(time // STEP_S)][msgspec.msgpack.decode(payload, type=Envelope).kind] += 1
+
+    run = simulate(load(path), tap=tap)
+    print(*run.errors[:1])
+    return run.history
+
+
+def main(path: Path) -> None:
+    messages: defaultdict[int, Counter[str]] = defaultdict(Counter)
+    history = collect([path], OutsideFaults()) if path.is_dir() else simulated(path, messages)
+    began = min(launch.time for launch in history.all(Launch))
+    lines: defaultdict[int, Counter[str]] = defaultdict(Counter)
+
+    def count(time: float, name: str) -> None:
+        lines[int((time - began) // STEP_S)][name] += 1
+
+    for event in history.all(Event):
+        count(event.time, "tokens" if event.event in ("token_made", "token_replaced") else event.event)
+        if event.event == "restart":
+            count(event.time, event.fields["outcome"])
+    for evaluation in history.all(Evaluation):
+        count(evaluation.end, "evaluations")
+    for call in history.all(Call):
+        if call.operation in ("best", "get", "top"):
+            count(call.begin, "reads")
+            count(call.begin, "answered" if call.status == OK else "refused")
+    print("   s", *(f"{name:>6}" for name in COLUMNS))
+    for step in range(max(lines) + 1):
+        busiest = (f"{kind or 'replies'} {number}" for kind, number in messages[step].most_common(6))
+        print(f"{step * STEP_S:4}", *(f"{lines[step][name]:{max(len(name), 6)}}" for name in COLUMNS), "", *busiest)
+    print("marks:", *(f"{mark.name} {mark.time - began:.0f}" for mark in history.all(Mark)))
+    for verdict in check(history).verdicts:
+        if verdict.breaches:
+            print(f"{verdict.name} breached {verdict.breach_count} times: {verdict.breaches[0].message[:150]}")
+
+
+if __name__ == "__main__":
+    main(Path(sys.argv[1]))
