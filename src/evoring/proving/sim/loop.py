@@ -12,10 +12,7 @@ from collections import deque
 from collections.abc import Callable, Coroutine
 from contextvars import Context
 from heapq import heappop, heappush
-from typing import TYPE_CHECKING, Any, TypeVar, TypeVarTuple
-
-if TYPE_CHECKING:
-    from evoring.proving.sim.cpu import Thread
+from typing import Any, Protocol, TypeVar, TypeVarTuple
 
 T = TypeVar("T")
 Ts = TypeVarTuple("Ts")
@@ -52,6 +49,19 @@ class _Task(asyncio.Task[Any]):
 
     def __hash__(self) -> int:
         return self.serial
+
+
+class Scheduled(Protocol):
+    """What a loop needs of `cpu.Thread`."""
+
+    used_s: float
+    inputs: deque[list[Any]]
+
+    def offer(self, event: list[Any]) -> None: ...
+
+    def spend(self, seconds: float) -> None: ...
+
+    def burn(self, seconds: float, then: Callable[..., object], *args: object) -> None: ...
 
 
 class Clock:
@@ -109,7 +119,7 @@ class Loop(asyncio.AbstractEventLoop):
         self.held: list[list[Any]] = []
         self.pauses = 0
         self.dead = False
-        self.thread: Thread | None = None  # if its work costs CPU time
+        self.thread: Scheduled | None = None  # if its work costs CPU time
         self._failed = failed
         self._tasks: list[_Task] = []
         self._sweep_at = 64
