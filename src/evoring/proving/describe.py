@@ -56,6 +56,8 @@ def condition(action: Action, victims: Peers, peers: int, now: float) -> history
             item = history.Fault(now, key, "slow_peer", victims, delay_s=fault.period_s * (1 - 1 / fault.factor))
         case faults.SlowDisk():
             item = history.Fault(now, key, "slow_disk", victims, delay_s=fault.sync_s)
+        case faults.FullDisk(twins_only=True):
+            item = history.Fault(now, key, "full_twin_disk", victims)
         case faults.Lasting() if fault.kind in get_args(history.FaultKind):
             item = history.Fault(now, key, cast(history.FaultKind, fault.kind), victims)
         case _:

@@ -27,7 +27,7 @@ DiskState = Literal["intact", "empty", "old", "damaged"]
 Ending = Literal["kill", "power_loss", "term", "exited"]
 FaultKind = Literal[
     "partition", "network", "pause", "slow_peer", "clock_jump", "flood",
-    "slow_disk", "stalled_disk", "full_disk", "unreadable_disk",
+    "slow_disk", "stalled_disk", "full_disk", "full_twin_disk", "unreadable_disk",
 ]  # fmt: skip
 Operation = Literal[
     "start", "stop", "retire", "stop_rules", "submit",
@@ -96,6 +96,7 @@ class Exit(Item, frozen=True):
     pid: int
     how: Ending
     error: str = ""  # why it failed, if it did; empty after a clean exit and after a kill
+    asked_at: float | None = None  # when it got SIGTERM
 
 
 class Fault(Item, frozen=True):
@@ -195,11 +196,12 @@ class Listing(Item, frozen=True):
 
 
 class Holdings(Item, frozen=True):
-    """The audit: the intact archive entries on the disk of one peer that was up at the end."""
+    """The audit: what is on the disk of one peer that was up at the end."""
 
     time: float
     peer: int
-    ids: tuple[str, ...]
+    ids: tuple[str, ...]  # of the intact entries
+    states: tuple[int, ...] = ()  # the peers whose islands it holds, itself included
 
 
 class Usage(Item, frozen=True):

@@ -55,8 +55,8 @@ def audited(holders=3, **setup):
 
 
 def test_copies_must_be_restored():
-    assert audited().outcome("progress") == "kept"
-    assert "3 copies are due" in audited(holders=2).evidence("progress")
+    assert audited().outcome("storage") == "kept"
+    assert "3 copies are due" in audited(holders=2).evidence("storage")
 
 
 @pytest.mark.parametrize(("until", "outcome"), [(44, "kept"), (60, "breached")])

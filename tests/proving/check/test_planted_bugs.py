@@ -243,7 +243,7 @@ def rounding_the_fitness(patch):
     patch(Writer, "offer", lambda writer, record: offer(writer, replace(record, fitness=round(record.fitness, 6))))
 
 
-@bug("progress", "empty-disk", "3 copies are due")
+@bug("storage", "empty-disk", "3 copies are due")
 def never_repairing(patch):
     patch(Repair, "run", lambda repair: asyncio.sleep(0))
 

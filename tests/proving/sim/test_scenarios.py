@@ -131,7 +131,15 @@ EXPECTED = {
 
 
 # The peer does not pass these yet. Whoever mends it takes the name out.
-FAILING = []
+FAILING = [
+    "stalled-then-power-cut",
+    "full-then-killed",
+    "full-then-terminated",
+    "random-5209",
+    "full-disk-at-the-finish",
+    "twin-on-a-full-disk",
+    "clients-hang-up",
+]
 NOT_YET = pytest.mark.xfail(strict=True, raises=AssertionError)
 
 
@@ -151,7 +159,9 @@ def test_random_scenario(seed):
     passing(generate(seed, 1, 12))
 
 
-@pytest.mark.parametrize("file", REGRESSIONS, ids=lambda file: file.stem)
+@pytest.mark.parametrize(
+    "file", [pytest.param(f, id=f.stem, marks=[NOT_YET] * (f.stem in FAILING)) for f in REGRESSIONS]
+)
 def test_scenario_that_once_failed(file):
     passing(load(file))
 

@@ -11,6 +11,7 @@ from evoring.proving.check.finish import check_ending, check_partitions
 from evoring.proving.check.measures import Measures, measure
 from evoring.proving.check.progress import check_progress
 from evoring.proving.check.restarts import check_restarts
+from evoring.proving.check.storage import check_storage
 from evoring.proving.check.token import check_token
 from evoring.proving.check.verdict import Breach, Report, Verdict
 from evoring.proving.history import History, NotApplied
@@ -26,6 +27,7 @@ _CHECKS = (
     check_token,
     check_partitions,
     check_answers,
+    check_storage,
     check_progress,
 )
 

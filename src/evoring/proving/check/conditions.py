@@ -16,7 +16,7 @@ from evoring.proving.history import Fault, FaultKind, History, Lifted
 MILD_LOSS = 0.05
 MILD_DELAY_S = 0.25
 
-CANNOT_SAVE: tuple[FaultKind, ...] = ("full_disk", "stalled_disk", "unreadable_disk")
+CANNOT_SAVE: tuple[FaultKind, ...] = ("full_disk", "full_twin_disk", "stalled_disk", "unreadable_disk")
 
 
 class Condition(NamedTuple):
@@ -57,8 +57,14 @@ class Conditions:
 
     def stalled_s(self, peer: int, begin: float, end: float) -> float:
         """How much of the span the peer may have spent unable to act: paused, or in one slow step."""
-        paused = sum(min(end, c.end) - max(begin, c.begin) for c in self.on(peer, begin, end, "pause", "stalled_disk"))
-        return paused + sum(c.fault.delay_s for c in self.on(peer, begin, end, "slow_peer", "slow_disk"))
+        disk_s = sum(min(end, c.end) - max(begin, c.begin) for c in self.on(peer, begin, end, "stalled_disk"))
+        disk_s += sum(c.fault.delay_s for c in self.on(peer, begin, end, "slow_disk"))
+        return self.paused_s(peer, begin, end) + disk_s
+
+    def paused_s(self, peer: int, begin: float, end: float) -> float:
+        """The same, whatever its disk did."""
+        paused = sum(min(end, c.end) - max(begin, c.begin) for c in self.on(peer, begin, end, "pause"))
+        return paused + sum(c.fault.delay_s for c in self.on(peer, begin, end, "slow_peer"))
 
     def well(self, peer: int, begin: float, end: float) -> bool:
         """Nothing was much wrong with this peer's own machine."""

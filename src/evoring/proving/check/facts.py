@@ -94,6 +94,22 @@ class Facts:
         unretired = self.peers - sum(when <= time + self.skew_s for when in self.retired.values())
         return min(self.setup.copies, unretired)
 
+    @property
+    def segment_bytes(self) -> float:
+        """The budget of one segment of the key space."""
+        return self.setup.archive_disk_mb * 1e6 / min(self.setup.copies, self.peers)
+
+    @cached_property
+    def longest_evaluation_s(self) -> float:
+        return max((each.work_s for each in self.history.all(Evaluation)), default=0.0)
+
+    def disks_lost(self, since: float, until: float) -> list[int]:
+        """The peers that may have lost something that they synced in the span."""
+        changes = ((p.peer, p.launch.disk != "intact", p.begin) for p in self.machines.processes)
+        lost = {peer for peer, is_other_disk, time in changes if is_other_disk and since < time <= until}
+        lost.update(peer for peer in range(self.peers) if not self.machines.disk_keeps(peer, since, since, until))
+        return sorted(lost.union(peer for peer, time in self.retired.items() if time <= until))
+
     def segment(self, id: str) -> int:
         return segment_of(bytes.fromhex(id), self.peers)
 

@@ -8,9 +8,9 @@ from math import inf
 
 from evoring.peer.archive.shelf import LEAST_CHARGE_BYTES
 from evoring.proving.check.archive import acknowledgements
-from evoring.proving.check.facts import Facts
+from evoring.proving.check.facts import SETTLE_S, Facts
 from evoring.proving.check.machines import Process
-from evoring.proving.check.quorum import can_vote
+from evoring.proving.check.quorum import can_vote, is_sure
 from evoring.proving.check.restarts import may_be_torn
 from evoring.proving.check.verdict import Breach, Verdict, verdict
 from evoring.proving.check.work import held
@@ -20,6 +20,9 @@ from evoring.proving.history import Evaluation, Event, Listing
 POLL_S = 5.0
 # A peer that is cut off may wait this long for answers, on top of two evaluations, before it goes on alone.
 CARRY_ON_S = 10.0
+# From when a stopped run can finish until it has, on top of two evaluations.
+FINISH_S = 30.0
+MOST_FULL_DISKS = 3
 ENTRY_BYTES = 400  # at most, besides its weights
 
 
@@ -41,6 +44,7 @@ def check_ending(facts: Facts) -> Verdict:
     end = finished_at(facts)
     breaches = [
         *_unasked_retirements(facts),
+        *_held_up(facts, end),
         *(b for p in facts.machines.processes for b in _work_after_done(facts, p)),
     ]
     done = {event.peer for event in facts.events("done") if event.time <= end + facts.skew_s}
@@ -59,6 +63,35 @@ def check_ending(facts: Facts) -> Verdict:
         exercised=end < inf,
         summary=f"{len(done):,} done, {len(retired):,} retired; "
         + (f"finished at {facts.when(end)}" if end < inf else "not finished"),
+    )
+
+
+def _held_up(facts: Facts, finished: float) -> Iterator[Breach]:
+    """A stopped run must finish soon if all are up. Neither clients nor a few full disks may prevent that."""
+    limit_s = FINISH_S + 2 * facts.longest_evaluation_s
+    for stop in facts.answered("stop")[:1]:
+        changes = [*(p.begin for p in facts.machines.processes), *(each.end for each in facts.conditions.all)]
+        changes += facts.retired.values()
+        for begin in sorted({stop.end, *(time + SETTLE_S for time in changes if time > stop.end - SETTLE_S)}):
+            end = begin + limit_s
+            if end < min(finished, facts.ended) and _can_finish(facts, stop.begin, begin, end):
+                message = f"the run was stopped at {facts.when(stop.end)} and could finish from {facts.when(begin)}"
+                yield Breach(end, (), f"{message}, but had not {limit_s:.0f} s later")
+                return
+
+
+def _can_finish(facts: Facts, stopped: float, begin: float, end: float) -> bool:
+    members = [peer for peer in range(facts.peers) if facts.retired.get(peer, inf) > begin]
+    during = [each for each in facts.conditions.all if each.begin <= end and begin <= each.end]
+    full = {peer for each in during if each.fault.kind.startswith("full") for peer in each.peers}
+    with_room = set(members) - full
+    return (
+        all(facts.machines.running(peer, begin, end) for peer in members)
+        and all(each.fault.kind in ("full_disk", "full_twin_disk", "flood", "clock_jump") for each in during)
+        and len(full) <= MOST_FULL_DISKS
+        and len(with_room) >= facts.copies_due(begin)
+        and is_sure(facts, begin, with_room)
+        and len(facts.disks_lost(stopped, end)) < facts.majority
     )
 
 
@@ -85,7 +118,7 @@ def check_partitions(facts: Facts) -> Verdict:
     declarations = [event for event in facts.events("finished") if event.fields["declared"]]
     breaches = [breach for event in declarations if (breach := _declared_by_few(facts, event))]
     smaller = list(_smaller_sides(facts))
-    longest_s = max((each.work_s for each in facts.history.all(Evaluation)), default=0.0) if smaller else 0.0
+    longest_s = facts.longest_evaluation_s
     made: list[Evaluation] = []
     for begin, end, side in smaller:
         for process in (process for peer in side for process in facts.machines.of_peer[peer]):

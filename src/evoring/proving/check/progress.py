@@ -1,8 +1,7 @@
 """Progress: once the faults have stopped, the ring mends itself. Keeping promises by doing nothing is not enough."""
 
-from collections import Counter
 from collections.abc import Iterator
-from itertools import pairwise
+from itertools import islice, pairwise
 from math import inf
 
 from evoring.proving.check.facts import SETTLE_S, Facts
@@ -10,7 +9,7 @@ from evoring.proving.check.finish import finished_at, unarchived
 from evoring.proving.check.quorum import can_read, can_vote, has_earned, is_sure
 from evoring.proving.check.token import REPLACE_S
 from evoring.proving.check.verdict import Breach, Verdict, verdict
-from evoring.proving.history import OK, Call, Evaluation, Holdings, Launch, Listing, Mark
+from evoring.proving.history import OK, Call, Evaluation, Launch, Listing, Mark
 
 # In a calm ring that can vote, a peer has its vote this long after its boot.
 CATCH_UP_S = 3.0
@@ -21,28 +20,41 @@ QUIET_S = 10.0
 def check_progress(facts: Facts) -> Verdict:
     audit = facts.mark("audit")
     breaches = [*_failed_processes(facts), *_needless_replacement(facts), *_needless_rebuilds(facts)]
-    breaches += _needless_refusals(facts)
+    breaches += [*_needless_refusals(facts), *_ousted_by_a_full_disk(facts)]
     if audit < inf:
-        breaches += [*_copies(facts), *_one_token(facts, audit), *_left_behind(facts, audit)]
+        breaches += [*_one_token(facts, audit), *_left_behind(facts, audit)]
         breaches += unarchived(facts, facts.history.all(Evaluation))
         if can_vote(facts, audit):
             breaches += [*_service(facts, audit), *_retirements(facts, audit)]
-    entries = max((len(listing.candidates) for listing in facts.history.all(Listing)), default=0)
     return verdict(
         "progress",
-        "after the faults: copies restored, one token, all answer",
+        "after the faults: one token, and all answer",
         breaches,
         exercised=audit < inf,
-        summary=f"{entries:,} entries audited on {len(facts.history.all(Holdings)):,} disks",
+        summary=f"{len(facts.machines.up_at(audit)):,} peers audited",
     )
 
 
 def _failed_processes(facts: Facts) -> Iterator[Breach]:
-    """A peer may give up only when a twin outranks it or all of its evaluations fail."""
+    """A peer may give up only when a twin outranks it, all of its evaluations fail, or it cannot save for SIGTERM."""
     for process in facts.machines.processes:
+        if not (exit := process.exit) or not exit.error:
+            continue
         hopeless = process.evaluations and all(each.fitness is None for each in process.evaluations)
-        if process.exit and process.exit.error and not hopeless and not facts.machines.has_twin(process):
-            yield facts.breach(process.end, process.peer, f"failed by itself: {process.exit.error}")
+        unsaved = exit.asked_at is not None and not facts.conditions.well(process.peer, exit.asked_at, exit.time)
+        if not hopeless and not unsaved and not facts.machines.has_twin(process):
+            yield facts.breach(process.end, process.peer, f"failed by itself: {exit.error}")
+
+
+def _ousted_by_a_full_disk(facts: Facts) -> Iterator[Breach]:
+    """A twin that can save nothing cannot take over. Only a first twin is judged: a second's rival is one too."""
+    for full in (each for each in facts.conditions.all if each.fault.kind == "full_twin_disk"):
+        for peer in full.peers:
+            pairs = pairwise(facts.machines.of_peer[peer])
+            for first, twin in islice(((one, other) for one, other in pairs if other.begin < one.end), 1):
+                gave_way = first.exit and first.exit.how == "exited" and first.end < twin.end
+                if gave_way and full.begin <= twin.begin and first.end < full.end:
+                    yield facts.breach(first.end, peer, "gave way to a twin whose disk was full")
 
 
 def _needless_rebuilds(facts: Facts) -> Iterator[Breach]:
@@ -89,23 +101,6 @@ def _needless_refusals(facts: Facts) -> Iterator[Breach]:
         if is_whole and is_sure(facts, since, side):
             message = f"answered {call.operation} with {call.status} {call.message}, though a majority was sure"
             yield facts.breach(call.end, call.peer, message)
-
-
-def _copies(facts: Facts) -> Iterator[Breach]:
-    disks = {holdings.peer: holdings for holdings in facts.history.all(Holdings)}
-    if not disks:
-        return
-    time = min(holdings.time for holdings in disks.values())
-    if unseen := [peer for peer in facts.machines.up_at(facts.mark("audit")) if peer not in disks]:
-        yield Breach(time, tuple(unseen), f"the audit did not see the disks of live peers {unseen}")
-        return
-    due = min(facts.copies_due(time), len(disks))
-    copies = Counter(id for holdings in disks.values() for id in holdings.ids)
-    copies.update({id: 0 for listing in facts.history.all(Listing) for id, _ in listing.candidates})
-    for id, count in copies.items():
-        if count < due:
-            holders = tuple(peer for peer, holdings in disks.items() if id in holdings.ids) if count else ()
-            yield Breach(time, holders, f"{id} is on the disks of peers {list(holders)}; {due} copies are due")
 
 
 def _one_token(facts: Facts, audit: float) -> Iterator[Breach]:

@@ -65,10 +65,11 @@ def check_restarts(facts: Facts) -> Verdict:
         stale = [r for r in rollbacks if outcome in ("new", "lost") or _age_s(facts, r, process) > FRESH_S]
         faults = [(each, fault) for each in stale if (fault := _fault(facts, process, report, each))]
         excused += bool(stale and not faults and first_report)
+        faults += [(each, fault) for each in rollbacks if (fault := _never_saved(facts, process, report, each))]
         for rollback, fault in faults[:1]:
             message = (
                 f"reported `{outcome}` on its {process.launch.disk} disk without the {rollback.had - rollback.kept} "
-                f"results of {_age_s(facts, rollback, process):.1f} s from {facts.when(rollback.since)}: {fault}"
+                f"results from {facts.when(rollback.since)}: {fault}"
             )
             breaches.append(facts.breach(report.time, process.peer, message))
     for call in facts.answered("islands"):
@@ -105,6 +106,19 @@ def _started_over(facts: Facts, process: Process) -> Iterator[Breach]:
         if lost < facts.peers:
             message = f"started over as `new`, though only {lost} of {facts.peers} disks had lost the run"
             yield facts.breach(report.time, process.peer, message)
+        elif (other := _has_the_run(facts, process, report)) is not None:
+            message = f"started over as `new`, though the disk of peer {other} had the run and could be reached"
+            yield facts.breach(report.time, process.peer, message)
+
+
+def _has_the_run(facts: Facts, process: Process, report: Event) -> int | None:
+    """A peer whose disk has had the run since before this start. It may have got it back from a backup."""
+    for started in facts.events("started"):
+        peer, saved = started.peer, (started.time, started.time + COPY_S)
+        could_save = saved[1] < process.begin and facts.reachable(peer, peer, saved[1], saved[1])
+        if could_save and _can_tell(facts, peer, *saved, process, report):
+            return peer
+    return None
 
 
 def _age_s(facts: Facts, rollback: Rollback, successor: Process) -> float:
@@ -130,6 +144,28 @@ def _fault(facts: Facts, process: Process, report: Event, rollback: Rollback) ->
     if outcome == "recovered" and true_clock and saved[1] < (claimed or 0.0) <= crash:
         return f"it understated the loss, dating its state {facts.when(claimed)}"
     return None
+
+
+def _never_saved(facts: Facts, process: Process, report: Event, rollback: Rollback) -> str | None:
+    """No bad disk excuses these: a peer that cannot save stops evaluating, and does not exit as if it had saved.
+
+    That work was saved nowhere shows in `resumed`, or in a last report after the heal, if no disk has been lost.
+    """
+    crashed = rollback.process
+    lost = [each for each in crashed.evaluations[rollback.kept : rollback.had] if each.kind != "submitted"]
+    is_final = report is process.events["restart"][-1] and process.end > facts.mark("audit")
+    if not lost or not (is_final or report.fields["outcome"] == "resumed"):
+        return None
+    begin, end, exit = lost[0].end, lost[-1].begin, crashed.exit
+    if end - begin - facts.conditions.paused_s(process.peer, begin, end) > FRESH_S:
+        fault = f"it went on evaluating until {facts.when(end)} with nothing saved"
+    elif exit and exit.how == "term" and not exit.error and begin < (exit.asked_at or -inf):
+        fault = "it had exited with 0 after SIGTERM"
+    else:
+        return None
+    could_save = not facts.conditions.suffers(process.peer, begin, crashed.end, "slow_disk", *CANNOT_SAVE)
+    gone = facts.disks_lost(begin, facts.ended if is_final else report.time)
+    return None if process.peer in gone or (gone and not could_save) else fault
 
 
 def _fresh_holder(facts: Facts, process: Process, report: Event, crashed: Process, since: float) -> int | None:

@@ -9,7 +9,8 @@ from random import Random
 
 from evoring.host.folder import DATABASE
 from evoring.model.errors import InvalidInput
-from evoring.peer.storage import archive
+from evoring.proving.history import Holdings
+from evoring.proving.holdings import read_holdings
 from evoring.proving.scenario import Scenario
 
 _FLIPPED_BYTES = 16
@@ -73,13 +74,10 @@ def damage(data: Path, rng: Random) -> None:
                     file.write(bytes([flipped]))
 
 
-def archived_ids(data: Path) -> tuple[str, ...]:
-    """The intact archive entries of a peer that is no longer running, as far as its database can be read."""
-    ids = []
-    with contextlib.suppress(sqlite3.DatabaseError), contextlib.closing(sqlite3.connect(data / DATABASE)) as database:
-        for record in archive.read_all(database):
-            ids.append(record.id.hex())
-    return tuple(ids)
+def holdings(data: Path, time: float, peer: int) -> Holdings:
+    """Of a peer that is no longer running."""
+    with contextlib.closing(sqlite3.connect(data / DATABASE)) as database:
+        return read_holdings(database, time, peer)
 
 
 def used_bytes(data: Path) -> int:

@@ -29,6 +29,7 @@ class Process:
     output: Path
     gone: asyncio.Event = field(default_factory=asyncio.Event)
     ending: history.Ending | None = None  # set once the drill has begun to end it
+    asked_at: float | None = None  # when it got SIGTERM
     up: bool = True  # False from its Exit on; one that fell silent is still there, frozen
     frozen_by: set[str] = field(default_factory=set)
     frozen: list[int] = field(default_factory=list)
@@ -93,7 +94,7 @@ class Fleet:
         self._exit(process, "power_loss")
 
     async def terminate(self, process: Process) -> None:
-        process.ending = "term"
+        process.ending, process.asked_at = "term", time.time()
         process.popen.terminate()
         try:
             await asyncio.wait_for(process.gone.wait(), GRACE_S)
@@ -154,7 +155,7 @@ class Fleet:
     def _exit(self, process: Process, how: history.Ending, error: str = "") -> None:
         if process.up:
             process.up = False
-            self._record(history.Exit(time.time(), process.peer, process.pid, how, error))
+            self._record(history.Exit(time.time(), process.peer, process.pid, how, error, process.asked_at))
 
     def _await_exit(self, process: Process, loop: asyncio.AbstractEventLoop) -> None:
         """Leaves the reaping to the loop, which may be about to signal this pid. Not every Python has `pidfd_open`."""

@@ -111,7 +111,7 @@ class _Session:
             await self._fleet.close()
             await self._request.close()
         for process in audited:
-            self._record(history.Holdings(ended, process.peer, disks.archived_ids(process.data)))
+            self._record(disks.holdings(process.data, ended, process.peer))
 
     async def _run_alone(self) -> None:
         self._launch()

@@ -51,6 +51,11 @@ class Medium:
         except (sqlite3.DatabaseError, UnicodeDecodeError):  # it has no pages yet, or no readable header
             return b""
 
+    def size_bytes(self) -> int | None:
+        with contextlib.suppress(sqlite3.DatabaseError, UnicodeDecodeError):
+            return int(self.connection.execute("PRAGMA page_count").fetchone()[0]) * PAGE_BYTES
+        return None
+
     def damage(self, rng: Random) -> None:
         """Harm the database in one of the ways that files come to harm."""
         image = bytearray(self.image())

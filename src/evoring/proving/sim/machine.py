@@ -28,7 +28,7 @@ class Machine:
         self._rng = stage.rng(f"machine/{id}")
         self._addresses = 0
         self._powered = True
-        self._terminating = False
+        self._asked_at: float | None = None  # of a SIGTERM
         self.address = self.new_address()
 
     def wall_clock(self) -> float:
@@ -54,7 +54,7 @@ class Machine:
         self.launch(join, "intact" if crash.disk == "full" else crash.disk, copied_at)
 
     def start_twin(self, join: Sequence[str]) -> None:
-        if len(self.processes) == 1 and not self._terminating:
+        if len(self.processes) == 1 and self._asked_at is None:
             self._spawn(Medium(of_twin=True), self.new_address(), [self.address, *join], "empty", None)
 
     def _spawn(
@@ -70,10 +70,10 @@ class Machine:
         for process in reversed(self.processes.copy()):
             self._end(process, how)
         self._powered = how != "power_loss"
-        self._terminating = False
+        self._asked_at = None
 
     def terminate(self) -> None:
-        self._terminating = True
+        self._asked_at = self._stage.now()
         for process in self.processes.copy():
             self._stage.loop.call_later(GRACE_S, self._end, process, "kill")
             process.shut_down()
@@ -82,15 +82,15 @@ class Machine:
         """A process has ended by itself. Only SIGTERM or a live twin gives it a reason to."""
         if process not in self.processes:
             return
-        if not self._terminating and (error is None or len(self.processes) == 1):
+        if self._asked_at is None and (error is None or len(self.processes) == 1):
             self._stage.fail(f"peer {self.id}", error or RuntimeError("Peer.run() returned unasked"))
-        self._end(process, "exited" if error else "term", str(error or ""))
+        self._end(process, "exited" if self._asked_at is None else "term", str(error or ""))
 
     def _end(self, process: Process, how: history.Ending, error: str = "") -> None:
         if process in self.processes:
             self.processes.remove(process)
             process.end(power_loss=how == "power_loss")
-            self._stage.history.add(history.Exit(self._stage.now(), self.id, process.pid, how, error))
+            self._stage.history.add(history.Exit(self._stage.now(), self.id, process.pid, how, error, self._asked_at))
         if self.processes:
             self.medium, self.address = self.processes[0].medium, self.processes[0].address
 

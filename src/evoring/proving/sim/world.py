@@ -3,22 +3,22 @@
 import asyncio
 import gc
 import hashlib
-import sqlite3
 from collections.abc import Sequence
 from dataclasses import dataclass
 from functools import cached_property
 from typing import Any
 
 import msgspec
+from msgspec.structs import replace
 
 from evoring.model import views
 from evoring.model.candidate import Problem
 from evoring.model.errors import EvoringError
-from evoring.peer.storage.archive import read_all
 from evoring.proving import aged, describe
 from evoring.proving.check import Report, check
 from evoring.proving.clients import AUDIT_WEIGHTS, Clients
-from evoring.proving.history import Call, Evaluation, History, Holdings, Mark, NotApplied, Operation, Usage
+from evoring.proving.history import Call, Evaluation, History, Mark, NotApplied, Operation, Usage
+from evoring.proving.holdings import read_holdings
 from evoring.proving.scenario import Scenario
 from evoring.proving.schedule import Action, expand
 from evoring.proving.sim.loop import Stuck
@@ -164,7 +164,7 @@ class _World:
         # The checker can tell only the workload's weights.
         await self._clients.audit_archive(live, AUDIT_WEIGHTS if stage.problem is None else 0)
         for peer in live:
-            stage.history.add(Holdings(stage.now(), peer, _holdings(self._machines[peer].medium.connection)))
+            stage.history.add(read_holdings(self._machines[peer].medium.connection, stage.now(), peer))
 
     async def _follow(self, actions: Sequence[Action]) -> None:
         stage = self._stage
@@ -194,9 +194,8 @@ class _World:
             return
         assert isinstance(peer, views.ThisPeer)
         now, cpu_s = self._stage.now(), thread.used_s if thread else None
-        self._stage.history.add(
-            Usage(now, machine.id, pid, cpu_s, sent_bytes=peer.sent_bytes, sent_messages=peer.sent_messages)
-        )
+        usage = Usage(now, machine.id, pid, cpu_s, sent_bytes=peer.sent_bytes, sent_messages=peer.sent_messages)
+        self._stage.history.add(replace(usage, disk_bytes=machine.medium.size_bytes()))
 
     def _close(self) -> None:
         """End every task, which also brings out the failures that nobody looked at, and free the disks."""
@@ -206,10 +205,3 @@ class _World:
                 process.end()
                 process.medium.connection.close()
         self._stage.clock.heap.clear()
-
-
-def _holdings(connection: sqlite3.Connection) -> tuple[str, ...]:
-    try:
-        return tuple(record.id.hex() for record in read_all(connection))
-    except sqlite3.Error:
-        return ()

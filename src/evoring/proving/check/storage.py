@@ -1,0 +1,93 @@
+"""What the disks hold at the audit: enough copies, on more than one machine, spread evenly and within the budget."""
+
+import math
+from collections import Counter, defaultdict
+from collections.abc import Iterator
+
+from evoring.proving.check.facts import Facts
+from evoring.proving.check.restarts import STATE_COPIES
+from evoring.proving.check.verdict import Breach, Verdict, verdict
+from evoring.proving.history import Holdings, Listing
+
+MOST_SHARES = 3
+# The two sides of a partition may each spend a segment's budget, and a few entries may be on their way out.
+MOST_BUDGETS = 2
+SPARE_ENTRIES = 4
+
+
+def check_storage(facts: Facts) -> Verdict:
+    disks = facts.history.all(Holdings)
+    kinds = (_too_few_copies, _on_one_machine, _swamped, _over_budget)
+    entries = max((len(listing.candidates) for listing in facts.history.all(Listing)), default=0)
+    return verdict(
+        "storage",
+        "copies are restored, spread over machines and within budget",
+        (breach for kind in kinds if disks for breach in kind(facts, disks)),
+        exercised=bool(disks),
+        summary=f"{entries:,} entries audited on {len(disks):,} disks",
+    )
+
+
+def _entry_holders(facts: Facts, disks: list[Holdings]) -> dict[str, list[int]]:
+    holders: dict[str, list[int]] = {id: [] for each in facts.history.all(Listing) for id, _ in each.candidates}
+    for disk in disks:
+        for id in disk.ids:
+            holders.setdefault(id, []).append(disk.peer)
+    return holders
+
+
+def _sees_every_disk(facts: Facts, disks: list[Holdings]) -> bool:
+    return {disk.peer for disk in disks} >= set(facts.machines.up_at(facts.mark("audit")))
+
+
+def _too_few_copies(facts: Facts, disks: list[Holdings]) -> Iterator[Breach]:
+    time = disks[0].time
+    if not _sees_every_disk(facts, disks):
+        yield Breach(time, (), f"the audit saw only the disks of peers {sorted(disk.peer for disk in disks)}")
+        return
+    due = min(facts.copies_due(time), len(disks))
+    for id, holders in _entry_holders(facts, disks).items():
+        if len(holders) < due:
+            yield Breach(time, tuple(holders), f"{id} is on the disks of peers {holders}; {due} copies are due")
+
+
+def _on_one_machine(facts: Facts, disks: list[Holdings]) -> Iterator[Breach]:
+    """Not if one machine has nearly all the peers: the few others could not hold a copy of everything."""
+    host = facts.machines.host
+    elsewhere = len(disks) - max(Counter(host(disk.peer) for disk in disks).values())
+    copies = min(facts.setup.copies, STATE_COPIES)
+    if copies < 2 or elsewhere * (MOST_SHARES - 1) * copies < len(disks) or not _sees_every_disk(facts, disks):
+        return
+    things = _entry_holders(facts, disks)
+    working = {disk.peer for disk in disks if disk.peer in disk.states and disk.peer not in facts.retired}
+    states = defaultdict(list)
+    for disk in disks:
+        for owner in working.intersection(disk.states):
+            states[f"the state of peer {owner}"].append(disk.peer)
+    for what, holders in (things | states).items():
+        if len(set(map(host, holders))) == 1:
+            yield Breach(disks[0].time, tuple(holders), f"{what} is on one machine only, with peers {holders}")
+
+
+def _swamped(facts: Facts, disks: list[Holdings]) -> Iterator[Breach]:
+    """Spare copies outlast a fault for a while, so this is judged only where no peer has stood in for another."""
+    has_failed = any(process.exit for process in facts.machines.processes)
+    if has_failed or any(each.fault.kind not in ("flood", "clock_jump") for each in facts.conditions.all):
+        return
+    share = len(_entry_holders(facts, disks)) * facts.setup.copies / len(disks)
+    for disk in disks:
+        # Ids are hashes, so a count strays from its mean by about its square root.
+        if len(disk.ids) > MOST_SHARES * share + 3 * math.sqrt(MOST_SHARES * share):
+            yield facts.breach(disk.time, disk.peer, f"holds {len(disk.ids)} entries; its share is {share:.0f}")
+        if (others := len(set(disk.states) - {disk.peer})) > MOST_SHARES * STATE_COPIES:
+            yield facts.breach(disk.time, disk.peer, f"holds {others} peers' islands; its share is {STATE_COPIES}")
+
+
+def _over_budget(facts: Facts, disks: list[Holdings]) -> Iterator[Breach]:
+    """However long the search improves. An aged ring may have been given more than its budget."""
+    weights_bytes = facts.setup.weights_bytes
+    for disk in () if facts.setup.aged else disks:
+        for segment, count in Counter(map(facts.segment, disk.ids)).most_common(1):
+            if (count - SPARE_ENTRIES) * weights_bytes > MOST_BUDGETS * facts.segment_bytes:
+                used = f"{count * weights_bytes:,} bytes of segment {segment}"
+                yield facts.breach(disk.time, disk.peer, f"holds {used}; its budget is {facts.segment_bytes:,.0f}")

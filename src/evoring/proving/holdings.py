@@ -1,0 +1,17 @@
+"""The audit's look at a peer's database."""
+
+import contextlib
+import sqlite3
+
+from evoring.peer.storage import archive, meta
+from evoring.proving.history import Holdings
+
+
+def read_holdings(connection: sqlite3.Connection, time: float, peer: int) -> Holdings:
+    """As far as the database can be read."""
+    ids, states = [], set()
+    with contextlib.suppress(sqlite3.Error):
+        for record in archive.read_all(connection):
+            ids.append(record.id.hex())
+        states = {int(key.split("/")[1]) for key in meta.keys(connection, "head/")}
+    return Holdings(time, peer, tuple(ids), tuple(sorted(states)))
