@@ -3,6 +3,21 @@
 groups:
   - name: evoring
     rules:
+      - alert: EvoringRingDown
+        # The other alerts need a peer that answers. `up` takes its run from what that target last reported, or else
+        # from the launcher's target file. The wait outlasts Slurm's delay before it starts a requeued task.
+        expr: >
+          max by (run) (
+            up * on (job, instance) group_right () group by (job, instance, run) (last_over_time(evoring_ring_state[7d]))
+            or (up{job="evoring"} unless on (job, instance) last_over_time(evoring_ring_state[7d]))
+          ) == 0
+          unless max by (run) (last_over_time(evoring_ring_state{state="finished"}[7d])) == 1
+        for: 5m
+        labels:
+          severity: critical
+        annotations:
+          summary: No peer of run {{ $labels.run }} answers, and the run has not finished.
+
       - alert: EvoringStateLost
         # Looks back, because the peer's next restart replaces the outcome that the ring remembers.
         expr: time() - max by (run) (max_over_time(evoring_ring_lost_state_timestamp_seconds[1h])) < 3600

@@ -6,8 +6,8 @@ from hypothesis import given
 from hypothesis import strategies as st
 
 from evoring.launch.addresses import reserve
+from evoring.launch.retry import Backoff, Refusals
 from evoring.launch.share import even_share, parse_ids, spell_ids
-from evoring.launch.slot import Backoff
 from evoring.model.errors import InvalidInput
 
 
@@ -39,6 +39,17 @@ def test_pauses_double_to_a_minute_and_are_forgotten_once_a_peer_has_settled():
     backoff = Backoff()
     assert [backoff.after(1.0) for _ in range(11)] == [0, 0.25, 0.5, 1, 2, 4, 8, 16, 32, 60, 60]
     assert [backoff.after(100.0), backoff.after(1.0)] == [0, 0.25]
+
+
+def test_only_a_peer_that_has_always_refused_is_given_up():
+    new, proven = Refusals(10), Refusals(10)
+    proven.clear()
+    verdicts = []
+    for now in (100, 101, 109, 111):
+        for refusals in (new, proven):
+            refusals.add("no data", now)
+        verdicts.append((new.is_hopeless(), proven.is_hopeless()))
+    assert verdicts == [(False, False)] * 3 + [(True, False)]
 
 
 def test_a_reserved_port_is_open_to_its_peer_and_is_left_once_another_has_it():

@@ -44,3 +44,22 @@ tests:
       - expr: count by (run) (ALERTS{alertstate="firing",alertname="EvoringTokenMissing"})
         eval_time: 5m
         exp_samples: [{labels: '{run="running"}', value: 1}]
+
+  - name: a ring is down when no peer answers, unless it has finished
+    interval: 1m
+    input_series:
+      - {series: 'up{job="lab",instance="a"}', values: 1x4 0x90}
+      - {series: 'evoring_ring_state{job="lab",instance="a",run="dead",state="running"}', values: 1x4 stale}
+      - {series: 'up{job="evoring",instance="b",run="never up"}', values: 0x95}
+      - {series: 'up{job="evoring",instance="c"}', values: 1x4 0x90}
+      - {series: 'evoring_ring_state{job="evoring",instance="c",run="finished",state="running"}', values: 1x3 0 stale}
+      - {series: 'evoring_ring_state{job="evoring",instance="c",run="finished",state="finished"}', values: 0x3 1 stale}
+      - {series: 'up{job="evoring",instance="d",run="one left"}', values: 0x95}
+      - {series: 'up{job="evoring",instance="e",run="one left"}', values: 1x95}
+      - {series: 'evoring_ring_state{job="evoring",instance="e",run="one left",state="running"}', values: 0x95}
+      - {series: 'up{job="evoring",instance="f",run="requeued"}', values: 1x84 0x3 1x6}
+      - {series: 'up{job="printers",instance="g"}', values: 0x95}
+    promql_expr_test:
+      - expr: count by (run) (ALERTS{alertstate="firing",alertname="EvoringRingDown"})
+        eval_time: 88m
+        exp_samples: [{labels: '{run="dead"}', value: 1}, {labels: '{run="never up"}', value: 1}]

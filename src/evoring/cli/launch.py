@@ -14,12 +14,13 @@ from evoring.host.resources import allowed_cores
 from evoring.launch import resume
 from evoring.launch.folder import RingFolder
 from evoring.launch.share import even_share, parse_ids, spell_ids
-from evoring.launch.supervisor import Plan, Supervisor
-from evoring.model.errors import EvoringError, InvalidInput
+from evoring.launch.supervisor import PATIENCE_S, Plan, Supervisor, refusal_of
+from evoring.model.errors import InvalidInput
 from evoring.model.files import load_run, write_run
 from evoring.model.search import Run
 
 Port = Annotated[int, Parameter(validator=validators.Number(gte=0, lte=60000))]
+Seconds = Annotated[float, Parameter(validator=validators.Number(gte=0))]
 
 
 def launch(
@@ -36,7 +37,8 @@ def launch(
     http_port: Port = 8000,
     evaluators: Annotated[int | None, Parameter(validator=validators.Number(gte=1))] = None,
     exit_when_finished: bool = False,
-    grace_s: Annotated[float, Parameter(validator=validators.Number(gte=0))] = 20.0,
+    grace_s: Seconds = 20.0,
+    patience_s: Seconds = PATIENCE_S,
 ) -> None:
     """
     Parameters
@@ -65,6 +67,8 @@ def launch(
         Exit once the run has finished, as a batch job should.
     grace_s
         How long peers get to save after SIGTERM or Ctrl-C.
+    patience_s
+        Give up after this long if every peer has refused to run from the first. Other refusals are retried for ever.
     """
     run, cores = load_run(run_file), allowed_cores()
     if not run.secret:
@@ -74,7 +78,9 @@ def launch(
         raise InvalidInput(f"--port and --http-port must be at least {len(share)} apart, for {len(share)} peers")
     folder, address = RingFolder(dir), _address(host)
     evaluators = evaluators or max(1, cores // len(share))
-    plan = Plan(folder, share, address, port, http_port, join, evaluators, exit_when_finished, grace_s)
+    plan = Plan(
+        folder, run.run_id, share, address, port, http_port, join, evaluators, exit_when_finished, grace_s, patience_s
+    )
     _install(run, folder)
     with folder.claim(share):
         who = f"Peers {spell_ids(share)} at {address}, each" if len(share) > 1 else f"Peer {share[0]} at {address},"
@@ -129,14 +135,8 @@ def _install(run: Run, folder: RingFolder) -> None:
 
 
 def _supervise(plan: Plan) -> None:
-    """A peer that refuses to run is reported, and the others carry on. The last refusal is the launcher's own."""
-    supervisor = Supervisor(plan, warn)
-    shown: set[int] = set()
+    supervisor = Supervisor(plan, warn, say)
     with suppress(KeyboardInterrupt), supervisor.running():
-        while not supervisor.idle.wait(1.0) and len(refusals := supervisor.refusals.copy()) < len(plan.peers):
-            for peer in sorted(refusals.keys() - shown):
-                shown.add(peer)
-                warn(f"peer {peer} stays down: {refusals[peer]}")
-    if supervisor.refusals:
-        peer, message = supervisor.refusals.popitem()
-        raise EvoringError(f"peer {peer}: {message}")
+        supervisor.idle.wait()
+        if supervisor.refusals:
+            raise refusal_of(supervisor.refusals)

@@ -16,6 +16,7 @@ def peer(
     listen: str,
     http: str,
     join: tuple[str, ...] = (),
+    last_seen: tuple[str, ...] = (),
     advertise: str | None = None,
     events: Path | None = None,
     evaluators: int = 1,
@@ -40,6 +41,8 @@ def peer(
         HOST:PORT for clients.
     join
         HOST:PORT of another peer. Repeat it; any live one is enough.
+    last_seen
+        HOST:PORT,HOST:PORT... where peers once were. As --join, but another run that answers there is no error.
     advertise
         HOST:PORT that other peers should use, if it is not the one listened on.
     events
@@ -57,6 +60,7 @@ def peer(
         listen=listen,
         http=http,
         join=join,
+        last_seen=tuple(address for each in last_seen for address in each.split(",")),
         advertise=advertise,
         events=events,
         evaluators=evaluators,

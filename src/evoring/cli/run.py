@@ -66,7 +66,7 @@ def run(
         resume.refuse_changes(folder, the_run, search, peers)
     else:
         the_run = _create(folder, search, peers)
-    plan = Plan(folder, list(range(the_run.peers)), evaluators=evaluators)
+    plan = Plan(folder, the_run.run_id, list(range(the_run.peers)), evaluators=evaluators)
     with folder.claim(plan.peers):
         if search and search.problem.directory != the_run.problem.directory:  # the project has moved
             write_run(with_directory(the_run, search.problem.directory), folder.run_file, update=True)
@@ -95,7 +95,7 @@ def _create(folder: RingFolder, search: Search | None, peers: int | None) -> Run
 
 
 def _see_through(plan: Plan, the_run: Run, stop: StopRules | None, keep_serving: bool) -> None:
-    supervisor = Supervisor(plan, warn)
+    supervisor = Supervisor(plan, warn, say)
     ring = LocalRing(plan.folder, the_run, supervisor, warn)
     with supervisor.running():
         with Board() as board:

@@ -24,6 +24,7 @@ class PeerOptions:
     listen: str
     http: str
     join: tuple[str, ...] = ()
+    last_seen: tuple[str, ...] = ()
     advertise: str | None = None
     events: Path | None = None
     evaluators: int = 1

@@ -8,6 +8,7 @@ import signal
 import sys
 from collections.abc import Callable
 from contextlib import ExitStack
+from dataclasses import replace
 from typing import TYPE_CHECKING
 
 from evoring.host.events import Witness
@@ -38,6 +39,7 @@ def run_peer(
     resource.setrlimit(resource.RLIMIT_NOFILE, (max(soft, min(DESCRIPTORS, hard)), hard))
     with ExitStack() as held:
         premises = take_premises(run, options, held)
+        options = replace(options, join=(*options.join, *options.last_seen))  # the handshake has only the former
 
         import uvloop
 

@@ -1,30 +1,41 @@
 """The folder that launchers work in.
 
-    run.toml        the run
-    started.json    `evoring run` has started it
-    launched        `evoring launch` works here, so the ring may have peers elsewhere
-    launcher.lock   byte I is locked by the launcher that looks after peer I
-    peer-I/         the peer's own data
-    peer-I.json     where it was last started
-    peer-I.lock     locked for as long as that process lives
-    peer-I.log      what it printed
+    run.toml             the run
+    started.json         `evoring run` has started it
+    launched             `evoring launch` works here, so the ring may have peers elsewhere
+    launcher.lock        has a byte for each machine and peer, locked by the launcher that looks after that peer there
+    peer-I/              the peer's own data; peer-I.N/ once it has been taken over N times (see takeover.py)
+    peer-I.lock          locked for as long as the process in peer-I/ lives; likewise peer-I.N.lock
+    peer-I.json          where it was last started
+    peer-I.log           what it printed
+    targets/peer-I.json  its address for Prometheus, until the run has finished
 
 Locks die with their process, so a kill leaves nothing to clean up, and a process id is trusted only while its
 lock is held. Machines may share the folder; their peers then find each other through it.
 """
 
 import fcntl
+import os
+import re
+import socket
+import zlib
+from contextlib import suppress
 from dataclasses import dataclass
 from pathlib import Path
 from typing import BinaryIO
 
 import msgspec
 
+from evoring.host.network.addresses import parse_address
 from evoring.model.errors import Conflict, InvalidInput
 from evoring.model.files import load_run, write_private
 from evoring.model.search import Run
 
 FORMAT = 1
+
+
+def boot_id() -> str:
+    return Path("/proc/sys/kernel/random/boot_id").read_text().strip()
 
 
 class Whereabouts(msgspec.Struct, frozen=True):
@@ -34,6 +45,11 @@ class Whereabouts(msgspec.Struct, frozen=True):
     since: float  # Unix time
     pid: int | None = None
     format: int = FORMAT
+    boot: str = ""  # of that machine
+
+    def is_here(self) -> bool:
+        """On this machine since it last booted, so that `pid` means something."""
+        return self.machine == socket.gethostname() and self.boot in ("", boot_id())
 
 
 @dataclass(frozen=True)
@@ -53,10 +69,21 @@ class RingFolder:
         return self.path / "launched"
 
     def data(self, peer: int) -> Path:
-        return self.path / f"peer-{peer}"
+        """The peer's present folder."""
+        takeovers = self._takeovers(peer)
+        return self.path / (f"peer-{peer}.{takeovers}" if takeovers else f"peer-{peer}")
+
+    def _takeovers(self, peer: int) -> int:
+        with suppress(FileNotFoundError, NotADirectoryError):
+            matches = map(re.compile(rf"peer-{peer}\.([1-9][0-9]*)").fullmatch, os.listdir(self.path))
+            return max((int(match[1]) for match in matches if match), default=0)
+        return 0
 
     def log(self, peer: int) -> Path:
         return self.path / f"peer-{peer}.log"
+
+    def target(self, peer: int) -> Path:
+        return self.path / "targets" / f"peer-{peer}.json"
 
     def load_run(self) -> Run:
         if not self.run_file.exists():
@@ -69,17 +96,19 @@ class RingFolder:
         except OSError as error:
             raise InvalidInput(f"cannot make the folder {self.path}: {error.strerror}") from None
 
-    def whereabouts(self, peer: int) -> Whereabouts | None:
-        """A hint, which is written again at each start; so a missing or damaged one is no error."""
-        try:
+    def whereabouts(self, peer: int, strict: bool = False) -> Whereabouts | None:
+        """A hint, written again at each start, so a missing or damaged one is no error. `strict`: a failed read is."""
+        with suppress(FileNotFoundError if strict else OSError, msgspec.DecodeError):
             return msgspec.json.decode((self.path / f"peer-{peer}.json").read_bytes(), type=Whereabouts)
-        except (OSError, msgspec.DecodeError):
-            return None
+        return None
 
-    def all_whereabouts(self) -> dict[int, Whereabouts]:
+    def all_whereabouts(self, strict: bool = False) -> dict[int, Whereabouts]:
         """By peer, the latest start first."""
-        names = (path.stem.removeprefix("peer-") for path in self.path.glob("peer-*.json"))
-        found = [(int(name), where) for name in names if name.isdecimal() and (where := self.whereabouts(int(name)))]
+        found = []
+        with suppress(FileNotFoundError if strict else OSError):
+            matches = map(re.compile(r"peer-([0-9]+)\.json").fullmatch, os.listdir(self.path))
+            peers = [int(match[1]) for match in matches if match]
+            found = [(peer, where) for peer in peers if (where := self.whereabouts(peer, strict))]
         return dict(sorted(found, key=lambda item: -item[1].since))
 
     def record(self, peer: int, where: Whereabouts) -> None:
@@ -89,37 +118,45 @@ class RingFolder:
         except OSError:  # a peer can run on a full disk, but must not be taken for the process before it
             path.unlink(missing_ok=True)
 
+    def publish_target(self, peer: int, run_id: str, http: str) -> None:
+        """In the format of Prometheus's file-based discovery. The instance keeps its name wherever the peer moves."""
+        scheme = "http" if parse_address(http).is_loopback else "https"
+        labels = {"__scheme__": scheme, "run": run_id, "instance": f"{run_id[:8]}/peer-{peer}"}
+        draft = self.target(peer).with_suffix(".draft")
+        with suppress(OSError):
+            draft.parent.mkdir(exist_ok=True)
+            draft.write_bytes(msgspec.json.encode([{"targets": [http], "labels": labels}]))
+            draft.replace(self.target(peer))
+
     def claim(self, peers: list[int]) -> BinaryIO:
-        """Become the only launcher of these peers, until the returned file is closed."""
+        """Become this machine's only launcher of these peers, until the returned file is closed.
+
+        A lock of another machine, or of this one before it rebooted, may have outlived its process. So each has bytes
+        of its own, and only the peers' locks hold between machines.
+        """
+        first_byte = zlib.crc32(os.fsencode(socket.gethostname() + boot_id())) << 24
         try:
             file = (self.path / "launcher.lock").open("ab")
         except OSError as error:
             raise InvalidInput(f"cannot write in {self.path}: {error.strerror}") from None
         for peer in peers:
             try:
-                fcntl.lockf(file, fcntl.LOCK_EX | fcntl.LOCK_NB, 1, peer)
+                fcntl.lockf(file, fcntl.LOCK_EX | fcntl.LOCK_NB, 1, first_byte + peer)
             except (BlockingIOError, PermissionError):
                 file.close()
                 raise Conflict(
                     f"{self.path} is in use: another launcher looks after peer {peer}. "
                     f"`evoring status --dir {self.path} --watch` shows its ring"
                 ) from None
-        return file
-
-    def life_lock(self, peer: int) -> BinaryIO | None:
-        """The lock to hand to a new process of this peer, or None while an earlier process holds it."""
-        file = (self.path / f"peer-{peer}.lock").open("ab")
-        try:
-            fcntl.flock(file, fcntl.LOCK_EX | fcntl.LOCK_NB)
-        except BlockingIOError:
-            file.close()
-            return None
+            except OSError as error:
+                file.close()
+                raise InvalidInput(f"cannot lock files in {self.path}: {error.strerror}") from None
         return file
 
     def is_running(self, peer: int) -> bool:
-        """Whether a process that a launcher started for this peer still lives."""
+        """Whether a process that a launcher started for this peer still holds its lock."""
         try:
-            with (self.path / f"peer-{peer}.lock").open("rb") as file:
+            with lock_file(self.data(peer)).open("rb") as file:
                 fcntl.flock(file, fcntl.LOCK_SH | fcntl.LOCK_NB)
         except OSError as error:
             return isinstance(error, BlockingIOError)
@@ -127,3 +164,11 @@ class RingFolder:
 
     def any_running(self) -> bool:
         return any(map(self.is_running, self.all_whereabouts()))
+
+
+def lock_file(data: Path) -> Path:
+    return data.with_name(f"{data.name}.lock")
+
+
+def next_data(data: Path) -> Path:
+    return data.with_suffix(f".{int(data.suffix[1:] or 0) + 1}")

@@ -9,7 +9,7 @@ from evoring.client import Client
 from evoring.launch import resume
 from evoring.launch.folder import RingFolder
 from evoring.launch.share import spell_ids
-from evoring.launch.supervisor import Supervisor
+from evoring.launch.supervisor import Supervisor, refusal_of
 from evoring.model.errors import Conflict, EvoringError, InvalidInput, Unsure
 from evoring.model.search import Run, StopRules
 from evoring.model.views import Status
@@ -26,7 +26,7 @@ class LocalRing:
         self._down_since: dict[int, float] = {}
 
     def connect(self, patience_s: float = 0.0) -> Client:
-        addresses = [where.http for _, where in sorted(self._folder.all_whereabouts().items())]
+        addresses = self._supervisor.http_addresses()
         if not addresses:
             raise Unsure("no peer has started yet")
         return Client(self._run, addresses, timeout_s=ANSWER_TIMEOUT_S, patience_s=patience_s)
@@ -54,9 +54,10 @@ class LocalRing:
                 wait(str(error))
 
     def _raise_refusal(self) -> None:
-        for peer, message in sorted(self._supervisor.refusals.items()):
-            raise EvoringError(f"peer {peer}: {message}")
-        if self._supervisor.idle.is_set():
+        is_idle = self._supervisor.idle.is_set()
+        if refusals := self._supervisor.refusals:
+            raise refusal_of(refusals)
+        if is_idle:
             raise EvoringError("no peer is running")
 
     def _notice_silent(self, status: Status) -> None:

@@ -9,22 +9,28 @@ import signal
 import time
 from collections.abc import Callable, Iterator
 from concurrent.futures import ThreadPoolExecutor
-from contextlib import ExitStack, contextmanager
+from contextlib import ExitStack, contextmanager, suppress
 from dataclasses import dataclass
-from threading import Event
+from threading import Event, Thread
+from typing import BinaryIO
 
 from evoring.launch.folder import RingFolder
 from evoring.launch.slot import Slot
+from evoring.launch.takeover import await_vacancy
 from evoring.model.errors import EvoringError
 
-EXIT_REFUSED = 2  # a peer's way of saying that a restart would not help
+EXIT_REFUSED = 2
+REPLACED = "a newer process runs as peer"  # how the message of that refusal begins
+PATIENCE_S = 10.0
 TICK_S = 0.1
+ADDRESSES_AN_ARGUMENT = 1000  # Linux allows an argument 128 KiB
 STOP_SIGNALS = (signal.SIGINT, signal.SIGTERM)
 
 
 @dataclass(frozen=True)
 class Plan:
     folder: RingFolder
+    run_id: str
     peers: list[int]
     host: str = "127.0.0.1"
     port: int = 0  # of the first peer, and counting up; 0: free ones
@@ -33,18 +39,23 @@ class Plan:
     evaluators: int = 1
     exit_when_finished: bool = False
     grace_s: float = 20.0
+    patience_s: float = PATIENCE_S  # with peers that refuse to run from the first
 
 
 class Supervisor:
-    def __init__(self, plan: Plan, report: Callable[[str], None]) -> None:
-        self.refusals: dict[int, str] = {}  # by peer
+    def __init__(self, plan: Plan, report: Callable[[str], None], say: Callable[[str], None]) -> None:
+        """`say` tells of a refusal at once, and leaves it to the caller to make an error of those that last."""
+        self.refusals: dict[int, str] = {}  # that have lasted, by peer
         self.idle = Event()  # no peer is left to look after
-        self._plan, self._report = plan, report
+        self._plan, self._report, self._say = plan, report, say
         self._leaving = Event()
-        self._slots = [
-            Slot(plan.folder, peer, plan.host, (plan.port and plan.port + at, plan.http_port and plan.http_port + at))
-            for at, peer in enumerate(plan.peers)
-        ]
+        self._slots = []
+        for at, peer in enumerate(plan.peers):
+            ports = (plan.port and plan.port + at, plan.http_port and plan.http_port + at)
+            self._slots.append(Slot(plan.folder, peer, plan.host, ports, plan.patience_s))
+
+    def http_addresses(self) -> list[str]:
+        return [slot.where.http for slot in self._slots if slot.where]
 
     @contextmanager
     def running(self) -> Iterator[None]:
@@ -82,43 +93,62 @@ class Supervisor:
             self._report(f"{len(running)} of the {len(self._slots)} peers here are still running; taking them over")
         while slots := [slot for slot in self._slots if not slot.ended]:
             for slot in slots:
-                for message in slot.restart_reports():
-                    self._report(f"peer {slot.peer}: {message}")
-                self._notice_exit(slot)
-                slot.trim_log()
-            self._start([slot for slot in slots if not (slot.child or slot.ended) and slot.due <= time.monotonic()])
+                code = slot.child.poll() if slot.child else None
+                if code is not None or slot.output.is_due():
+                    self._relay(slot)
+                if code is not None:
+                    self._on_exit(slot, code)
+            self.refusals = {slot.peer: slot.refusals.message for slot in self._slots if _stays_down(slot)}
+            if all(slot.ended or slot.peer in self.refusals for slot in slots):
+                return
+            self._start([slot for slot in slots if slot.is_due()])
             if self._leaving.wait(TICK_S):
                 return
 
-    def _notice_exit(self, slot: Slot) -> None:
-        if not slot.child or (code := slot.child.poll()) is None:
-            return
+    def _relay(self, slot: Slot) -> None:
+        for message in slot.output.look():
+            self._report(f"peer {slot.peer}: {message}")
+
+    def _on_exit(self, slot: Slot, code: int) -> None:
         slot.child = None
         if code == EXIT_REFUSED:
-            self.refusals[slot.peer] = slot.last_words()
-        slot.ended = code == EXIT_REFUSED or (code == 0 and self._plan.exit_when_finished and slot.saw_finish())
+            self._on_refusal(slot, slot.output.last_words())
+            return
+        slot.refusals.clear()
+        slot.ended = code == 0 and self._plan.exit_when_finished and slot.output.saw_finish()
         if not slot.ended:
             how = f"was killed by signal {-code}" if code < 0 else f"exited with code {code}"
             log = f" (see {self._plan.folder.log(slot.peer)})" if code > 0 else ""
             self._report(f"peer {slot.peer} {how}{log}; starting it again in {slot.pause():g} s")
 
+    def _on_refusal(self, slot: Slot, message: str) -> None:
+        slot.ended = message.startswith(REPLACED)  # starting it again would oust the newer process in turn
+        if message != slot.refusals.message:
+            with suppress(OSError):
+                self._say(f"peer {slot.peer} {'stays down' if slot.ended else 'will be tried again'}: {message}")
+        slot.refusals.add(message, time.monotonic())
+        slot.pause(settles=False)
+
     def _start(self, due: list[Slot]) -> None:
-        """All get their addresses before any starts, so that each can be told of the others."""
+        """Each records its addresses before it reads the others', so of any two peers at least one knows the other."""
         with ExitStack() as locks:
             vacant = []
             for slot in due:
                 with self._trying(slot):
-                    if lock := self._plan.folder.life_lock(slot.peer):
+                    if lock := slot.lock():
                         locks.enter_context(lock)
                         slot.choose_addresses()
                         vacant.append((slot, lock))
-            elsewhere = self._addresses_elsewhere() if vacant else ()
-            options: tuple[str, ...] = ("--evaluators", str(self._plan.evaluators))
-            options += ("--exit-when-finished",) if self._plan.exit_when_finished else ()
+                    elif not slot.adopt():
+                        waiting = (self._plan.folder, slot.peer, slot.data, self._leaving, self._report)
+                        slot.standby = Thread(target=await_vacancy, args=waiting, daemon=True)
+                        slot.standby.start()
+            last_seen = None
             for slot, lock in vacant:
                 if not self._leaving.is_set():
                     with self._trying(slot):
-                        slot.start(lock, (*self._addresses_here(slot), *elsewhere, *self._plan.join), options)
+                        last_seen = last_seen or self._addresses()
+                        self._spawn(slot, lock, last_seen)
 
     @contextmanager
     def _trying(self, slot: Slot) -> Iterator[None]:
@@ -127,13 +157,22 @@ class Supervisor:
         except OSError as error:  # a full disk or process table may pass
             self._report(f"cannot start peer {slot.peer}: {error}; trying again in {slot.pause():g} s")
 
-    def _addresses_here(self, joiner: Slot) -> list[str]:
-        return [slot.where.listen for slot in self._slots if slot is not joiner and slot.where][:8]
+    def _addresses(self) -> dict[int, str]:
+        """Of every peer, since any choice among them can fall on the dead, or on one batch that knows only itself."""
+        recorded = self._plan.folder.all_whereabouts(strict=True)
+        ours = {slot.peer: slot.where for slot in self._slots if slot.where}  # a full disk has not recorded these
+        return {peer: where.listen for peer, where in (ours | recorded).items()}
 
-    def _addresses_elsewhere(self) -> list[str]:
-        """Of the peers that other launchers in this folder started last."""
-        ours = set(self._plan.peers)
-        return [where.listen for peer, where in self._plan.folder.all_whereabouts().items() if peer not in ours][:8]
+    def _spawn(self, slot: Slot, lock: BinaryIO, last_seen: dict[int, str]) -> None:
+        assert slot.where
+        plan = self._plan
+        options: tuple[str, ...] = ("--evaluators", str(plan.evaluators))
+        options += ("--exit-when-finished",) if plan.exit_when_finished else ()
+        others = [address for peer, address in last_seen.items() if peer != slot.peer]
+        for first in range(0, len(others), ADDRESSES_AN_ARGUMENT):
+            options += ("--last-seen", ",".join(others[first : first + ADDRESSES_AN_ARGUMENT]))
+        slot.start(lock, plan.join, options)
+        plan.folder.publish_target(slot.peer, plan.run_id, slot.where.http)
 
     def _stop_peers(self) -> None:
         for slot in self._slots:
@@ -144,13 +183,28 @@ class Supervisor:
             self._report(f"peer {slot.peer} did not stop within {self._plan.grace_s:g} s and was killed")
         self._survivors(5.0)
         for slot in self._slots:
+            self._relay(slot)
             slot.release()
+            if slot.output.saw_finish():  # its silence is no cause for an alert
+                with suppress(OSError):
+                    self._plan.folder.target(slot.peer).unlink()
 
     def _survivors(self, patience_s: float) -> list[Slot]:
         deadline = time.monotonic() + patience_s
         while (alive := [slot for slot in self._slots if slot.pid()]) and time.monotonic() < deadline:
             time.sleep(TICK_S / 2)
         return alive
+
+
+def _stays_down(slot: Slot) -> bool:
+    return bool(slot.refusals.message) and not slot.child and (slot.ended or slot.refusals.is_hopeless())
+
+
+def refusal_of(refusals: dict[int, str]) -> EvoringError:
+    """Names every peer, and says each thing once."""
+    messages = {message: [peer for peer in refusals if refusals[peer] == message] for message in refusals.values()}
+    parts = (f"{', '.join(f'peer {peer}' for peer in peers)}: {message}" for message, peers in messages.items())
+    return EvoringError("; ".join(parts))
 
 
 def _interrupt_once(_number: int, _frame: object) -> None:

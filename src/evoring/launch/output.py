@@ -1,0 +1,83 @@
+"""What one process of a peer prints and logs, read sparingly: thousands of peers may share one file server."""
+
+import os
+import shutil
+import time
+from contextlib import suppress
+from pathlib import Path
+
+import msgspec
+
+from evoring.model.views import RestartReport
+
+SOONEST_LOOK_S = 0.5
+LATEST_LOOK_S = 10.0
+TAIL_BYTES = 256 * 1024
+LOG_BYTES = 16 * 1024 * 1024
+
+
+class Output:
+    """Covers what is written from now on."""
+
+    def __init__(self, log: Path, events: Path) -> None:
+        self._log, self._events = log, events
+        self._log_start, self._events_read = _size(log), _size(events)
+        self._began = time.monotonic()
+        self._next_look = self._began + SOONEST_LOOK_S
+
+    def is_due(self) -> bool:
+        return time.monotonic() >= self._next_look
+
+    def look(self) -> list[str]:
+        """Trim the log, and give the new restart reports. Those come early, so looks grow rarer with age."""
+        now = time.monotonic()
+        self._next_look = now + min(LATEST_LOOK_S, max(SOONEST_LOOK_S, (now - self._began) / 2))
+        self._trim_log()
+        return self._restart_reports()
+
+    def last_words(self) -> str:
+        """The message with which the process exited."""
+        return _tail(self._log, self._log_start).rpartition("evoring: ")[2].strip()[-4000:]
+
+    def saw_finish(self) -> bool:
+        """A peer exits with 0 after the finish, but also after a SIGTERM."""
+        return '"event":"finished"' in _tail(self._events, 0)
+
+    def _restart_reports(self) -> list[str]:
+        """A first start is no news."""
+        if (size := _size(self._events)) == self._events_read:
+            return []
+        start = self._events_read if size > self._events_read else 0  # it was rotated
+        messages = []
+        with suppress(OSError), self._events.open("rb") as file:
+            file.seek(start)
+            *lines, unfinished = file.read().split(b"\n")
+            self._events_read = file.tell() - len(unfinished)
+            for line in lines:
+                with suppress(msgspec.DecodeError):
+                    if b'"event":"restart"' in line:
+                        report = msgspec.json.decode(line, type=RestartReport)
+                        messages += [] if report.outcome == "new" else [report.message]
+        return messages
+
+    def _trim_log(self) -> None:
+        """A problem that prints would fill the disk in three weeks. The peer appends, so it survives the cut."""
+        with suppress(OSError):
+            if self._log.stat().st_size > LOG_BYTES:
+                shutil.copyfile(self._log, self._log.with_suffix(".log.1"))
+                os.truncate(self._log, 0)
+                self._log_start = 0
+
+
+def _size(path: Path) -> int:
+    try:
+        return path.stat().st_size
+    except OSError:
+        return 0
+
+
+def _tail(path: Path, start: int) -> str:
+    with suppress(OSError), path.open("rb") as file:
+        file.seek(max(start, file.seek(0, os.SEEK_END) - TAIL_BYTES))
+        return file.read().decode(errors="replace")
+    return ""

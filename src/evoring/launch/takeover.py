@@ -1,0 +1,100 @@
+"""Starts a peer again whose folder is locked by a machine that has died.
+
+An NFSv3 server keeps a dead client's locks until that client is back, and a client that is only paused or cut off looks
+just the same. So no lock is ever broken. Once its holder has been silent for a while, the folder is copied to a new
+name and the peer starts there. If the old process lives after all, it still has the old folder to itself, and the ring
+settles the duplicate id as it does between any two machines. The wait only saves needless copies.
+"""
+
+import fcntl
+import os
+import shutil
+import tempfile
+import time
+from collections.abc import Callable
+from contextlib import suppress
+from pathlib import Path
+from threading import Event
+from typing import BinaryIO
+
+from evoring.client import Client
+from evoring.host.folder import DATABASE, sync_folder
+from evoring.launch.folder import RingFolder, lock_file, next_data
+from evoring.model.errors import EvoringError
+
+SILENT_S = 15.0
+POLL_S = 2.5
+ANSWER_TIMEOUT_S = 2.0
+
+
+def life_lock(data: Path) -> BinaryIO | None:
+    """The lock to hand to a new process in this folder, or None while any lock of an earlier one is held."""
+    file = lock_file(data).open("ab")
+    try:
+        fcntl.flock(file, fcntl.LOCK_EX | fcntl.LOCK_NB)
+        with suppress(FileNotFoundError), (data / DATABASE).open("rb") as database:
+            fcntl.lockf(database, fcntl.LOCK_SH | fcntl.LOCK_NB)
+    except BlockingIOError:
+        file.close()
+        return None
+    return file
+
+
+def await_vacancy(folder: RingFolder, peer: int, data: Path, leaving: Event, report: Callable[[str], None]) -> None:
+    """Return once `data` is free, or the peer has another folder."""
+    where = folder.whereabouts(peer)
+    report(
+        f"{data} is locked{f' (last by {where.machine})' if where else ''}; "
+        f"peer {peer} starts once it is free, or its holder has been silent for {SILENT_S:g} s"
+    )
+    seen, since = None, time.monotonic()
+    while not leaving.wait(POLL_S):
+        try:
+            if lock := life_lock(data):
+                return lock.close()
+            if folder.data(peer) != data:
+                return None
+            if seen != (seen := _versions(data)) or _answers(folder, peer):
+                since = time.monotonic()
+            elif time.monotonic() - since >= SILENT_S and _copy(data, seen):
+                return report(f"peer {peer} goes on in {next_data(data)}, a copy of {data}, which is no longer needed")
+        except OSError as error:
+            report(f"cannot take peer {peer} over yet: {error}")
+            leaving.wait(SILENT_S)
+    return None
+
+
+def _versions(data: Path) -> dict[Path, tuple[int, int]]:
+    """NFS asks its server when a file is opened, whereas a plain stat may be a minute old."""
+    versions = {}
+    for path in filter(Path.is_file, data.rglob("*")):
+        with suppress(FileNotFoundError), path.open("rb") as file:
+            status = os.fstat(file.fileno())
+            versions[path] = (status.st_size, status.st_mtime_ns)
+    return versions
+
+
+def _answers(folder: RingFolder, peer: int) -> bool:
+    """A peer with nothing to do writes nothing."""
+    if where := folder.whereabouts(peer):
+        with suppress(EvoringError), Client(folder.load_run(), where.http, timeout_s=ANSWER_TIMEOUT_S) as client:
+            return client.this_peer().id == peer
+    return False
+
+
+def _copy(data: Path, versions: dict[Path, tuple[int, int]]) -> bool:
+    """False if a file changed meanwhile. The rename is the commit point, and only one launcher's can succeed."""
+    with tempfile.TemporaryDirectory(dir=data.parent, prefix=".evoring-") as scratch:
+        draft = Path(scratch, data.name)
+        draft.mkdir(0o700)
+        for path in versions:
+            copy = draft / path.relative_to(data)
+            copy.parent.mkdir(parents=True, exist_ok=True)
+            with open(shutil.copy(path, copy), "rb") as file:
+                os.fsync(file.fileno())
+        sync_folder(draft)
+        if _versions(data) != versions:
+            return False
+        draft.rename(next_data(data))
+    sync_folder(data.parent)
+    return True

@@ -1,0 +1,101 @@
+"""Locks that are held elsewhere. tests/ring/test_clusters.py has a whole takeover."""
+
+import subprocess
+import sys
+from threading import Event, Thread
+
+import pytest
+
+from evoring.launch import takeover
+from evoring.launch.folder import RingFolder
+from evoring.model.errors import Conflict
+
+HOLD = "import fcntl, sys; f = open(sys.argv[1], 'r+b'); fcntl.lockf(f, fcntl.LOCK_EX); print(flush=True); input()"
+CLAIM = """
+import pathlib, sys
+from evoring.launch.folder import RingFolder
+with RingFolder(pathlib.Path(sys.argv[1])).claim([3]):
+    print(flush=True)
+    input()
+"""
+
+
+@pytest.fixture
+def folder(tmp_path, monkeypatch):
+    monkeypatch.setattr(takeover, "SILENT_S", 0.05)
+    monkeypatch.setattr(takeover, "POLL_S", 0.01)
+    (tmp_path / "peer-3").mkdir()
+    (tmp_path / "peer-3" / "peer.db").write_text("state")
+    return RingFolder(tmp_path)
+
+
+def await_vacancy(folder, leaving=None):
+    takeover.await_vacancy(folder, 3, folder.data(3), leaving or Event(), print)
+
+
+def test_each_takeover_gets_a_folder_of_its_own_and_leaves_the_last_alone(folder):
+    for name in ("peer-3.1", "peer-3.2"):
+        old = folder.data(3)
+        with takeover.life_lock(old):
+            await_vacancy(folder)
+            assert takeover.life_lock(old) is None
+        assert folder.data(3).name == name
+        assert [(each / "peer.db").read_text() for each in (old, folder.data(3))] == ["state", "state"]
+
+
+def test_a_lock_on_the_database_alone_counts(folder):
+    command = [sys.executable, "-c", HOLD, folder.data(3) / "peer.db"]
+    with subprocess.Popen(command, stdin=subprocess.PIPE, stdout=subprocess.PIPE) as holder:
+        holder.stdout.readline()
+        await_vacancy(folder)
+        holder.communicate(b"\n")
+    assert folder.data(3).name == "peer-3.1"
+
+
+def test_a_holder_that_writes_is_waited_for(folder):
+    class Writer(Event):
+        polls = 0
+
+        def wait(self, timeout):
+            self.polls += 1
+            (folder.data(3) / "peer.db").write_text("x" * self.polls)
+            if self.polls == 30:
+                lock.close()
+            return super().wait(timeout)
+
+    lock = takeover.life_lock(folder.data(3))
+    await_vacancy(folder, writer := Writer())
+    assert (writer.polls, folder.data(3).name) == (30, "peer-3")
+
+
+def test_a_copy_during_which_the_holder_wrote_is_thrown_away(folder, monkeypatch):
+    database = folder.data(3) / "peer.db"
+    monkeypatch.setattr(
+        takeover, "sync_folder", lambda _: database.read_text() == "later!" or database.write_text("later!")
+    )
+    with takeover.life_lock(folder.data(3)):
+        await_vacancy(folder)
+    assert (folder.data(3) / "peer.db").read_text() == "later!"
+
+
+def test_launchers_that_race_make_one_folder(folder):
+    with takeover.life_lock(data := folder.data(3)):
+        threads = [Thread(target=takeover.await_vacancy, args=(folder, 3, data, Event(), print)) for _ in range(6)]
+        for thread in threads:
+            thread.start()
+        for thread in threads:
+            thread.join()
+    assert sorted(path.name for path in folder.path.iterdir() if path.is_dir()) == ["peer-3", "peer-3.1"]
+
+
+def test_a_launchers_lock_from_another_machine_or_boot_is_no_obstacle(folder, monkeypatch):
+    command = [sys.executable, "-c", CLAIM, folder.path]
+    with subprocess.Popen(command, stdin=subprocess.PIPE, stdout=subprocess.PIPE) as holder:
+        holder.stdout.readline()
+        with pytest.raises(Conflict):
+            folder.claim([3])
+        for name in ("socket.gethostname", "evoring.launch.folder.boot_id"):
+            with monkeypatch.context() as elsewhere:
+                elsewhere.setattr(name, lambda: "another")
+                folder.claim([3]).close()
+        holder.communicate(b"\n")
