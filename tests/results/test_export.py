@@ -2,6 +2,7 @@
 
 import csv
 import io
+import runpy
 import shutil
 import sqlite3
 from contextlib import closing
@@ -14,6 +15,7 @@ import pytest
 
 from evoring import Candidate, Result
 from evoring.host.evaluator.problem import load
+from evoring.host.evaluator.seeding import Seeded
 from evoring.launch.creation import create_run
 from evoring.model.candidate import canonical, structure_id
 from evoring.model.errors import InvalidInput
@@ -100,6 +102,47 @@ def test_a_problem_that_no_longer_loads_does_not_cost_the_export(tmp_path, code,
     (tmp_path / "search" / "hill.py").write_text(code)
     assert cause in evoring("export", "--dir", tmp_path / "ring", "--out", tmp_path / "out").stderr
     assert (tmp_path / "out" / "1" / "weights.bin").read_bytes() == b"w1"
+
+
+VANDAL = """
+class Vandal(Hill):
+    def _spoil(self, candidate):
+        x = candidate.structure.pop("x")
+        candidate.metrics["spoilt"] = 1.0
+        return x
+
+    def rescore(self, candidate):
+        return Result(-abs(self._spoil(candidate) - self.peak))
+
+    def assess(self, candidate):
+        return {"x": self._spoil(candidate)}
+
+    def export(self, candidate, folder):
+        (folder / "x").write_text(str(self._spoil(candidate)))
+
+    def breed(self, parents, rng):
+        return {"x": self._spoil(parents[0]) + 0.5, "of": parents[0].id}
+
+    def evaluate(self, structure, parents):
+        return Result(self._spoil(parents[0]))
+
+Hill = Vandal
+"""
+
+
+def test_code_that_changes_its_arguments_changes_no_export_and_no_seed(tmp_path):
+    hill_ring(tmp_path, [[hill(1), hill(2)]])
+    (module := tmp_path / "search" / "hill.py").write_text(module.read_text() + VANDAL)
+    evoring("export", "--dir", tmp_path / "ring", "--out", tmp_path / "out")
+    best = read_manifest(tmp_path / "out").candidates[0]
+    assert (best.structure, best.metrics, best.notes) == ({"x": 1}, {}, [])
+    assert (best.rescored, best.assessment, (tmp_path / "out" / "1" / "x").read_text()) == (-0.75, {"x": 1}, "1")
+    seeded, rng = Seeded(runpy.run_path(module)["Hill"](), tmp_path / "out"), Random(1)
+    seeds = [seeded.random(rng), seeded.random(rng)]
+    child = next(each for _ in range(50) if "of" in (each := seeded.random(rng)))
+    for _ in range(2):
+        assert [seeded.evaluate(seed, []).fitness for seed in seeds] == [-0.75, -1.75]
+        assert seeded.evaluate(child, []).fitness == child["x"] - 0.5
 
 
 def test_text_stays_text_in_the_table(tmp_path):

@@ -1,6 +1,7 @@
 """The fresh process that runs the problem's code on an export: it scores each candidate again and adds files.
 
-Nothing that goes wrong here costs the export; it becomes a note in the manifest.
+Nothing that goes wrong here costs the export; it becomes a note in the manifest. Each call gets a copy of its
+arguments, which it is free to change.
 """
 
 import math
@@ -9,6 +10,7 @@ import sys
 import time
 from collections.abc import Iterator
 from contextlib import contextmanager, suppress
+from copy import deepcopy
 from pathlib import Path
 from typing import Any
 
@@ -36,13 +38,13 @@ def inspect(export: Path) -> None:
         candidate = read_candidate(export, entry)
         if problem:
             with _noting(entry.notes, "not scored again"):
-                entry.rescored = _finite(_rescore(problem, candidate))
+                entry.rescored = _finite(_rescore(problem, deepcopy(candidate)))
             with _noting(entry.notes, "not assessed"):
-                figures = problem.assess(candidate) if hasattr(problem, "assess") else {}
+                figures = problem.assess(deepcopy(candidate)) if hasattr(problem, "assess") else {}
                 entry.assessment = {str(name): _finite(value) for name, value in figures.items()}
         if writer:
             with _noting(entry.notes, "files are missing"):
-                writer(candidate, export / str(entry.rank))
+                writer(deepcopy(candidate), export / str(entry.rank))
         if time.monotonic() - saved > _SAVE_EVERY_S:  # in case the problem's code kills this process
             write_manifest(export, manifest)
             saved = time.monotonic()
@@ -50,7 +52,7 @@ def inspect(export: Path) -> None:
 
 
 def _the_runs_problem(manifest: Manifest) -> Any:
-    problem = load(replace(manifest.problem, seed_from=""))
+    problem = load(replace(deepcopy(manifest.problem), seed_from=""))
     check_identity(identity_of(problem), without_seeds(manifest.identity))
     return problem
 

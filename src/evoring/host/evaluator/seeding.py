@@ -1,11 +1,12 @@
 """Starting a run from the candidates of an export.
 
 The seeds enter through the problem's own interface, so the ring needs to know nothing of them. Their old fitness
-is not believed: the data or the problem may have changed.
+is not believed: the data or the problem may have changed. User code gets copies, which it may change.
 """
 
 import hashlib
 from collections.abc import Mapping, Sequence
+from copy import deepcopy
 from pathlib import Path
 from random import Random
 
@@ -39,7 +40,7 @@ class Seeded:
             return self._not_offered.pop().structure  # every peer offers it, and the claims let one evaluate it
         if rng.random() < _CHILDREN:
             ranks = sorted(rng.choices(range(len(self._seeds)), k=2))
-            return self._problem.breed([self._seeds[rank] for rank in ranks], rng)
+            return self._problem.breed([deepcopy(self._seeds[rank]) for rank in ranks], rng)
         return self._problem.random(rng)
 
     def breed(self, parents: Sequence[Candidate], rng: Random) -> Structure:
@@ -48,9 +49,9 @@ class Seeded:
     def evaluate(self, structure: Structure, parents: Sequence[Candidate]) -> Result:
         encoded = canonical(structure)
         if encoded in self._by_structure and hasattr(self._problem, "rescore"):
-            result: Result = self._problem.rescore(self._by_structure[encoded])
+            result: Result = self._problem.rescore(deepcopy(self._by_structure[encoded]))
             return result
         # To the ring a seed's child is a random structure, with no parents. But one that inherits names its parent.
         return self._problem.evaluate(
-            structure, parents or [seed for seed in self._seeds if seed.id.encode() in encoded]
+            structure, parents or [deepcopy(seed) for seed in self._seeds if seed.id.encode() in encoded]
         )
