@@ -2,7 +2,7 @@
 
 from typing import TYPE_CHECKING
 
-from evoring.model.candidate import Candidate, Problem, Result, Structure
+from evoring.model.candidate import Candidate, Infeasible, Problem, Result, Structure
 
 if TYPE_CHECKING:
     from evoring.client import Client
@@ -17,4 +17,4 @@ else:
         raise AttributeError(f"module 'evoring' has no attribute {name!r}")
 
 
-__all__ = ["Candidate", "Client", "Problem", "Result", "Structure"]
+__all__ = ["Candidate", "Client", "Infeasible", "Problem", "Result", "Structure"]

@@ -114,7 +114,7 @@ async def test_results_wait_for_a_look_unless_urgent_or_starving(tmp_path, monke
 
 UNUSABLE = {
     "Result(float('nan'))": "finite",
-    "Result(float('-inf'))": "finite",
+    "Result(float('-inf'))": "raise evoring.Infeasible",
     "Result(None)": "not None",
     "Result('0.5')": "not '0.5'",
     "Result(True)": "not True",
@@ -124,8 +124,7 @@ UNUSABLE = {
     "None": "evoring.Result",
     "Result(1, 'text')": "must be bytes",
     f"Result(1, bytes({limits.WEIGHTS_BYTES + 1}))": "limit",
-    "Result(1, metrics={'a': 'b'})": "the metric 'a'",
-    "Result(1, metrics={'a': float('nan')})": "the metric 'a'",
+    "Result(1, metrics={'a': [1, 2]})": "the metric 'a'",
     "Result(1, metrics={1: 1})": "name",
     "Result(1, metrics={str(n): n for n in range(9999)})": "limit",
     "1 / 0": "ZeroDivisionError",
@@ -143,7 +142,24 @@ async def test_unusable_results_fail_and_the_worker_goes_on(tmp_path):
     for output, expected in zip(outputs, UNUSABLE.values(), strict=True):
         assert isinstance(output, Failed)
         assert expected in output.error
-        assert "\n" not in output.error and 0 < len(output.traceback) < 10_000
+        assert "\n" not in output.error and len(output.traceback) < 10_000
+        assert "evoring/host/" not in output.traceback
+    assert "problems.py" in outputs[list(UNUSABLE).index("1 / 0")].traceback
+
+
+@on_uvloop
+async def test_an_evaluator_may_have_several_threads(tmp_path):
+    process = WorkerProcess(msgspec.structs.replace(settings(), threads=3), {})
+    with contextlib.closing(WorkerPool([process], process.wait_until_loaded(), tmp_path)) as pool:
+        (output,) = await evaluate(pool, "Result(int(os.environ['OPENBLAS_NUM_THREADS']))")
+    assert output.record.fitness == 3
+
+
+@pytest.mark.parametrize("name", ["select", "statistics"])  # one that a worker has imported, and one that it has not
+def test_a_module_that_clashes_with_one_of_pythons_is_named(tmp_path, name):
+    (tmp_path / f"{name}.py").write_text("class Toy: pass")
+    with pytest.raises(InvalidInput, match=f"{name}.py clashes with Python's own module '{name}'; rename it"):
+        problem_identity(ProblemSettings(factory=f"{name}:Toy", directory=str(tmp_path)))
 
 
 @on_uvloop

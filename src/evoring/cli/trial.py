@@ -1,6 +1,5 @@
 """`evoring try`."""
 
-import re
 import statistics
 from pathlib import Path
 from typing import Annotated
@@ -13,8 +12,6 @@ from evoring.model.errors import EvaluationFailed
 from evoring.model.files import load_search
 from evoring.model.search import Search
 from evoring.results.trial import Attempt, Trial, run_trial
-
-_OUR_FRAME = re.compile(r'^  File "[^"\n]*/evoring/(host|model)/.*\n(    .*\n)*', re.MULTILINE)
 
 
 def trial(
@@ -67,5 +64,5 @@ def _summary(found: Trial, search: Search) -> str:
             f"Repeats    {repeats}",
         ]
     lines.append(f"Errors     {len(failed) or 'none'}")
-    traceback = _OUR_FRAME.sub("", failed[0].traceback or "") if failed else ""
-    return "\n".join(lines + (["", traceback.rstrip()] if '  File "' in traceback else []))
+    traceback = failed[0].traceback if failed else ""
+    return "\n".join(lines + (["", traceback.rstrip()] if traceback else []))

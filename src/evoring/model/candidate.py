@@ -2,7 +2,7 @@
 
 import hashlib
 import math
-from collections.abc import Sequence
+from collections.abc import Mapping, Sequence
 from random import Random
 from typing import Any, Protocol, TypeAlias
 
@@ -14,7 +14,13 @@ from evoring.model.errors import InvalidInput
 Structure: TypeAlias = Any
 """A JSON value."""
 
+Metrics: TypeAlias = dict[str, float]
+
 ID_BYTES = 16
+
+
+class Infeasible(Exception):
+    """Raised by a problem for a structure that breaks a constraint. It gets no fitness, and is no failure."""
 
 
 class Result(msgspec.Struct, frozen=True):
@@ -22,7 +28,7 @@ class Result(msgspec.Struct, frozen=True):
 
     fitness: float
     weights: bytes = b""
-    metrics: dict[str, float] = {}
+    metrics: Mapping[str, float] = {}
 
 
 class Candidate(msgspec.Struct, frozen=True):
@@ -32,7 +38,7 @@ class Candidate(msgspec.Struct, frozen=True):
     structure: Structure
     fitness: float
     weights: bytes = b""
-    metrics: dict[str, float] = {}
+    metrics: Metrics = {}
     parents: tuple[str, ...] = ()
 
 

@@ -11,7 +11,7 @@ from pathlib import Path
 
 import msgspec
 
-from evoring.model.candidate import Candidate, Structure
+from evoring.model.candidate import Candidate, Metrics, Structure
 from evoring.model.errors import InvalidInput
 from evoring.model.search import ProblemSettings
 
@@ -26,7 +26,7 @@ class Exported(msgspec.Struct):
     id: str
     fitness: float
     structure: Structure
-    metrics: dict[str, float]
+    metrics: Metrics
     parents: tuple[str, ...]
     weights_sha256: str
     rescored: float | None = None  # its fitness when scored again in a fresh process

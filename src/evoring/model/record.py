@@ -9,14 +9,14 @@ import zlib
 
 import msgspec
 
-from evoring.model.candidate import ID_BYTES, Candidate, Result
+from evoring.model.candidate import ID_BYTES, Candidate, Metrics, Result
 
 REF_BYTES = ID_BYTES + 4
 
 
 class Body(msgspec.Struct, array_like=True, frozen=True):
     structure: bytes  # JSON
-    metrics: dict[str, float]
+    metrics: Metrics
     parents: tuple[bytes, ...]
     weights: bytes
 
@@ -46,7 +46,7 @@ class Record(msgspec.Struct, array_like=True, frozen=True, gc=False):
 
 
 def seal(id: bytes, structure: bytes, parents: tuple[bytes, ...], result: Result) -> Record:
-    body = msgspec.msgpack.encode(Body(structure, result.metrics, parents, result.weights))
+    body = msgspec.msgpack.encode(Body(structure, dict(result.metrics), parents, result.weights))
     fitness = float(result.fitness) + 0.0  # SQLite would turn -0.0 into 0.0 and so break the checksum
     return Record(id, fitness, _checksum(id, fitness, body), body)
 

@@ -25,6 +25,7 @@ class ProblemSettings(Section, frozen=True):
     seed_from: str = ""  # an export whose candidates seed the islands; a relative path counts from `directory`
     # The problem's code runs in this folder and imports from it. It may differ between machines; empty: no folder.
     directory: str = ""
+    threads: Annotated[int, Meta(ge=1, le=4096)] = 1  # of BLAS and OpenMP, in each evaluator
 
     @property
     def sign(self) -> float:

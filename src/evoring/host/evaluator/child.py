@@ -9,6 +9,7 @@ import signal
 import socket
 import subprocess
 import sys
+import tempfile
 import time
 from collections.abc import Mapping
 
@@ -49,9 +50,9 @@ class WorkerProcess:
             theirs.enter_context(their_stream)
             self.doorbell, their_doorbell = _pipe(ours, theirs)
             their_lifeline, _ = _pipe(theirs, ours)
-            shared = os.memfd_create("evoring")
-            theirs.callback(os.close, shared)
-            os.ftruncate(shared, protocol.SHARED_BYTES)
+            # Some builds of Python lack memfd_create. Written, since a mapped hole in a full file system is fatal.
+            shared = theirs.enter_context(tempfile.TemporaryFile(dir="/dev/shm")).fileno()
+            os.write(shared, bytes(protocol.SHARED_BYTES))
             self._words = protocol.shared_words(shared)
             self._words[protocol.RUNNING_JOB] = protocol.NO_JOB
             for end in (self.stream, their_stream):
@@ -65,7 +66,7 @@ class WorkerProcess:
                 stdout=_STANDARD_ERROR,
                 pass_fds=descriptors,
                 process_group=0,
-                env={**os.environ, **ONE_THREAD, **environment},
+                env={**os.environ, **dict.fromkeys(ONE_THREAD, str(settings.threads)), **environment},
             )
             fcntl.fcntl(their_lifeline, fcntl.F_SETOWN, -self._process.pid)
             fcntl.fcntl(their_lifeline, fcntl.F_SETSIG, signal.SIGKILL)

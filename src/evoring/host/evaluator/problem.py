@@ -1,6 +1,7 @@
 """Calls the user's problem, and trusts nothing that comes back. Imported by workers only."""
 
 import importlib
+import importlib.machinery
 import math
 import numbers
 import os
@@ -17,13 +18,16 @@ import msgspec
 
 from evoring.host.evaluator.seeding import Seeded
 from evoring.model import limits
-from evoring.model.candidate import Candidate, Problem, Result, structure_id
+from evoring.model.candidate import Candidate, Metrics, Problem, Result, structure_id
 from evoring.model.errors import EvoringError, InvalidInput
 from evoring.model.record import Record, seal
 from evoring.model.search import ProblemSettings
 
 ERROR_CHARACTERS = 1000
 TRACEBACK_CHARACTERS = 8000
+INFEASIBLE_HINT = "if the structure is infeasible, raise evoring.Infeasible"
+_OURS = os.path.dirname(os.path.dirname(os.path.dirname(__file__)))
+_OUR_FOLDERS = (os.path.join(_OURS, "host", ""), os.path.join(_OURS, "model", ""))
 
 
 class Parent:
@@ -52,6 +56,7 @@ def load(settings: ProblemSettings) -> Problem:
     if settings.directory:
         os.chdir(settings.directory)
     sys.path.insert(0, os.getcwd())
+    _refuse_a_clash(module_name.partition(".")[0])
     try:
         module = importlib.import_module(module_name)
     except ModuleNotFoundError as error:
@@ -63,6 +68,13 @@ def load(settings: ProblemSettings) -> Problem:
     if settings.seed_from:
         return Seeded(problem, Path(settings.seed_from))
     return problem
+
+
+def _refuse_a_clash(name: str) -> None:
+    """Python would import its own module in place of the user's, or the user's wherever it needs its own."""
+    ours = importlib.machinery.PathFinder.find_spec(name, [os.getcwd()])
+    if ours and ours.origin and (name in sys.stdlib_module_names or name == "msgspec"):
+        raise InvalidInput(f"the name of {ours.origin} clashes with Python's own module {name!r}; rename it")
 
 
 def identity_of(problem: Problem) -> dict[str, str]:
@@ -91,17 +103,19 @@ def evaluate(problem: Problem, id: bytes, structure: bytes, parents: Sequence[Pa
         raise InvalidInput(f"evaluate must return an evoring.Result, not {reprlib.repr(result)}")
     fitness = _number(result.fitness, "the fitness")
     if not math.isfinite(fitness):
-        raise InvalidInput(f"the fitness must be a finite number, not {fitness}")
+        raise InvalidInput(f"the fitness must be a finite number, not {fitness}; {INFEASIBLE_HINT}")
     checked = Result(fitness, _weights(result.weights), _metrics(result.metrics))
     return seal(id, structure, tuple([parent.id for parent in parents]), checked)
 
 
 def describe(error: BaseException) -> tuple[str, str]:
-    """One line and a traceback, both bounded."""
+    """One line, and a traceback of the user's frames if there are any. Both are bounded."""
     described = traceback.TracebackException.from_exception(error)
+    described.stack[:] = [frame for frame in described.stack if not frame.filename.startswith(_OUR_FOLDERS)]
     line = str(described) if isinstance(error, EvoringError) else f"{type(error).__name__}: {described}"
     line = " ".join(line[:ERROR_CHARACTERS].split()).removesuffix(":")
-    return _encodable(line), _encodable("".join(described.format())[-TRACEBACK_CHARACTERS:])
+    frames = "".join(described.format()) if described.stack else ""
+    return _encodable(line), _encodable(frames[-TRACEBACK_CHARACTERS:])
 
 
 def _number(value: object, name: str) -> float:
@@ -121,7 +135,7 @@ def _weights(weights: object) -> bytes:
     return bytes(weights)
 
 
-def _metrics(metrics: object) -> dict[str, float]:
+def _metrics(metrics: object) -> Metrics:
     if not isinstance(metrics, dict):
         raise InvalidInput(f"metrics must be a dict of numbers, not {reprlib.repr(metrics)}")
     checked = {}
