@@ -20,9 +20,11 @@ usage="usage: sbatch --array=0-LAST evoring.sbatch RUN.toml DIR MACHINES [OPTION
 run_file=${1:?$usage} folder=${2:?$usage} machines=${3:?$usage}
 shift 3
 
-# The default grace of 20 s fits within Slurm's default KillWait of 30 s.
+# The default grace of 20 s fits within Slurm's default KillWait of 30 s. Slurm does not requeue a task that exits
+# by itself, so the launcher's patience must outlast a file server's restart.
 evoring launch "$run_file" --dir "$folder" --host "${EVORING_HOST:-$SLURMD_NODENAME}" --port 0 --http-port 0 \
-    --machine "${SLURM_ARRAY_TASK_ID:?$usage}" --machines "$machines" --exit-when-finished "$@" &
+    --machine "${SLURM_ARRAY_TASK_ID:?$usage}" --machines "$machines" --exit-when-finished \
+    --patience-s "${EVORING_PATIENCE_S:-900}" "$@" &
 launcher=$!
 
 # USR1 warns of the time limit, at which Slurm would end the task for good. TERM comes with a preemption, a
