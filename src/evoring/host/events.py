@@ -1,8 +1,9 @@
-"""The EventLog port over a file of JSON lines."""
+"""The EventLog port over a file of JSON lines, written on a thread so that a slow disk cannot stop the heartbeats."""
 
 import contextlib
 import os
 import stat
+import threading
 import time
 from collections import deque
 from collections.abc import Callable, Mapping
@@ -10,9 +11,16 @@ from pathlib import Path
 
 import msgspec
 
+from evoring.host.folder import sync_folder
+
 ROTATE_BYTES = 16 * 1024 * 1024
 OLD_FILES = 3
-BACKLOG_LINES = 1000
+BACKLOG_LINES = 10_000
+SYNC_EVERY_S = 5.0
+RETRY_S = 1.0
+WRITE_WAIT_S = 0.05
+CLOSE_TIMEOUT_S = 2.0
+MILESTONES = frozenset({"boot", "restart", "done", "finished", "retired", "disk_rebuilt", "unsaved"})
 
 Witness = Callable[[str, Mapping[str, object]], None]
 
@@ -22,38 +30,48 @@ _encode = msgspec.json.Encoder(enc_hook=str).encode
 class EventFile:
     """Each event is one write, so a killed process tears no line; a power cut or a full disk may.
 
-    A torn line is ended before the next is begun. Events that cannot be written wait for the next attempt.
-    `events.jsonl` becomes `events.jsonl.1`, and so on: the higher the number, the older.
+    A torn line is ended before the next is begun. Events that cannot be written wait for the next attempt, and if too
+    many do, further routine ones are counted and dropped. The file is synced every few seconds, and at once for a
+    milestone. `events.jsonl` becomes `events.jsonl.1`, and so on: the higher the number, the older.
     """
 
-    def __init__(self, path: Path, wall_clock: Callable[[], float] = time.time, witness: Witness | None = None) -> None:
+    def __init__(
+        self, path: Path, wall_clock: Callable[[], float] = time.time, witness: Witness | None = None, mode: int = 0o600
+    ) -> None:
         self._witness = witness  # hears of each event, even while the file cannot be written
         self._path = path
+        self._mode = mode
         self._wall_clock = wall_clock
         self._descriptor: int | None = None
         self._size_bytes = 0
         self._rotates = False
-        self._backlog: deque[bytes] = deque(maxlen=BACKLOG_LINES)
+        self._is_new = True  # its name may not be synced yet
+        self._backlog: deque[bytes] = deque()
+        self._dropped = 0
+        self._sync_at = 0.0
+        self._is_closing = False
+        self._wake = threading.Event()
+        self._written = threading.Event()
+        self._thread = threading.Thread(target=self._serve, name="events", daemon=True)
 
     def __call__(self, event: str, /, **fields: object) -> None:
-        head = {"time": self._wall_clock(), "event": event}
-        try:
-            line = _encode({**head, **fields})
-        except (TypeError, ValueError, OverflowError, RecursionError):  # such as a lone surrogate in a message
-            line = _encode({**head, **{name: ascii(value) for name, value in fields.items()}})
-        self._backlog.append(line + b"\n")
-        try:
-            self._write_backlog()
-        except OSError:
-            self.close()
+        is_milestone = event in MILESTONES
+        if len(self._backlog) >= BACKLOG_LINES * (1 + is_milestone):
+            self._dropped += 1
+        else:
+            if self._dropped:
+                self._backlog.append(self._line("events_dropped", {"count": self._dropped}))
+                self._dropped = 0
+            self._backlog.append(self._line(event, fields))
+            self._wake_the_writer(is_milestone)
         if self._witness:
             self._witness(event, fields)
 
     def open(self) -> int:
-        """Raises OSError. Logging opens the file by itself; this is for finding a wrong path early."""
+        """Raises OSError. Logging opens the file by itself; call this only before, to find a wrong path early."""
         if self._descriptor is None:
             self._path.parent.mkdir(parents=True, exist_ok=True)
-            self._descriptor = os.open(self._path, os.O_RDWR | os.O_APPEND | os.O_CREAT | os.O_NONBLOCK, 0o644)
+            self._descriptor = os.open(self._path, os.O_RDWR | os.O_APPEND | os.O_CREAT | os.O_NONBLOCK, self._mode)
             self._size_bytes = os.fstat(self._descriptor).st_size
             self._rotates = stat.S_ISREG(self._path.lstat().st_mode)  # never rename /dev/stdout
             if self._size_bytes and os.pread(self._descriptor, 1, self._size_bytes - 1) != b"\n":
@@ -61,6 +79,60 @@ class EventFile:
         return self._descriptor
 
     def close(self) -> None:
+        """Writes and syncs what is waiting, unless the disk hangs."""
+        self._is_closing = True
+        self._wake.set()
+        if self._thread.ident is None:
+            self._close_file()
+        else:
+            self._thread.join(CLOSE_TIMEOUT_S)
+
+    def _line(self, event: str, fields: Mapping[str, object]) -> bytes:
+        head = {"time": self._wall_clock(), "event": event}
+        try:
+            return _encode({**head, **fields}) + b"\n"
+        except (TypeError, ValueError, OverflowError, RecursionError):  # such as a lone surrogate in a message
+            return _encode({**head, **{name: ascii(value) for name, value in fields.items()}}) + b"\n"
+
+    def _wake_the_writer(self, is_milestone: bool) -> None:
+        """A milestone is given a moment to reach the file, so that a kill does not leave its effects unexplained."""
+        if self._thread.ident is None:
+            self._thread.start()
+        if is_milestone:
+            self._sync_at = 0.0
+            self._written.clear()
+        self._wake.set()
+        if is_milestone:
+            self._written.wait(WRITE_WAIT_S)
+
+    def _serve(self) -> None:
+        wait_s: float | None = None
+        is_last = False
+        while not is_last:
+            self._wake.wait(wait_s)
+            self._wake.clear()
+            is_last = self._is_closing
+            try:
+                self._write_backlog()
+                self._written.set()
+                wait_s = self._sync_at - time.monotonic()
+                if is_last or wait_s <= 0:
+                    self._sync_at, wait_s = time.monotonic() + SYNC_EVERY_S, None
+                    self._sync()
+            except OSError:
+                self._written.set()
+                self._close_file()
+                wait_s = RETRY_S
+        self._close_file()
+
+    def _sync(self) -> None:
+        if self._descriptor is not None and self._rotates:
+            os.fsync(self._descriptor)
+            if self._is_new:
+                self._is_new = False
+                sync_folder(self._path.parent)
+
+    def _close_file(self) -> None:
         descriptor, self._descriptor = self._descriptor, None
         if descriptor is not None:
             with contextlib.suppress(OSError):
@@ -79,9 +151,11 @@ class EventFile:
                 self._rotate()
 
     def _rotate(self) -> None:
-        self.close()
+        self._sync()
+        self._close_file()
         names = [str(self._path), *(f"{self._path}.{age}" for age in range(1, OLD_FILES + 1))]
         for age in reversed(range(OLD_FILES)):
             with contextlib.suppress(FileNotFoundError):
                 os.replace(names[age], names[age + 1])
+        self._is_new = True
         self.open()

@@ -45,7 +45,8 @@ class Lifetime:
         self._premises = premises
         self._adapt = adapt
         self._told_to_exit = asyncio.Event()
-        self._log = EventFile(options.events or premises.folder.path / EVENTS, witness=witness)
+        mode = 0o644 if options.events else 0o600  # a log that is put elsewhere is often for others to collect
+        self._log = EventFile(options.events or premises.folder.path / EVENTS, witness=witness, mode=mode)
 
     async def run(self) -> None:
         loop = asyncio.get_running_loop()
