@@ -40,6 +40,10 @@ class PingFor(Request[bool], frozen=True):
     row: Presence
 
 
+class DiskWorks(Request[bool], frozen=True):
+    pass
+
+
 class Detector:
     def __init__(self, ctx: Context, news: NewsDesk, seeds: Sequence[str]) -> None:
         self.joined = asyncio.Event()  # this peer has had another's table
@@ -60,6 +64,7 @@ class Detector:
         ctx.members.on_doubt = self._doubt
         ctx.rpc.on_sign_of_life = self._probe
         ctx.rpc.serve(Ping, self._on_ping)
+        ctx.rpc.serve(DiskWorks, lambda request, _: ctx.store.trouble is None)
         ctx.rpc.serve(PingFor, lambda request, _: self._reaches(request.row, tries=1))
 
     async def load(self) -> None:
@@ -210,7 +215,9 @@ class Detector:
             self._ctx.spawn(self._check_twin(row))
 
     async def _check_twin(self, row: Presence) -> None:
-        if await self._is_live(row):
+        """The later of two processes keeps the id, unless only the earlier one can store anything."""
+        twin_works = self._ctx.rpc.call(ANYONE, DiskWorks(), PING_S, 3, row.address)
+        if await self._is_live(row) and (await twin_works is not False or self._ctx.store.trouble):
             self._ctx.rpc.tell(self._members.alive(), News([row]))  # it may know of no peer but this one
             self.twin = row
             self.twin_found.set()
