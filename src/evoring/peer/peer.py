@@ -4,6 +4,7 @@ import asyncio
 import sqlite3
 from collections.abc import Sequence
 
+from evoring.model.errors import Unsure
 from evoring.model.search import Run
 from evoring.peer.boot import Boot
 from evoring.peer.ports import DiskDamaged, DiskError, PeerStopped, Ports
@@ -14,6 +15,11 @@ from evoring.peer.storage.store import Unreadable
 from evoring.peer.waiting import within
 
 REBUILD_RETRY_S = 5.0
+LAST_TRY_S = 3.0
+
+
+class Unsaved(PeerStopped, Unsure):
+    """The peer was told to exit while no disk would take its results. Starting it again is right."""
 
 
 class _BootOver(Exception):
@@ -72,6 +78,15 @@ class Peer:
         if ctx.store.damaged.is_set():
             return
         await boot.wind_down()
+        sender = boot.sender
+        await within(LAST_TRY_S, sender.until(lambda: not sender.has_unsaved_results))
+        if sender.has_unsaved_results and boot.detector.twin is None:
+            message = (
+                f"peer {ctx.me} could not save its latest results, on its own disk or on another peer's, and they are "
+                f"lost: {ctx.store.trouble or 'its disk does not respond'}"
+            )
+            ctx.log("unsaved", message=message)
+            raise Unsaved(message)
         if (twin := boot.detector.twin) is not None:
             await boot.register.exchange_with(ANYONE, twin.address)  # it may have nobody else to learn the facts from
             await boot.repair.hand_over(twin.address)

@@ -134,10 +134,7 @@ EXPECTED = {
 FAILING = [
     "stalled-then-power-cut",
     "full-then-killed",
-    "full-then-terminated",
-    "random-5209",
     "full-disk-at-the-finish",
-    "twin-on-a-full-disk",
     "clients-hang-up",
 ]
 NOT_YET = pytest.mark.xfail(strict=True, raises=AssertionError)

@@ -6,11 +6,15 @@ disk is never behind a copy, unless the disk is too slow or too full to keep up.
 A holder that goes down is usually back, with its copy, within a minute or two, and a new copy is the dearest thing that
 a peer sends. So while two holders remain, the third is replaced only after a wait that grows with the state's size.
 There is no wait if both are the very next peers, as three neighbours that die together would then take every copy.
+
+A version is *saved* once any one disk has synced it. Work that nothing saves would be lost by a crash, and nobody could
+say so afterwards, so the peer evaluates only while saving keeps up.
 """
 
 import asyncio
 import itertools
 from collections.abc import Awaitable, Callable
+from typing import NamedTuple
 
 from evoring.model.record import Record
 from evoring.peer.context import Context
@@ -31,17 +35,26 @@ AFTER_RESULTS_S = 0.002
 COMMIT_WAIT_S = 0.5
 DELTA_BYTES = 8_000_000  # more than this is pulled in batches
 LAGGING_S = 6.0
+UNSAVED_S = 10.0
+
+
+class _Taken(NamedTuple):
+    snapshot: Snapshot
+    time: float
+    batches: int  # of results, in this boot
 
 
 class Sender:
     def __init__(self, ctx: Context, vault: Vault, take_snapshot: Callable[[tuple[int, ...]], Snapshot]) -> None:
-        self.committed: Snapshot | None = None
         self.settled_claims = 0  # as in the newest version that is safe on another peer
         self.before_first_copy: Callable[[int], Awaitable[None]] = lambda holder: asyncio.sleep(0)
         self._ctx = ctx
         self._vault = vault
         self._take_snapshot = take_snapshot
-        self._committed_at = float("-inf")
+        self._committed: _Taken | None = None
+        self._batches = self._saved_batches = 0
+        self._saved_at = float("-inf")  # when the newest saved version was last the present one
+        self._saved = asyncio.Event()
         self._committing: asyncio.Future[bool] | None = None
         self._dirty = Bell()
         self._commit_waiters: list[asyncio.Future[bool]] = []
@@ -53,7 +66,32 @@ class Sender:
         self._state_bytes = 0
         ctx.members.listeners.append(self._on_change)
 
+    @property
+    def committed(self) -> Snapshot | None:
+        return self._committed.snapshot if self._committed else None
+
+    @property
+    def has_unsaved_results(self) -> bool:
+        return self._saved_batches < self._batches
+
+    @property
+    def keeps_up(self) -> bool:
+        """Whether more work may be begun."""
+        return now() - self._saved_at < UNSAVED_S
+
+    async def until(self, condition: Callable[[], bool]) -> None:
+        """For a condition that a save makes true."""
+        while not condition():
+            self._saved.clear()
+            await self._saved.wait()
+
+    async def until_behind(self) -> None:
+        while self.keeps_up:
+            await asyncio.sleep(self._ctx.beat_in(self._saved_at + UNSAVED_S - now()))
+
     def changed(self) -> None:
+        """Call when there are new results."""
+        self._batches += 1
         self._dirty.ring()
 
     def commit(self) -> asyncio.Future[bool]:
@@ -78,12 +116,13 @@ class Sender:
             await asyncio.sleep(next_round + AFTER_RESULTS_S - now())
 
     async def flush(self) -> None:
-        """Bring the disk and every holder up to the present."""
-        await self.commit()
+        """Bring the disk and every holder up to the present. Neither waits for the other to recover."""
+        await asyncio.wait([commit := self.commit()], timeout=DELTA_EVERY_S / 2)
         for _ in range(2):  # the first round skips holders that are still busy with an older version
             await self._send_round()
             if self._sending:
                 await asyncio.wait([task for _, task in self._sending.values()])
+        await commit
 
     async def _commit_for_ever(self) -> None:
         me = self._ctx.me
@@ -91,11 +130,13 @@ class Sender:
             await self._dirty.wait(3600)
             self._committing = asyncio.get_running_loop().create_future()
             waiters, self._commit_waiters = [*self._commit_waiters, self._committing], []
-            snapshot, began = self._take_snapshot(tuple(self.holders())), now()
+            taken = self._take(self.holders())
+            snapshot = taken.snapshot
             plan = self._vault.plan(me, snapshot.manifest)
             saved = await self._vault.save(plan, [snapshot.records[ref] for ref in sorted(plan.lacking)])
             if saved:
-                self.committed, self._committed_at = snapshot, began
+                self._committed = taken
+                self._note_saved(taken)
                 if self._ctx.run.peers == 1:
                     self.settled_claims = snapshot.settled_claims
             self._committing = None
@@ -110,6 +151,14 @@ class Sender:
         if all(map(self._is_lagging, holders)) or not any(map(self._is_far, holders)):
             holders += itertools.islice(successors, 1)
         return holders
+
+    def _take(self, holders: list[int]) -> _Taken:
+        return _Taken(self._take_snapshot(tuple(holders)), now(), self._batches)
+
+    def _note_saved(self, taken: _Taken) -> None:
+        self._saved_batches = max(self._saved_batches, taken.batches)
+        self._saved_at = max(self._saved_at, taken.time if self.has_unsaved_results else now())
+        self._saved.set()
 
     def _awaited(self) -> int:
         """How many holders are down and may yet return before a new copy would pay."""
@@ -136,19 +185,19 @@ class Sender:
         # Wait for this beat's results. A state without any is committed all the same, to show that it is current.
         if self._committing is not None:
             await asyncio.wait([self._committing], timeout=COMMIT_WAIT_S)
-        elif now() - self._committed_at > DELTA_EVERY_S / 2:
+        elif self._committed is None or now() - self._committed.time > DELTA_EVERY_S / 2:
             await asyncio.wait([self.commit()], timeout=COMMIT_WAIT_S)
         holders = self.holders()
-        snapshot = self.committed
-        if snapshot is None or now() - self._committed_at > DELTA_EVERY_S:
-            snapshot = self._take_snapshot(tuple(holders))
+        taken = self._committed
+        if taken is None or now() - taken.time > DELTA_EVERY_S:
+            taken = self._take(holders)
         self._confirmed = {peer: self._confirmed[peer] for peer in holders if peer in self._confirmed}
         for peer in holders:
             if peer not in self._sending:
-                self._sending[peer] = (snapshot, self._ctx.spawn(self._send(peer, snapshot)))
+                self._sending[peer] = (taken.snapshot, self._ctx.spawn(self._send(peer, taken)))
 
-    async def _send(self, holder: int, snapshot: Snapshot) -> None:
-        rpc, began = self._ctx.rpc, now()
+    async def _send(self, holder: int, taken: _Taken) -> None:
+        rpc, snapshot, began = self._ctx.rpc, taken.snapshot, now()
         stored: Stored | None = Stored.SEND_WHOLE
         if holder not in self._confirmed:
             await self.before_first_copy(holder)
@@ -163,6 +212,7 @@ class Sender:
             stored = await rpc.call(holder, Whole(self._ctx.me, snapshot.manifest), transfer_timeout_s(size // 20))
         if stored == Stored.YES:
             self._confirmed[holder] = (snapshot.manifest, began)
+            self._note_saved(taken)
             self.settled_claims = max(self.settled_claims, snapshot.settled_claims)
             self._refusing.discard(holder)
             self._overdue.discard(holder)

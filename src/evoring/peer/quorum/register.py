@@ -43,8 +43,8 @@ BRING_BACK = (
 
 
 class Votes(Message, frozen=True):
-    agreed: bytes = b""  # peers that meet rules 1 and 3
-    voted: bytes = b""  # those of them that meet rule 2
+    agreed: bytes = b""  # peers that meet rule 3, and rule 1 unless the ballot only registers boots
+    voted: bytes = b""  # those that meet all three
     sure: bytes = b""  # those of them that may vouch for the best
     busy: bytes = b""  # peers with results that are not archived yet
     facts: Facts | None = None  # if other than the ballot's
@@ -246,7 +246,7 @@ class Register:
         same_boots = ballot.boots_digest == members.boots_digest
         agreed = synced and same_boots
         return Votes(
-            me if agreed else b"",
+            me if agreed or (same_boots and ballot.registers_boots) else b"",
             me if agreed and self.voting else b"",
             me if agreed and self.sure else b"",
             me if self.is_busy() else b"",
