@@ -73,18 +73,18 @@ def launch(
     run, cores = load_run(run_file), allowed_cores()
     if not run.secret:
         raise InvalidInput(f"{run_file} is a client's file; peers need the run file that has the `secret`")
-    share = _share(run.peers, machine, machines, ids, cores)
+    share = _share(run.peers, machine, machines, ids, max(1, cores // run.problem.threads))
     if port and http_port and abs(port - http_port) < len(share):
         raise InvalidInput(f"--port and --http-port must be at least {len(share)} apart, for {len(share)} peers")
     folder, address = RingFolder(dir), _address(host)
-    evaluators = evaluators or max(1, cores // len(share))
+    evaluators = evaluators or max(1, cores // len(share) // run.problem.threads)
     plan = Plan(
         folder, run.run_id, share, address, port, http_port, join, evaluators, exit_when_finished, grace_s, patience_s
     )
     _install(run, folder)
     with folder.claim(share):
         who = f"Peers {spell_ids(share)} at {address}, each" if len(share) > 1 else f"Peer {share[0]} at {address},"
-        say(f"{who} with {evaluators} of this machine's {cores} allowed cores.")
+        say(f"{who} with {evaluators * run.problem.threads} of this machine's {cores} allowed cores.")
         if len(share) > cores:
             warn(f"{len(share)} peers share {cores} cores, so each evaluates more slowly")
         _supervise(plan)

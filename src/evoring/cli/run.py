@@ -87,7 +87,7 @@ def _create(folder: RingFolder, search: Search | None, peers: int | None) -> Run
             f"{folder.path} holds peers but not their {folder.run_file.name}; restore it or give a new --dir"
         )
     if peers is None:
-        peers = max(3, allowed_cores()) if search else BUILT_IN_PEERS
+        peers = max(3, allowed_cores() // search.problem.threads) if search else BUILT_IN_PEERS
     created = new_run(search or BUILT_IN, peers)
     folder.create()
     write_run(created, folder.run_file)
