@@ -7,7 +7,9 @@ from hypothesis import HealthCheck, given, settings
 from hypothesis import strategies as st
 
 from evoring.model.errors import InvalidInput
+from evoring.pitch.logs.flight import reduce_log
 from evoring.pitch.logs.log import read_log
+from evoring.pitch.options import DataOptions
 from tests.pitch.support import cells, text
 
 TABLE = cells(gap_at=120)
@@ -97,7 +99,8 @@ def test_a_log_saved_another_way_reads_the_same(read, variant):
     assert sorted(log.columns) == ["altmsl", "hal", "pitch", "roll"]
     expected = np.array([row[2:5] for row in TABLE[1:]], np.float32)
     assert np.array_equal(log.table(["Pitch", "AltMSL", "Roll"])[:200], expected)
-    assert log.digest(["pitch", "roll"], log.stretches) == read(PLAIN).digest(["pitch", "roll"], log.stretches)
+    options = DataOptions(channels=("Roll",))
+    assert reduce_log(log, "", options)[0].digest == reduce_log(read(PLAIN), "", options)[0].digest
 
 
 @pytest.mark.parametrize("cause", REFUSED)

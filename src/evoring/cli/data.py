@@ -6,6 +6,7 @@ from typing import TYPE_CHECKING
 
 from cyclopts import App
 
+from evoring.cli import reading
 from evoring.cli.target import Json
 from evoring.cli.terminal import print_json, say
 from evoring.host.evaluator.child import ONE_THREAD
@@ -24,7 +25,11 @@ def check(
     target: str = "Pitch",
     channels: tuple[str, ...] = (),
     horizon: int = 1,
-    time: str | None = None,
+    time: reading.Time = None,
+    time_unit: reading.TimeUnit = None,
+    step_s: reading.StepS = None,
+    where: reading.Where = None,
+    encoding: reading.Encoding = None,
     validation: tuple[str, ...] = (),
     test: tuple[str, ...] = (),
     json: Json = False,
@@ -41,8 +46,6 @@ def check(
         The columns that networks may read; repeat the flag for each. Default: every usable one.
     horizon
         How many rows ahead to predict.
-    time
-        The column of times. Default: found by its name.
     validation
         The names of the logs to validate on. Default: about a fifth of the rows.
     test
@@ -55,8 +58,9 @@ def check(
 
     if not files:
         raise InvalidInput("give at least one log, or a folder of logs")
-    columns = {"target": target, "channels": channels, "horizon": horizon, "time": time}
-    report = check(parse_options({"data": files, "validation": validation, "test": test, **columns}))
+    columns = {"target": target, "channels": channels, "horizon": horizon}
+    how = {"time": time, "time_unit": time_unit, "step_s": step_s, "where": where or (), "encoding": encoding}
+    report = check(parse_options({"data": files, "validation": validation, "test": test, **columns, **how}))
     print_json(report) if json else say(_in_words(report))
     if not any(file.usable_rows for file in report.files):
         first = report.files[0]
@@ -89,7 +93,7 @@ def generate(folder: Path, /, *, flights: int = 10, seed: int = 1) -> None:
 
 def _in_words(report: "Report") -> str:
     lines = [f"{'rows':>9} {'usable':>9}  {'split':<10}  {'persistence':>11}  log"]
-    for file in report.files:
+    for file in (each for whole in report.files for each in (whole, *whole.flights)):
         error = "" if file.unusable else f"{file.persistence_mse:.4g}"
         split = "unusable" if file.unusable else file.split or ""
         lines.append(f"{file.rows:>9,} {file.usable_rows:>9,}  {split:<10}  {error:>11}  {file.path}")

@@ -58,11 +58,14 @@ def _pitch_panels(run: Run, weights: bytes, log: Path | None) -> list[figures.Pa
     from evoring.pitch import PitchProblem
     from evoring.pitch.forecast import forecast_log, forecast_test_flight
     from evoring.pitch.net.network import Network
+    from evoring.pitch.options import options_for_new_log
 
     network = Network.decode(weights)
     if log:
         require_pitch_extra("polars", "reading flight logs")
-        forecast, _ = forecast_log(network, log, run.problem.options.get("time"), allow_missing=False)
+        forecast, flight = forecast_log(network, log, options_for_new_log(run.problem.options), allow_missing=False)
+        for assumption in flight.remarks.assumptions:
+            warn(f"{log}: {assumption}")
     else:
         try:
             with contextlib.chdir(run.problem.directory or "."):

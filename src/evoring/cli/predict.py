@@ -7,15 +7,18 @@ from contextlib import nullcontext
 from pathlib import Path
 from typing import TYPE_CHECKING, TextIO
 
+from evoring.cli import reading
 from evoring.cli.terminal import plain, warn
 from evoring.launch.folder import RingFolder
+from evoring.model.candidate import Candidate
 from evoring.model.errors import InvalidInput
-from evoring.model.export import MANIFEST, read_candidate, read_manifest
+from evoring.model.export import MANIFEST, Manifest, read_candidate, read_manifest
 from evoring.model.extras import require_pitch_extra
 from evoring.results import figures
 
 if TYPE_CHECKING:
     from evoring.pitch.forecast import Forecast
+    from evoring.pitch.logs.log import Log
 
 
 def predict(
@@ -26,7 +29,11 @@ def predict(
     out: Path | None = None,
     plot: Path | None = None,
     rank: int | None = None,
-    time: str | None = None,
+    time: reading.Time = None,
+    time_unit: reading.TimeUnit = None,
+    step_s: reading.StepS = None,
+    where: reading.Where = None,
+    encoding: reading.Encoding = None,
     allow_missing: bool = False,
 ) -> None:
     """
@@ -35,22 +42,45 @@ def predict(
     export
         The folder that `evoring export` wrote, or one candidate's folder in it.
     log
-        A flight log.
+        A flight log. It is read as the search's logs were, unless flags say otherwise.
     out
         Where to write the predictions, as CSV. Default: standard output.
     plot
         Also draw them, into this .png, .svg or .pdf file.
     rank
         Which of the export's networks. Default: the best.
-    time
-        The column of times. Default: as in the search.
     allow_missing
         Take a channel that the log lacks as average.
     """
     require_pitch_extra("polars", "reading flight logs")
     from evoring.pitch.forecast import forecast_log
     from evoring.pitch.net.network import Network
+    from evoring.pitch.options import options_for_new_log
 
+    manifest, candidate = _chosen(export, log, rank)
+    network = Network.decode(candidate.weights)
+    options = options_for_new_log(
+        manifest.problem.options, time=time, time_unit=time_unit, step_s=step_s, where=where, encoding=encoding
+    )
+    forecast, flight = forecast_log(network, log, options, allow_missing)
+    if out and out.exists() and out.samefile(log):
+        raise InvalidInput(f"--out would replace the log {log} itself")
+    if plot:
+        figures.save([forecast.draw_flight, forecast.draw_changes], plot)
+    try:
+        with out.open("w", newline="", encoding="utf-8") if out else nullcontext(sys.stdout) as file:
+            _write(file, forecast, flight)
+    except BrokenPipeError:
+        raise
+    except OSError as error:
+        raise InvalidInput(f"cannot write {out or 'the predictions'}: {error.strerror}") from None
+    for note in flight.remarks.notes:
+        warn(f"{log}: {note}")
+    if errors := forecast.errors:
+        warn(f"mean squared error {errors.model:.4g}; persistence has {errors.persistence:.4g}")
+
+
+def _chosen(export: Path, log: Path, rank: int | None) -> tuple[Manifest, Candidate]:
     _refuse_mix_ups(export, log)
     if export.name.isdecimal() and (export.parent / MANIFEST).exists() and not (export / MANIFEST).exists():
         export, rank = export.parent, int(export.name) if rank is None else rank
@@ -58,24 +88,7 @@ def predict(
     manifest = read_manifest(export)
     if not 1 <= rank <= len(manifest.candidates):
         raise InvalidInput(f"{export} holds the ranks 1 to {len(manifest.candidates)}, not {rank}")
-    network = Network.decode(read_candidate(export, manifest.candidates[rank - 1]).weights)
-    time = manifest.problem.options.get("time") if time is None else time
-    forecast, flight = forecast_log(network, log, time, allow_missing)
-    if out and out.exists() and out.samefile(log):
-        raise InvalidInput(f"--out would replace the log {log} itself")
-    if plot:
-        figures.save([forecast.draw_flight, forecast.draw_changes], plot)
-    try:
-        with out.open("w", newline="", encoding="utf-8") if out else nullcontext(sys.stdout) as file:
-            _write(file, forecast, [None] * len(forecast.present) if flight.times is None else flight.times.to_list())
-    except BrokenPipeError:
-        raise
-    except OSError as error:
-        raise InvalidInput(f"cannot write {out or 'the predictions'}: {error.strerror}") from None
-    for note in flight.notes:
-        warn(f"{log}: {note}")
-    if errors := forecast.errors:
-        warn(f"mean squared error {errors.model:.4g}; persistence has {errors.persistence:.4g}")
+    return manifest, read_candidate(export, manifest.candidates[rank - 1])
 
 
 def _refuse_mix_ups(export: Path, log: Path) -> None:
@@ -87,11 +100,12 @@ def _refuse_mix_ups(export: Path, log: Path) -> None:
         raise InvalidInput(f"{export} holds a ring, not an export; `evoring export --dir {export}` writes one")
 
 
-def _write(file: TextIO, forecast: "Forecast", times: list[str | None]) -> None:
+def _write(file: TextIO, forecast: "Forecast", log: "Log") -> None:
+    times = [None] * len(log.rows) if log.times is None else log.times.to_list()
     table = csv.writer(file, lineterminator="\n")
     table.writerow(["row", "time", "present", "predicted", "actual"])
     values = zip(forecast.present.tolist(), forecast.predicted.tolist(), forecast.actual.tolist(), strict=True)
-    for row, (time, numbers) in enumerate(zip(times, values, strict=True), 1):
+    for row, time, numbers in zip(log.rows.tolist(), times, values, strict=True):
         table.writerow([row, _inert(time or ""), *("" if math.isnan(each) else f"{each:.7g}" for each in numbers)])
 
 

@@ -8,7 +8,8 @@ from evoring.model.errors import InvalidInput
 from evoring.pitch.baselines import ridge_regression
 from evoring.pitch.data.dataset import WINDOW, Dataset, Split, Stretch
 from evoring.pitch.logs.finding import find_logs
-from evoring.pitch.logs.survey import FileReport, Survey
+from evoring.pitch.logs.flight import FileReport
+from evoring.pitch.logs.survey import Survey
 from evoring.pitch.net.training import score
 from evoring.pitch.options import DataOptions
 

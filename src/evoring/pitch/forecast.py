@@ -6,12 +6,12 @@ from typing import TYPE_CHECKING, NamedTuple
 
 import numpy as np
 
-from evoring.model.errors import InvalidInput
 from evoring.pitch.arrays import Floats
-from evoring.pitch.data.dataset import WARM_UP, WINDOW, Dataset, Stretch, tile
-from evoring.pitch.net.design import Task, same_rate
+from evoring.pitch.data.dataset import WINDOW, Dataset, Stretch, tile
+from evoring.pitch.net.design import Task
 from evoring.pitch.net.network import Network
 from evoring.pitch.net.training import Errors
+from evoring.pitch.options import LogOptions
 
 if TYPE_CHECKING:
     from matplotlib.axes import Axes
@@ -81,29 +81,8 @@ def forecast_test_flight(network: Network, data: Dataset) -> Forecast:
     return forecast(network, data.rows[first:end, columns], [(0, end - first)])
 
 
-def forecast_log(network: Network, path: Path, time: str | None, allow_missing: bool) -> tuple[Forecast, "Log"]:
-    from evoring.pitch.logs.log import read_log  # the parser is slow to import
+def forecast_log(network: Network, path: Path, options: LogOptions, allow_missing: bool) -> tuple[Forecast, "Log"]:
+    from evoring.pitch.logs.inputs import read_inputs  # the parser is slow to import
 
-    try:
-        log = read_log(path, network.task.target, time)
-        for name in network.design.inputs:
-            _check_input(log, name, allow_missing)
-        if not same_rate(log.step_s, network.task.step_s):
-            raise InvalidInput(
-                f"its rows are {log.step_s:g} s apart, and the training flights' {network.task.step_s:g} s"
-            )
-        if not any(end - first > WARM_UP for first, end in log.stretches):
-            raise InvalidInput(f"it has no {WARM_UP + 1} rows in a row with {network.task.target} and no gap in time")
-    except InvalidInput as error:
-        raise InvalidInput(f"{path}: {error}") from None
+    log = read_inputs(path, network.task, network.design.inputs, options, allow_missing)
     return forecast(network, log.table(network.design.inputs), log.stretches), log
-
-
-def _check_input(log: "Log", name: str, allow_missing: bool) -> None:
-    try:
-        log.require(name)
-    except InvalidInput as error:
-        # A sensor that is silent for a whole flight is routine. A column that is absent or garbled is a mistake.
-        if not allow_missing and not log.is_empty(name):
-            raise InvalidInput(f"{error}. The network reads {name!r}; --allow-missing predicts without it") from None
-        log.notes.append(f"{error}, so the network takes it as average")

@@ -2,7 +2,7 @@
 
 import difflib
 from collections.abc import Iterable, Mapping
-from typing import Annotated
+from typing import Annotated, Literal
 
 import msgspec
 from msgspec import Meta
@@ -10,14 +10,30 @@ from msgspec import Meta
 from evoring.model.errors import InvalidInput
 
 Seconds = Annotated[float, Meta(ge=0, le=3600)]
+Condition = Annotated[str, Meta(pattern=".=.|^$")]
 
 
-class DataOptions(msgspec.Struct, frozen=True, kw_only=True):
+class LogOptions(msgspec.Struct, frozen=True, kw_only=True):
+    """How to read a log."""
+
+    time: str | None = None  # the column that shows gaps; none: found by its name and its values
+    time_unit: Literal["ns", "us", "ms", "s", "min", "h", "days"] | None = None
+    step_s: Annotated[float, Meta(gt=0, le=3600)] | None = None  # between rows, where no clock tells
+    where: Condition | tuple[Condition, ...] = ()  # COLUMN=VALUE: the rows of one sensor
+    encoding: str | None = None
+
+    def __post_init__(self) -> None:
+        try:
+            b"a".decode(self.encoding or "utf-8", errors="replace")
+        except (LookupError, ValueError):
+            raise ValueError(f"{self.encoding!r} is no encoding; try one such as cp1252 or shift_jis") from None
+
+
+class DataOptions(LogOptions, frozen=True, kw_only=True):
     data: str | tuple[str, ...] = ()  # logs, folders of logs or patterns; none: generated flights
     target: str = "Pitch"
     channels: tuple[str, ...] = ()  # none: every usable one
     horizon: Annotated[int, Meta(ge=1, le=600)] = 1  # in rows
-    time: str | None = None  # the column that shows gaps; none: found by its name
     validation: tuple[str, ...] = ()  # names of logs; none: chosen so as to hold a fifth of the rows
     test: tuple[str, ...] = ()
     seed: Annotated[int, Meta(ge=0)] = 0  # of the generated flights
@@ -39,6 +55,12 @@ def parse_options(given: Mapping[str, object]) -> Options:
         return msgspec.convert(given, Options)
     except msgspec.ValidationError as error:
         raise InvalidInput(f"an option of the pitch problem is wrong: {error}".replace("`$.", "`")) from None
+
+
+def options_for_new_log(search: Mapping[str, object], **given: object) -> LogOptions:
+    """The search's, unless others are given. That its own logs had some rate says nothing of this one."""
+    inherited = {name: search[name] for name in LogOptions.__struct_fields__ if name in search and name != "step_s"}
+    return parse_options(inherited | {name: value for name, value in given.items() if value is not None})
 
 
 def hint(wrong: str, valid: Iterable[str]) -> str:

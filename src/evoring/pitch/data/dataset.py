@@ -31,6 +31,7 @@ class Layout(msgspec.Struct, frozen=True):
     stretches: dict[Split, list[Stretch]]
     identity: dict[str, str]
     left_out: list[str] = []  # each log that is not used, and why
+    assumptions: list[str] = []  # made in reading the others
 
 
 class Dataset:

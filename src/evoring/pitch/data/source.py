@@ -16,6 +16,8 @@ def load(options: DataOptions) -> Dataset:
     data = load_logs(options) if options.data else _generate(options)
     for reason in data.layout.left_out:
         print(f"evoring: leaving out {reason}", file=sys.stderr)
+    for assumption in data.layout.assumptions:
+        print(f"evoring: in {assumption}", file=sys.stderr)
     return data
 
 

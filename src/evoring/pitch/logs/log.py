@@ -9,12 +9,18 @@ import numpy as np
 import polars as pl
 
 from evoring.model.errors import InvalidInput
-from evoring.pitch.arrays import Floats, Mask
+from evoring.pitch.arrays import Floats, Ints, Mask
 from evoring.pitch.data.dataset import Stretch
-from evoring.pitch.logs.clock import DATE_NAMES, TIME_NAMES, Clock, read_clock
+from evoring.pitch.logs import names, sensors
+from evoring.pitch.logs.clock import GAPS_CHANGED, Clock, find_clock
+from evoring.pitch.logs.counters import find_counters, steady_columns
 from evoring.pitch.logs.numbers import EMPTY, read_numbers
-from evoring.pitch.logs.table import read_table
-from evoring.pitch.options import hint
+from evoring.pitch.logs.remarks import Remarks
+from evoring.pitch.logs.table import Table, read_table
+from evoring.pitch.net.design import same_rate
+from evoring.pitch.options import LogOptions, hint
+
+_DEFAULTS = LogOptions()
 
 
 class Log(NamedTuple):
@@ -24,14 +30,18 @@ class Log(NamedTuple):
     spelling: dict[str, str]
     rejected: dict[str, str]  # why each other column is of no use
     stretches: list[Stretch]  # of rows that have the target, with no gap in time
+    flights: list[int]  # the row at which each begins
+    counters: set[str]  # columns that are inputs only if asked for
+    rows: Ints  # the number of each row in the file's table, from 1
     times: pl.Series | None
     step_s: float | None
-    notes: list[str]
+    unit: str | None  # of the clock
+    remarks: Remarks
 
-    def table(self, names: Sequence[str]) -> Floats:
+    def table(self, channels: Sequence[str]) -> Floats:
         """[row, name], with NaN for a column that this log lacks."""
         absent = np.full(len(next(iter(self.columns.values()))), np.nan, np.float32)
-        return np.stack([self.columns.get(name.casefold(), absent) for name in names], axis=1)
+        return np.stack([self.columns.get(name.casefold(), absent) for name in channels], axis=1)
 
     def is_empty(self, name: str) -> bool:
         return self.rejected.get(name.casefold()) == EMPTY
@@ -42,43 +52,100 @@ class Log(NamedTuple):
         if name.casefold() not in self.columns:
             raise InvalidInput(f"it has no column {name!r}{hint(name, self.spelling.values())}")
 
-    def digest(self, names: Sequence[str], stretches: Sequence[Stretch]) -> str:
-        """Of the numbers, not of their spelling: a log that a spreadsheet saved again is the same log."""
-        table = self.table(names)
-        digest = hashlib.sha256(repr([list(names), [end - first for first, end in stretches]]).encode())
-        for first, end in stretches:
-            digest.update(table[first:end].astype("<f4", copy=False).data)
-        return digest.hexdigest()[:16]
+
+def digest_rows(rows: Floats, channels: Sequence[str], lengths: Sequence[int]) -> str:
+    """Of the numbers, not of their spelling: a log that a spreadsheet saved again is the same log."""
+    digest = hashlib.sha256(repr([list(channels), list(lengths)]).encode())
+    digest.update(np.ascontiguousarray(rows, "<f4").data)
+    return digest.hexdigest()[:16]
 
 
-def read_log(path: Path, target: str, time: str | None = None) -> Log:
+def read_log(path: Path, target: str, options: LogOptions = _DEFAULTS) -> Log:
     """Raises InvalidInput with a cause that does not name the file, such as "it is empty"."""
-    cells, notes = read_table(path, target)
-    spelling = {name.casefold(): name for name in cells.columns}
-    if time and time.casefold() not in spelling:
-        raise InvalidInput(f"it has no column {time!r}{hint(time, cells.columns)}")
-    time_names = [name for name in TIME_NAMES if name != target.casefold()] if time is None else [time.casefold()]
-    times, dates = (
-        next((cells[spelling[n]] for n in names if n in spelling), None) for names in (time_names, DATE_NAMES)
+    remarks = Remarks()
+    table = read_table(path, target, options, remarks)
+    cells, spelling = table.cells, {name.casefold(): name for name in table.cells.columns}
+    if options.time and options.time.casefold() not in spelling:
+        raise InvalidInput(f"it has no column {options.time!r}{hint(options.time, cells.columns)}")
+    clocks = {*names.PLAIN_DATES, *(names.PLAIN_TIMES[:-1] if options.time is None else [options.time.casefold()])}
+    columns, rejected, notes = read_numbers(
+        cells.drop(spelling[name] for name in clocks & spelling.keys() - {target.casefold()})
     )
-    if times is not None and times.count():
-        clock = read_clock(times, dates)
-    else:
-        clock = Clock(np.ones(len(cells), bool), np.zeros(len(cells), bool), None)
-        notes.append("no column of times was found, so the rows are taken as evenly spaced")
-    clocks = {*time_names, *DATE_NAMES}
-    numbers = read_numbers(cells[[name for name in cells.columns if name.casefold() not in clocks]])
-    columns = {name.casefold(): values for name, values in numbers.columns.items()}
-    rejected = {name.casefold(): reason for name, reason in numbers.rejected.items()}
-    log = Log(columns, spelling, rejected, [], times, clock.step_s, notes + numbers.notes)
-    log.require(target)
-    usable = ~np.isnan(columns[target.casefold()])
+    remarks.notes += notes
+    target = spelling[target.casefold()]
+    if target in rejected:
+        raise InvalidInput(f"its column {target!r} {rejected[target]}")
+
+    rows = _moments(table, target, columns, remarks)
+    is_merged = len(rows) < len(cells)
+    cells = cells[rows] if is_merged else cells
+    steady = steady_columns(cells, {name: values[rows] for name, values in columns.items() if name != target})
+    clock = find_clock(cells.drop(target), table.units, list(steady), options, remarks)
+    clock = _with_marked_flights(clock, cells, np.diff(np.cumsum(table.headers)[rows], prepend=0) > 0, remarks)
+    if is_merged:
+        columns = {name: sensors.hold_latest(values, rows, clock.jumps) for name, values in columns.items()}
+    if sensors.refuse_interleaved(cells, target, columns[target], clock, is_vouched=options.time == ""):
+        remarks.assume(f"rows that share a time in {clock.name!r} are taken as successive moments")
+    if clock.name and clock.name.casefold() in names.PLAIN_TIMES:
+        columns.pop(clock.name, None)
+    step_s = _step_s(clock, options)
+    counters = (find_counters(columns, steady, step_s) | ({clock.name} & columns.keys())) - {target}
+    rejected |= dict.fromkeys(table.unnamed, "has no name")
+    return Log(
+        {name.casefold(): values for name, values in columns.items()},
+        spelling | {name: name for name in table.unnamed},
+        {name.casefold(): reason for name, reason in rejected.items() if name != clock.name},
+        _stretches(_usable(columns[target], target, clock, remarks), clock.jumps),
+        [0, *np.flatnonzero(clock.starts & clock.jumps).tolist()],
+        {name.casefold() for name in counters if name},
+        rows + 1,
+        cells[clock.name] if clock.name else None,
+        step_s,
+        clock.unit,
+        remarks,
+    )
+
+
+def _moments(table: Table, target: str, columns: dict[str, Floats], remarks: Remarks) -> Ints:
+    """The rows that count as moments: all, or only the target's if other sensors have rows of their own."""
+    has_target = ~np.isnan(columns[target])
+    readable = list(columns) if table.headers.any() else table.cells.columns  # a header fills every column
+    if not sensors.has_rows_between(table.cells, has_target, readable):
+        return np.arange(len(has_target))
+    remarks.assume(f"rows without {target} are taken as other sensors', whose latest values join the next {target}")
+    remarks.changes.add("other sensors' rows are no gaps")
+    return np.flatnonzero(has_target)
+
+
+def _with_marked_flights(clock: Clock, cells: pl.DataFrame, starts: Mask, remarks: Remarks) -> Clock:
+    """A flight also begins where the header stands again, and where a column such as flight_id changes."""
+    for name in filter(names.names_flight, cells.columns):
+        labels = cells[name].forward_fill()
+        changes = (labels != labels.shift()).fill_null(False).to_numpy()
+        if changes.mean() < 0.05:
+            if (changes & ~clock.jumps).any():
+                remarks.changes.add(GAPS_CHANGED)
+            starts = starts | changes
+    return clock._replace(jumps=clock.jumps | starts, starts=clock.starts | starts)
+
+
+def _step_s(clock: Clock, options: LogOptions) -> float | None:
+    if not same_rate(clock.step_s, options.step_s):
+        raise InvalidInput(f"its rows are {clock.step_s:g} s apart by {clock.name!r}, and step_s is {options.step_s:g}")
+    return clock.step_s or options.step_s
+
+
+def _usable(values: Floats, target: str, clock: Clock, remarks: Remarks) -> Mask:
+    usable: Mask = ~np.isnan(values)
     usable[np.flatnonzero(clock.known)[-1] + 1 :] = False  # such as a row of totals
     if not usable.all():
-        log.notes.append(f"rows without {target}: {int((~usable).sum())}")
+        remarks.notes.append(f"rows without {target}: {int((~usable).sum())}")
     if clock.jumps.any():
-        log.notes.append(f"jumps in time: {int(clock.jumps.sum())}")
-    return log._replace(stretches=_stretches(usable, clock.jumps))
+        remarks.notes.append(f"jumps in time: {int(clock.jumps.sum())}")
+    if off_rate := int((usable & clock.off_rate).sum()):
+        remarks.notes.append(f"rows at another rate than the rest, left out: {off_rate}")
+        remarks.changes.add("rows at another rate are left out")
+    return usable & ~clock.off_rate
 
 
 def _stretches(usable: Mask, jumps: Mask) -> list[Stretch]:

@@ -12,6 +12,7 @@ EMPTY = "is empty"
 _LARGEST = 1e15  # recorders write the largest float for a missing value, and its square would overflow
 _SPACES = "[ '\u00a0\u202f\u2009\u2019]"
 _MINUS = "\u2212"
+_SPELLED = rf"^[-+{_MINUS}]?\d[\d,.{_SPACES[1:-1]}]*([eE][-+]?\d+)?$"
 
 
 class Numbers(NamedTuple):
@@ -23,8 +24,7 @@ class Numbers(NamedTuple):
 def read_numbers(cells: pl.DataFrame) -> Numbers:
     values = cells.cast(pl.Float32, strict=False)
     leftovers = _leftovers(cells, values)
-    spelled = rf"^[-+{_MINUS}]?\d[\d,.{_SPACES[1:-1]}]*([eE][-+]?\d+)?$"
-    if any((left.str.contains(spelled) & ~left.str.contains(r"^[\d.]+$")).any() for left in leftovers.values()):
+    if any((left.str.contains(_SPELLED) & ~left.str.contains(r"^[\d.]+$")).any() for left in leftovers.values()):
         values = cells.select(_respelled(_decimal_mark(cells))).cast(pl.Float32, strict=False)
         leftovers = _leftovers(cells, values)
     found = Numbers({}, {}, [])
@@ -41,6 +41,15 @@ def read_numbers(cells: pl.DataFrame) -> Numbers:
             if len(unread):
                 found.notes.append(f"{name}: {len(unread)} not numbers, such as {unread[0][:40]!r}; taken as missing")
     return found
+
+
+def exact_numbers(column: pl.Series, cells: pl.DataFrame) -> Floats:
+    """One of the columns in double precision, as a clock needs."""
+    values = column.cast(pl.Float64, strict=False)
+    if column.filter(values.is_null()).str.contains(_SPELLED).any():
+        mark = _decimal_mark(cells.gather_every(1 + len(cells) // 1000))
+        values = column.to_frame().select(_respelled(mark)).to_series().cast(pl.Float64, strict=False)
+    return np.where(np.isfinite(numbers := values.to_numpy()), numbers, np.nan)
 
 
 def _leftovers(cells: pl.DataFrame, values: pl.DataFrame) -> dict[str, pl.Series]:

@@ -5,62 +5,68 @@ The numbers of each log go to a scratch file as soon as they are read, so memory
 
 import os
 import statistics
-from collections import Counter
+from collections import Counter, defaultdict
 from collections.abc import Mapping
 from pathlib import Path
 from typing import IO, NamedTuple
 
-import msgspec
 import numpy as np
 
 from evoring.model.errors import InvalidInput
 from evoring.pitch.arrays import Floats
-from evoring.pitch.data.dataset import SPLITS, WINDOW, Dataset, Layout, Split, Stretch, measure
-from evoring.pitch.logs.log import Log, read_log
+from evoring.pitch.data.dataset import SPLITS, Dataset, Layout, Split, Stretch, measure
+from evoring.pitch.logs.flight import FileReport, Flight, reduce_log
+from evoring.pitch.logs.log import read_log
+from evoring.pitch.logs.remarks import Remarks
+from evoring.pitch.logs.sensors import Interleaved
 from evoring.pitch.net.design import Task, same_rate
 from evoring.pitch.options import DataOptions, hint
 
 _SHARES: dict[Split, float] = {"training": 0.6, "validation": 0.2, "test": 0.2}
-_FLYING_KT = 30
+_COUNTER = "counts time or rows"
 
 
-class FileReport(msgspec.Struct):
-    path: str
-    rows: int = 0
-    usable_rows: int = 0
-    split: Split | None = None
-    persistence_mse: float | None = None
-    unusable: str | None = None  # why
-    notes: list[str] = []
-
-
-class _Flight(NamedTuple):
+class _Reading(NamedTuple):
     report: FileReport
-    columns: list[str]
-    empty: list[str]  # other columns, with no value at all
-    filled: list[int]  # values in each column
-    lengths: list[int]  # of its stretches, which lie one after another in the scratch file
-    offset: int
-    step_s: float | None
-    digest: str
+    remarks: Remarks
+    spelling: dict[str, str]
+    rejected: dict[str, str]
+    usable: tuple[Flight, Floats] | None
+
+
+def _read(path: Path, options: DataOptions) -> _Reading:
+    report = FileReport(str(path))
+    try:
+        log = read_log(path, options.target, options)
+        report.rows, report.notes = int(log.rows[-1]), log.remarks.notes
+        flight, table = reduce_log(log, str(path), options)
+    except InvalidInput as error:
+        report.unusable = str(error)
+        changes = {"logs of interleaved sensors are left out"} if isinstance(error, Interleaved) else set()
+        return _Reading(report, Remarks(changes=changes), {}, {}, None)
+    flight.report.rows, flight.report.notes = report.rows, report.notes
+    return _Reading(flight.report, log.remarks, log.spelling, log.rejected, (flight, table))
 
 
 class Survey:
     def __init__(self, paths: Mapping[str, Path], options: DataOptions, scratch: IO[bytes]) -> None:
         self.reports: list[FileReport] = []
         self.unused_channels: dict[str, str] = {}  # and why
-        self.flights: dict[str, _Flight] = {}
+        self.flights: dict[str, Flight] = {}
         self._options = options
         self._scratch = scratch
+        self._offsets: dict[str, int] = {}  # of the rows of each flight's file
+        self._remarks: dict[str, Remarks] = {}
+        self._changes: set[str] = set()
         self._spelling = {name.casefold(): name for name in (*options.channels, options.target)}
         self._rejected: dict[str, str] = {}
-        for name, path in paths.items():
-            self.reports.append(FileReport(str(path)))
-            try:
-                self.flights[name] = self._keep(read_log(path, options.target, options.time), self.reports[-1])
-            except InvalidInput as error:
-                self.reports[-1].unusable = str(error)
-        self._step_s = self._drop_misfits()
+        for name, reading in zip(paths, (_read(path, options) for path in paths.values()), strict=True):
+            self._keep(name, reading)
+        self._step_s = self._drop_other_rates()
+        self._drop_copies()
+        if self._needs_single_flights():
+            self._divide_files()
+            self._drop_copies()
 
     def split_by_flight(self) -> None:
         """Longest first, each flight joins the split that is furthest below its share of the rows."""
@@ -73,7 +79,8 @@ class Survey:
         open_splits = list(SPLITS)
         for split, names in ((SPLITS[1], self._options.validation), (SPLITS[2], self._options.test)):
             for name in names:
-                self._unassigned(name, split).split = split
+                for part in [part for part in self.flights if part.rpartition("#")[0] == name] or [name]:
+                    self._unassigned(part, split).split = split
             if names:
                 open_splits.remove(split)
         for flight in sorted(self.flights.values(), key=lambda flight: (-flight.report.usable_rows, flight.digest)):
@@ -89,8 +96,8 @@ class Survey:
         names = self._channels()
         stretches: dict[Split, list[Stretch]] = {split: [] for split in SPLITS}
         end = 0
-        for flight in self.flights.values():
-            file.write(self._table(flight, names).data)
+        for name, flight in self.flights.items():
+            file.write(self._table(flight, self._offsets[name], names).data)
             for length in flight.lengths:
                 stretches[flight.report.split or "training"].append((end, end + length))
                 end += length
@@ -104,56 +111,76 @@ class Survey:
         identity = {f"log {name}": flight.digest for name, flight in self.flights.items()}
         task = Task(self._options.target, self._options.horizon, change_spread, self._step_s)
         identity["channels"] = ", ".join(channels)
-        return Dataset(rows, Layout(channels, task, stretches, identity, self._left_out()))
+        # Present only where the identity differs from 0.2.0's anyway, so that the refusal of its runs names the cause.
+        identity |= {f"changed since 0.2.0: {change}": "so" for change in sorted(self._changes)}
+        return Dataset(rows, Layout(channels, task, stretches, identity, self._left_out(), self._assumptions()))
 
     def _left_out(self) -> list[str]:
-        return [f"{report.path!r}: {report.unusable}" for report in self.reports if report.unusable]
+        reports = (each for report in self.reports for each in (report, *report.flights))
+        return [f"{report.path!r}: {report.unusable}" for report in reports if report.unusable]
 
-    def _keep(self, log: Log, report: FileReport) -> _Flight:
-        options = self._options
-        target, shortest = log.columns[options.target.casefold()], WINDOW + options.horizon
-        report.rows, report.notes = len(target), log.notes
-        for name in options.channels:
-            log.require(name)
-        stretches = [(first, end) for first, end in log.stretches if end - first >= shortest]
-        if not stretches:
-            raise InvalidInput(f"it has no {shortest} rows in a row with {options.target} and no gap in time")
-        lengths = [end - first for first, end in stretches]
-        if too_short := sum(end - first for first, end in log.stretches) - sum(lengths):
-            report.notes.append(f"rows between gaps less than {shortest} rows apart: {too_short}")
-        if "ias" in log.columns and not (log.columns["ias"] > _FLYING_KT).any():
-            report.notes.append(f"it never flies: IAS stays below {_FLYING_KT}")
-        report.usable_rows = sum(lengths)
-        changes = [
-            target[first + options.horizon : end] - target[first : end - options.horizon] for first, end in stretches
+    def _assumptions(self) -> list[str]:
+        logs: dict[str, list[str]] = defaultdict(list)
+        for name, remarks in self._remarks.items():
+            for text in remarks.assumptions:
+                logs[text].append(name)
+        return [
+            f"{names[0]!r}{f' and {len(names) - 1} more' if names[1:] else ''}: {text}" for text, names in logs.items()
         ]
-        report.persistence_mse = float(np.mean(np.concatenate(changes).astype(np.float64) ** 2))
-        self._spelling = log.spelling | self._spelling
-        self._rejected = log.rejected | self._rejected
-        columns = sorted({name.casefold() for name in (options.target, *(options.channels or log.columns))})
-        whole = log.table(columns)
-        table = np.concatenate([whole[first:end] for first, end in stretches])
-        offset = self._scratch.seek(0, os.SEEK_END)
-        self._scratch.write(table.data)
-        varying = np.fmax.reduce(table) > np.fmin.reduce(table)
-        filled = (varying * (~np.isnan(table)).sum(axis=0)).tolist()
-        empty = list(filter(log.is_empty, log.rejected))
-        return _Flight(report, columns, empty, filled, lengths, offset, log.step_s, log.digest(columns, stretches))
 
-    def _drop_misfits(self) -> float | None:
-        """A copy could land in another split than its original, and rows at another rate mean another horizon."""
+    def _keep(self, name: str, reading: _Reading) -> None:
+        self.reports.append(reading.report)
+        self._changes |= reading.remarks.changes
+        if reading.usable:
+            self.flights[name], table = reading.usable
+            self._remarks[name] = reading.remarks
+            self._spelling = reading.spelling | self._spelling
+            self._rejected = reading.rejected | self._rejected
+            self._offsets[name] = self._scratch.seek(0, os.SEEK_END)
+            self._scratch.write(table.data)
+            if reading.remarks.long_names.intersection(self.flights[name].columns):
+                self._changes.add("columns without a short name are read")
+
+    def _drop(self, name: str, reason: str) -> None:
+        report = self.flights.pop(name).report
+        report.unusable, report.usable_rows = reason, 0
+        self._remarks.pop(name, None)
+
+    def _drop_other_rates(self) -> float | None:
+        """Rows at another rate mean another horizon."""
         steps = [flight.step_s for flight in self.flights.values() if flight.step_s]
         usual_s = statistics.median_low(steps) if steps else None
+        for name, flight in list(self.flights.items()):
+            if not same_rate(flight.step_s, usual_s):
+                self._drop(name, f"its rows are {flight.step_s:g} s apart, and most logs' {usual_s:g} s")
+            elif usual_s and not flight.step_s:
+                self._remarks[name].assume(f"its rows are taken to be {usual_s:g} s apart, as the other logs' are")
+        return usual_s
+
+    def _drop_copies(self) -> None:
+        """A copy could land in another split than its original."""
         originals: dict[str, str] = {}
         for name, flight in list(self.flights.items()):
             if originals.setdefault(flight.digest, name) != name:
-                flight.report.unusable = f"it is a copy of {originals[flight.digest]!r}"
-            elif not same_rate(flight.step_s, usual_s):
-                flight.report.unusable = f"its rows are {flight.step_s:g} s apart, and most logs' {usual_s:g} s"
-            if flight.report.unusable:
-                flight.report.usable_rows = 0
-                del self.flights[name]
-        return usual_s
+                self._drop(name, f"it is a copy of {originals[flight.digest]!r}")
+
+    def _needs_single_flights(self) -> bool:
+        """Files are kept whole where that works: flights of one download resemble each other."""
+        digests = [part.digest for flight in self.flights.values() for part in flight.parts or [flight]]
+        if len(set(digests)) < len(digests):
+            self._changes.add("a flight that is in two files is used once")
+            return True
+        named = {*self._options.validation, *self._options.test}
+        return len(self.flights) < len(SPLITS) or not named <= self.flights.keys()
+
+    def _divide_files(self) -> None:
+        files, self.flights = self.flights, {}
+        for name, file in files.items():
+            if file.parts:
+                file.report.flights = [part.report for part in file.parts]
+            for number, part in enumerate(file.parts or [file], 1):
+                key = f"{name}#{number}" if file.parts else name
+                self.flights[key], self._offsets[key] = part, self._offsets[name]
 
     def _unassigned(self, name: str, option: str) -> FileReport:
         if name not in self.flights:
@@ -177,12 +204,18 @@ class Survey:
             alive = {name for name in filled if filled[name] >= enough}
             chosen = {name for name in alive if readable[name] >= 0.9 * len(self.flights)}
             reasons |= dict.fromkeys(alive, "is absent from, or text in, more than a tenth of the logs")
+            counting = Counter(name for flight in self.flights.values() for name in flight.counters)
+            counters = {name for name in alive if 2 * counting[name] >= readable[name]}
+            if chosen & counters:
+                self._changes.add("clocks and counters are no inputs")
+            chosen -= counters
+            reasons |= dict.fromkeys(counters, _COUNTER)
             unused = sorted(reasons.keys() - {target, *chosen})
             self.unused_channels = {self._spelling[name]: reasons[name] for name in unused}
         return [target, *sorted(chosen - {target})]
 
-    def _table(self, flight: _Flight, names: list[str]) -> Floats:
-        self._scratch.seek(flight.offset)
+    def _table(self, flight: Flight, offset: int, names: list[str]) -> Floats:
+        self._scratch.seek(offset + 4 * flight.first_row * len(flight.columns))
         content = self._scratch.read(4 * sum(flight.lengths) * len(flight.columns))
         stored = np.frombuffer(content, np.float32).reshape(-1, len(flight.columns))
         table = np.full((len(stored), len(names)), np.nan, np.float32)

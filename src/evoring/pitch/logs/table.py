@@ -2,14 +2,20 @@
 
 import codecs
 import csv
+import itertools
 import re
+from collections import Counter
 from pathlib import Path
 from typing import NamedTuple
 
+import numpy as np
 import polars as pl
 
 from evoring.model.errors import InvalidInput
-from evoring.pitch.options import hint
+from evoring.pitch.arrays import Mask
+from evoring.pitch.logs.names import counts, tells_time
+from evoring.pitch.logs.remarks import Remarks
+from evoring.pitch.options import LogOptions, hint
 
 FILE_BYTES = 512 * 1024 * 1024
 _COLUMNS = 2000
@@ -18,21 +24,45 @@ _CELLS_LOST = 4  # a last row that lacks as many is cut off, in whatever order t
 _SEPARATORS = ",;\t|"
 _QUOTED_CELL = re.compile(rf'(?<![^{_SEPARATORS}\n])"[^"]{{0,200}}"(?![^{_SEPARATORS}\n])')
 _OVERFLOW = "\n"  # no column of a header line can have this name
+_UNREADABLE = "\ufffd"
+_ENCODING_ADVICE = "it is not UTF-8, or not what the option encoding says; name its encoding, such as cp1252"
 
 
 class Table(NamedTuple):
     cells: pl.DataFrame  # text without padding; null where empty
-    notes: list[str]
+    units: dict[str, str]  # what stands just above or below each name
+    unnamed: list[str]  # columns that hold something and have no name
+    headers: Mask  # rows that repeat the header
 
 
-def read_table(path: Path, target: str) -> Table:
+def read_table(path: Path, target: str, options: LogOptions, remarks: Remarks) -> Table:
     """The header is the line that names the target. Empty rows and a cut-off last row are dropped."""
-    *head, rest = [*_text(path).split("\n", _HEADER_LINES), ""][: _HEADER_LINES + 1]
+    *head, rest = [*_text(path, options.encoding).split("\n", _HEADER_LINES), ""][: _HEADER_LINES + 1]
     head = _QUOTED_CELL.sub(lambda cell: cell[0].replace("\n", " "), "\n".join(head)).split("\n")  # wrapped names
-    line, separator, names = _header(head, target)
+    line, separator, written = _header(head, target)
+    above = _split(head[line - 1], separator) if line else []
+    names = _distinct(_with_long_names(written, above, remarks))
+    if _UNREADABLE in head[line]:
+        remarks.assume(f"some names are garbled, as {_ENCODING_ADVICE}")
     body = "\n".join([*head[line + 1 :], rest])
     if '"' in body:
         body = body.replace(f'{separator} "', f'{separator}"')  # a quote counts only at the start of its cell
+    if trailing := _trailing_cells(body, separator, names):
+        remarks.assume(f"each row has {trailing} more cells than the header; the last {trailing} are taken as unnamed")
+    names += [""] * trailing
+    cells = _without_cut_rows(
+        _without_overflow(_cells(body, separator, names), separator, remarks.notes), remarks.notes
+    )
+    if cells.is_empty():
+        raise InvalidInput("it has no rows below its header")
+    unnamed = [f"column {at + 1}" for at, name in enumerate(names) if not name and cells.to_series(at).count()]
+    below = [cell if cell and not any(map(str.isdigit, cell)) else "" for cell in cells.row(0)]
+    units = {name: under or over for name, under, over in zip(names, below, [*above, *[""] * len(names)], strict=False)}
+    cells = _chosen_rows(cells[[name for name in names if name]], options.where)
+    return Table(cells, units, unnamed, _headers(cells, target))
+
+
+def _cells(body: str, separator: str, names: list[str]) -> pl.DataFrame:
     columns = [name or f"\n{index}" for index, name in enumerate(names)] + [_OVERFLOW]
     try:
         cells = pl.read_csv(
@@ -46,15 +76,10 @@ def read_table(path: Path, target: str) -> Table:
         cause = str(error).splitlines()[0][:120]
         raise InvalidInput(f"it is not valid CSV; a quote may be unclosed ({cause})") from None
     cells = cells.select(pl.all().str.strip_chars()).select(pl.when(pl.all() != "").then(pl.all()))
-    cells = cells.filter(pl.any_horizontal(pl.all().is_not_null()))
-    notes: list[str] = []
-    cells = _without_cut_rows(_without_overflow(cells, separator, notes), notes)
-    if cells.is_empty():
-        raise InvalidInput("it has no rows below its header")
-    return Table(cells[[name for name in names if name]], notes)
+    return cells.filter(pl.any_horizontal(pl.all().is_not_null()))
 
 
-def _text(path: Path) -> str:
+def _text(path: Path, encoding: str | None) -> str:
     try:
         if path.stat().st_size > FILE_BYTES:
             raise InvalidInput(f"it is larger than the limit of {FILE_BYTES // 2**20} MiB; split it into flights")
@@ -63,42 +88,126 @@ def _text(path: Path) -> str:
         raise InvalidInput(f"it cannot be read: {error.strerror}") from None
     if content.startswith((b"PK\3\4", b"\xd0\xcf\x11\xe0", b"\x1f\x8b")):
         raise InvalidInput("it is a workbook or an archive; save or unpack it as CSV")
+    if content.startswith((b"ULog", b"\xa3\x95", b"FMT,")):
+        raise InvalidInput("it is a PX4 or ArduPilot log of many kinds of message; export the one that you need as CSV")
     wide = content.startswith((codecs.BOM_UTF16_LE, codecs.BOM_UTF16_BE))
-    text = content.decode("utf-16" if wide else "utf-8-sig", errors="replace").replace("\0", "")  # left by a power cut
+    text = content.decode(encoding or ("utf-16" if wide else "utf-8"), errors="replace").removeprefix("\ufeff")
+    text = text.replace("\0", "")  # left by a power cut
     if not text or text.isspace():
         raise InvalidInput("it is empty")
     return text.replace("\r\n", "\n").replace("\r", "\n") if "\r" in text else text
 
 
+def _split(line: str, separator: str) -> list[str]:
+    if len(line) >= csv.field_size_limit():
+        return []
+    return [" ".join(cell.split()) for cell in next(csv.reader([line], delimiter=separator, skipinitialspace=True))]
+
+
 def _header(lines: list[str], target: str) -> tuple[int, str, list[str]]:
     readings = [
-        (
-            index,
-            separator,
-            [" ".join(name.split()) for name in next(csv.reader([line], delimiter=separator, skipinitialspace=True))],
-        )
+        (index, separator, _split(line, separator))
         for index, line in enumerate(lines)
-        if len(line) < csv.field_size_limit()
-        for separator in _SEPARATORS
         if target.casefold() in line.casefold()
+        for separator in _SEPARATORS
     ]
     readings = [reading for reading in readings if target.casefold() in map(str.casefold, reading[2])]
     if not readings:
-        words = {word.strip(' "') for line in lines[:5] for word in line[:5000].replace(";", ",").split(",")}
+        cells = (re.split(r"[|]" if "|" in line else r"[,;\t]", line[:5000]) for line in lines[:5])
+        words = {word.strip(' "') for line in cells for word in line}
         nearest = hint(target, sorted(word for word in words if word[:1].isalpha()))
-        raise InvalidInput(f"none of its first {_HEADER_LINES} lines names a column {target!r}{nearest}")
+        garbled = f"; {_ENCODING_ADVICE}" if any(_UNREADABLE in line for line in lines) else ""
+        raise InvalidInput(f"none of its first {_HEADER_LINES} lines names a column {target!r}{nearest}{garbled}")
     index, separator, names = max(readings, key=lambda reading: sum(map(bool, reading[2])))  # not a title
     if len(names) > _COLUMNS:
         raise InvalidInput(f"it has {len(names)} columns; the limit is {_COLUMNS}")
-    folded = [name.casefold() for name in names]
-    if folded.count(target.casefold()) > 1:
+    if [name.casefold() for name in names].count(target.casefold()) > 1:
         raise InvalidInput(f"it has two columns named {target!r}")
-    repeats = [folded[:at].count(name) for at, name in enumerate(folded)]
-    return (
-        index,
-        separator,
-        [f"{name} ({n + 1})" if name and n else name for name, n in zip(names, repeats, strict=True)],
-    )
+    return index, separator, names
+
+
+def _with_long_names(names: list[str], above: list[str], remarks: Remarks) -> list[str]:
+    """Garmin's G3X has a line of long names above the short ones, and many columns have only the long one."""
+    taken = {name.casefold() for name in names}
+    is_names = len(above) >= len(names) and len({*above} - {""}) >= max(2, len(above) - 1) * 0.9
+    if not is_names or above[0].startswith("#"):
+        return names
+    pairs = itertools.zip_longest(names, above, fillvalue="")
+    filled = [name or (long if long.casefold() not in taken else "") for name, long in pairs]
+    remarks.long_names = {name.casefold() for name in filled} - taken
+    return filled
+
+
+def _distinct(names: list[str]) -> list[str]:
+    seen: Counter[str] = Counter()
+    distinct = []
+    for name in names:
+        seen[name.casefold()] += 1
+        distinct.append(f"{name} ({seen[name.casefold()]})" if name and seen[name.casefold()] > 1 else name)
+    return distinct
+
+
+def _trailing_cells(body: str, separator: str, names: list[str]) -> int:
+    """How many cells every row has after the last name; 0 if the surplus may lie elsewhere and shift the columns."""
+    sample = body[: 2**16]
+    rows = [_split(line, separator) for line in sample.split("\n", 41)[1:-1] if line.strip()]
+    widths = Counter(map(len, rows)).most_common(1)
+    if not widths or widths[0][0] <= len(names) or widths[0][1] < 0.95 * len(rows):
+        return 0
+    rows = [row for row in rows if len(row) == widths[0][0]]
+    surplus = widths[0][0] - len(names)
+    if not any(cell for row in rows for cell in row[len(names) :]) or surplus > _COLUMNS:
+        return 0
+    if separator == "," and not any(re.fullmatch(r"[-+]?\d*\.\d+.*", cell) for row in rows for cell in row):
+        return 0  # the commas may be decimal marks
+    for at in range(min(len(names), surplus + 1)):
+        may_rise = not names[at] or tells_time(names[at]) or counts(names[at])
+        if not may_rise and all(_rises([row[column] for row in rows]) for column in (0, at)):
+            raise InvalidInput(
+                f"each row has {surplus} more cells than the header, and {names[at]!r} rises like a clock or a count, "
+                "so the first column may be the one that lacks a name; name every column"
+            )
+    return surplus
+
+
+def _rises(cells: list[str]) -> bool:
+    """As times of day do, or numbers with even steps."""
+    if all(cell.count(":") == 2 for cell in cells):
+        return cells[0] != cells[-1]
+    numbers = pl.Series(cells).str.replace(",", ".", literal=True).cast(pl.Float64, strict=False).to_numpy()
+    return len(cells) > 2 and bool(np.ptp(np.diff(numbers)) < 0.5 * np.diff(numbers).min())
+
+
+def _chosen_rows(cells: pl.DataFrame, where: str | tuple[str, ...]) -> pl.DataFrame:
+    """A row whose cell is empty is kept: it is that of another kind of sensor."""
+    spelling = {name.casefold(): name for name in cells.columns}
+    for condition in filter(None, [where] if isinstance(where, str) else where):
+        name, _, value = map(str.strip, condition.partition("="))
+        if name.casefold() not in spelling:
+            raise InvalidInput(f"it has no column {name!r}, which the option where names{hint(name, cells.columns)}")
+        column = cells[spelling[name.casefold()]]
+        numbers = column.cast(pl.Float64, strict=False) == pl.Series([value]).cast(pl.Float64, strict=False)
+        chosen = (column == value) | numbers.fill_null(False)
+        if not chosen.any():
+            raise InvalidInput(f"no row has {value!r} in its column {name!r}, as the option where asks")
+        cells = cells.filter(chosen.fill_null(True))
+    return cells
+
+
+def _headers(cells: pl.DataFrame, target: str) -> Mask:
+    """Logs that were joined into one file repeat their header. If it differs, the rows below are in other columns."""
+    column = next(column for column in cells if column.name.casefold() == target.casefold())
+    repeats = (column == column.name).fill_null(False).to_numpy()
+    at = np.flatnonzero((column.is_not_null() & column.cast(pl.Float32, strict=False).is_null()).to_numpy())[:1000]
+    known = set(cells.columns)
+    for row, texts in zip(at.tolist(), cells[at].iter_rows(), strict=True):
+        is_header = column.name in texts and len(known.intersection(texts)) >= 2
+        if is_header and any(
+            text in known and text != name.rpartition(" (")[0] and text != name
+            for text, name in zip(texts, cells.columns, strict=True)
+        ):
+            raise InvalidInput(f"its row {row + 1} is a header with other columns; save each part as a file of its own")
+    return repeats
 
 
 def _without_overflow(cells: pl.DataFrame, separator: str, notes: list[str]) -> pl.DataFrame:

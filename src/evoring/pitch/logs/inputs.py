@@ -1,0 +1,47 @@
+"""A log as the input of a trained network."""
+
+from pathlib import Path
+
+from evoring.model.errors import InvalidInput
+from evoring.pitch.data.dataset import WARM_UP
+from evoring.pitch.logs.log import Log, read_log
+from evoring.pitch.logs.names import UNIT_S
+from evoring.pitch.net.design import Task, same_rate
+from evoring.pitch.options import LogOptions
+
+
+def read_inputs(path: Path, task: Task, inputs: tuple[str, ...], options: LogOptions, allow_missing: bool) -> Log:
+    try:
+        log = read_log(path, task.target, options)
+        for name in inputs:
+            _check_input(log, name, allow_missing)
+        _check_rate(log, task.step_s)
+        if not any(end - first > WARM_UP for first, end in log.stretches):
+            raise InvalidInput(f"it has no {WARM_UP + 1} rows in a row with {task.target} and no gap in time")
+    except InvalidInput as error:
+        raise InvalidInput(f"{path}: {error}") from None
+    return log
+
+
+def _check_input(log: Log, name: str, allow_missing: bool) -> None:
+    try:
+        log.require(name)
+    except InvalidInput as error:
+        # A sensor that is silent for a whole flight is routine. A column that is absent or garbled is a mistake.
+        if not allow_missing and not log.is_empty(name):
+            raise InvalidInput(f"{error}. The network reads {name!r}; --allow-missing predicts without it") from None
+        log.remarks.notes.append(f"{error}, so the network takes it as average")
+
+
+def _check_rate(log: Log, trained_s: float | None) -> None:
+    if log.step_s and trained_s:
+        as_written = log.step_s / UNIT_S[log.unit or "s"]  # which is what a network of 0.2.0 holds
+        if not same_rate(log.step_s, trained_s) and not (trained_s >= 10 and same_rate(as_written, trained_s)):
+            raise InvalidInput(f"its rows are {log.step_s:g} s apart, and the training flights' {trained_s:g} s")
+    elif trained_s:
+        log.remarks.assume(f"its rate is unknown; the predictions hold only if its rows are {trained_s:g} s apart")
+    else:
+        rate = f"{log.step_s:g} s apart" if log.step_s else "as far apart"
+        log.remarks.assume(
+            f"the training flights' rate is unknown; the predictions hold only if their rows were {rate}"
+        )

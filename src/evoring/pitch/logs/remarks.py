@@ -1,0 +1,15 @@
+"""What the reader has to say about a log that it accepts."""
+
+from dataclasses import dataclass, field
+
+
+@dataclass
+class Remarks:
+    notes: list[str] = field(default_factory=list)
+    assumptions: list[str] = field(default_factory=list)  # the notes that every user of the results must see
+    changes: set[str] = field(default_factory=set)  # why a run that 0.2.0 began on this log cannot go on
+    long_names: set[str] = field(default_factory=set)  # columns that have no other
+
+    def assume(self, text: str) -> None:
+        self.notes.append(text)
+        self.assumptions.append(text)

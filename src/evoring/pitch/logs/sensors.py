@@ -1,0 +1,95 @@
+"""Logs in which a row is not a moment: several sensors take turns, in the same columns or each in its own."""
+
+from collections.abc import Mapping
+
+import numpy as np
+import polars as pl
+
+from evoring.model.errors import InvalidInput
+from evoring.pitch.arrays import Floats, Ints, Mask
+from evoring.pitch.logs import names
+from evoring.pitch.logs.clock import Clock
+
+_SAMPLE_ROWS = 512
+_MOST_SENSORS = 8
+_HELD_STEPS = 3  # a sensor that is silent for longer is missing
+
+
+class Interleaved(InvalidInput):
+    """Read as successive moments, such rows are easy to predict, and the skill would mean nothing."""
+
+
+def has_rows_between(cells: pl.DataFrame, has_target: Mask, readable: list[str]) -> bool:
+    """Whether the rows without the target are other sensors', and not a failure of its own sensor."""
+    at = np.flatnonzero(has_target)
+    breaks = np.diff(at) > 1
+    if breaks.sum() < 3:
+        return False
+    if breaks.mean() > 0.45:
+        return True
+    inside = cells[readable].slice(at[0], at[-1] - at[0])
+    with_target = inside.filter(has_target[at[0] : at[-1]]).count().row(0)
+    only_between = (total for total, own in zip(inside.count().row(0), with_target, strict=True) if not own)
+    return bool(sum(only_between) >= 0.9 * breaks.sum())
+
+
+def hold_latest(values: Floats, rows: Ints, jumps: Mask) -> Floats:
+    """At each of `rows`, the sensor's latest value: never a later one, a stale one, or one from before a gap."""
+    at = np.flatnonzero(~np.isnan(values))
+    if len(at) < 2:
+        return values[rows]
+    latest = at[np.maximum(np.searchsorted(at, rows, side="right") - 1, 0)]
+    since = np.maximum.accumulate(np.where(jumps, rows, 0))
+    fresh = (since <= latest) & (latest <= rows) & (rows - latest <= _HELD_STEPS * np.quantile(np.diff(at), 0.9))
+    return np.where(fresh, values[latest], np.float32(np.nan))
+
+
+def refuse_interleaved(cells: pl.DataFrame, target: str, values: Floats, clock: Clock, is_vouched: bool) -> bool:
+    """Between successive moments the target changes least from one row to the next, and as much within a tick of the
+    clock as across one. Sensors that take turns break one rule or the other, unless a column gives them away.
+
+    Returns whether the rows, though successive, share their times."""
+    at = np.flatnonzero(~np.isnan(values))
+    if len(at) < 16:
+        return False
+    pitch = values[at].astype(np.float64)
+    changes = np.diff(pitch) ** 2
+    elapsed = clock.elapsed[at[1:]]
+    is_shared = np.abs(elapsed) < 0.2 * np.nanquantile(elapsed, 0.9) if clock.step else np.zeros(len(changes), bool)
+    is_shared |= elapsed == 0
+    shares, is_even = is_shared.mean() > 0.3, ~clock.jumps[at[1:]]
+    usual = changes[is_even].mean() if is_even.any() else changes.mean()
+    across = changes[~is_shared & is_even]
+    repeats = shares and len(across) >= 8 and changes[is_shared].mean() < 0.1 * across.mean()
+    for name, labels in _switching_columns(cells, at, target).items():
+        own = np.concatenate([np.diff(pitch[labels == label]) for label in np.unique(labels)]) ** 2
+        if repeats or names.names_sensor(name) or 0 < _typical(own) < 0.5 * _typical(changes):
+            first = cells[name].gather(at).drop_nulls().sort()[0]
+            raise Interleaved(
+                f"its rows alternate between sensors, which the column {name!r} tells apart; "
+                f"choose one with the option where, such as {f'{name}={first[:40]}'!r}"
+            )
+    zigzag = min(np.mean((pitch[lag:] - pitch[:-lag]) ** 2) for lag in range(2, 5))
+    if (repeats or 0 < zigzag < (0.7 if shares else 0.2) * usual) and not is_vouched:
+        raise Interleaved(
+            f"its rows are not successive moments: {target} {'repeats' if repeats else 'zigzags'} as if several "
+            'sensors took turns; keep the rows of one, or set the option time = "" to take them as they are'
+        )
+    return bool(shares)
+
+
+def _typical(squares: Floats) -> float:
+    """Their mean without the largest, which come from gaps."""
+    return float(np.sort(squares)[: 1 + int(0.95 * len(squares))].mean()) if len(squares) else np.inf
+
+
+def _switching_columns(cells: pl.DataFrame, at: Ints, target: str) -> Mapping[str, Ints]:
+    """Those that keep switching among a few values, with a number for each row's value."""
+    sample = cells[at[len(at) // 2 :][:_SAMPLE_ROWS]]
+    few = [
+        column.name
+        for column in sample
+        if column.name != target and not column.has_nulls() and 2 <= column.n_unique() <= _MOST_SENSORS
+    ]
+    switching = [name for name in few if (sample[name] != sample[name].shift()).sum() > 0.15 * len(sample)]
+    return {name: cells[name].gather(at).fill_null("").rank("dense").to_numpy() for name in switching}
