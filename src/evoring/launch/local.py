@@ -14,6 +14,7 @@ from evoring.model.errors import Conflict, EvoringError, InvalidInput, Unsure
 from evoring.model.search import Run, StopRules
 from evoring.model.views import Status
 
+FIRST_POLL_S = 0.02
 POLL_S = 0.25
 ANSWER_TIMEOUT_S = 5.0
 SPREAD_PATIENCE_S = 10.0
@@ -35,8 +36,9 @@ class LocalRing:
         self, stop: StopRules | None, show: Callable[[Client, Status], None], wait: Callable[[str], None]
     ) -> None:
         """Start the run if it is new, apply `stop` if it has changed, and return once the run has finished."""
+        began = time.monotonic()
         while True:
-            time.sleep(POLL_S)
+            time.sleep(min(POLL_S, FIRST_POLL_S + (time.monotonic() - began) / 100))  # a short run must not wait long
             self._raise_refusal()
             try:
                 with self.connect() as client:
