@@ -19,7 +19,7 @@ TREES = {
 FUNCTION_LINES = 70
 
 # Lowest first. A part may import only those before it.
-PACKAGES = ["model", "peer", "web", "client", "host", "launch", "results", "pitch", "proving", "cli"]
+PACKAGES = ["model", "peer", "web", "client", "host", "launch", "results", "pitch", "proving", "cli", "optimize"]
 PEER_PARTS = [
     "ports", "waiting", "storage", "ring.peerset", "ring.placement", "ring.members", "ring.rpc", "context",
     "ring", "quorum", "archive", "copies", "evolve", "restart", "finish",

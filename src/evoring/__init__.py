@@ -1,20 +1,52 @@
 """A leaderless ring of peers that runs an evolutionary search. These names are all that a problem or a script needs."""
 
+import importlib
 from typing import TYPE_CHECKING
 
 from evoring.model.candidate import Candidate, Infeasible, Problem, Result, Structure
+from evoring.model.errors import EvoringError
+from evoring.optimize.space import Choice, Float, Int, List
 
 if TYPE_CHECKING:
     from evoring.client import Client
+    from evoring.optimize.api import maximize, minimize
+    from evoring.optimize.outcome import SearchResult, load
+    from evoring.optimize.problem import FunctionProblem
 else:
+    # Peers and evaluators import this package too, and should not pay for HTTP, TLS or numpy.
+    _LAZY = {
+        "Client": "evoring.client",
+        "FunctionProblem": "evoring.optimize.problem",
+        "SearchResult": "evoring.optimize.outcome",
+        "load": "evoring.optimize.outcome",
+        "maximize": "evoring.optimize.api",
+        "minimize": "evoring.optimize.api",
+    }
 
     def __getattr__(name):
-        # Evaluators import this package too, and should not pay for HTTP and TLS.
-        if name == "Client":
-            from evoring.client import Client
+        if name not in _LAZY:
+            raise AttributeError(f"module 'evoring' has no attribute {name!r}")
+        return getattr(importlib.import_module(_LAZY[name]), name)
 
-            return Client
-        raise AttributeError(f"module 'evoring' has no attribute {name!r}")
+    def __dir__():
+        return __all__
 
 
-__all__ = ["Candidate", "Client", "Infeasible", "Problem", "Result", "Structure"]
+__all__ = [
+    "Candidate",
+    "Choice",
+    "Client",
+    "EvoringError",
+    "Float",
+    "FunctionProblem",
+    "Infeasible",
+    "Int",
+    "List",
+    "Problem",
+    "Result",
+    "SearchResult",
+    "Structure",
+    "load",
+    "maximize",
+    "minimize",
+]

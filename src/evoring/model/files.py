@@ -14,12 +14,15 @@ from msgspec.structs import replace
 
 from evoring.model import limits
 from evoring.model.errors import InvalidInput
-from evoring.model.search import RUN_FORMAT, Run, Search
+from evoring.model.search import RUN_FORMAT, IslandSettings, Run, Search
 
 T = TypeVar("T")
 S = TypeVar("S", bound=Search)
 
 FILE_BYTES = 4 * 1024 * 1024
+FUNCTION_FACTORY = "evoring:FunctionProblem"
+# Its defaults: it breeds from a model of a whole island, which must be fresh.
+FUNCTION_ISLANDS = {"count": 1, "population": 64, "parents": 66, "lookahead": 2, "exchange_every": 0}
 
 
 def load_toml(path: Path, schema: type[T]) -> T:
@@ -44,6 +47,8 @@ def load_search(path: Path) -> Search:
     if "run_id" in document:
         raise InvalidInput(f"{path} is a run file; give the search file that it was made from")
     search = _checked(convert(document, Search, str(path)), path)
+    if search.problem.factory == FUNCTION_FACTORY:
+        search = replace(search, islands=IslandSettings(**FUNCTION_ISLANDS | document.get("islands", {})))
     folder = path.absolute().parent / search.problem.directory
     if not folder.is_dir():
         raise InvalidInput(f"{path}: problem.directory is {folder}, which is not a folder")

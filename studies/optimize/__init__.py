@@ -1,0 +1,1 @@
+"""How well `evoring.minimize` searches: its operators alone, and beside Optuna."""

@@ -1,0 +1,197 @@
+"""`minimize` and `maximize` on real rings: from this process, from scripts, and from a notebook's kernel."""
+
+import os
+import signal
+import subprocess
+import sys
+import threading
+import time
+from concurrent.futures import ThreadPoolExecutor
+from contextlib import contextmanager
+from pathlib import Path
+
+import pytest
+from jupyter_client.manager import start_new_kernel
+
+import evoring
+from evoring import Float, Int
+from evoring.launch.folder import RingFolder
+from evoring.model.files import load_search
+from tests.ring.harness import until
+
+EXAMPLES = Path(__file__).parents[2] / "examples"
+SPACE = {"x": Float(-10, 10), "n": Int(0, 50)}
+LOGGING = """
+import evoring, functools, time
+
+@functools.cache
+def pause(depth):
+    return pause(depth - 1) if depth else 0.02
+
+def make(target):
+    def loss(p):
+        time.sleep(pause(1))
+        with open("calls", "a") as calls:
+            print((p["x"] - target) ** 2, file=calls)
+        return (p["x"] - target) ** 2
+    return loss
+
+def go(evaluations):
+    return evoring.minimize(make(2), {"x": evoring.Float(-10, 10)}, evaluations=evaluations, workers=2, dir="run")
+"""
+
+
+@pytest.fixture(autouse=True)
+def in_own_folder(tmp_path, monkeypatch):
+    monkeypatch.chdir(tmp_path)
+
+
+def calls():
+    return [float(line) for line in Path("calls").read_text().split()] if Path("calls").exists() else []
+
+
+@contextmanager
+def script(text):
+    Path("script.py").write_text(text)
+    pipes = {"stdout": subprocess.PIPE, "stderr": subprocess.STDOUT, "text": True}
+    with subprocess.Popen([sys.executable, "script.py"], process_group=0, **pipes) as process:
+        try:
+            yield process
+        finally:
+            process.kill()
+
+
+def test_a_search_gives_its_results_and_gives_them_again():
+    def gain(p):
+        return evoring.Result(-((p["x"] - 2) ** 2) - abs(p["n"] - 7), metrics={"twice": 2 * p["n"]})
+
+    handler = signal.getsignal(signal.SIGINT)
+    search = evoring.maximize(gain, SPACE, evaluations=600, peers=3, workers=3)
+    assert search.best.structure == {"x": pytest.approx(2, abs=0.1), "n": 7}
+    assert search.evaluations >= 600
+    assert signal.getsignal(signal.SIGINT) is handler
+    table = search.dataframe()
+    assert list(table.columns) == ["id", "fitness", "params.x", "params.n", "metrics.twice"]
+    assert table.fitness.is_monotonic_decreasing and table.id[0] == search.best.id
+    assert evoring.maximize(gain, SPACE, evaluations=600, peers=3) == search
+    assert not any(b"cloudpickle" in path.read_bytes() for path in search.dir.rglob("*") if path.is_file())
+
+
+def test_a_changed_search_is_refused_by_name_and_the_folder_is_unharmed():
+    def make(target):
+        return lambda p: abs(p["x"] - target)
+
+    with ThreadPoolExecutor(1) as thread:  # not only the main thread may search
+        first = thread.submit(evoring.minimize, make(1), SPACE, evaluations=30, workers=1, dir="run").result()
+    for optimize, function, space, options, complaint in [
+        (evoring.minimize, make(2), SPACE, {}, "function's target"),
+        (evoring.minimize, lambda p: 0, SPACE, {}, "'function' is"),
+        (evoring.minimize, make(1), SPACE | {"n": Int(0, 51)}, {}, r"space\.n.*high=51.*high=50"),
+        (evoring.maximize, make(1), SPACE, {}, "direction"),
+        (evoring.minimize, make(1), SPACE, {"peers": 2}, "1 peers, not 2"),
+        (evoring.minimize, make(1), SPACE, {"evaluations": 60}, "has finished"),
+    ]:
+        with pytest.raises(evoring.EvoringError, match=complaint):
+            optimize(function, space, **{"evaluations": 30, "dir": "run"} | options)
+    assert evoring.load("run") == first
+
+
+def test_a_version_stands_for_the_function():
+    first = evoring.minimize(lambda p: p["x"], SPACE, evaluations=20, workers=1, dir="run", version="1")
+    assert evoring.minimize(lambda p: p["x"] + 0, SPACE, evaluations=20, dir="run", version="1") == first
+
+
+@pytest.mark.parametrize(
+    ("function", "options", "complaint"),
+    [
+        (len, {}, "when to stop"),
+        (len, {"n_trials": 5}, "no option n_trials"),
+        (len, {"evaluations": 0}, "evaluations"),
+        (len, {"evaluations": 5, "workers": "many"}, "workers"),
+        (SPACE, {"evaluations": 5}, "takes a function"),
+        (lambda p, lock=threading.Lock(): 0, {"evaluations": 5}, "cannot be sent.*lock"),  # noqa: B008
+    ],
+)
+def test_a_wrong_call_is_refused_and_leaves_no_folder(function, options, complaint):
+    with pytest.raises(evoring.EvoringError, match=complaint):
+        evoring.minimize(function, SPACE, **options)
+    assert os.listdir() == []
+
+
+@pytest.mark.parametrize("evaluations", [3, 1000])
+def test_a_function_that_always_fails_raises(evaluations, capsys):
+    with pytest.raises(evoring.EvoringError):
+        evoring.minimize(lambda p: p["y"], SPACE, evaluations=evaluations, workers=1)
+    assert capsys.readouterr().err.count("KeyError: 'y'") == 1
+
+
+@pytest.mark.parametrize("how", [signal.SIGINT, signal.SIGKILL])
+def test_a_script_without_a_main_guard_stops_cleanly_and_goes_on_to_a_larger_budget(how):
+    with script(LOGGING + "go(400)") as process:
+        until(lambda: len(calls()) > 30, "some evaluations")
+        os.killpg(process.pid, how)
+        output = process.communicate()[0]  # the launcher holds the pipe until the peers have stopped
+    assert not RingFolder(Path("run")).any_running()
+    assert ("stopped and saved" in output) == (how == signal.SIGINT)
+    so_far = evoring.load("run")
+    assert 0 <= len(calls()) - so_far.evaluations <= 2  # one may have been under way in each worker
+    assert so_far.best.fitness <= min(calls()[:-2])
+
+    with script(LOGGING + "go(450)") as process:
+        assert process.wait() == 0, process.stdout.read()
+    search = evoring.load("run")
+    assert 450 <= search.evaluations <= len(calls()) <= 455
+    assert search.best.fitness == min(calls())
+
+
+def test_a_module_that_searches_when_imported_is_refused():
+    Path("model.py").write_text(
+        "import evoring\ndef loss(x): return x\nevoring.minimize(loss, evoring.Float(0, 1), evaluations=5, workers=1)"
+    )
+    with script("import model") as process:
+        assert "starts a search when it is imported" in process.communicate()[0]
+
+
+def test_a_notebook_shows_a_failure_at_once_and_resumes_after_an_interrupt():
+    manager, client = start_new_kernel()
+    shown = []
+
+    def cell(code):
+        def hear(message):
+            shown.append(message["content"].get("text", ""))
+
+        return client.execute_interactive(code, output_hook=hear, timeout=120)["content"]
+
+    try:
+        cell("import evoring, time\nclass Limit:\n    x = 5")
+        cell("def loss(x):\n    time.sleep(0.02)\n    assert x < Limit.x  # marked\n    return abs(x - 2)")
+        go = "search = evoring.minimize(loss, evoring.Float(-10, 10), evaluations={}, workers=2)"
+        with ThreadPoolExecutor(1) as thread:
+            endless = thread.submit(cell, go.format(10**6))
+            try:
+                until(lambda: "x < Limit.x  # marked" in "".join(shown) and "/1,000,000" in "".join(shown), "the bar")
+                time.sleep(0.5)
+            finally:
+                manager.interrupt_kernel()
+        assert endless.result()["ename"] == "KeyboardInterrupt"
+        assert cell(go.format(300) + "\nassert search.best.fitness < 1 and search.failures")["status"] == "ok"
+        assert len(os.listdir("runs")) == 1
+    finally:
+        client.stop_channels()
+        manager.shutdown_kernel(now=True)
+
+
+def test_the_same_function_and_space_run_from_a_search_file():
+    search_file = EXAMPLES / "function" / "search.toml"
+    assert load_search(search_file).islands.parents > 2
+    command = [sys.executable, "-m", "evoring", "run", search_file, "--peers", "2", "--dir", "run"]
+    subprocess.run(command, check=True)
+    assert evoring.load("run").best.structure == {"x": pytest.approx(2, abs=0.01), "n": 7, "kind": "b"}
+
+
+def test_the_scikit_learn_example():
+    text = (EXAMPLES / "tune_model.py").read_text().replace("evaluations=100", "evaluations=8, workers=2")
+    with script(text) as process:
+        output = process.communicate()[0]
+    assert process.returncode == 0, output
+    assert "params.C" in output
