@@ -10,7 +10,7 @@ import msgspec
 
 from evoring.model import views
 from evoring.model.candidate import Structure, canonical, parse_id
-from evoring.model.errors import Conflict, EvaluationFailed, EvoringError, InvalidInput, NotFound, Unsure
+from evoring.model.errors import Conflict, EvaluationFailed, EvoringError, InvalidInput, NoRoom, NotFound, Unsure
 from evoring.model.files import load_run
 from evoring.model.search import Run, StopRules
 from evoring.web.access import viewing_key
@@ -27,6 +27,7 @@ _FINAL_ERRORS: dict[int, type[EvoringError]] = {
     409: Conflict,
     413: InvalidInput,
     422: EvaluationFailed,
+    507: NoRoom,
 }
 
 
@@ -86,14 +87,14 @@ class Client:
         return self._read(_page_path(after), views.Page)
 
     def pages(self) -> Iterator[views.Page]:
-        """The whole archive. Each page says how many peers could not be asked."""
+        """The whole archive and leaderboard. Each page says how many peers could not be asked."""
         return self._pages("", views.Page)
 
     def full_pages(self) -> Iterator[views.FullPage]:
         """The same, with each entry's structure, metrics and parents."""
         return self._pages("&full=true", views.FullPage)
 
-    def archive(self) -> Iterator[views.Ranked]:
+    def archive(self) -> Iterator[views.Listed]:
         """Every entry that a reachable peer holds, each once."""
         for page in self.pages():
             yield from page.candidates

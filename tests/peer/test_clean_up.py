@@ -7,6 +7,7 @@ from statistics import median
 
 from evoring.model.candidate import Result
 from evoring.model.search import ArchiveSettings, IslandSettings
+from evoring.peer.archive import repair
 from evoring.peer.archive.shelf import Shelf
 from evoring.peer.copies.manifest import Head, Manifest
 from evoring.peer.evolve import claims, idset
@@ -49,12 +50,12 @@ def test_a_crash_while_old_states_are_pruned_and_holders_lag_leaves_every_copy_w
 def test_a_crash_while_spare_entries_are_dropped_and_a_holder_lags_costs_no_copy(monkeypatch):
     ring, drops, drop = {}, [], Shelf.drop
 
-    async def note_the_drop(shelf, ranks):
+    async def note_the_drop(shelf, labels):
         stage, me = ring["stage"], shelf._ctx.me
         disks = [machine.medium.connection for machine in ring["machines"] if machine.id != me]
-        copies = [sum(archive.get(disk, id) is not None for disk in disks) for _, id in ranks]
+        copies = [sum(archive.get(disk, label.id) is not None for disk in disks) for label in labels]
         drops.append(noted := {"peer": me, "time": stage.now(), "copies": min(copies), "ended": False})
-        await drop(shelf, ranks)
+        await drop(shelf, labels)
         noted["ended"] = True
 
     def run_with(*faults):
@@ -64,9 +65,10 @@ def test_a_crash_while_spare_entries_are_dropped_and_a_holder_lags_costs_no_copy
             Kill(at_s=0, for_s=15, victims=(0, 1), disk="empty"),
             SlowDisk(at_s=14, victims=(0, 1), sync_s=12),
         )
-        scenario = calm(archive=ArchiveSettings(size=200, disk_mb=0.01), duration_s=180, faults=(*outage, *faults))
+        scenario = calm(archive=ArchiveSettings(size=200), duration_s=180, faults=(*outage, *faults))
         return watch(scenario, lambda stage, machines: ring.update(stage=stage, machines=machines))
 
+    monkeypatch.setattr(repair, "SPARE_BUDGETS", 0)
     monkeypatch.setattr(Shelf, "drop", note_the_drop)
     zero_s = run_with().zero_s
     first = drops[0]

@@ -8,8 +8,7 @@ from hypothesis import example, given, settings
 from hypothesis import strategies as st
 
 from evoring.model.record import REF_BYTES
-from evoring.model.search import ArchiveSettings, Run, StopRules
-from evoring.peer.archive.bar import Bar
+from evoring.model.search import StopRules
 from evoring.peer.copies.manifest import EMPTY_SLOT, LIVES_KEPT, Head, Life, Lineage, Manifest, Stamp
 from evoring.peer.copies.vault import Vault
 from evoring.peer.evolve.idset import BUCKET_BYTES, MARK_BYTES, IdSet
@@ -193,40 +192,3 @@ def test_a_full_set_of_ids_keeps_its_size_and_those_that_were_merged_last():
     mine.merge(id_set(range(1000, 1040), 4).buckets)
     assert sum(map(len, mine.buckets.values())) == 4 * BUCKET_BYTES
     assert all(mine.touch(an_id(number)) for number in range(990, 1040))
-
-
-def a_bar(size, scores=(), peers=10):
-    bar = Bar(Run(run_id="r", peers=peers, api_token="t", archive=ArchiveSettings(size=size)))
-    for score in scores:
-        bar.observe((float(score), an_id(score)))
-    return bar
-
-
-@untimed
-@given(st.integers(1, 8), st.lists(st.lists(st.integers(0, 30)), min_size=1))
-def test_the_bar_of_a_small_archive_is_exact_however_its_samples_are_shared_out(size, shares):
-    bar = a_bar(size)
-    for share in [*shares, *reversed(shares)]:
-        bar.merge(a_bar(size, share).sample)
-    scores = sorted(set().union(*shares))
-    assert bar.score == (scores[-size] if len(scores) >= size else None)
-
-
-def test_the_bar_of_a_large_archive_is_near_its_rank():
-    rank = 20_000 - a_bar(1000, range(20_000)).score
-    assert 625 < rank < 1375  # three times the eighth that it promises
-
-
-def test_the_bar_rises_from_half_the_budget_until_only_a_record_passes():
-    bar, bars = a_bar(20, range(100)), []
-    for bar.fill in (0.0, 0.5, 0.75, 0.95, 1.0, 3.0):
-        bars.append(bar.score)
-        assert bar.admits(99.5, best_score=99.0)
-        assert not bar.admits(80.0, best_score=99.0)
-    assert bars == [80, 80, 90, 98, float("inf"), float("inf")]
-
-
-def test_before_there_is_a_bar_a_peer_sends_only_its_share():
-    bar = a_bar(1000, peers=100)
-    assert sum(bar.admits(-float(score), best_score=None) for score in range(500)) == 22
-    assert bar.admits(-3.5, best_score=None)

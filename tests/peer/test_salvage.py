@@ -8,15 +8,16 @@ import pytest
 from evoring import Result
 from evoring.model.record import seal
 from evoring.model.search import Search
+from evoring.peer.archive.outbox import Outbox
 from evoring.peer.copies.manifest import Waiting
 from evoring.peer.evolve.state import State
+from evoring.peer.quorum.facts import Facts
 
 
 def state_of(life):
-    members = SimpleNamespace(mine=SimpleNamespace(boot=life))
-    return State(
-        SimpleNamespace(run=Search(), sign=1, rng=Random(life), began=0, life=life, members=members, wall_clock=float)
-    )
+    members = SimpleNamespace(mine=SimpleNamespace(boot=life), listeners=[])
+    ctx = SimpleNamespace(run=Search(), sign=1, rng=Random(life), began=0, life=life, members=members, wall_clock=float)
+    return State(ctx, Outbox(ctx, SimpleNamespace(facts=Facts())))
 
 
 @pytest.mark.parametrize(
@@ -37,7 +38,7 @@ def test_only_an_unbroken_run_after_the_commit_is_salvaged(spool, salvaged):
     snapshot = before.snapshot(())
     after.absorb(snapshot)
     after.take_salvaged(snapshot.manifest, [(job, seal(job.to_bytes(16), b"1", (), Result(job))) for job in spool])
-    assert [record.fitness for record in after.salvaged] == salvaged
+    assert [record.fitness for record in after.outbox.records.values()] == salvaged
     assert after.evaluations == 1 + len(salvaged)
 
 
@@ -52,4 +53,4 @@ def test_a_child_that_was_bred_after_the_commit_is_salvaged_too(spool, salvaged)
     after.absorb(snapshot)
     results = [(job, seal(job.to_bytes(16), b"1", (), Result(1.0))) for job in map(jobs.get, spool.split())]
     after.take_salvaged(snapshot.manifest, results)
-    assert len(after.salvaged) == len(after.islands.records) == after.evaluations - 1 == salvaged
+    assert len(after.outbox) == len(after.islands.records) == after.evaluations - 1 == salvaged

@@ -27,9 +27,14 @@ from evoring.peer.storage import archive, schema
 from evoring.pitch import PitchProblem
 from evoring.pitch.data.dataset import WARM_UP, WINDOW
 from evoring.pitch.data.generated import write_logs
-from evoring.results.collect import fitnesses, from_disks
+from evoring.results.collect import from_disks, labels
 from tests.pitch.support import evaluated, search
 from tests.ring.harness import ask, contents, evoring, refusal, write_search
+
+
+def put(connection, candidates):
+    for candidate in candidates:
+        archive.put(connection, record(candidate), 1.0, archive.Retention.ARCHIVED)
 
 
 def record(candidate):
@@ -48,7 +53,7 @@ def stopped_ring(folder, search, identity, disks):
         with closing(sqlite3.connect(folder / "live" / "peer.db")) as connection:
             connection.execute("PRAGMA journal_mode = WAL")
             schema.create(connection)
-            archive.put(connection, map(record, candidates))
+            put(connection, candidates)
             connection.commit()
             shutil.copytree(folder / "live", folder / f"peer-{peer}")
         shutil.rmtree(folder / "live")
@@ -164,7 +169,7 @@ def test_damaged_missing_and_foreign_disks(tmp_path):
     (folders[0] / "peer.db-wal").unlink()
     (folders[0] / "peer.db").write_bytes(b"rubbish" * 1000)
     shutil.rmtree(folders[1])
-    candidates, (damaged, missing) = from_disks(run, folders, 5)
+    candidates, (damaged, missing), *_ = from_disks(run, folders, 5)
     assert candidates == [hill(3)]
     assert "peer-0/peer.db is damaged" in damaged
     assert "2 of 3 peers" in missing
@@ -175,7 +180,7 @@ def test_damaged_missing_and_foreign_disks(tmp_path):
 def test_exactly_the_best_keep_their_weights_in_whatever_order_they_are_read(tmp_path):
     order = Random(0).sample(range(1, 41), 40)
     run = hill_ring(tmp_path, [[hill(x) for x in order[:30]], [hill(x) for x in order[10:]]])
-    candidates, _ = from_disks(run, [tmp_path / "ring" / f"peer-{peer}" for peer in range(2)], 3)
+    candidates, *_ = from_disks(run, [tmp_path / "ring" / f"peer-{peer}" for peer in range(2)], 3)
     assert [each.weights for each in candidates] == [b"w1", b"w2", b"w3"] + [b""] * 37
 
 
@@ -263,7 +268,7 @@ def test_fitnesses_come_from_the_records_when_a_label_is_damaged(tmp_path):
     expected = sorted((bytes.fromhex(each.id), each.fitness) for each in candidates)
     with closing(sqlite3.connect(database := tmp_path / "peer.db", isolation_level=None)) as connection:
         schema.create(connection)
-        archive.put(connection, map(record, candidates))
-        assert sorted(fitnesses(database, [])) == expected
+        put(connection, candidates)
+        assert sorted(label[:2] for label in labels(database, [])) == expected
         connection.execute("UPDATE archive SET fitness = 99 WHERE id = ?", expected[0][:1])
-    assert sorted(fitnesses(database, [])) == expected[1:]
+    assert sorted(label[:2] for label in labels(database, [])) == expected[1:]

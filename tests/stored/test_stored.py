@@ -10,6 +10,7 @@ import msgspec
 import pytest
 
 from evoring.host.folder import DATABASE
+from evoring.model.files import load_run
 from evoring.model.record import Body, Record
 from evoring.peer.archive import champion
 from evoring.peer.copies.manifest import Head
@@ -19,7 +20,8 @@ from evoring.peer.quorum import register
 from evoring.peer.quorum.facts import Facts
 from evoring.peer.ring import news
 from evoring.peer.ring.members import Presence
-from evoring.peer.storage import meta
+from evoring.peer.storage import meta, schema
+from evoring.results.collect import from_disks, untouched
 from tests.ring.harness import events, until
 from tests.stored.write import answers, layouts, serving
 
@@ -32,6 +34,7 @@ META_TYPES = {
     "head": Head,
     "slots": bytes,
 }
+MIGRATED_AWAY = {("Sheet", "bar_sample"), ("Row", "fill_percent")}
 
 
 @pytest.fixture(params=["format-1"])
@@ -50,6 +53,7 @@ def test_a_peer_resumes_with_everything_that_was_stored(folder):
 def test_every_named_value_still_decodes(folder):
     """A peer takes a value that it cannot verify for an absent one, and would not complain."""
     with closing(sqlite3.connect(folder / "data" / DATABASE)) as connection:
+        schema.create(connection)
         kinds = {key: key.partition("/")[0] for key in meta.keys(connection, "")}
         assert set(kinds.values()) == META_TYPES.keys()
         assert [key for key, kind in kinds.items() if not meta.get(connection, key, META_TYPES[kind])] == []
@@ -61,7 +65,30 @@ def test_no_stored_field_has_moved_or_gone(folder):
     stored = {name for kind in [*META_TYPES.values(), Body] for name in structs_in(msgspec.inspect.type_info(kind))}
     then = {name: fields for name, fields in then.items() if name in stored}
     assert {"Facts", "Horizon", "Record", "Body", "Presence"} <= then.keys()
+    then = {name: [field for field in fields if (name, field) not in MIGRATED_AWAY] for name, fields in then.items()}
     assert {name: now[name][: len(fields)] for name, fields in then.items()} == then
+
+
+def test_the_migrated_ledger_holds_what_it_did(folder):
+    with untouched(folder / "data" / DATABASE) as connection:
+        (stored,) = connection.execute("SELECT value FROM main.meta WHERE key = 'ledger'").fetchone()
+        viewed = meta.get(connection, ledger.KEY, ledger.Sheet)
+    with closing(sqlite3.connect(folder / "data" / DATABASE)) as connection:
+        schema.create(connection)
+        assert meta.get(connection, ledger.KEY, ledger.Sheet) == viewed
+    names = json.loads((folder / "layouts.json").read_bytes())
+    sheet = dict(zip(names["Sheet"], msgspec.msgpack.decode(stored), strict=True))
+    row = dict(zip(names["Row"], sheet["rows"][0], strict=True))
+    assert (viewed.elapsed_s, len(viewed.history)) == (sheet["elapsed_s"], len(sheet["history"]))
+    assert [name for name in row if getattr(viewed.rows[0], name, None) != row[name]] == ["fill_percent"]
+
+
+def test_the_disks_of_a_stopped_ring_export_all_their_entries_as_they_are(folder):
+    before = (folder / "data" / DATABASE).read_bytes()
+    collected = from_disks(load_run(folder / "run.toml"), [folder / "data"], 3)
+    stored = json.loads((folder / "answers.json").read_bytes())["archive"]
+    assert sorted((each.id, each.fitness) for each in collected.candidates) == sorted((e[0], e[1]) for e in stored)
+    assert (folder / "data" / DATABASE).read_bytes() == before
 
 
 def structs_in(info):

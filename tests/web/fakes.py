@@ -47,7 +47,7 @@ class FakeApi:
 
     def add(self, structure, fitness, metrics=None):
         id = structure_id(structure).hex()
-        self.entries[id] = views.Entry(id, fitness, structure, metrics or {"error": 1 - fitness}, [], [0, 1, 2])
+        self.entries[id] = views.Entry(id, fitness, True, structure, metrics or {"error": 1 - fitness}, [], [0, 1, 2])
         return self.entries[id]
 
     def _member(self, id):
@@ -65,7 +65,7 @@ class FakeApi:
             raise self.error
 
     def _ranked(self):
-        ranked = (views.Ranked(entry.id, entry.fitness) for entry in self.entries.values())
+        ranked = (views.Listed(entry.id, entry.fitness, True) for entry in self.entries.values())
         return sorted(ranked, key=lambda each: -each.fitness)
 
     def _entry(self, id):
@@ -92,7 +92,7 @@ class FakeApi:
 
     async def top(self, k):
         await self._note("top", k)
-        return views.Top(self._ranked()[:k], 0)
+        return views.Top(self._ranked()[:k], 0, 1000)
 
     async def page(self, after):
         await self._note("page", after)
@@ -102,7 +102,7 @@ class FakeApi:
     async def full_page(self, after):
         page = await self.page(after)
         entries = (self.entries[each.id] for each in page.candidates)
-        described = [views.Described(e.id, e.fitness, e.structure, e.metrics, e.parents) for e in entries]
+        described = [views.Described(e.id, e.fitness, True, e.structure, e.metrics, e.parents) for e in entries]
         return views.FullPage(described, page.unreachable, page.next)
 
     async def get(self, id, local=False):
@@ -139,7 +139,8 @@ class FakeApi:
             stop_reason=None,
             copies=3,
             missing_copies=2,
-            bar=0.1,
+            floor=0.1,
+            leaders=1000,
             token=views.TokenSighting(2, 91_000, self.peers // 3, time.time() - 1),
             best=self._ranked()[0] if read_best and self.entries else None,
             obstacles=self.obstacles,

@@ -78,8 +78,8 @@ def test_a_bug_is_logged_and_not_shown(served, caplog):
 @pytest.mark.parametrize(
     ("method", "path", "body", "status", "words"),
     [
-        ("GET", "/v1/top?k=0", None, 400, "from 1 to 10000"),
-        ("GET", "/v1/top?k=10001", None, 400, "from 1 to 10000"),
+        ("GET", "/v1/top?k=0", None, 400, "from 1 to 100000"),
+        ("GET", "/v1/top?k=100001", None, 400, "from 1 to 10000"),
         ("GET", "/v1/top?k=%C2%B2", None, 400, "whole number"),
         ("GET", "/v1/top?k=" + "9" * 5000, None, 400, "whole number"),
         ("GET", f"/v1/candidates/{ID}?local=maybe", None, 400, "true or false"),

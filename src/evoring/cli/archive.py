@@ -36,7 +36,10 @@ def top(
         print_json(found)
         return
     rows = [f"{rank:>5}  {each.id}  {each.fitness!r}" for rank, each in enumerate(found.candidates, 1)]
-    say("\n".join([f"{'rank':>5}  {'id':<32}  fitness", *rows]) if rows else "The archive is empty.")
+    heading = f"{'rank':>5}  {'id':<32}  fitness"
+    say("\n".join([heading, *rows]) if rows else "The archive is empty.")
+    if found.exact_to < len(rows) or found.exact_to == len(rows) < k:
+        warn(f"only the first {found.exact_to:,} ranks are sure to be the true best")
     if found.unreachable:
         warn(f"{found.unreachable} of the peers did not answer; entries that only they hold are not listed")
 

@@ -8,6 +8,7 @@ from cyclopts import Parameter, validators
 
 from evoring.cli.target import ANY, Json, RunFile, Target
 from evoring.cli.terminal import print_json, say, warn
+from evoring.model import limits
 from evoring.model.export import Exported
 from evoring.model.search import ProblemSettings
 from evoring.results.collect import from_disks, from_ring
@@ -24,7 +25,7 @@ def export(
     /,
     *,
     out: Path | None = None,
-    top: Annotated[int, Parameter(name=("--top", "-k"), validator=validators.Number(gte=1, lte=1000))] = 5,
+    top: Annotated[int, Parameter(name=("--top", "-k"), validator=validators.Number(gte=1, lte=limits.TOP_K))] = 5,
     data: Disks = (),
     target: Target = ANY,
     json: Json = False,
@@ -43,7 +44,7 @@ def export(
     else:
         with target.connect(run_file, usual_wait_s=10.0) as client:
             collected = from_ring(client, top, warn)
-    manifest = write_export(run, collected, top, out)
+    manifest = write_export(run, collected, out)
     if json:
         print_json({"path": str(out)} | msgspec.structs.asdict(manifest))
     else:

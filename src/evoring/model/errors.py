@@ -25,5 +25,9 @@ class EvaluationFailed(EvoringError):
     """A submitted structure could not be evaluated (HTTP 422)."""
 
 
+class NoRoom(EvoringError):
+    """The archive's share of the disks is used up, so a submit is refused (HTTP 507)."""
+
+
 class Unsure(EvoringError):
     """This peer cannot be sure of the answer now; another peer, or a later try, may be (HTTP 503)."""

@@ -50,6 +50,7 @@ class Manifest(msgspec.Struct):
     candidates: list[Exported]
     notes: list[str]
     format: int = FORMAT
+    exact_to: int | None = None  # this many of the candidates are the true best; older exports do not say
 
 
 class _Version(msgspec.Struct):

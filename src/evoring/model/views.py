@@ -27,7 +27,11 @@ class Acknowledged(Ranked, frozen=True):
     holders: list[int]
 
 
-class Described(Ranked, frozen=True):
+class Listed(Ranked, frozen=True):
+    archived: bool  # for ever (P1); otherwise it stays only while it is among the best
+
+
+class Described(Listed, frozen=True):
     structure: Structure
     metrics: dict[str, float]
     parents: list[str]
@@ -38,11 +42,14 @@ class Entry(Described, frozen=True):
 
 
 class Top(View, frozen=True):
-    candidates: list[Ranked]
+    candidates: list[Listed]
     unreachable: int
+    exact_to: int  # this many ranks are the true best (P8)
 
 
-class Page(Top, frozen=True):
+class Page(View, frozen=True):
+    candidates: list[Listed]
+    unreachable: int
     next: str | None
 
 
@@ -94,7 +101,7 @@ class TokenSighting(View, frozen=True):
 
 
 ObstacleKind = Literal[
-    "not_started", "no_majority", "unheard", "down", "few_copies", "disk", "failing", "no_token", "not_done"
+    "not_started", "no_majority", "unheard", "down", "few_copies", "disk", "failing", "no_room", "no_token", "not_done"
 ]
 
 
@@ -125,7 +132,8 @@ class Status(View, frozen=True):
     stop_reason: str | None
     copies: int  # how many the ring keeps of each archive entry
     missing_copies: int
-    bar: float | None
+    floor: float | None  # a worse result is not kept; None until the leaderboard is full
+    leaders: int  # how many the leaderboard holds: `archive.size`, unless fewer fit on the disks
     token: TokenSighting
     best: Ranked | None  # read through the register; None if the archive is empty or no majority answered
     obstacles: list[Obstacle]

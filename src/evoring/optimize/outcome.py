@@ -50,7 +50,7 @@ def load(dir: str | os.PathLike[str]) -> SearchResult:
     if folder.any_running():
         raise Conflict(f"the search in {dir} is running; `evoring top --dir {dir}` asks its peers")
     disks = [folder.data(peer) for peer in range(run.peers)]
-    ranked, notes = from_disks(run, disks, top=1)
+    ranked, notes, *_ = from_disks(run, disks, top=1)
     for note in notes:
         warnings.warn(note, stacklevel=2)
     if not ranked:

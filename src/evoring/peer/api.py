@@ -13,10 +13,9 @@ from evoring.model.errors import Conflict, EvaluationFailed, EvoringError, Inval
 from evoring.model.record import Record
 from evoring.model.search import StopRules
 from evoring.peer import status
+from evoring.peer.archive.listing import Entry
 from evoring.peer.archive.lookup import Summary
-from evoring.peer.archive.shelf import Rank
 from evoring.peer.boot import Boot
-from evoring.peer.evolve.state import OUTBOX_ENTRIES
 from evoring.peer.peer import Peer
 from evoring.peer.ports import Failed
 from evoring.peer.quorum.facts import Start
@@ -97,40 +96,41 @@ class PeerApi:
     async def top(self, k: int) -> views.Top:
         if not 1 <= k <= limits.TOP_K:
             raise InvalidInput(f"k must be from 1 to {limits.TOP_K}")
-        # The head is the register's best (P4). Entries above it are on some disk but not acknowledged yet.
-        for spare in (4, 64, limits.TOP_K):
-            reading = self.boot.ctx.spawn(_caught(self.boot.decisions.best()))
-            ranks, unreachable = await self.boot.listing.top(k + spare)
-            best = await reading
-            if isinstance(best, EvoringError):
-                raise best
-            if (known := self.boot.register.facts.best) and (best is None or known > best):  # seen in the listing
-                best = await self.boot.decisions.best()
-            if best is None:
-                return views.Top([], unreachable)
-            head = (best.score, best.id)
-            below = [rank for rank in ranks if rank < head and rank[1] != best.id]
-            if len(below) >= k - 1 or len(ranks) < k + spare:
-                break
-        return views.Top(self._ranked([head, *below][:k]), unreachable)
+        # The head is the register's best (P4). Entries above it are on some disk but do not have their copies yet.
+        reading = self.boot.ctx.spawn(_caught(self.boot.decisions.best()))
+        top = await self.boot.leaderboard.top(k + 1)
+        if isinstance(best := await reading, EvoringError):
+            raise best
+        if top.best and (best is None or top.best > best):
+            best = await self.boot.decisions.best()
+        unreachable = self.boot.listing.unreachable(top.answered)
+        if best is None:
+            return views.Top([], unreachable, 0 if top.entries else top.exact_to)
+        archived = any(entry.archived for entry in top.entries if entry.id == best.id)
+        below = [entry for entry in top.entries if entry < (best.score, best.id) and entry.id != best.id]
+        head = views.Listed(best.id.hex(), self._fitness(best.score), archived)
+        return views.Top([head, *self._listed(below[: k - 1])], unreachable, top.exact_to)
 
     @_in_the_boot
     async def page(self, after: str | None) -> views.Page:
-        ranks, has_more, unreachable = await self.boot.listing.page(parse_id(after) if after else b"")
-        return views.Page(self._ranked(ranks), unreachable, ranks[-1][1].hex() if has_more else None)
+        entries, has_more, unreachable = await self.boot.listing.page(parse_id(after) if after else b"")
+        return views.Page(self._listed(entries), unreachable, entries[-1].id.hex() if has_more else None)
 
     @_in_the_boot
     async def full_page(self, after: str | None) -> views.FullPage:
-        ranks, has_more, unreachable = await self.boot.listing.page(parse_id(after) if after else b"")
-        summaries = await self.boot.lookup.summaries(ranks)
-        listed = [views.Described(*_fields(id, each)) for (_, id), each in zip(ranks, summaries, strict=False)]
-        return views.FullPage(listed, unreachable, listed[-1].id if has_more or len(listed) < len(ranks) else None)
+        entries, has_more, unreachable = await self.boot.listing.page(parse_id(after) if after else b"")
+        summaries = await self.boot.lookup.summaries([entry[:2] for entry in entries])
+        read = list(zip(entries, summaries, strict=False))
+        listed = [views.Described(*_fields(entry.id, entry.archived, summary)) for entry, summary in read if summary]
+        return views.FullPage(
+            listed, unreachable, read[-1][0].id.hex() if has_more or len(read) < len(entries) else None
+        )
 
     @_in_the_boot
     async def get(self, id: str, local: bool = False) -> views.Entry:
         key, lookup = parse_id(id), self.boot.lookup
         found = await (lookup.find_here(key) if local else lookup.find(key))
-        return views.Entry(*_fields(key, found.summary), sorted(found.holders))
+        return views.Entry(*_fields(key, found.archived, found.summary), sorted(found.holders))
 
     @_in_the_boot
     async def weights(self, id: str, local: bool = False) -> bytes:
@@ -171,10 +171,14 @@ class PeerApi:
         boot = self.boot
         if not boot.writer.has_enough_peers():
             raise Unsure(f"fewer than {boot.register.copies} peers can be reached, so nothing can be acknowledged")
-        record = boot.state.outbox.get(id)
-        if record is None and len(boot.state.outbox) >= OUTBOX_ENTRIES + limits.SUBMITS_IN_FLIGHT:
-            raise Unsure("this peer's outbox is full of results that are not archived yet")
-        if record is None and (found := await boot.lookup.find_nearby(id)):
+        record, found = boot.outbox.records.get(id), None
+        if id not in boot.outbox.submitted:
+            if len(boot.outbox.submitted) >= 2 * limits.SUBMITS_IN_FLIGHT:
+                raise Unsure("this peer's outbox is full of submits that are not archived yet")
+            found = await boot.lookup.find_nearby(id)
+            if not (found and found.archived):
+                await boot.lookup.require_room(id)
+        if record is None and found:
             record = await boot.lookup.fetch(id, found.holders)
         self._refuse_if_stopping()
         if record is None:
@@ -182,7 +186,6 @@ class PeerApi:
         holders = await within(ACKNOWLEDGE_S, asyncio.shield(boot.migration.send_with_receipt(record)))
         if holders is None:
             raise Unsure(f"{id.hex()} is evaluated, but does not have {boot.register.copies} copies yet; try again")
-        await boot.listing.nominate((record.fitness * boot.ctx.sign, id))
         await self._show_if_record(record)
         return views.Acknowledged(id.hex(), record.fitness, holders)
 
@@ -203,13 +206,15 @@ class PeerApi:
     def _fitness(self, score: float) -> float:
         return score * self.boot.ctx.sign + 0.0
 
-    def _ranked(self, ranks: list[Rank]) -> list[views.Ranked]:
-        return [views.Ranked(id.hex(), self._fitness(score)) for score, id in ranks]
+    def _listed(self, entries: list[Entry]) -> list[views.Listed]:
+        return [views.Listed(entry.id.hex(), self._fitness(entry.score), entry.archived) for entry in entries]
 
 
-def _fields(id: bytes, summary: Summary) -> tuple[str, float, Structure, dict[str, float], list[str]]:
+def _fields(
+    id: bytes, archived: bool, summary: Summary
+) -> tuple[str, float, bool, Structure, dict[str, float], list[str]]:
     parents = [parent.hex() for parent in summary.parents]
-    return id.hex(), summary.fitness, msgspec.json.decode(summary.structure), summary.metrics, parents
+    return id.hex(), summary.fitness, archived, msgspec.json.decode(summary.structure), summary.metrics, parents
 
 
 def _succeeded(result: Record | Failed) -> Record:

@@ -5,10 +5,12 @@ from collections.abc import Sequence
 
 from evoring.model.record import Record
 from evoring.model.search import Run
-from evoring.peer.archive.bar import Bar
 from evoring.peer.archive.champion import keep_the_best
+from evoring.peer.archive.leaderboard import Leaderboard
 from evoring.peer.archive.listing import Listing
 from evoring.peer.archive.lookup import Lookup
+from evoring.peer.archive.outbox import Outbox
+from evoring.peer.archive.promotion import Promoter
 from evoring.peer.archive.repair import Repair
 from evoring.peer.archive.shelf import Shelf
 from evoring.peer.archive.writes import Writer
@@ -56,18 +58,21 @@ class Boot:
         self.decisions = Decisions(ctx, self.register, self.detector)
         self.opening = Opening(ctx, self.register, self.catch_up)
 
-        self.shelf = Shelf(ctx)
-        self.bar = Bar(run)
-        self.shelf.on_added = self.bar.observe
+        self.shelf = Shelf(ctx, self.register)
+        self.outbox = Outbox(ctx, self.register)
         self.writer = Writer(ctx, self.shelf, self.register)
         self.repair = Repair(ctx, self.shelf, self.register, self.writer)
         self.lookup = Lookup(ctx, self.shelf, self.register, poller, self.repair)
-        self.listing = Listing(ctx, self.shelf, self.register, poller)
+        self.listing = Listing(ctx, self.shelf, self.outbox, self.register, poller)
+        self.leaderboard = Leaderboard(ctx, self.register, self.listing)
 
-        self.ledger = Ledger(ctx, self.bar)
+        self.ledger = Ledger(ctx)
+        self.promoter = Promoter(
+            ctx, self.shelf, self.register, self.writer, self.repair, lambda: self.ledger.elapsed_s
+        )
         self.token = TokenRing(ctx, self.ledger, self.register)
 
-        self.state = State(ctx)
+        self.state = State(ctx, self.outbox)
         self.vault = Vault(ctx)
         self.sender = Sender(ctx, self.vault, self.state.snapshot)
         self.holder = Holder(ctx, self.vault, self.sender)
@@ -76,9 +81,10 @@ class Boot:
 
         self.claims = Claims(ctx, self.shelf, self.ledger.settled_claims)
         self.ledger.listeners.append(self.claims.settle)
-        self.migration = Migration(ctx, self.state, self.bar, self.shelf, self.writer, self.register)
+        self.migration = Migration(ctx, self.state, self.shelf, self.writer, self.leaderboard)
         self.breeder = Breeder(ctx, ports.evaluator, self.state, self.sender, self.migration)
         self.ending = Ending(ctx, self.register, self.ledger, self.state, self.breeder, self.migration, self.sender)
+        self.register.is_busy = lambda: self.ending.is_busy() or self.promoter.is_busy
         self.breeder.failures.has_ever_worked = lambda: bool(self.register.facts.best or self.state.islands.records)
         self.token.on_pulse = lambda: ctx.spawn(self.ending.on_pulse())
         self.bookkeeper = Bookkeeper(
@@ -90,7 +96,6 @@ class Boot:
             self.breeder,
             self.sender,
             self.restart.reporter,
-            self.shelf,
             self.repair,
         )
 
@@ -113,6 +118,8 @@ class Boot:
         await within(JOIN_S, self.detector.joined.wait())
         for work in (self.repair.run(), self.holder.run(), self.token.run(), self.shelf.scrub()):
             ctx.spawn(work)
+        ctx.spawn(self.promoter.run())
+        ctx.spawn(self.lookup.mend())
         ctx.spawn(keep_the_best(ctx, self.register, self.lookup, self.shelf))
         await self.opening.running.wait()
         await self.claims.run()

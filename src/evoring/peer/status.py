@@ -1,6 +1,5 @@
 """Describes this peer, and the ring as this peer knows it, for people. It asks nobody."""
 
-import math
 from collections.abc import Iterator
 
 from evoring.model import views
@@ -39,7 +38,8 @@ def of_peer(boot: Boot) -> views.ThisPeer:
 
 def of_ring(boot: Boot, best: views.Ranked | None, best_refused: bool) -> views.Status:
     ctx, facts, token = boot.ctx, boot.register.facts, boot.token
-    members, rows, bar = ctx.members, boot.ledger.sheet().rows, boot.bar.score
+    members, rows = ctx.members, boot.ledger.sheet().rows
+    floor = facts.floor.score * ctx.sign + 0.0 if facts.floor.leaders else None
     return views.Status(
         state="finished" if facts.finished else "running" if facts.start == Start.RUNNING else "waiting",
         peer=ctx.me,
@@ -58,7 +58,8 @@ def of_ring(boot: Boot, best: views.Ranked | None, best_refused: bool) -> views.
         stop_reason=_stop_reason(boot),
         copies=boot.register.copies,
         missing_copies=sum(row.missing_copies for row in rows if members.is_alive(row.peer)),
-        bar=bar * ctx.sign if bar is not None and math.isfinite(bar) else None,
+        floor=floor,
+        leaders=facts.floor.leaders or ctx.run.archive.size,
         token=views.TokenSighting(token.seen.identity[0], token.seen.hops, token.last_holder, token.last_seen),
         best=best,
         obstacles=list(_obstacles(boot, best_refused)),
@@ -140,6 +141,9 @@ def _obstacles(boot: Boot, best_refused: bool) -> Iterator[views.Obstacle]:
     if up < boot.register.copies:
         message = f"Results wait in outboxes until {boot.register.copies} peers can be reached."
         yield views.Obstacle("few_copies", message, down, RESTART)
+    if 0 < facts.floor.leaders < (size := boot.ctx.run.archive.size):
+        message = f"The disks have room for the best {facts.floor.leaders:,} only, of an `archive.size` of {size:,}."
+        yield views.Obstacle("no_room", message, [], "Allow a larger `archive.disk_mb`, or keep smaller weights.")
     if not facts.finished:
         yield from _obstacles_to_finishing(boot, down, unnamed)
 

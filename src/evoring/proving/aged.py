@@ -20,7 +20,8 @@ def fill(connection: sqlite3.Connection, scenario: Scenario, peer: int) -> None:
     """Each entry goes to its usual holders, and ranks below all that the workload will find."""
     connection.execute("BEGIN")
     schema.create(connection)
-    archive.put(connection, _records(scenario, peer), scenario.search.problem.sign)
+    for record in _records(scenario, peer):
+        archive.put(connection, record, scenario.search.problem.sign, archive.Retention.ARCHIVED)
     rng = Random(f"claims/{peer}")
     known = {bucket: rng.randbytes(idset.BUCKET_BYTES) for bucket in range(claims.KNOWN_BUCKETS)}
     meta.put(connection, claims.KEY, known)

@@ -1,6 +1,8 @@
-"""Gathering the whole archive: from a running ring, or from the disks of one that has stopped."""
+"""Gathering the archive and the leaderboard: from a running ring, or from the disks of one that has stopped."""
 
 import heapq
+import itertools
+import math
 import shutil
 import sqlite3
 import tempfile
@@ -15,49 +17,72 @@ from msgspec.structs import replace
 from evoring.client import Client
 from evoring.host.folder import DATABASE
 from evoring.model.candidate import Candidate
-from evoring.model.errors import InvalidInput
+from evoring.model.errors import InvalidInput, NotFound, Unsure
 from evoring.model.record import Record
 from evoring.model.search import Run
-from evoring.model.views import Sample
+from evoring.model.views import Described, Listed, Sample, Top
+from evoring.peer.copies.manifest import Head
 from evoring.peer.finish import ledger
-from evoring.peer.storage import archive, meta
+from evoring.peer.quorum import register
+from evoring.peer.quorum.facts import Facts, Floor
+from evoring.peer.storage import archive, blobs, format1, meta
+from evoring.peer.storage.archive import Retention
 from evoring.peer.storage.salvage import salvage
 
 _REPORT_EVERY_S = 5.0
 
 
 class Collected(NamedTuple):
-    """Best first. Only the first few have their weights."""
+    """Best first."""
 
     candidates: list[Candidate]
     notes: list[str]  # what may be missing
+    exact_to: int  # this many are the true best (P8)
+    with_weights: int  # the first so many
 
 
 def from_ring(client: Client, top: int, report: Callable[[str], None]) -> Collected:
-    found: list[Candidate] = []
+    """The best are chosen by one `top`, since the pages of a running ring are read at different times."""
+    found: dict[str, Candidate] = {}
     unreachable, reported = 0, time.monotonic()
     for page in client.full_pages():
-        found += (Candidate(e.id, e.structure, e.fitness, b"", e.metrics, tuple(e.parents)) for e in page.candidates)
+        found |= {entry.id: _candidate(entry) for entry in page.candidates}
         unreachable = max(unreachable, page.unreachable)
         if page.next is not None and time.monotonic() - reported > _REPORT_EVERY_S:
             reported = time.monotonic()
             report(f"read {len(found):,} entries, about {int(page.next, 16) / 16 ** len(page.next):.0%} of the archive")
-    ranked = _ranked(found, client.run)
-    ranked[:top] = [replace(candidate, weights=client.weights(candidate.id)) for candidate in ranked[:top]]
+    try:
+        leaders = client.top(top)
+        ids, exact_to = [each.id for each in leaders.candidates], leaders.exact_to
+    except Unsure:  # the ring cannot name its best just now, but what can be read is worth having
+        ids, exact_to = [each.id for each in _ranked(list(found.values()), client.run)[:top]], 0
+    best: list[Candidate] = []
+    for id in ids:
+        try:
+            candidate = found.pop(id) if id in found else _candidate(client.get(id))
+            best.append(replace(candidate, weights=client.weights(id)))
+        except NotFound:  # displaced meanwhile
+            exact_to = min(exact_to, len(best))
+    ranked = _ranked([*best, *found.values()], client.run)
+    rest = [each for each in ranked[ranked.index(best[-1]) :] if each.id in found] if best else []
     missing = f"{unreachable} of the peers did not answer; entries that only they hold are missing"
-    return Collected(ranked, [missing] if unreachable else [])
+    return Collected(_ranked(best, client.run) + rest, [missing] if unreachable else [], exact_to, len(best))
 
 
 def from_disks(run: Run, folders: Sequence[Path], top: int) -> Collected:
-    """The union of the peers' archives. Their folders are left exactly as they are."""
+    """The union of the peers' entries and outboxes. Their folders are left exactly as they are."""
     found: dict[bytes, Candidate] = {}
     best: dict[bytes, Record] = {}
     notes: list[str] = []
     databases = _databases(run, folders)
+    listed = top_of_disks(run, databases, notes)
+    kept = {bytes.fromhex(each.id) for each in listed.candidates}
+    floor = _floor(databases).rank
     for database in databases:
-        for record in _records(database, notes):
-            known = found.get(record.id)
-            if known is None or record.fitness * run.problem.sign > known.fitness * run.problem.sign:
+        for record in itertools.chain(_records(database, notes), _outboxes(database)):
+            known, score = found.get(record.id), record.fitness * run.problem.sign
+            is_kept = record.id in kept or (score, record.id) >= floor
+            if is_kept and (known is None or score > known.fitness * run.problem.sign):
                 found[record.id] = replace(record.candidate(), weights=b"")
                 best[record.id] = record
                 if len(best) > 2 * top:
@@ -65,14 +90,34 @@ def from_disks(run: Run, folders: Sequence[Path], top: int) -> Collected:
     if len(databases) < run.peers:
         notes.append(f"the disks of {len(databases)} of {run.peers} peers were read; what only others hold is missing")
     found |= {id: each.candidate() for id, each in _best(best, top, run).items()}
-    return Collected(_ranked(list(found.values()), run), notes)
+    ranked = _ranked(list(found.values()), run)
+    return Collected(ranked, list(dict.fromkeys(notes)), listed.exact_to, min(top, len(ranked)))
 
 
-def fitnesses(database: Path, notes: list[str]) -> list[tuple[bytes, float]]:
-    """Of each entry on one disk. Unless the disk is damaged, no weights are read."""
-    with suppress(OSError, sqlite3.Error, UnicodeDecodeError), untouched(database) as connection:
-        return [(id, fitness) for id, fitness, _ in archive.labels(connection)]
-    return [(record.id, record.fitness) for record in _records(database, notes)]
+def top_of_disks(run: Run, databases: Sequence[Path], notes: list[str]) -> Top:
+    """All entries but the displaced. Unless a disk is damaged, no weights are read."""
+    sign, floor = run.problem.sign, _floor(databases)
+    scores: dict[bytes, float] = {}
+    retentions: dict[bytes, Retention] = {}
+    for database in databases:
+        for id, fitness, _, retention in labels(database, notes):
+            scores[id] = max(fitness * sign, scores.get(id, -math.inf))
+            retentions[id] = max(retention, retentions.get(id, retention))
+    ranks = sorted(((score, id) for id, score in scores.items()), reverse=True)
+    listed = [
+        Listed(id.hex(), score * sign + 0.0, retentions[id] == Retention.ARCHIVED)
+        for score, id in ranks
+        if (score, id) >= floor.rank or retentions[id] > Retention.LEADER
+    ]
+    unread = run.peers - len(databases) + len(set(notes))
+    exact_to = min(run.archive.size, sum(rank >= floor.rank for rank in ranks) if floor.leaders else math.inf)
+    return Top(listed, unread, int(exact_to) if unread < min(run.archive.copies, run.peers) else 0)
+
+
+def facts_of(database: Path) -> Facts:
+    with suppress(OSError, sqlite3.Error), untouched(database) as connection:
+        return meta.get(connection, register.KEY, Facts) or Facts()
+    return Facts()
 
 
 def history_from_disks(run: Run, folders: Sequence[Path]) -> list[Sample]:
@@ -85,6 +130,28 @@ def history_from_disks(run: Run, folders: Sequence[Path]) -> list[Sample]:
     longest = max(histories, key=lambda history: (history[-1].evaluations if history else -1, len(history)))
     sign = run.problem.sign
     return [Sample(s.elapsed_s, s.evaluations, None if s.best_score is None else s.best_score * sign) for s in longest]
+
+
+def _candidate(entry: Described) -> Candidate:
+    return Candidate(entry.id, entry.structure, entry.fitness, b"", entry.metrics, tuple(entry.parents))
+
+
+def _floor(databases: Sequence[Path]) -> Floor:
+    return max(facts_of(database).floor for database in databases)
+
+
+def labels(database: Path, notes: list[str]) -> list[archive.Label]:
+    with suppress(OSError, sqlite3.Error, UnicodeDecodeError), untouched(database) as connection:
+        return archive.labels(connection)
+    return [(record.id, record.fitness, len(record.body), Retention.PINNED) for record in _records(database, notes)]
+
+
+def _outboxes(database: Path) -> Iterator[Record]:
+    """A peer that was killed has results that it saved and had not sent yet."""
+    with suppress(OSError, sqlite3.Error, UnicodeDecodeError), untouched(database) as connection:
+        for key in meta.keys(connection, "head/"):
+            head, owner = meta.get(connection, key, Head), int(key.split("/")[1])
+            yield from filter(None, (blobs.get(connection, owner, ref) for ref in (head.outbox if head else ())))
 
 
 def _databases(run: Run, folders: Sequence[Path]) -> list[Path]:
@@ -107,6 +174,10 @@ def untouched(database: Path) -> Iterator[sqlite3.Connection]:
         else:
             connection = sqlite3.connect(database.absolute().as_uri() + "?mode=ro&immutable=1", uri=True)
         with closing(connection):
+            with suppress(sqlite3.Error, UnicodeDecodeError):  # whoever reads it meets the damage again
+                if format1.is_used_by(connection):
+                    format1.view_entries(connection)
+                    format1.view_values(connection)
             yield connection
 
 

@@ -31,7 +31,7 @@ def destination(asked: Path | None) -> Path:
     return asked
 
 
-def write_export(run: Run, collected: Collected, top: int, out: Path) -> Manifest:
+def write_export(run: Run, collected: Collected, out: Path) -> Manifest:
     if not collected.candidates:
         raise NotFound("; ".join(["the archive is empty, so there is nothing to export", *collected.notes]))
     out = out.resolve()
@@ -41,9 +41,14 @@ def write_export(run: Run, collected: Collected, top: int, out: Path) -> Manifes
             draft = Path(scratch, "export")
             draft.mkdir()
             _write_table(draft / "archive.csv", collected.candidates)
-            best = [write_candidate(draft, rank, each) for rank, each in enumerate(collected.candidates[:top], 1)]
-            entries = len(collected.candidates)
-            write_manifest(draft, Manifest(run.run_id, run.problem, run.identity, entries, best, collected.notes))
+            weighted = collected.candidates[: collected.with_weights]
+            best = [write_candidate(draft, rank, each) for rank, each in enumerate(weighted, 1)]
+            entries, exact_to = len(collected.candidates), min(collected.exact_to, len(best))
+            notes = collected.notes + [f"only the first {exact_to:,} are sure to be the true best"] * (
+                exact_to < len(best)
+            )
+            manifest = Manifest(run.run_id, run.problem, run.identity, entries, best, notes, exact_to=exact_to)
+            write_manifest(draft, manifest)
             manifest = _inspect(draft, LOAD_TIMEOUT_S + len(best) * run.problem.timeout_s)
             draft.rename(out)
     except OSError as error:

@@ -1,7 +1,5 @@
 """Answers reads of a finished ring from its disks, so that its results can be looked at with no peer running."""
 
-import heapq
-import math
 import sqlite3
 from contextlib import suppress
 from pathlib import Path
@@ -16,10 +14,10 @@ from evoring.model.candidate import Candidate, parse_id
 from evoring.model.errors import InvalidInput, NotFound
 from evoring.model.record import Record
 from evoring.model.search import Run
-from evoring.peer.quorum import register
 from evoring.peer.quorum.facts import Champion, Facts
-from evoring.peer.storage import archive, meta
-from evoring.results.collect import fitnesses, untouched
+from evoring.peer.storage import archive
+from evoring.peer.storage.archive import Retention
+from evoring.results.collect import facts_of, top_of_disks, untouched
 
 
 class FinishedRing:
@@ -34,11 +32,8 @@ class FinishedRing:
         folders = [folder.data(peer) for peer in range(run.peers)]
         champions = set()
         for data in folders:
-            facts = None
-            if any(data.glob(f"evoring-v*.run-{run.run_id}")):
-                with suppress(OSError, sqlite3.Error), untouched(data / DATABASE) as connection:
-                    facts = meta.get(connection, register.KEY, Facts)
-            if not (facts and facts.finished and facts.best):
+            facts = facts_of(data / DATABASE) if any(data.glob(f"evoring-v*.run-{run.run_id}")) else Facts()
+            if not (facts.finished and facts.best):
                 return None
             champions.add(facts.best)
         return cls(run, folders, champions.pop()) if len(champions) == 1 else None
@@ -50,30 +45,33 @@ class FinishedRing:
     def top(self, k: int) -> views.Top:
         if not 1 <= k <= limits.TOP_K:
             raise InvalidInput(f"k must be from 1 to {limits.TOP_K}")
-        head, sign = (self._champion.score, self._champion.id), self._run.problem.sign
-        scores: dict[bytes, float] = {}
-        notes: list[str] = []
-        for data in self._folders:
-            for id, fitness in fitnesses(data / DATABASE, notes):
-                scores[id] = max(fitness * sign, scores.get(id, -math.inf))
-        scores.pop(self._champion.id, None)
-        below = heapq.nlargest(k - 1, ((score, id) for id, score in scores.items() if (score, id) < head))
-        return views.Top([views.Ranked(id.hex(), score * sign + 0.0) for score, id in (head, *below)], len(notes))
+        best, sign = self.best(), self._run.problem.sign
+        top = top_of_disks(self._run, [data / DATABASE for data in self._folders], [])
+        head = views.Listed(best.id, best.fitness, any(each.archived for each in top.candidates if each.id == best.id))
+        below = [
+            e for e in top.candidates if (e.fitness * sign, e.id) < (best.fitness * sign, best.id) and e.id != best.id
+        ]
+        return views.Top([head, *below][:k], top.unreachable, top.exact_to)
 
     def get(self, id: str, local: bool = False) -> views.Entry:
-        found, holders = self._find(id)
-        return views.Entry(found.id, found.fitness, found.structure, found.metrics, list(found.parents), holders)
+        found, archived, holders = self._find(id)
+        return views.Entry(
+            found.id, found.fitness, archived, found.structure, found.metrics, list(found.parents), holders
+        )
 
     def weights(self, id: str, local: bool = False) -> bytes:
         return self._find(id)[0].weights
 
-    def _find(self, id: str) -> tuple[Candidate, list[int]]:
+    def _find(self, id: str) -> tuple[Candidate, bool, list[int]]:
         key = parse_id(id)
         held: dict[int, Record] = {}
+        archived = False
         for peer, data in enumerate(self._folders):
             with suppress(OSError, sqlite3.Error), untouched(data / DATABASE) as connection:
                 if record := archive.get(connection, key):
                     held[peer] = record
+                    archived |= archive.retention_of(connection, key) == Retention.ARCHIVED
         if not held:
             raise NotFound(f"no peer's disk holds {key.hex()}")
-        return max(held.values(), key=lambda each: each.fitness * self._run.problem.sign).candidate(), list(held)
+        best = max(held.values(), key=lambda each: each.fitness * self._run.problem.sign)
+        return best.candidate(), archived, list(held)

@@ -5,10 +5,10 @@ from collections.abc import Mapping
 import msgspec
 from aiohttp import web
 
-from evoring.model.errors import Conflict, EvaluationFailed, EvoringError, InvalidInput, NotFound, Unsure
+from evoring.model.errors import Conflict, EvaluationFailed, EvoringError, InvalidInput, NoRoom, NotFound, Unsure
 
 _HEADERS = {"Cache-Control": "no-store", "X-Content-Type-Options": "nosniff"}
-_STATUS_OF = {InvalidInput: 400, NotFound: 404, Conflict: 409, EvaluationFailed: 422, Unsure: 503}
+_STATUS_OF = {InvalidInput: 400, NotFound: 404, Conflict: 409, EvaluationFailed: 422, Unsure: 503, NoRoom: 507}
 
 
 class Refused(EvoringError):

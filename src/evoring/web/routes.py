@@ -122,7 +122,7 @@ class Routes:
         await self._api.retire(_number("a peer's id", _subject(request), 0, self._run.peers - 1))
         return as_json({})
 
-    async def _listing(self, listing: Awaitable[views.Top], rows: int) -> web.StreamResponse:
+    async def _listing(self, listing: Awaitable[views.Top | views.Page], rows: int) -> web.StreamResponse:
         """Paid in advance for `rows`, or hundreds would be under way before the first was charged."""
         self._budget.charge(rows * limits.ROW_PRICE_S)
         try:

@@ -9,7 +9,7 @@ from msgspec.structs import replace
 from evoring.model.search import ArchiveSettings, IslandSettings, Search
 from evoring.peer.archive import listing
 from evoring.peer.archive.repair import Repair
-from evoring.peer.archive.shelf import Shelf
+from evoring.peer.archive.shelf import Label, Shelf
 from evoring.peer.archive.writes import Writer
 from evoring.peer.evolve.state import State
 from evoring.peer.finish.ending import Ending
@@ -94,15 +94,15 @@ def skipping_the_sync(patch):
     """Entries are confirmed from a cache, which is written back 30 s later."""
     put, get = Shelf.put, Shelf.get
 
-    async def write_back(shelf, records):
+    async def write_back(shelf, records, retentions):
         await asyncio.sleep(30)
-        await put(shelf, records)
+        await put(shelf, records, retentions)
 
-    async def put_in_cache(shelf, records, *patience):
+    async def put_in_cache(shelf, records, retentions, *patience):
         for record in records:
             vars(shelf).setdefault("cache", {})[record.id] = record
-            shelf._add(record.id, record.fitness, len(record.body))
-        shelf._ctx.spawn(write_back(shelf, records))
+            shelf._add(Label(record.fitness, record.id, len(record.body), retentions[record.id]))
+        shelf._ctx.spawn(write_back(shelf, records, retentions))
         return True
 
     async def get_from_cache(shelf, ids):
@@ -160,7 +160,7 @@ def never_mending_a_damaged_disk(patch):
 
 @bug("P3", "calm", "times in one")
 def listing_every_replica(patch):
-    patch(listing, "_distinct", list)
+    patch(listing, "merged", lambda entries: {(each.id, each.holders): each for each in entries})
 
 
 @bug("P4", "racing-reads", "although earlier")

@@ -9,12 +9,14 @@ from evoring.peer.archive.lookup import Lookup
 from evoring.peer.archive.shelf import Shelf
 from evoring.peer.context import Context
 from evoring.peer.quorum.register import Register
+from evoring.peer.storage.archive import Retention
+from evoring.peer.storage.store import until_readable
 
 KEY = "best"
 
 
 async def keep_the_best(ctx: Context, register: Register, lookup: Lookup, shelf: Shelf) -> None:
-    kept = lookup.best_record = await ctx.store.get(KEY, Record)
+    kept = lookup.best_record = await until_readable(lambda: ctx.store.get(KEY, Record))
     while True:
         # Spread out, so that in a large ring records in quick succession cost one fetch and no holder is swamped.
         await asyncio.sleep(ctx.beat_in(ctx.rng.uniform(1.0, 2.0 + ctx.run.peers / 20)))
@@ -26,5 +28,5 @@ async def keep_the_best(ctx: Context, register: Register, lookup: Lookup, shelf:
                 fetched = await lookup.fetch(best.id, ctx.members.others(1))
                 kept = lookup.best_record = fetched or await lookup.fetch_found(best.id, await lookup.find(best.id))
                 await ctx.store.put(KEY, kept, patience_s=2.0)
-        if kept and ctx.members.owner_of(kept.id) == ctx.me and shelf.score(kept.id) is None:
-            await shelf.put([kept])  # repair takes it from here
+        if kept and kept.id == best.id and ctx.members.owner_of(kept.id) == ctx.me and shelf.score(kept.id) is None:
+            await shelf.put([kept], {kept.id: Retention.LEADER})  # repair takes it from here

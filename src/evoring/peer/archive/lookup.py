@@ -3,20 +3,22 @@
 import asyncio
 import contextlib
 import itertools
-from collections.abc import Awaitable
+from collections.abc import Awaitable, Sequence
 
 import msgspec
 
-from evoring.model.errors import NotFound, Unsure
+from evoring.model.errors import NoRoom, NotFound, Unsure
 from evoring.model.record import Record
+from evoring.peer.archive.budget import Budget
 from evoring.peer.archive.repair import Repair
-from evoring.peer.archive.shelf import Rank, Shelf
+from evoring.peer.archive.shelf import Label, Rank, Shelf
 from evoring.peer.context import Context
 from evoring.peer.quorum.poll import DIRECT_PEERS, Poller, Question
 from evoring.peer.quorum.register import Register
 from evoring.peer.ring import peerset
 from evoring.peer.ring.placement import segment_of
 from evoring.peer.ring.rpc import Message, Request, transfer_timeout_s
+from evoring.peer.storage.archive import Retention
 from evoring.peer.waiting import Bell, first_successes, now
 
 STRAGGLERS_S = 0.08
@@ -46,7 +48,18 @@ class Summary(Message, frozen=True):
         return len(self.structure) + sum(len(name) + 24 for name in self.metrics)
 
 
-class Describe(Request[list[Summary]], frozen=True):
+class Described(Message, frozen=True):
+    summary: Summary | None
+    archived: bool
+
+
+class HasRoom(Request[bool], frozen=True):
+    """For a submit, which is taken to be as large as the largest entry that the receiver has held."""
+
+    id: bytes
+
+
+class Describe(Request[Described], frozen=True):
     traffic = "archive"
     id: bytes
 
@@ -77,6 +90,7 @@ class WhoHolds(Question[Sightings], frozen=True):
 
 class Found(msgspec.Struct, frozen=True):
     summary: Summary
+    archived: bool
     holders: list[int]  # those with the best evaluation first
 
 
@@ -93,7 +107,23 @@ class Lookup:
         ctx.rpc.serve(DescribeBatch, self._on_describe_batch)
         ctx.rpc.serve(Fetch, lambda request, _: self._here(request.id))
         ctx.rpc.serve(WhoHolds, self._on_who_holds)
-        shelf.on_damaged = lambda id: ctx.spawn(self._fetch_again(id))
+        ctx.rpc.serve(HasRoom, self._on_has_room)
+
+    async def mend(self) -> None:
+        """Neighbours believe that this peer still has a damaged entry, so only their audit would bring it."""
+        while True:
+            await self._shelf.found_damage.wait(3600)
+            while self._shelf.damaged:
+                self._ctx.spawn(self._fetch_again(self._shelf.damaged.pop()))
+
+    async def require_room(self, id: bytes) -> None:
+        """Raises NoRoom. Any holder's word is enough, since one that is being repaired sees too much room."""
+        calls = [self._ctx.rpc.call(peer, HasRoom(id), ASK_S, tries=3) for peer in self._nearest(id)]
+        if False in await asyncio.gather(*calls):
+            raise NoRoom(
+                "the archive has no room for this candidate: what `archive.disk_mb` leaves beside the leaderboard "
+                "is used up"
+            )
 
     async def find(self, id: bytes) -> Found:
         """Raises NotFound or Unsure."""
@@ -125,19 +155,22 @@ class Lookup:
 
     async def find_here(self, id: bytes) -> Found:
         for record in await self._shelf.get([id]):
-            return Found(_summary(record), [self._ctx.me])
+            return Found(_summary(record), self._is_archived(id), [self._ctx.me])
         raise NotFound(f"peer {self._ctx.me} does not hold {id.hex()}")
 
-    async def summaries(self, ranks: list[Rank]) -> list[Summary]:
-        """For the first of these listed entries, in order of id: as many as bounded work gives, and at least one."""
-        found: list[Summary] = []
+    async def summaries(self, ranks: list[Rank]) -> list[Summary | None]:
+        """For the first of these listed entries, in order of id: as many as bounded work gives, and at least one.
+
+        None stands for one that has been displaced since.
+        """
+        found: list[Summary | None] = []
         ends, size_bytes = now() + BATCHES_S, 0
         for _ in range(BATCHES_AT_A_TIME):
             if len(found) == len(ranks) or size_bytes > SUMMARIES_BYTES or now() > ends:
                 break
             batch = await self._batch(ranks[len(found) : len(found) + BATCH_ENTRIES])
             found += batch
-            size_bytes += sum(summary.size_bytes for summary in batch)
+            size_bytes += sum(summary.size_bytes for summary in batch if summary)
         return found
 
     async def fetch(self, id: bytes, holders: list[int]) -> Record | None:
@@ -153,7 +186,7 @@ class Lookup:
             return record
         raise Unsure(f"the peers that hold {id.hex()} stopped answering")
 
-    async def _batch(self, ranks: list[Rank]) -> list[Summary]:
+    async def _batch(self, ranks: list[Rank]) -> Sequence[Summary | None]:
         async def ask(peer: int) -> list[Summary] | None:
             return await self._ctx.rpc.call(peer, DescribeBatch(ranks), transfer_timeout_s(BATCH_BYTES)) or None
 
@@ -165,6 +198,8 @@ class Lookup:
         try:
             return [(await self.find(first)).summary]
         except NotFound:
+            if ranks[0] < self._register.facts.floor.rank:
+                return [None]
             raise Unsure(f"the peers that hold {first.hex()} stopped answering") from None
 
     def _nearest(self, id: bytes) -> list[int]:
@@ -178,40 +213,53 @@ class Lookup:
             call.add_done_callback(lambda _: replied.ring())
         ends = now() + ASK_S * tries
         found: dict[int, Summary] = {}
+        archived = False
         while calls and await replied.wait(ends - now()):
-            found = {peer: reply[0] for peer, call in calls.items() if call.done() and (reply := call.result())}
+            replies = {peer: reply for peer, call in calls.items() if call.done() and (reply := call.result())}
+            found = {peer: reply.summary for peer, reply in replies.items() if reply.summary}
+            archived = any(reply.archived for reply in replies.values())
             if all(call.done() for call in calls.values()):
                 break
             if found:
                 ends = min(ends, now() + STRAGGLERS_S)
         holders = sorted(found, key=lambda peer: -found[peer].fitness * self._ctx.sign)
-        return Found(found[holders[0]], holders) if holders else None
+        return Found(found[holders[0]], archived, holders) if holders else None
 
     async def _here(self, id: bytes) -> list[Record]:
         best = self.best_record
-        if best is not None and best.id == id and self._shelf.lacks((best.fitness * self._ctx.sign, id)):
+        if best is not None and best.id == id and self._shelf.lacks(best.fitness * self._ctx.sign, id):
             return [best]
         return await self._shelf.get([id])
 
-    def _on_describe(self, request: Describe, sender: int) -> list[Summary] | Awaitable[list[Summary]]:
+    def _is_archived(self, id: bytes) -> bool:
+        label = self._shelf.label(id)
+        return label is not None and label.retention == Retention.ARCHIVED
+
+    def _on_has_room(self, request: HasRoom, sender: int) -> bool:
+        segment = self._shelf.segment_of(request.id)
+        size_bytes = self._shelf.largest_bytes
+        budget = Budget(self._ctx.run.archive, self._ctx.run.peers)
+        return segment.pinned_bytes + size_bytes <= budget.for_submits(size_bytes)
+
+    def _on_describe(self, request: Describe, sender: int) -> Described | Awaitable[Described]:
         summary = self._summaries.pop(request.id, None)
         if summary is None or summary.fitness * self._ctx.sign != self._shelf.score(request.id):
             return self._describe_from_disk(request.id)
         self._summaries[request.id] = summary
-        return [summary]
+        return Described(summary, self._is_archived(request.id))
 
-    async def _describe_from_disk(self, id: bytes) -> list[Summary]:
+    async def _describe_from_disk(self, id: bytes) -> Described:
         for record in await self._here(id):
             summary = _summary(record)
             if summary.size_bytes <= CACHED_SUMMARY_BYTES:
                 self._summaries[id] = summary
                 if len(self._summaries) > CACHED_SUMMARIES:
                     del self._summaries[next(iter(self._summaries))]
-            return [summary]
-        return []
+            return Described(summary, self._is_archived(id))
+        return Described(None, False)
 
     async def _on_describe_batch(self, request: DescribeBatch, sender: int) -> list[Summary]:
-        held = [id for _, id in itertools.takewhile(lambda rank: not self._shelf.lacks(rank), request.ranks)]
+        held = [id for _, id in itertools.takewhile(lambda rank: not self._shelf.lacks(*rank), request.ranks)]
         records = await self._shelf.get(self._shelf.first_that_fit(held, BATCH_BYTES))
         # After a damaged record, which is left out, no position matches.
         return [_summary(record) for id, record in zip(held, records, strict=False) if record.id == id]
@@ -222,14 +270,17 @@ class Lookup:
         caught_up = self._repair.is_caught_up(segment_of(question.id, self._ctx.run.peers))
         return Sightings(me if holds else b"", me if caught_up else b"")
 
-    async def _fetch_again(self, id: bytes) -> None:
-        """Neighbours believe that this peer still has the entry, so they would not offer it before their audit."""
+    async def _fetch_again(self, label: Label) -> None:
+        id = label.id
         for attempt in range(30):
+            if self._shelf.is_displaced(label):
+                return
             found = await self.find_nearby(id)
             if found is None and attempt % POLL_EVERY == 1:  # a spare copy may be the last
                 with contextlib.suppress(NotFound, Unsure):
                     found = await self.find(id)
-            if found and (record := await self.fetch(id, found.holders)) and await self._shelf.put([record]):
+            record = await self.fetch(id, found.holders) if found else None
+            if record and await self._shelf.put([record], {id: label.retention}):
                 return
             await asyncio.sleep(REFETCH_S)
 

@@ -9,16 +9,19 @@ Spare copies stay, as a cache for the next outage, until space is needed. One is
 """
 
 import asyncio
+import contextlib
 import itertools
 from dataclasses import dataclass
 
 from evoring.model.record import Record
-from evoring.peer.archive.shelf import BUCKETS, Rank, Segment, Shelf, bucket_of
+from evoring.peer.archive.shelf import BUCKETS, Label, Rank, Segment, Shelf, bucket_of
 from evoring.peer.archive.writes import Keep, Writer
 from evoring.peer.context import Context
 from evoring.peer.quorum.register import Register
 from evoring.peer.ring.placement import with_stand_ins
 from evoring.peer.ring.rpc import ANYONE, Request, transfer_timeout_s
+from evoring.peer.storage.archive import Retention
+from evoring.peer.storage.store import Unreadable
 from evoring.peer.waiting import Bell, now
 
 LOOK_EVERY_S = 2.0
@@ -29,6 +32,7 @@ RING_START_S = 15.0
 PULL_BYTES = 800_000
 PULL_ENTRIES = 32
 PULL_TURN_S = 4.0
+SPARE_BUDGETS = 2  # spare copies go when all entries take this many times `archive.disk_mb`
 
 
 class Offer(Request[int], frozen=True):
@@ -39,7 +43,7 @@ class Offer(Request[int], frozen=True):
     digests: list[int]
 
 
-class ListSegment(Request[list[Rank]], frozen=True):
+class ListSegment(Request[list[Label]], frozen=True):
     traffic = "repair"
     segment: int
     buckets: list[int]
@@ -84,7 +88,7 @@ class Repair:
     def missing_copies(self) -> int:
         missing = 0
         for index, segment in self._shelf.segments.items():
-            others = [peer for peer in self._targets(index) if peer != self._ctx.me]
+            others = [peer for peer in self.targets(index) if peer != self._ctx.me]
             if sum(self._confirmation(index, peer) is not None for peer in others) + 1 < self._register.copies:
                 missing += len(segment.entries)
         return missing
@@ -96,31 +100,35 @@ class Repair:
     async def run(self) -> None:
         self._ctx.spawn(self._make_room())
         while True:
-            wanted = {(index, peer): None for index in self._shelf.segments for peer in self._targets(index)}
+            wanted = {(index, peer): None for index in self._shelf.segments for peer in self.targets(index)}
             self._confirmed = {key: value for key, value in self._confirmed.items() if key in wanted}
             for index, peer in wanted:
                 if peer != self._ctx.me and (index, peer) not in self._offering and self._is_due(index, peer):
                     self._offering.add((index, peer))
                     self._ctx.spawn(self._keep_supplied(index, peer))
             if self._register.copies == 1 and self._shelf.ranking:
-                await self._offer_best(self._shelf.ranking[-1])
+                await self._offer_best(self._shelf.ranking[-1][:2])
             if await self._bell.wait(self._ctx.beat_in(LOOK_EVERY_S)):
                 await asyncio.sleep(self._ctx.beat_in(0.0))  # changes come in bursts
 
-    async def hand_over(self, twin_address: str) -> None:
+    async def hand_over(self, twin_address: str) -> bool:
         """Before this process leaves for good, give all that it holds to the one that takes its place.
 
-        Others would supply the twin too, but they may be leaving at the same moment.
+        Others would supply the twin too, but they may be leaving at the same moment. Whether it confirmed everything.
         """
-        ids = [id for _, id in reversed(self._shelf.ranking)]
-        while batch := self._shelf.first_that_fit(ids[:PULL_ENTRIES], PULL_BYTES):
-            del ids[: ids.index(batch[-1]) + 1]
-            keeps = [Keep(record, 0.0) for record in await self._shelf.get(batch)]
-            calls = [self._ctx.rpc.call(ANYONE, keep, PULL_TURN_S / 2, 3, twin_address) for keep in keeps]
-            if keeps and not any(await asyncio.gather(*calls)):
-                return
+        retentions = {label.id: label.retention for label in reversed(self._shelf.ranking)}
+        ids = list(retentions)
+        with contextlib.suppress(Unreadable):
+            while batch := self._shelf.first_that_fit(ids[:PULL_ENTRIES], PULL_BYTES) or ids[:1]:
+                del ids[: ids.index(batch[-1]) + 1]
+                keeps = [Keep(record, retentions[record.id], 0.0) for record in await self._shelf.get(batch)]
+                calls = [self._ctx.rpc.call(ANYONE, keep, PULL_TURN_S / 2, 3, twin_address) for keep in keeps]
+                if not all(await asyncio.gather(*calls)):
+                    return False
+            return True
+        return False
 
-    def _targets(self, index: int) -> list[int]:
+    def targets(self, index: int) -> list[int]:
         return with_stand_ins(self._ctx.members.holders(index), self._register.copies, self._refusing.get(index, ()))
 
     def _confirmation(self, index: int, peer: int) -> Confirmation | None:
@@ -145,7 +153,7 @@ class Repair:
         if await self._supply(index, peer):
             if is_new_holder and (segment := self._shelf.segments.get(index)):
                 self._ctx.log("supplied", segment=index, holder=peer, entries=len(segment.entries))
-            confirmations = [c for other in self._targets(index) if (c := self._confirmation(index, other))]
+            confirmations = [c for other in self.targets(index) if (c := self._confirmation(index, other))]
             if len(confirmations) + 1 >= self._register.copies:
                 await self._offer_best(min((each.best for each in confirmations), default=None))
         else:
@@ -157,7 +165,8 @@ class Repair:
         """Whether the peer now has all that was in the segment at the call."""
         if (segment := self._shelf.segments.get(index)) is None:
             return False
-        confirmation = Confirmation(self._ctx.members.boot_of(peer), list(segment.digests), max(segment.ranks()), now())
+        best = max(segment.entries.values())[:2]
+        confirmation = Confirmation(self._ctx.members.boot_of(peer), list(segment.digests), best, now())
         lacking = await self._ctx.rpc.call(peer, Offer(index, confirmation.digests), PULL_TURN_S / 2, tries=4)
         if lacking == 0:
             self._confirmed[index, peer] = confirmation
@@ -167,26 +176,26 @@ class Repair:
         return lacking == 0
 
     async def _offer_best(self, rank: Rank | None) -> None:
-        best = self._register.facts.best
-        if rank is not None and (best is None or rank > (best.score, best.id)):
-            for record in await self._shelf.get([rank[1]]):
-                if record.fitness * self._ctx.sign == rank[0]:
-                    self._writer.offer(record)
+        if rank is not None and rank > self._register.facts.best_rank:
+            with contextlib.suppress(Unreadable):
+                for record in await self._shelf.get([rank[1]]):
+                    if record.fitness * self._ctx.sign == rank[0]:
+                        self._writer.offer(record)
 
     async def _make_room(self) -> None:
         members = self._ctx.members
         while True:
             await asyncio.sleep(NEW_ENTRIES_S)
             for index in list(self._shelf.segments):
-                if self._shelf.size_bytes <= 2 * self._ctx.run.archive.disk_mb * 1e6:
+                if self._shelf.size_bytes <= SPARE_BUDGETS * self._ctx.run.archive.disk_mb * 1e6:
                     break
-                targets = self._targets(index)
+                targets = self.targets(index)
                 farthest = max((members.distance(index, peer) for peer in targets), default=0)
                 is_spare = farthest < members.distance(index, self._ctx.me)
                 if is_spare and len(targets) == self._register.copies and index in self._shelf.segments:
-                    ranks = self._shelf.segments[index].ranks()
+                    labels = list(self._shelf.segments[index].entries.values())
                     if all(await asyncio.gather(*(self._ctx.spawn(self._supply(index, peer)) for peer in targets))):
-                        await self._shelf.drop(ranks)
+                        await self._shelf.drop(labels)
 
     async def _on_offer(self, offer: Offer, sender: int) -> int | None:
         mine = self._shelf.segments.get(offer.segment) or Segment()
@@ -199,26 +208,35 @@ class Repair:
         listed = await self._ctx.rpc.call(sender, ListSegment(offer.segment, buckets), PULL_TURN_S)
         if listed is None:
             return None
-        lacking = sorted(filter(self._shelf.lacks, listed), reverse=True)
+        lacking = sorted(filter(self._is_wanted, listed), reverse=True)
         turn_ends = now() + PULL_TURN_S
+        retentions = {label.id: label.retention for label in lacking}
         while lacking and now() < turn_ends:
-            ids = list(itertools.islice((id for _, id in lacking if id not in self._shelf.arriving), PULL_ENTRIES))
+            arriving = self._shelf.arriving
+            ids = list(itertools.islice((each.id for each in lacking if each.id not in arriving), PULL_ENTRIES))
             if ids:
                 with self._shelf.expecting(ids):
                     records = await self._ctx.rpc.call(sender, Pull(ids), transfer_timeout_s(PULL_BYTES))
                 if not records:
                     break
-                if not await self._shelf.put(records):
+                if not await self._shelf.put(records, retentions):
                     return CANNOT_STORE
             else:
                 await asyncio.sleep(0.05)  # the rest is on its way from others
-            lacking = list(filter(self._shelf.lacks, lacking))
+            lacking = list(filter(self._is_wanted, lacking))
+        for retention in () if lacking else (Retention.ARCHIVED, Retention.PINNED):
+            ids = [label.id for label in listed if label.retention == retention]
+            if len(await self._shelf.promote(ids, retention)) < len(ids):
+                return CANNOT_STORE if self._ctx.store.trouble else len(ids)
         self._behind[offer.segment] = bool(lacking)
         return len(lacking)
 
-    def _on_list(self, request: ListSegment, sender: int) -> list[Rank]:
+    def _is_wanted(self, label: Label) -> bool:
+        return self._shelf.lacks(label.score, label.id) and not self._shelf.is_displaced(label)
+
+    def _on_list(self, request: ListSegment, sender: int) -> list[Label]:
         segment = self._shelf.segments.get(request.segment) or Segment()
-        return [rank for rank in segment.ranks() if bucket_of(rank[1]) in request.buckets]
+        return [label for label in segment.entries.values() if bucket_of(label.id) in request.buckets]
 
     async def _on_pull(self, request: Pull, sender: int) -> list[Record]:
         return await self._shelf.get(self._shelf.first_that_fit(request.ids, PULL_BYTES))

@@ -1,11 +1,15 @@
-"""Getting an entry acknowledged (P1).
+"""Getting an entry its copies, and getting it archived (P1).
 
-An entry is acknowledged once the first peers that answer, from its key clockwise, have synced it. A stand-in for a
+An entry has its copies once the first peers that answer, from its key clockwise, have synced it. A stand-in for a
 dead or slow peer is a full replica. The owner normally coordinates, but any peer may, so one bad link blocks nothing.
+
+Archiving takes two rounds: enough holders pin the entry, and then they are told so. One holder's word that an entry is
+archived can therefore be passed on to a client while the others are away.
 """
 
+import asyncio
 import itertools
-from collections.abc import Callable
+from collections.abc import Callable, Iterator, Sequence
 
 from evoring.model.record import Record
 from evoring.peer.archive.shelf import Shelf
@@ -14,17 +18,20 @@ from evoring.peer.quorum.facts import Champion, Facts
 from evoring.peer.quorum.register import Register
 from evoring.peer.ring.placement import segment_of
 from evoring.peer.ring.rpc import Request, transfer_timeout_s
+from evoring.peer.storage.archive import Retention
 from evoring.peer.waiting import first_successes
 
 SPARE_HOLDERS = 12
 HEDGE_S = 0.5
 PATIENCE_S = 0.3  # long enough to share the sync of the holder's next batch of results
 HEDGE_BYTES_PER_S = 5e6
+PROMOTE_S = 3.0
 
 
 class Keep(Request[bool], frozen=True):
     traffic = "archive"
     record: Record
+    retention: Retention
     patience_s: float
 
 
@@ -33,7 +40,19 @@ class Coordinate(Request[list[int]], frozen=True):
 
     traffic = "archive"
     record: Record
-    patience_s: float
+    submitted: bool
+
+    @property
+    def patience_s(self) -> float:
+        return 0.0 if self.submitted else PATIENCE_S
+
+
+class Promote(Request[list[bytes]], frozen=True):
+    """Answered with the ids that the receiver has synced with this retention."""
+
+    traffic = "archive"
+    ids: list[bytes]
+    retention: Retention
 
 
 class Writer:
@@ -44,13 +63,19 @@ class Writer:
         self._register = register
         ctx.rpc.serve(Keep, self._keep)
         ctx.rpc.serve(Coordinate, self._coordinate)
+        ctx.rpc.serve(Promote, lambda request, _: shelf.promote(request.ids, request.retention))
 
     def has_enough_peers(self) -> bool:
         return len(self._ctx.members.alive()) >= self._register.copies
 
-    async def archive(self, record: Record, urgent: bool) -> list[int] | None:
-        """The peers that have synced the record, if they are enough."""
-        request = Coordinate(record, 0.0 if urgent else PATIENCE_S)
+    def nearest(self, id: bytes, spare: int = 0) -> Iterator[int]:
+        """The live peers that should hold an entry, and some more after them."""
+        holders = self._ctx.members.holders(segment_of(id, self._ctx.run.peers))
+        yield from itertools.islice(holders, self._register.copies + spare)
+
+    async def write(self, record: Record, submitted: bool) -> list[int] | None:
+        """The peers that have synced the record, if they are enough. A submitted one is archived too."""
+        request = Coordinate(record, submitted)
 
         async def through(peer: int) -> list[int] | None:
             return await self._ctx.rpc.call(peer, request, transfer_timeout_s(len(record.body))) or None
@@ -63,31 +88,52 @@ class Writer:
             return holders
         return None
 
+    async def promote(self, ids: list[bytes], peers: Sequence[int]) -> dict[bytes, list[int]]:
+        """The holders of each entry that enough of these peers now keep for ever."""
+        pinned = await self._raise_retention(ids, peers, Retention.PINNED)
+        archived = {id: holders for id, holders in pinned.items() if len(holders) >= self._register.copies}
+        if archived:
+            await self._raise_retention(list(archived), peers, Retention.ARCHIVED)
+        return archived
+
     def offer(self, record: Record) -> None:
         """Put forward as the best an entry that is known to have all its copies."""
-        score, best = record.fitness * self._ctx.sign + 0.0, self._register.facts.best
-        if best is None or (score, record.id) > (best.score, best.id):
+        score = record.fitness * self._ctx.sign + 0.0
+        if (score, record.id) > self._register.facts.best_rank:
             self._register.learn(Facts(best=Champion(score, record.id, record.open().structure)))
 
+    async def _raise_retention(
+        self, ids: list[bytes], peers: Sequence[int], retention: Retention, timeout_s: float = PROMOTE_S
+    ) -> dict[bytes, list[int]]:
+        calls = {peer: self._ctx.rpc.call(peer, Promote(ids, retention), timeout_s / 2, tries=2) for peer in peers}
+        await asyncio.wait(calls.values())
+        holders: dict[bytes, list[int]] = {}
+        for peer in sorted(calls):
+            for id in calls[peer].result() or ():
+                holders.setdefault(id, []).append(peer)
+        return holders
+
     async def _coordinate(self, request: Coordinate, sender: int) -> list[int]:
-        record, keep = request.record, Keep(request.record, request.patience_s)
+        record = request.record
+        keep = Keep(record, Retention.PINNED if request.submitted else Retention.LEADER, request.patience_s)
 
         async def keep_on(peer: int) -> int | None:
             return peer if await self._ctx.rpc.call(peer, keep, transfer_timeout_s(len(record.body))) else None
 
         copies = self._register.copies
-        nearest = self._ctx.members.holders(segment_of(record.id, self._ctx.run.peers))
-        attempts = (self._ctx.spawn(keep_on(peer)) for peer in list(itertools.islice(nearest, copies + SPARE_HOLDERS)))
+        attempts = (self._ctx.spawn(keep_on(peer)) for peer in list(self.nearest(record.id, SPARE_HOLDERS)))
         holders = await first_successes(attempts, copies, _hedge_s(request))
         if len(holders) < copies:
             return []
         self.offer(record)
+        if request.submitted:
+            await self._raise_retention([record.id], holders, Retention.ARCHIVED, HEDGE_S)
         return sorted(holders)
 
     async def _keep(self, request: Keep, sender: int) -> bool:
         record = request.record
         is_new = self._shelf.score(record.id) is None
-        if not await self._shelf.put([record], request.patience_s):
+        if not await self._shelf.put([record], {record.id: request.retention}, request.patience_s):
             return False
         if is_new and self._register.facts.finished:
             self._ctx.log("late_result", id=record.id.hex())

@@ -76,8 +76,6 @@ class Breeder:
         return self._random_cost_s if len(islands.records) < len(islands.slots) else self._bred_cost_s
 
     async def run(self) -> None:
-        for record in self._state.salvaged:
-            self._migration.consider(record)
         if self._state.inherited:
             await self._blame_the_restart_on(self._state.inherited[0])
         while True:
@@ -226,7 +224,7 @@ class Breeder:
             id, client = self._submitted.pop(output.job)
             state.count_evaluation(failed=isinstance(output, Failed))
             if isinstance(output, Evaluated):
-                self._migration.send(output.record, must_stay=True)
+                state.outbox.post(output.record)
             else:
                 self.failures.log(id, output)
             resolve(client, output.record if isinstance(output, Evaluated) else output)
@@ -251,7 +249,7 @@ class Breeder:
         else:
             self.failures.in_a_row = 0
             state.islands.add(child.waiting.island, output.record)
-            self._migration.consider(output.record)
+            state.outbox.post(output.record)
             self._migration.now_and_then()
 
 

@@ -8,11 +8,11 @@ from dataclasses import dataclass
 import msgspec
 
 from evoring.model.record import Record
+from evoring.peer.archive.outbox import Outbox
 from evoring.peer.context import Context
 from evoring.peer.copies.manifest import Head, Life, Lineage, Manifest, Snapshot, Stamp, Waiting
 from evoring.peer.evolve.islands import Islands
 
-OUTBOX_ENTRIES = 256
 JOB_BITS = 16
 
 
@@ -23,17 +23,15 @@ class Child:
 
 
 class State:
-    def __init__(self, ctx: Context) -> None:
+    def __init__(self, ctx: Context, outbox: Outbox) -> None:
         self.islands = Islands(ctx.run.islands, ctx.sign, ctx.rng)
         self.children: dict[bytes, Child] = {}  # by id
         self.inherited: list[Child] = []  # children of earlier lives that this one has not taken up yet
-        self.salvaged: list[Record] = []  # results of the last life that have not met the bar yet
-        self.outbox: dict[bytes, Record] = {}  # by id
+        self.outbox = outbox
         self.failures = 0
         self.evaluations = 0
         self._ctx = ctx
         self._lineage = Lineage(Life(ctx.life, 0, 0, 0))
-        self._must_stay: set[bytes] = set()
         self._began = ctx.began
         self._step = 0
         self._made = 0
@@ -58,19 +56,10 @@ class State:
         self.evaluations += 1
         self.failures += failed
 
-    def post(self, record: Record, must_stay: bool = False) -> None:
-        """A peer that is cut off raises its own bar: a full outbox keeps the best."""
-        self.outbox[record.id] = record
-        if must_stay:
-            self._must_stay = {record.id, *self._must_stay.intersection(self.outbox)}
-        elif len(self.outbox) > OUTBOX_ENTRIES:
-            others = (each for each in self.outbox.values() if each.id not in self._must_stay or each is record)
-            del self.outbox[min(others, key=lambda each: each.fitness * self._ctx.sign).id]
-
     def snapshot(self, holders: tuple[int, ...]) -> Snapshot:
         self._step += 1
         members = self.islands.records
-        outbox = {record.ref: record for record in self.outbox.values()}
+        outbox = {record.ref: record for record in self.outbox.records.values()}
         outsiders = {ref: record for ref, record in outbox.items() if ref not in members}
         for child in self.children.values():
             for ref in child.waiting.parents:
@@ -102,7 +91,7 @@ class State:
                 self.islands.add(slot // self.islands.population, records[ref])
         for ref in snapshot.manifest.head.outbox:
             if ref in records:
-                self.post(records[ref])
+                self.outbox.post(records[ref], late=True)
 
     def take_salvaged(self, manifest: Manifest, results: list[tuple[int, Record]]) -> None:
         """Results that the last life's evaluator finished after its last commit count as that life's."""
@@ -127,7 +116,7 @@ class State:
                 self.islands.add(child.waiting.island, record)
             else:
                 self.islands.add_migrant(record)
-            self.salvaged.append(record)
+            self.outbox.post(record, late=True)
         self.inherited = [child for child in self.inherited if child.waiting.id not in fresh]
         last = manifest.version
         later = msgspec.structs.replace(last, step=last.step + bool(fresh), evaluations=last.evaluations + len(fresh))

@@ -4,7 +4,6 @@ import asyncio
 import itertools
 
 from evoring.peer.archive.repair import Repair
-from evoring.peer.archive.shelf import Shelf
 from evoring.peer.context import Context
 from evoring.peer.copies.sender import Sender
 from evoring.peer.evolve.breeder import Breeder
@@ -29,7 +28,6 @@ class Bookkeeper:
         breeder: Breeder,
         sender: Sender,
         reporter: Reporter,
-        shelf: Shelf,
         repair: Repair,
     ) -> None:
         self._ctx = ctx
@@ -40,7 +38,6 @@ class Bookkeeper:
         self._breeder = breeder
         self._sender = sender
         self._reporter = reporter
-        self._shelf = shelf
         self._repair = repair
         self._ticks = itertools.count()
         self._is_restored = False
@@ -76,8 +73,6 @@ class Bookkeeper:
         if report is None or not self._is_restored:
             return None
         saved = self._sender.committed.manifest if self._sender.committed else None
-        home = self._shelf.segments.get(ctx.members.positions[ctx.me])
-        share_bytes = home.size_bytes * self._register.copies if home else 0
         # Being stuck outlasts a restart, or under churn the peers would never all be stuck at once.
         last = self._ledger.rows.get(ctx.me)
         was_stuck = last is not None and last.stuck and last.evaluations == state.evaluations
@@ -91,7 +86,6 @@ class Bookkeeper:
             evaluations=state.evaluations,
             failures=state.failures,
             settled_claims=self._sender.settled_claims,
-            fill_percent=int(share_bytes / (ctx.run.archive.disk_mb * 1e4)),
             missing_copies=self._repair.missing_copies(),
             disk_fails=ctx.store.trouble is not None,
             outcome=OUTCOMES.index(report.outcome),

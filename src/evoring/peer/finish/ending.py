@@ -24,6 +24,7 @@ from evoring.peer.waiting import Bell, now, within
 
 LOOK_EVERY_S = 1.0
 FLUSH_S = 2.0
+PROMOTION_PAUSES_S = (0.03, 0.1, 0.3, 0.0)
 FAILURES_AT_THE_END = 5
 EXHAUSTED = "the search space has run out: no new structure could be bred"
 
@@ -53,7 +54,6 @@ class Ending:
         self._finished = Bell()
         breeder.allowance = self._allowance
         breeder.on_progress = migration.on_delivered = self.look
-        register.is_busy = self._is_busy
         register.listeners += [self.look, self._finished.ring]
         ledger.listeners.append(self.look)
 
@@ -100,7 +100,10 @@ class Ending:
         await register.settle(thorough=True)
         if register.facts.finished or register.facts.awaited(peers):
             return
-        settled = await register.settle(thorough=True, sure=True)
+        for pause_s in PROMOTION_PAUSES_S:  # the peers have just learned that it is time to archive the leaders
+            if (settled := await register.settle(thorough=True, sure=True)) is None or not settled.busy:
+                break
+            await asyncio.sleep(pause_s)
         if settled and not settled.busy and not register.facts.finished and not register.facts.awaited(peers):
             self._declared = True
             self._ctx.log("finished", declared=True)
@@ -135,8 +138,7 @@ class Ending:
             await self._bell.wait(self._ctx.beat_in(LOOK_EVERY_S))
 
     async def _is_ready_to_be_done(self) -> bool:
-        self._migration.send_deferred()
-        if self._is_busy():
+        if self.is_busy():
             return False
         self._breeder.failures.stop_if_hopeless(FAILURES_AT_THE_END)
         if self.done:
@@ -144,9 +146,9 @@ class Ending:
         if not await self._sender.commit():
             return False
         await within(FLUSH_S, self._sender.flush())
-        return self.reason() is not None and not self._is_busy()
+        return self.reason() is not None and not self.is_busy()
 
-    def _is_busy(self) -> bool:
+    def is_busy(self) -> bool:
         return bool(self._state.outbox) or self._breeder.in_flight
 
     def _allowance(self) -> float:

@@ -1,4 +1,4 @@
-"""The ledger: each peer's progress, the time run so far and the bar's sample. Ledgers merge in any order.
+"""The ledger: each peer's progress, and the time run so far. Ledgers merge in any order.
 
 Nothing here is needed for a right answer; what is (done, retired, the stop, the best) is in the register's facts.
 """
@@ -8,8 +8,6 @@ from collections import deque
 from collections.abc import Callable
 
 from evoring.model.views import Outcome
-from evoring.peer.archive.bar import Bar
-from evoring.peer.archive.shelf import Rank
 from evoring.peer.context import Context
 from evoring.peer.copies.manifest import Life
 from evoring.peer.restart.survey import Heard
@@ -33,7 +31,6 @@ class Row(Message, frozen=True, gc=False):
     evaluations: int
     failures: int
     settled_claims: int
-    fill_percent: int
     missing_copies: int
     disk_fails: bool
     outcome: int  # index into OUTCOMES
@@ -53,7 +50,6 @@ class Sheet(Message, frozen=True):
 
     rows: list[Row]
     elapsed_s: float
-    bar_sample: list[Rank]
     history: list[Sample]
 
 
@@ -65,7 +61,7 @@ class _Outranked(typing.NamedTuple):
 
 
 class Ledger:
-    def __init__(self, ctx: Context, bar: Bar) -> None:
+    def __init__(self, ctx: Context) -> None:
         self.rows: dict[int, Row] = {}
         self.history: list[Sample] = []
         self.own_row: Callable[[], Row | None] = lambda: None
@@ -73,7 +69,6 @@ class Ledger:
         self.others_evaluations = 0
         self._outranked: dict[int, _Outranked] = {}
         self._ctx = ctx
-        self._bar = bar
         self._elapsed_s = 0.0
         self._running_since: float | None = None
         self._recent: deque[tuple[float, int]] = deque()
@@ -110,7 +105,7 @@ class Ledger:
         if row := self.own_row():
             self.rows[row.peer] = row
         history = list(self.history) if with_history else []
-        return Sheet(list(self.rows.values()), self.elapsed_s, list(self._bar.sample), history)
+        return Sheet(list(self.rows.values()), self.elapsed_s, history)
 
     def merge(self, sheet: Sheet) -> None:
         rows = self.rows
@@ -127,10 +122,6 @@ class Ledger:
         total = sum(row.evaluations for row in rows.values())
         self.others_evaluations = total - (rows[self._ctx.me].evaluations if self._ctx.me in rows else 0)
         self._elapsed_s += max(0.0, sheet.elapsed_s - self.elapsed_s)
-        if sheet.bar_sample != self._bar.sample:
-            self._bar.merge(sheet.bar_sample)
-        alive = self._ctx.members.is_alive
-        self._bar.fill = max((row.fill_percent for row in rows.values() if alive(row.peer)), default=0) / 100
         if sheet.history:
             self._merge_history(sheet.history)
         for listener in self.listeners:

@@ -6,6 +6,7 @@ done. So such conclusions count only beside the rules that they were drawn from.
 
 import enum
 import hashlib
+import math
 
 import msgspec
 
@@ -30,6 +31,18 @@ class Champion(Message, frozen=True, order=True):
     structure: bytes  # so that the best can be named even when its holders are gone
 
 
+class Floor(Message, frozen=True, order=True):
+    """The rank of the last leader. A result below it is not kept, since enough better ones have all their copies."""
+
+    score: float = -math.inf
+    id: bytes = b""
+    leaders: int = 0  # how many entries were at or above it when it was set
+
+    @property
+    def rank(self) -> tuple[float, bytes]:
+        return self.score, self.id
+
+
 class Rules(Message, frozen=True):
     version: int
     tie_break: int
@@ -46,6 +59,11 @@ class Facts(Message, frozen=True):
     retired: bytes = b""
     exhausted: bool = False  # no peer could find a new structure
     finished: bool = False
+    floor: Floor = Floor()
+
+    @property
+    def best_rank(self) -> tuple[float, bytes]:
+        return (self.best.score, self.best.id) if self.best else Floor().rank
 
     @property
     def stop_reason(self) -> str:
@@ -69,6 +87,7 @@ class Facts(Message, frozen=True):
             peerset.union((self.retired, other.retired)),
             self.exhausted or other.exhausted,
             self.finished or other.finished,
+            max(self.floor, other.floor),
         )
 
     def covers(self, other: "Facts") -> bool:

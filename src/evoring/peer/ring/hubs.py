@@ -6,6 +6,7 @@ does the work itself.
 
 import enum
 import itertools
+from collections.abc import Iterator
 
 from evoring.peer.context import Context
 from evoring.peer.ring.rpc import Reply, Request
@@ -20,9 +21,16 @@ class Hub(enum.IntEnum):
     COPIES = 4
 
 
+def hub_of(ctx: Context, hub: Hub) -> int:
+    return next(_trusted(ctx, hub), ctx.me)
+
+
 async def ask_hub(ctx: Context, hub: Hub, request: Request[Reply], hedge_s: float, timeout_s: float) -> Reply | None:
-    members = ctx.members
-    trusted = (peer for peer in members.clockwise(hub * members.size // len(Hub)) if peer not in members.suspects)
-    peers = dict.fromkeys([*itertools.islice(trusted, 2), ctx.me])
+    peers = dict.fromkeys([*itertools.islice(_trusted(ctx, hub), 2), ctx.me])
     replies = await first_successes((ctx.rpc.call(peer, request, timeout_s) for peer in peers), 1, hedge_s)
     return replies[0] if replies else None
+
+
+def _trusted(ctx: Context, hub: Hub) -> Iterator[int]:
+    members = ctx.members
+    return (peer for peer in members.clockwise(hub * members.size // len(Hub)) if peer not in members.suspects)

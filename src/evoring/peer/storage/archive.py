@@ -1,5 +1,6 @@
-"""The archive entries on this disk: one row an id (P3)."""
+"""The entries of the leaderboard and the archive on this disk: one row an id (P3)."""
 
+import enum
 import sqlite3
 import zlib
 from collections.abc import Iterable, Iterator
@@ -9,21 +10,39 @@ import msgspec
 from evoring.model.record import Record
 from evoring.peer.storage.rows import intact_record
 
-Label = tuple[bytes, float, int]  # id, fitness, size in bytes
+
+class Retention(enum.IntEnum):
+    """How long an entry stays. It only rises. The values are such that no flipped bit turns one into another."""
+
+    LEADER = 0x11  # until it is below the floor and its room is needed
+    PINNED = 0x22  # for ever, on this disk
+    ARCHIVED = 0x44  # known to be pinned on enough disks (P1)
 
 
-def put(connection: sqlite3.Connection, records: Iterable[Record], sign: float = 1.0) -> list[Label]:
-    """Of two evaluations of one id the better stays. Gives the labels of what is now stored."""
-    stored = []
-    for record in records:
-        kept = get(connection, record.id)
-        if kept is None or record.fitness * sign > kept.fitness * sign:
-            kept = record
-            label = (record.id, record.fitness, len(record.body))
-            row = (*label, _checksum(label), record.checksum, record.body)
-            connection.execute("REPLACE INTO archive VALUES (?, ?, ?, ?, ?, ?)", row)
-        stored.append((kept.id, kept.fitness, len(kept.body)))
-    return stored
+Label = tuple[bytes, float, int, Retention]  # id, fitness, size in bytes
+
+_RETENTIONS = {each.value: each for each in Retention}
+
+
+def put(connection: sqlite3.Connection, record: Record, sign: float, retention: Retention) -> Label:
+    """Of two evaluations of one id the better stays. Gives the label of what is now stored."""
+    kept = get(connection, record.id)
+    retention = max(retention, retention_of(connection, record.id) or retention)
+    if kept is None or record.fitness * sign > kept.fitness * sign:
+        kept, label = record, (record.id, record.fitness, len(record.body))
+        row = (*label, _checksum(label), record.checksum, record.body, retention)
+        connection.execute("REPLACE INTO archive VALUES (?, ?, ?, ?, ?, ?, ?)", row)
+    else:
+        promote(connection, [record.id], retention)
+    return kept.id, kept.fitness, len(kept.body), retention
+
+
+def promote(connection: sqlite3.Connection, ids: Iterable[bytes], retention: Retention) -> list[bytes]:
+    """Gives the ids that are here, each now with at least this retention."""
+    held = {id: before for id in ids if (before := retention_of(connection, id))}
+    raised = [(retention, id) for id, before in held.items() if before < retention]
+    connection.executemany("UPDATE archive SET retention = ? WHERE id = ?", raised)
+    return list(held)
 
 
 def get(connection: sqlite3.Connection, id: bytes) -> Record | None:
@@ -31,15 +50,20 @@ def get(connection: sqlite3.Connection, id: bytes) -> Record | None:
     return intact_record(id, *row) if row else None
 
 
-def delete(connection: sqlite3.Connection, entries: Iterable[tuple[bytes, float]]) -> int:
-    return connection.executemany("DELETE FROM archive WHERE id = ? AND fitness = ?", entries).rowcount
+def retention_of(connection: sqlite3.Connection, id: bytes) -> Retention | None:
+    row = connection.execute("SELECT retention FROM archive WHERE id = ?", (id,)).fetchone()
+    return decode_retention(row[0]) if row else None
+
+
+def delete(connection: sqlite3.Connection, ids: Iterable[bytes]) -> int:
+    return connection.executemany("DELETE FROM archive WHERE id = ?", [(id,) for id in ids]).rowcount
 
 
 def labels(connection: sqlite3.Connection) -> list[Label]:
-    rows = connection.execute("SELECT id, fitness, size, label_checksum FROM archive").fetchall()
+    rows = connection.execute("SELECT id, fitness, size, label_checksum, retention FROM archive").fetchall()
     if any(row[3] != _checksum(row[:3]) for row in rows):
         raise sqlite3.DatabaseError("an archive label is damaged")
-    return [row[:3] for row in rows]
+    return [(id, fitness, size, decode_retention(retention)) for id, fitness, size, _, retention in rows]
 
 
 def read_all(connection: sqlite3.Connection) -> Iterator[Record]:
@@ -48,5 +72,10 @@ def read_all(connection: sqlite3.Connection) -> Iterator[Record]:
             yield record
 
 
-def _checksum(label: Label) -> int:
+def decode_retention(stored: int) -> Retention:
+    """A damaged value may have been any, so the entry is kept, and claimed for no more."""
+    return _RETENTIONS.get(stored, Retention.PINNED)
+
+
+def _checksum(label: tuple[bytes, float, int]) -> int:
     return zlib.crc32(msgspec.msgpack.encode(label))

@@ -1,11 +1,12 @@
 """Rescues what can still be read from a damaged database."""
 
 import bisect
+import contextlib
 import sqlite3
 from collections.abc import Iterator
 from typing import Any
 
-from evoring.peer.storage import archive, blobs, schema
+from evoring.peer.storage import archive, blobs, format1, schema
 from evoring.peer.storage.rows import intact_record
 
 LAST_ROWID = 2**40
@@ -15,9 +16,13 @@ def salvage(old: sqlite3.Connection, new: sqlite3.Connection) -> None:
     schema.create(new)
     for row in _readable(old, "key, checksum, value", "meta"):
         new.execute("REPLACE INTO meta VALUES (?, ?, ?)", row)
-    for row in _readable(old, "id, fitness, checksum, body", "archive"):
-        if record := intact_record(*row):
-            archive.put(new, [record])
+    with contextlib.suppress(sqlite3.Error, UnicodeDecodeError):
+        if format1.is_used_by(old):
+            format1.upgrade_values(new)
+            format1.view_entries(old)
+    for *entry, retention in _readable(old, "id, fitness, checksum, body, retention", "archive"):
+        if record := intact_record(*entry):
+            archive.put(new, record, 1.0, archive.decode_retention(retention))
     for owner, *blob in _readable(old, "owner, ref, fitness, body", "blobs"):
         if isinstance(owner, int) and (record := blobs.from_row(*blob)):
             blobs.put(new, owner, [record])

@@ -3,13 +3,17 @@
 import sqlite3
 
 from evoring.peer.ports import PeerStopped
+from evoring.peer.storage import format1
 
-VERSION = 1
+VERSION = 2
 _TWICE = 0x10001  # the version is stored in both halves of the word, so that damage cannot pass for a later one
 
 _TABLES = {
     "meta": "key TEXT PRIMARY KEY, checksum INTEGER, value BLOB",
-    "archive": "id BLOB UNIQUE, fitness REAL, size INTEGER, label_checksum INTEGER, checksum INTEGER, body BLOB",
+    "archive": (
+        "id BLOB UNIQUE, fitness REAL, size INTEGER, label_checksum INTEGER, checksum INTEGER, body BLOB,"
+        " retention INTEGER"
+    ),
     "blobs": "owner INTEGER, ref BLOB, fitness REAL, body BLOB, UNIQUE (owner, ref)",
 }
 
@@ -37,6 +41,8 @@ def create(connection: sqlite3.Connection) -> None:
         return
     for table, columns in _TABLES.items():
         connection.execute(f"CREATE TABLE IF NOT EXISTS {table} ({columns})")
+    if format1.is_used_by(connection):
+        format1.upgrade(connection)
     # Lets a start read the archive's labels without touching its weights.
-    connection.execute("CREATE INDEX IF NOT EXISTS labels ON archive (id, fitness, size, label_checksum)")
+    connection.execute("CREATE INDEX IF NOT EXISTS labels ON archive (id, fitness, size, label_checksum, retention)")
     connection.execute(f"PRAGMA user_version = {VERSION * _TWICE}")

@@ -6,7 +6,7 @@ from collections.abc import Iterator
 from itertools import pairwise
 from math import inf
 
-from evoring.peer.archive.shelf import LEAST_CHARGE_BYTES
+from evoring.peer.archive.budget import LEAST_CHARGE_BYTES
 from evoring.proving.check.archive import acknowledgements
 from evoring.proving.check.facts import SETTLE_S, Facts
 from evoring.proving.check.machines import Process

@@ -29,10 +29,11 @@ def check_storage(facts: Facts) -> Verdict:
 
 
 def _entry_holders(facts: Facts, disks: list[Holdings]) -> dict[str, list[int]]:
+    """Of the listed entries. A displaced leader may stay on a disk, and is owed no copies."""
     holders: dict[str, list[int]] = {id: [] for each in facts.history.all(Listing) for id, _ in each.candidates}
     for disk in disks:
-        for id in disk.ids:
-            holders.setdefault(id, []).append(disk.peer)
+        for id in holders.keys() & disk.ids:
+            holders[id].append(disk.peer)
     return holders
 
 
@@ -74,7 +75,7 @@ def _swamped(facts: Facts, disks: list[Holdings]) -> Iterator[Breach]:
     has_failed = any(process.exit for process in facts.machines.processes)
     if has_failed or any(each.fault.kind not in ("flood", "clock_jump") for each in facts.conditions.all):
         return
-    share = len(_entry_holders(facts, disks)) * facts.setup.copies / len(disks)
+    share = len({id for disk in disks for id in disk.ids}) * facts.setup.copies / len(disks)
     for disk in disks:
         # Ids are hashes, so a count strays from its mean by about its square root.
         if len(disk.ids) > MOST_SHARES * share + 3 * math.sqrt(MOST_SHARES * share):

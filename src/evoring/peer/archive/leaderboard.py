@@ -1,0 +1,213 @@
+"""The ranking of the leaders, the floor below them, and how many ranks are exact (P8).
+
+A hub keeps the ranking in memory. It polls the ring for it, and hears of new entries in between. That memory is only a
+cache: any peer can poll, and the floor, which the hub raises, is one of the run's facts.
+
+The floor is the rank of the last of `archive.size` entries that each have all their copies, or of the last that fits
+on the disks. So whatever falls below it cannot be among that many best. It may lag, which only keeps too much.
+"""
+
+import asyncio
+import itertools
+import math
+from collections import Counter
+from collections.abc import Iterable
+from typing import NamedTuple
+
+from evoring.peer.archive.budget import Budget
+from evoring.peer.archive.listing import LOWEST, Entry, Listing, merged
+from evoring.peer.archive.shelf import Rank
+from evoring.peer.context import Context
+from evoring.peer.quorum.facts import Champion, Facts, Floor
+from evoring.peer.quorum.register import Register
+from evoring.peer.ring import peerset
+from evoring.peer.ring.hubs import Hub, ask_hub, hub_of
+from evoring.peer.ring.placement import segment_of
+from evoring.peer.ring.rpc import Message, Request
+from evoring.peer.waiting import SharedRounds, now
+
+FRESH_S = 2.0  # with `outbox.OVERDUE_S` and a poll's own time, less than P8's 5 s
+USUAL_DEPTH = 1300
+FULL_POLL_EVERY_S = 20.0
+REMEMBER_S = 60.0
+RAISE_EVERY_S = 0.5
+RAISE_BY = 1 / 8  # of the leaders; every rise is synced on every disk
+NOMINATE_S = 0.3
+
+
+class Top(Message, frozen=True):
+    entries: list[Entry]
+    answered: int
+    exact_to: int
+    best: Champion | None
+
+
+class ReadTop(Request[Top], frozen=True):
+    count: int
+    finished: bool
+
+
+class Nominate(Request[Floor], frozen=True):
+    entries: list[Entry]
+
+
+class Polled(NamedTuple):
+    began: float = -math.inf
+    depth: int = 0
+    least: Rank = LOWEST
+    finished: bool = False
+    answered: int = 0
+    known: int = 0  # the peers whose entries are in the ranking, from this poll or from those before
+    overdue: Rank = LOWEST
+
+
+class Leaderboard:
+    def __init__(self, ctx: Context, register: Register, listing: Listing) -> None:
+        self._ctx = ctx
+        self._register = register
+        self._listing = listing
+        self._entries: dict[bytes, Entry] = {}
+        self._nominated: list[Entry] = []  # since the last poll began
+        self._polled = Polled()
+        self._polled_in_full_at = -math.inf
+        self._is_raising = False
+        self._polls = SharedRounds(ctx.spawn, self._poll, lambda: ctx.beat_in(0.0))
+        self._nominations = SharedRounds(ctx.spawn, self._send_nominations, lambda: ctx.beat_in(0.0))
+        ctx.rpc.serve(Nominate, self._on_nominate)
+        ctx.rpc.serve(ReadTop, self._on_read_top)
+
+    @property
+    def _budget(self) -> Budget:
+        return Budget(self._ctx.run.archive, self._ctx.run.peers)
+
+    @property
+    def _full_depth(self) -> int:
+        """Deep enough to show that the floor is worth raising."""
+        return int(self._budget.leaders * (1 + 2 * RAISE_BY)) + 2
+
+    async def top(self, count: int) -> Top:
+        """The best entries on any disk, acknowledged or not."""
+        request = ReadTop(count, self._register.facts.finished)
+        top = await ask_hub(self._ctx, Hub.TOP, request, hedge_s=1.0, timeout_s=5.0)
+        if top is None or top.answered < self._ctx.members.majority:
+            top = await self._on_read_top(request, self._ctx.me)
+        self._register.learn(Facts(best=top.best))
+        return top
+
+    def nominate(self, entry: Entry) -> asyncio.Future[None]:
+        """Tell the hub of an entry that has all its copies. If that is lost, its next poll finds the entry."""
+        return self._nominations.join(entry)
+
+    async def _send_nominations(self, entries: list[Entry]) -> None:
+        if floor := await self._ctx.rpc.call(hub_of(self._ctx, Hub.TOP), Nominate(entries), NOMINATE_S):
+            self._register.learn(Facts(floor=floor))
+
+    def _on_nominate(self, request: Nominate, sender: int) -> Floor:
+        self._nominated += request.entries
+        self._take_in(request.entries)
+        if not self._is_raising:
+            self._is_raising = True
+            self._ctx.spawn(self._raise_soon())
+        return self._register.facts.floor
+
+    def _take_in(self, entries: list[Entry]) -> None:
+        known = [self._entries[entry.id] for entry in entries if entry.id in self._entries]
+        self._entries.update(merged([*known, *entries]))
+
+    async def _on_read_top(self, request: ReadTop, sender: int) -> Top:
+        self._register.learn(Facts(finished=request.finished))
+        count, facts = request.count, self._register.facts
+        depth = max(count, min(self._full_depth, USUAL_DEPTH))
+        if not self._is_fresh(request.finished) or depth > self._polled.depth:
+            await self._polls.join((depth, facts.floor.rank))
+        # Archived entries below the floor are many, so a poll for them says where the list ended last time.
+        for use_memory in (True, False):
+            ranking = self._ranking()
+            last = ranking[count - 1][:2] if len(ranking) >= count else LOWEST
+            if last < self._polled.least:
+                await self._polls.join((depth, last if use_memory else LOWEST))
+        ranking, facts = self._ranking(), self._register.facts
+        unacknowledged = sum(entry[:2] > facts.best_rank for entry in ranking)
+        answered = self._polled.answered.bit_count()
+        return Top(ranking[: count + unacknowledged], answered, self._exact_to(ranking), facts.best)
+
+    def _is_fresh(self, finished: bool) -> bool:
+        polled = self._polled
+        has_majority = polled.answered.bit_count() >= self._ctx.members.majority
+        return now() - polled.began < FRESH_S and has_majority and finished <= polled.finished
+
+    def _ranking(self) -> list[Entry]:
+        floor = self._register.facts.floor.rank
+        return sorted((entry for entry in self._entries.values() if entry >= floor or entry.archived), reverse=True)
+
+    async def _poll(self, wishes: list[tuple[int, Rank]]) -> None:
+        depth, least = max(depth for depth, _ in wishes), min(least for _, least in wishes)
+        began, facts, before = now(), self._register.facts, self._ranking()
+        nominated: list[Entry] = []
+        self._nominated = nominated
+        tally = await self._listing.top(depth, least)
+        if began < self._polled.began:
+            return  # a later poll has overtaken this one
+        found, silent = tally.answer.entries, ~tally.answered & facts.unretired(self._ctx.run.peers)
+        reached = found[-1][:2] if len(found) == depth else least
+        # An entry whose holders are away is still among the best, though it cannot be read just now.
+        remembered = (each for each in before if each < reached or peerset.of(each.holders) & silent)
+        self._entries = merged(remembered) | merged(found)
+        self._take_in([*nominated, *self._nominated])
+        known = self._polled.known if began - self._polled.began < REMEMBER_S else 0
+        self._polled = Polled(
+            began, depth, least, facts.finished, tally.answered, known | tally.answered, tally.answer.overdue
+        )
+        if depth >= self._full_depth:
+            self._polled_in_full_at = began
+        self._raise_floor()
+
+    async def _raise_soon(self) -> None:
+        await asyncio.sleep(RAISE_EVERY_S)
+        self._raise_floor()
+        if now() - self._polled_in_full_at > FULL_POLL_EVERY_S:
+            await self._polls.join((self._full_depth, self._register.facts.floor.rank))
+        self._is_raising = False
+
+    def _raise_floor(self) -> None:
+        facts, ranking = self._register.facts, self._ranking()
+        above = ranking[: _count_from(facts.floor.rank, ranking)]
+        copied = [entry for entry in above if len(entry.holders) >= self._register.copies]
+        leaders = copied[: self._count_that_fit(copied)]
+        is_worth_it = len(copied) > len(leaders) * (1 + RAISE_BY)
+        if is_worth_it and leaders[-1][:2] <= facts.best_rank:  # or the best could be displaced before it is replaced
+            self._register.learn(Facts(floor=Floor(leaders[-1].score, leaders[-1].id, len(leaders))))
+        self._entries = {entry.id: entry for entry in ranking[: max(len(above), self._polled.depth)]}
+
+    def _count_that_fit(self, ranking: list[Entry]) -> int:
+        budget, used_bytes = self._budget, Counter[int]()
+        for count, entry in enumerate(ranking[: budget.leaders]):
+            segment = segment_of(entry.id, self._ctx.run.peers)
+            used_bytes[segment] += entry.size_bytes
+            if count and used_bytes[segment] > budget.leader_bytes:
+                return count
+        return budget.leaders
+
+    def _exact_to(self, ranking: list[Entry]) -> int:
+        floor = self._register.facts.floor
+        if self._may_lack_a_segment():
+            return 0
+        exact_to = _count_from(floor.rank, ranking) if floor.leaders else self._budget.leaders
+        if exact_to >= self._polled.depth:  # the poll did not go as deep as the floor
+            exact_to = max(exact_to, floor.leaders)
+        if self._polled.overdue > floor.rank:
+            exact_to = min(exact_to, _count_from(self._polled.overdue, ranking))
+        return min(exact_to, self._budget.leaders)
+
+    def _may_lack_a_segment(self) -> bool:
+        """Whether enough peers to hold all copies of an entry are close together, and this hub has never heard them."""
+        members, copies = self._ctx.members, self._register.copies
+        unknown = peerset.ids(self._register.facts.unretired(members.size) & ~self._polled.known)
+        places = sorted(members.positions[peer] for peer in unknown)
+        round_the_ring = places + [place + members.size for place in places]
+        spans = (last - first for first, last in zip(places, round_the_ring[copies - 1 :], strict=False))
+        return len(places) >= copies and any(span < 3 * copies for span in spans)
+
+
+def _count_from(least: Rank, ranking: Iterable[Entry]) -> int:
+    return sum(1 for _ in itertools.takewhile(lambda entry: entry >= least, ranking))

@@ -1,0 +1,88 @@
+"""The results that may belong on the leaderboard and do not have their copies yet. It is part of the saved state.
+
+A peer that is cut off keeps as many as the leaderboard holds. Whatever it drops has that many better results above it,
+so nothing that could rank is lost before the heal (P7, P8).
+
+A delivered leader is watched from here too, in memory, and is sent again if all its holders go down or restart. Repair
+has usually kept up, but it cannot when they fail together.
+"""
+
+import heapq
+import math
+from collections.abc import Iterable
+
+from evoring.model.record import Record
+from evoring.peer.archive.budget import Budget
+from evoring.peer.archive.shelf import Rank
+from evoring.peer.context import Context
+from evoring.peer.quorum.facts import Floor
+from evoring.peer.quorum.register import Register
+from evoring.peer.waiting import Bell, now
+
+OVERDUE_S = 1.5
+
+
+class Outbox:
+    def __init__(self, ctx: Context, register: Register) -> None:
+        self.records: dict[bytes, Record] = {}  # by id
+        self.submitted: set[bytes] = set()  # these stay whatever their rank
+        self.posted = Bell()
+        self._ctx = ctx
+        self._register = register
+        self._posted_at: dict[bytes, float] = {}
+        self._watched: dict[bytes, tuple[Record, set[int]]] = {}  # with the holders that have not failed since
+        self._floor = Floor()
+        ctx.members.listeners.append(self._on_change)
+
+    def __len__(self) -> int:
+        return len(self.records)
+
+    def rank(self, record: Record) -> Rank:
+        return record.fitness * self._ctx.sign + 0.0, record.id
+
+    def post(self, record: Record, submitted: bool = False, late: bool = False) -> None:
+        """A new result that ties with the floor is left out, or a plateau would go on replacing its leaders."""
+        rank, floor = self.rank(record), self._register.facts.floor
+        if submitted:
+            self.submitted.add(record.id)
+        elif rank < floor.rank or (rank[0] == floor.score and not late):
+            return
+        self.records[record.id] = max(self.records.get(record.id, record), record, key=self.rank)
+        self._posted_at.setdefault(record.id, -math.inf if late else now())
+        self.posted.ring()
+
+    def watch(self, record: Record, holders: Iterable[int]) -> None:
+        floor = self._register.facts.floor
+        if self._floor != floor:
+            self._floor = floor
+            self._watched = {id: each for id, each in self._watched.items() if self.rank(each[0]) >= floor.rank}
+        if self.rank(record) >= floor.rank and self._ctx.me not in (others := set(holders)):
+            self._watched[record.id] = record, others
+
+    def remove(self, id: bytes) -> None:
+        del self.records[id], self._posted_at[id]
+        self.submitted.discard(id)
+
+    def prune(self) -> bool:
+        """Whether anything was dropped."""
+        ranks = [self.rank(record) for id, record in self.records.items() if id not in self.submitted]
+        floor, room = self._register.facts.floor.rank, Budget(self._ctx.run.archive, self._ctx.run.peers).leaders
+        if len(ranks) > room:
+            floor = max(floor, heapq.nsmallest(len(ranks) - room + 1, ranks)[-1])
+        dropped = [id for score, id in ranks if (score, id) < floor]
+        for id in dropped:
+            self.remove(id)
+        return bool(dropped)
+
+    def best_overdue(self) -> Rank:
+        """No list is exact from this rank down."""
+        due = now() - OVERDUE_S
+        overdue = (self.records[id] for id, posted_at in self._posted_at.items() if posted_at < due)
+        return max(map(self.rank, overdue), default=Floor().rank)
+
+    def _on_change(self, peer: int) -> None:
+        for record, holders in [each for each in self._watched.values() if peer in each[1]]:
+            holders.remove(peer)
+            if not holders:
+                del self._watched[record.id]
+                self.post(record, late=True)
