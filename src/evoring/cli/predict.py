@@ -1,7 +1,6 @@
 """`evoring predict`."""
 
-import csv
-import math
+import os
 import sys
 from contextlib import nullcontext
 from pathlib import Path
@@ -9,6 +8,7 @@ from typing import TYPE_CHECKING, TextIO
 
 from evoring.cli import reading
 from evoring.cli.terminal import plain, warn
+from evoring.host.evaluator.child import ONE_THREAD
 from evoring.launch.folder import RingFolder
 from evoring.model.candidate import Candidate
 from evoring.model.errors import InvalidInput
@@ -52,6 +52,7 @@ def predict(
     allow_missing
         Take a channel that the log lacks as average.
     """
+    os.environ.update(ONE_THREAD)  # before numpy loads
     require_pitch_extra("polars", "reading flight logs")
     from evoring.pitch.forecast import forecast_log
     from evoring.pitch.net.network import Network
@@ -101,12 +102,14 @@ def _refuse_mix_ups(export: Path, log: Path) -> None:
 
 
 def _write(file: TextIO, forecast: "Forecast", log: "Log") -> None:
-    times = [None] * len(log.rows) if log.times is None else log.times.to_list()
-    table = csv.writer(file, lineterminator="\n")
-    table.writerow(["row", "time", "present", "predicted", "actual"])
-    values = zip(forecast.present.tolist(), forecast.predicted.tolist(), forecast.actual.tolist(), strict=True)
-    for row, time, numbers in zip(log.rows.tolist(), times, values, strict=True):
-        table.writerow([row, _inert(time or ""), *("" if math.isnan(each) else f"{each:.7g}" for each in numbers)])
+    import polars as pl
+
+    times = pl.Series([None] * len(log.rows), dtype=pl.String) if log.times is None else log.times
+    odd = times.filter(~times.str.contains(r"^[0-9][0-9A-Za-z :./+-]*$")).unique()
+    columns = {"row": log.rows, "time": times.replace({text: _inert(text) for text in odd})}
+    columns |= {"present": forecast.present, "predicted": forecast.predicted, "actual": forecast.actual}
+    for index, part in enumerate(pl.DataFrame(columns, nan_to_null=True).iter_slices(100_000)):
+        file.write(part.write_csv(include_header=not index))
 
 
 def _inert(text: str) -> str:

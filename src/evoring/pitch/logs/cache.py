@@ -23,6 +23,8 @@ from typing import IO
 import msgspec
 import numpy as np
 
+from evoring.host.evaluator.child import ONE_THREAD
+from evoring.host.resources import allowed_cores
 from evoring.model.errors import InvalidInput
 from evoring.model.extras import require_pitch_extra
 from evoring.pitch.data.dataset import Dataset, Layout
@@ -93,7 +95,7 @@ def _build(entry: Path, order: bytes) -> Dataset:
             input=order,
             capture_output=True,
             pass_fds=[lock.fileno()],  # if this process is killed, nobody else starts on the same draft
-            env={"POLARS_MAX_THREADS": "1", **os.environ},
+            env={"POLARS_MAX_THREADS": str(min(allowed_cores(), 8)), **os.environ, **ONE_THREAD},
         )
         cause = builder.stderr.decode(errors="replace").strip()
         if builder.returncode == EXIT_DISK:

@@ -81,7 +81,7 @@ def _candidates(cells: pl.DataFrame, named: str | None) -> Iterator[str]:
     if named is not None:
         found = [name for name in cells.columns if name.casefold() == named.casefold()]
     else:
-        sample = zip(cells.columns, *cells.gather_every(1 + len(cells) // 8).rows(), strict=True)
+        sample = zip(cells.columns, *map(cells.row, range(0, len(cells), 1 + len(cells) // 8)), strict=True)
         with_colons = {name for name, *texts in sample if any(text and text.count(":") > 1 for text in texts)}
         found = [name for name in cells.columns if names.may_be_clock(name) or name in with_colons]
     return (name for name in found if cells[name].count() and (named or not names.is_date(name) or name in with_colons))

@@ -41,7 +41,7 @@ class Log(NamedTuple):
     def table(self, channels: Sequence[str]) -> Floats:
         """[row, name], with NaN for a column that this log lacks."""
         absent = np.full(len(next(iter(self.columns.values()))), np.nan, np.float32)
-        return np.stack([self.columns.get(name.casefold(), absent) for name in channels], axis=1)
+        return np.ascontiguousarray(np.stack([self.columns.get(name.casefold(), absent) for name in channels]).T)
 
     def is_empty(self, name: str) -> bool:
         return self.rejected.get(name.casefold()) == EMPTY

@@ -62,7 +62,8 @@ def refuse_interleaved(cells: pl.DataFrame, target: str, values: Floats, clock: 
     across = changes[~is_shared & is_even]
     repeats = shares and len(across) >= 8 and changes[is_shared].mean() < 0.1 * across.mean()
     for name, labels in _switching_columns(cells, at, target).items():
-        own = np.concatenate([np.diff(pitch[labels == label]) for label in np.unique(labels)]) ** 2
+        order = np.argsort(labels, kind="stable")
+        own = np.diff(pitch[order])[np.diff(labels[order]) == 0] ** 2
         if repeats or names.names_sensor(name) or 0 < _typical(own) < 0.5 * _typical(changes):
             first = cells[name].gather(at).drop_nulls().sort()[0]
             raise Interleaved(
@@ -85,11 +86,8 @@ def _typical(squares: Floats) -> float:
 
 def _switching_columns(cells: pl.DataFrame, at: Ints, target: str) -> Mapping[str, Ints]:
     """Those that keep switching among a few values, with a number for each row's value."""
-    sample = cells[at[len(at) // 2 :][:_SAMPLE_ROWS]]
-    few = [
-        column.name
-        for column in sample
-        if column.name != target and not column.has_nulls() and 2 <= column.n_unique() <= _MOST_SENSORS
-    ]
-    switching = [name for name in few if (sample[name] != sample[name].shift()).sum() > 0.15 * len(sample)]
+    spread = cells[np.random.default_rng(0).choice(at, _SAMPLE_ROWS // 8)].to_dict(as_series=False)
+    few = [name for name, texts in spread.items() if 2 <= len({*texts} - {None}) <= _MOST_SENSORS and name != target]
+    sample = cells[few][at[len(at) // 2 :][:_SAMPLE_ROWS]] if few else ()
+    switching = [column.name for column in sample if (column != column.shift()).sum() > 0.15 * len(column)]
     return {name: cells[name].gather(at).fill_null("").rank("dense").to_numpy() for name in switching}

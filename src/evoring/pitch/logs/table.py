@@ -40,8 +40,8 @@ def read_table(path: Path, target: str, options: LogOptions, remarks: Remarks) -
     *head, rest = [*_text(path, options.encoding).split("\n", _HEADER_LINES), ""][: _HEADER_LINES + 1]
     head = _QUOTED_CELL.sub(lambda cell: cell[0].replace("\n", " "), "\n".join(head)).split("\n")  # wrapped names
     line, separator, written = _header(head, target)
-    above = _split(head[line - 1], separator) if line else []
-    names = _distinct(_with_long_names(written, above, remarks))
+    higher, above = (_split(head[at], separator) if at >= 0 else [] for at in (line - 2, line - 1))
+    names = _distinct(_with_long_names(written, above if _is_names(above, written) else higher, remarks))
     if _UNREADABLE in head[line]:
         remarks.assume(f"some names are garbled, as {_ENCODING_ADVICE}")
     body = "\n".join([*head[line + 1 :], rest])
@@ -126,11 +126,15 @@ def _header(lines: list[str], target: str) -> tuple[int, str, list[str]]:
     return index, separator, names
 
 
+def _is_names(line: list[str], header: list[str]) -> bool:
+    """Not a title, which is shorter, nor units, which repeat."""
+    return len(line) >= len(header) and len({*line} - {""}) >= 0.9 * max(2, len(line) - 1) and line[0][:1] != "#"
+
+
 def _with_long_names(names: list[str], above: list[str], remarks: Remarks) -> list[str]:
     """Garmin's G3X has a line of long names above the short ones, and many columns have only the long one."""
     taken = {name.casefold() for name in names}
-    is_names = len(above) >= len(names) and len({*above} - {""}) >= max(2, len(above) - 1) * 0.9
-    if not is_names or above[0].startswith("#"):
+    if not _is_names(above, names):
         return names
     pairs = itertools.zip_longest(names, above, fillvalue="")
     filled = [name or (long if long.casefold() not in taken else "") for name, long in pairs]
@@ -149,8 +153,10 @@ def _distinct(names: list[str]) -> list[str]:
 
 def _trailing_cells(body: str, separator: str, names: list[str]) -> int:
     """How many cells every row has after the last name; 0 if the surplus may lie elsewhere and shift the columns."""
-    sample = body[: 2**16]
-    rows = [_split(line, separator) for line in sample.split("\n", 41)[1:-1] if line.strip()]
+    lines = body[: 2**16].split("\n", 41)[1:-1]
+    if all(line.count(separator) < len(names) for line in lines):
+        return 0
+    rows = [_split(line, separator) for line in lines if line.strip()]
     widths = Counter(map(len, rows)).most_common(1)
     if not widths or widths[0][0] <= len(names) or widths[0][1] < 0.95 * len(rows):
         return 0
@@ -158,7 +164,7 @@ def _trailing_cells(body: str, separator: str, names: list[str]) -> int:
     surplus = widths[0][0] - len(names)
     if not any(cell for row in rows for cell in row[len(names) :]) or surplus > _COLUMNS:
         return 0
-    if separator == "," and not any(re.fullmatch(r"[-+]?\d*\.\d+.*", cell) for row in rows for cell in row):
+    if separator == "," and not any(re.fullmatch(r"[-+]?\d*[.,]\d+.*", cell) for row in rows for cell in row):
         return 0  # the commas may be decimal marks
     for at in range(min(len(names), surplus + 1)):
         may_rise = not names[at] or tells_time(names[at]) or counts(names[at])
