@@ -10,6 +10,7 @@ import subprocess
 import sys
 import tempfile
 import time
+from concurrent.futures import ProcessPoolExecutor
 from pathlib import Path
 
 import numpy as np
@@ -53,7 +54,8 @@ def prepare(root: Path) -> None:
 
 def main(root: Path, cases: list[str]) -> None:
     if not root.exists():
-        prepare(root)
+        with ProcessPoolExecutor(1) as pool:  # or its memory would count as that of each command
+            pool.submit(prepare, root).result()
     for name in cases:
         os.environ["XDG_CACHE_HOME"] = cache = tempfile.mkdtemp(dir=root)
         timed(f"{name} check", "-m", "evoring", "data", "check", root / name)

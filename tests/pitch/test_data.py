@@ -4,6 +4,7 @@ import os
 import signal
 import subprocess
 import sys
+from pathlib import Path
 
 import numpy as np
 import pytest
@@ -13,6 +14,7 @@ from evoring.model.errors import InvalidInput
 from evoring.pitch import PitchProblem
 from evoring.pitch.check import check
 from evoring.pitch.data.dataset import WINDOW
+from evoring.pitch.logs import workers
 from evoring.pitch.options import DataOptions
 from tests.pitch.support import cells, text, write_logs
 from tests.ring.harness import ask, evoring, until
@@ -109,6 +111,29 @@ def test_peers_that_start_together_parse_once(logs):
     outputs = [process.communicate()[0].split() for process in [loader(logs) for _ in range(4)]]
     assert sum("built" in output for output in outputs) == 1
     assert len({output[-1] for output in outputs}) == 1
+
+
+def test_several_processes_read_what_one_does(logs, monkeypatch):
+    (logs / "bad.csv").touch()
+    alone = check(DataOptions(data=str(logs)))
+    monkeypatch.setattr(workers, "_WORTH_A_WORKER_BYTES", 1)
+    monkeypatch.setattr(workers, "allowed_cores", lambda: 2)
+    assert Path("/proc/self").resolve() not in list(
+        workers.read_each(Path.resolve, [Path("/proc/self"), *logs.iterdir()])
+    )
+    assert check(DataOptions(data=str(logs))) == alone
+
+
+def test_readers_end_with_a_parent_that_is_killed(logs):
+    program = f"""
+import os, pathlib, signal
+from evoring.pitch.logs import workers
+workers._WORTH_A_WORKER_BYTES, workers.allowed_cores = 1, lambda: 2
+for _ in workers.read_each(os.stat, [*pathlib.Path({str(logs)!r}).iterdir()]):
+    os.kill(os.getpid(), signal.SIGKILL)
+"""
+    done = subprocess.run([sys.executable, "-c", program], capture_output=True, timeout=60)  # until all close the pipe
+    assert done.returncode == -signal.SIGKILL
 
 
 def test_a_builder_killed_midway_leaves_nothing_in_the_way(logs, cache):

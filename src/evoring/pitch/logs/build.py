@@ -9,11 +9,12 @@ import msgspec
 from evoring.model.errors import InvalidInput
 from evoring.pitch.logs import cache
 from evoring.pitch.logs.finding import find_logs
-from evoring.pitch.logs.survey import Survey
 from evoring.pitch.options import DataOptions
 
 
 def build(entry: Path, options: DataOptions) -> None:
+    from evoring.pitch.logs.survey import Survey  # a worker imports this module too, and must set polars up first
+
     draft = entry.with_name("draft")  # the cache's lock is held, and a killed builder's draft is overwritten
     try:
         with tempfile.TemporaryFile(dir=entry.parent) as scratch, draft.open("w+b") as file:

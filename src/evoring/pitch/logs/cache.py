@@ -29,6 +29,7 @@ from evoring.model.errors import InvalidInput
 from evoring.model.extras import require_pitch_extra
 from evoring.pitch.data.dataset import Dataset, Layout
 from evoring.pitch.logs.finding import find_logs
+from evoring.pitch.logs.workers import MOST_WORKERS
 from evoring.pitch.options import DataOptions
 
 VERSION = 2  # changes whenever the same logs would give another entry
@@ -95,7 +96,7 @@ def _build(entry: Path, order: bytes) -> Dataset:
             input=order,
             capture_output=True,
             pass_fds=[lock.fileno()],  # if this process is killed, nobody else starts on the same draft
-            env={"POLARS_MAX_THREADS": str(min(allowed_cores(), 8)), **os.environ, **ONE_THREAD},
+            env={"POLARS_MAX_THREADS": str(min(allowed_cores(), MOST_WORKERS)), **os.environ, **ONE_THREAD},
         )
         cause = builder.stderr.decode(errors="replace").strip()
         if builder.returncode == EXIT_DISK:

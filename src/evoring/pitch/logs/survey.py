@@ -5,15 +5,14 @@ The numbers of each log go to a scratch file as soon as they are read, so memory
 
 import os
 import statistics
-from collections import Counter, defaultdict, deque
-from collections.abc import Iterator, Mapping, Sequence
-from concurrent.futures import Future, ThreadPoolExecutor
+from collections import Counter, defaultdict
+from collections.abc import Mapping
+from functools import partial
 from pathlib import Path
 from typing import IO, NamedTuple
 
 import numpy as np
 
-from evoring.host.resources import allowed_cores
 from evoring.model.errors import InvalidInput
 from evoring.pitch.arrays import Floats
 from evoring.pitch.data.dataset import SPLITS, Dataset, Layout, Split, Stretch, measure
@@ -21,12 +20,11 @@ from evoring.pitch.logs.flight import FileReport, Flight, reduce_log
 from evoring.pitch.logs.log import read_log
 from evoring.pitch.logs.remarks import Remarks
 from evoring.pitch.logs.sensors import Interleaved
-from evoring.pitch.logs.table import FILE_BYTES
+from evoring.pitch.logs.workers import read_each
 from evoring.pitch.net.design import Task, same_rate
 from evoring.pitch.options import DataOptions, hint
 
 _SHARES: dict[Split, float] = {"training": 0.6, "validation": 0.2, "test": 0.2}
-MOST_THREADS = 8
 _COUNTER = "counts time or rows"
 
 
@@ -52,19 +50,6 @@ def _read(path: Path, options: DataOptions) -> _Reading:
     return _Reading(flight.report, log.remarks, log.spelling, log.rejected, (flight, table))
 
 
-def _read_all(paths: Sequence[Path], options: DataOptions) -> Iterator[_Reading]:
-    """In order, several at once. Large logs are read alone, which bounds the memory."""
-    workers = min(allowed_cores(), MOST_THREADS)
-    pending: deque[tuple[Future[_Reading], int]] = deque()
-    with ThreadPoolExecutor(workers) as pool:
-        for path in paths:
-            size = os.path.getsize(path) if os.path.isfile(path) else 0
-            while pending and (len(pending) > 2 * workers or size + sum(size for _, size in pending) > FILE_BYTES / 4):
-                yield pending.popleft()[0].result()
-            pending.append((pool.submit(_read, path, options), size))
-        yield from (future.result() for future, _ in pending)
-
-
 class Survey:
     def __init__(self, paths: Mapping[str, Path], options: DataOptions, scratch: IO[bytes]) -> None:
         self.reports: list[FileReport] = []
@@ -77,7 +62,7 @@ class Survey:
         self._changes: set[str] = set()
         self._spelling = {name.casefold(): name for name in (*options.channels, options.target)}
         self._rejected: dict[str, str] = {}
-        for name, reading in zip(paths, _read_all(list(paths.values()), options), strict=True):
+        for name, reading in zip(paths, read_each(partial(_read, options=options), list(paths.values())), strict=True):
             self._keep(name, reading)
         self._step_s = self._drop_other_rates()
         self._drop_copies()

@@ -45,6 +45,7 @@ def read_table(path: Path, target: str, options: LogOptions, remarks: Remarks) -
     if _UNREADABLE in head[line]:
         remarks.assume(f"some names are garbled, as {_ENCODING_ADVICE}")
     body = "\n".join([*head[line + 1 :], rest])
+    del rest  # a log may be large
     if '"' in body:
         body = body.replace(f'{separator} "', f'{separator}"')  # a quote counts only at the start of its cell
     if trailing := _trailing_cells(body, separator, names):
@@ -75,7 +76,8 @@ def _cells(body: str, separator: str, names: list[str]) -> pl.DataFrame:
     except pl.exceptions.PolarsError as error:
         cause = str(error).splitlines()[0][:120]
         raise InvalidInput(f"it is not valid CSV; a quote may be unclosed ({cause})") from None
-    cells = cells.select(pl.all().str.strip_chars()).select(pl.when(pl.all() != "").then(pl.all()))
+    cells = cells.select(pl.all().str.strip_chars())
+    cells = cells.select(pl.when(pl.all() != "").then(pl.all()))
     return cells.filter(pl.any_horizontal(pl.all().is_not_null()))
 
 
