@@ -7,6 +7,7 @@
 #
 # Each node has its own network, host name and processes. All of them live inside one more such set of namespaces,
 # which has no link to the machine's network and ends with this script. It takes about 12 minutes, mostly asleep.
+# DELAY_S shortens Slurm's hold on a requeued task, and REQUEUES adds that many more requeues of all tasks.
 set -euo pipefail
 here=$(dirname "$(realpath "$0")")
 source "$here/common.sh"
@@ -30,7 +31,7 @@ start_controller() {
     cat >slurm.conf <<END
 ClusterName=trial
 SlurmctldHost=head
-AuthInfo=socket=$PWD/munge.socket
+AuthInfo=socket=$PWD/munge.socket,cred_expire=${DELAY_S:-120}
 StateSaveLocation=$PWD/state
 SlurmdSpoolDir=$PWD/spool-%n
 SlurmctldPidFile=$PWD/slurmctld.pid
@@ -38,6 +39,7 @@ SlurmdPidFile=$PWD/slurmd-%n.pid
 ProctrackType=proctrack/linuxproc
 TaskPlugin=task/none
 MpiDefault=none
+SchedulerParameters=sched_interval=5
 MailProg=/bin/true
 SelectType=select/cons_tres
 SlurmdParameters=config_overrides
@@ -118,6 +120,13 @@ await 420 "task 0 runs again" last_started 0 "$event"
 sleep 20
 mv project/away project/peak.txt
 await_restart 0 1 2 3
+
+for ((round = 1; round <= ${REQUEUES:-0}; round++)); do
+    say "== All tasks are requeued again ($round)"
+    event=$(date +%s)
+    scontrol requeue "$job"
+    await_restart 0 1 2 3
+done
 
 say "== The node of task 1 falls silent with its locks held, as an NFSv3 server sees a power cut"
 event=$(date +%s) silent=$(node_of 1)
