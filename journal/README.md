@@ -36,4 +36,5 @@ pitch search through crashes and passed every check. `evoring bench` prints its 
 | Trust | [The wire envelope](wire-envelope.md) | A key for each process, and no handshake |
 | | [TLS and the link](tls-and-the-link.md), [HTTP under a flood](http-under-flood.md) | Trust from the run file; a budget of loop time |
 | Use | [Settings files](settings-files.md), [the launcher](launcher.md) | |
+| | [Clusters](clusters.md) | Every address is a seed; a dead node's folder is copied, and its lock never broken |
 | Reviews | [Structure](structure.md), [the first hour](first-hour.md), [dependencies](dependencies.md) | What fresh eyes found |

@@ -6,7 +6,7 @@
 #     studies/deploy/slurm.sh NEW_FOLDER
 #
 # Each node has its own network, host name and processes. All of them live inside one more such set of namespaces,
-# which has no link to the machine's network and ends with this script. It takes about 12 minutes, mostly asleep.
+# which has no link to the machine's network and ends with this script. It takes about 10 minutes, mostly asleep.
 # DELAY_S shortens Slurm's hold on a requeued task, and REQUEUES adds that many more requeues of all tasks.
 set -euo pipefail
 here=$(dirname "$(realpath "$0")")
@@ -146,9 +146,9 @@ say "== The node of task 2 crashes, and task 3 reaches its time limit"
 event=$(date +%s) crashed=$(node_of 2)
 kill -KILL "${init[$crashed]}"
 scontrol update "JobId=${job}_3" TimeLimit=$(($(squeue --noheader --jobs "${job}_3" --format %M | cut -d: -f1) + 3))
-await 420 "task 3 has requeued itself" count_tasks running 2
+await 420 "task 3 has requeued itself" last_started 11 "$event"
 scontrol update "JobId=${job}_3" TimeLimit=60
-await_restart 2 3
+await_restart 2
 
 say "== The finish"
 evoring stop --dir ring --wait 60

@@ -1,0 +1,79 @@
+# What a batch system and its file server do to a launcher
+
+0.2.0 had run on a Slurm of one node with a local disk. Four faults appeared with several nodes and a shared folder.
+`tests/ring/test_clusters.py` has each, and each test fails on 0.2.0.
+
+## Seeds
+
+A peer joined the eight peers that were started last. Tasks that start together are each other's last eight, so task 0
+followed by tasks 1 to 3 made two rings, in 4 of 4 trials.
+
+| Choice of seeds | Why not |
+|---|---|
+| The first and the last few; a random few | After a requeue of all tasks nearly every record is stale, so any sample can hold only the dead. |
+| The peer reads the folder again and again | Steady load on the file server, and the peer would know about launchers. |
+| Every recorded address | Chosen. |
+
+A launcher records its own addresses before it reads the others'. Of any two live peers, the later therefore knows the
+earlier, whichever others die. The peer samples that list for as long as anyone is absent, so its length costs no traffic.
+
+A stale address may have passed to another run, and a refusal from a `--join` address ends a peer. So these are a second
+kind, `--last-seen`, which skips the handshake. With one argument for each address, parsing took 0.08 s at 600 and 1.8 s at
+4,000, so they are joined with commas.
+
+## The locks of a dead node
+
+An NFSv3 server keeps a client's locks until that client reboots and says so. Three were in the way: the launcher's, the
+process's and SQLite's. A dead holder cannot be told from one that is paused or cut off.
+
+| Option | Why not |
+|---|---|
+| Wait for the lock | A node may be down for weeks, and the run cannot finish without its peers. |
+| A lease, then replace the locked files | A paused holder wakes and opens the new files by name. Safety would rest on a clock. |
+| Rename the folder aside, and start in a copy under the old name | The same: the old process reopens its database and rotates its log by name. |
+| Start in an empty folder of a new name | Safe, but if all nodes died, no copy is up and everything is lost. |
+| Start in a copy of a new name | Chosen. |
+
+No lock is broken, and no two processes share a folder. A wrong guess makes a duplicate id with an old disk, which the ring
+must survive anyway. The wait of 15 s without a write or an answer only saves needless copies. The price is one folder left
+behind for each takeover. We do not delete it, as its process may yet wake with results to hand over.
+
+The launcher's own lock needed no takeover, only a narrower meaning. Its bytes now depend on the machine and its boot, so
+it keeps out a second launcher here and cannot go stale. Between machines the process's lock already did that work.
+
+## Refusals
+
+Exit status 2 meant "starting again would not help", but a peer cannot know that. A missing file, a half-copied one, a
+taken port and a late mount all look like mistakes. Sorting errors into passing and lasting would be wrong for the next one,
+so the launcher goes by history. Every refusal is retried. It gives up only on peers that have refused from the first, for
+10 s, when a person is probably still watching. The batch script waits 15 minutes, and systemd for ever. The one final
+refusal is that of a process whose id a newer one has taken, as the two would oust each other in turn.
+
+## Load on the file server
+
+The launcher looked at two files of each peer ten times a second. Restart reports come early in a life, so the interval is now half the
+process's age, from 0.5 s to 10 s. inotify was no option: it misses other clients' writes, and instances are scarce.
+
+| File calls a second for each peer (strace of the launcher, 4 peers, 20 s, from 35 s after the start) | |
+|---|---|
+| 0.2.0 | 19.9 |
+| Now | 0.29 |
+
+## A dead ring's alert
+
+Every alert read a metric that only a live peer serves. The new one reads `up`. A batch job exits 5 s after the finish, so a
+scrape usually misses that state, and a finished ring looks dead. The launcher therefore removes a finished peer's target file.
+
+## On a real Slurm and systemd
+
+`studies/deploy/slurm.sh` ran 12 peers in 4 tasks on 5 nodes (Slurm 22.05, slept cost, `SlurmdTimeout=20`). Every one of the 21
+restarts said `resumed`, and all tasks ended COMPLETED.
+
+| Event | Until its peers were started again |
+|---|---|
+| All tasks requeued | 135 s, of which Slurm holds them for 120 |
+| A node silent, its processes stopped and its locks held | 189 s. Woken later, its peers handed over and exited. |
+| A node killed | 154 s |
+
+Stopped processes on a local disk stand in for NFS here: their locks stay, as a server would keep them. That shows nothing about
+NFS's caching of names and attributes. `studies/deploy/systemd.sh` made 15 restarts under systemd 252, all `resumed`.
