@@ -13,7 +13,7 @@ from evoring.model.errors import Conflict, EvaluationFailed, EvoringError, Inval
 from evoring.model.record import Record
 from evoring.model.search import StopRules
 from evoring.peer import status
-from evoring.peer.archive.listing import Entry
+from evoring.peer.archive.listing import LOWEST, Entry
 from evoring.peer.archive.lookup import Summary
 from evoring.peer.boot import Boot
 from evoring.peer.peer import Peer
@@ -105,11 +105,12 @@ class PeerApi:
             best = await self.boot.decisions.best()
         unreachable = self.boot.listing.unreachable(top.answered)
         if best is None:
-            return views.Top([], unreachable, 0 if top.entries else top.exact_to)
+            return views.Top([], unreachable, 0 if top.entries else self.boot.leaderboard.exact_to(top, LOWEST))
         archived = any(entry.archived for entry in top.entries if entry.id == best.id)
         below = [entry for entry in top.entries if entry < (best.score, best.id) and entry.id != best.id]
         head = views.Listed(best.id.hex(), self._fitness(best.score), archived)
-        return views.Top([head, *self._listed(below[: k - 1])], unreachable, top.exact_to)
+        exact_to = self.boot.leaderboard.exact_to(top, (best.score, best.id))
+        return views.Top([head, *self._listed(below[: k - 1])], unreachable, exact_to)
 
     @_in_the_boot
     async def page(self, after: str | None) -> views.Page:

@@ -38,7 +38,7 @@ NOMINATE_S = 0.3
 class Top(Message, frozen=True):
     entries: list[Entry]
     answered: int
-    exact_to: int
+    exact_to: int  # of all entries, also those above the best and beyond `archive.size`
     best: Champion | None
 
 
@@ -85,6 +85,11 @@ class Leaderboard:
         """Deep enough to show that the floor is worth raising."""
         return int(self._budget.leaders * (1 + 2 * RAISE_BY)) + 2
 
+    def exact_to(self, top: Top, head: Rank) -> int:
+        """Of a list that begins at `head`, and so leaves out the entries above it."""
+        above = sum(entry[:2] > head for entry in top.entries)
+        return max(0, min(top.exact_to - above, self._budget.leaders))
+
     async def top(self, count: int) -> Top:
         """The best entries on any disk, acknowledged or not."""
         request = ReadTop(count, self._register.facts.finished)
@@ -129,7 +134,7 @@ class Leaderboard:
         ranking, facts = self._ranking(), self._register.facts
         unacknowledged = sum(entry[:2] > facts.best_rank for entry in ranking)
         answered = self._polled.answered.bit_count()
-        return Top(ranking[: count + unacknowledged], answered, self._exact_to(ranking), facts.best)
+        return Top(ranking[: count + unacknowledged], answered, self._exact_to(ranking, unacknowledged), facts.best)
 
     def _is_fresh(self, finished: bool) -> bool:
         polled = self._polled
@@ -188,16 +193,16 @@ class Leaderboard:
                 return count
         return budget.leaders
 
-    def _exact_to(self, ranking: list[Entry]) -> int:
+    def _exact_to(self, ranking: list[Entry], unacknowledged: int) -> int:
         floor = self._register.facts.floor
         if self._may_lack_a_segment():
             return 0
-        exact_to = _count_from(floor.rank, ranking) if floor.leaders else self._budget.leaders
+        exact_to = _count_from(floor.rank, ranking) if floor.leaders else self._budget.leaders + len(ranking)
         if exact_to >= self._polled.depth:  # the poll did not go as deep as the floor
-            exact_to = max(exact_to, floor.leaders)
+            exact_to = max(exact_to, floor.leaders + unacknowledged)
         if self._polled.overdue > floor.rank:
             exact_to = min(exact_to, _count_from(self._polled.overdue, ranking))
-        return min(exact_to, self._budget.leaders)
+        return exact_to
 
     def _may_lack_a_segment(self) -> bool:
         """Whether enough peers to hold all copies of an entry are close together, and this hub has never heard them."""

@@ -146,6 +146,7 @@ class Shelf:
             self.size_bytes -= size_bytes
             for label in stored or ():
                 self._add(self._from_disk(label))
+        self._make_room()
         return stored is not None
 
     async def promote(self, ids: Sequence[bytes], retention: Retention, patience_s: float = 0.0) -> list[bytes]:
@@ -224,6 +225,12 @@ class Shelf:
         start, end = (bisect.bisect_left(self.ranking, rank) for rank in (before, self._floor))
         for label in filter(self.is_displaced, self.ranking[start:end]):
             self._add(label)
+        if start < end:
+            self._make_room()
+
+    def _make_room(self) -> None:
+        if evicted := self._to_evict(0):
+            self._ctx.spawn(self.drop(evicted))
 
     def _from_disk(self, stored: archive.Label) -> Label:
         id, fitness, size_bytes, retention = stored
