@@ -14,6 +14,7 @@ pitch search through crashes and passed every check. `evoring bench` prints its 
 | | [Sure peers](sure-peers.md) | The best waits for every peer after a power cut |
 | | [Premature ends](premature-ends.md) | Conclusions count only beside their rules; only the ring knows that it has run out |
 | | [Ordering lives](ordering-lives.md) | By boot id and by time, heeding both |
+| | [The leaderboard](leaderboard.md) | Two classes in one store; a floor that a hub raises |
 | | [Congestion](congestion.md) | A window of bytes on archive entries |
 | | [Token termination](token-termination.md) | Durable done reports, gathered by the token's holder |
 | Trade-offs | [Claims](claims.md) | The owner alone, not two of three |
