@@ -89,7 +89,7 @@ def test_random_scenarios_heal_survive_a_file_and_use_every_fault():
         assert 2 * len(cast.gone) < plan.ring.peers
         kinds.update(type(fault) for fault in plan.faults)
         sizes.add(plan.ring.peers)
-    assert kinds == set(faults.Fault.__args__) - {faults.StalledDisk, faults.UnreadableDisk, faults.Flood}
+    assert kinds == set(faults.Fault.__args__)
     assert {1, 2, 3, 40} <= sizes
 
 

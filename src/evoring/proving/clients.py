@@ -12,7 +12,7 @@ from math import inf
 from random import Random
 from typing import Any, TypeAlias
 
-from evoring.model import views
+from evoring.model import limits, views
 from evoring.model.candidate import structure_id
 from evoring.model.errors import Conflict, EvoringError, InvalidInput
 from evoring.proving import history
@@ -185,8 +185,11 @@ class Clients:
         await _all(partial(self.call, peer, operation) for peer in live for operation in own)
 
     async def audit_archive(self, live: Sequence[int], most_weights: int = AUDIT_WEIGHTS) -> None:
-        """List the whole archive through one of these peers, and read the weights back through any."""
-        for peer in self._rng.sample(live, min(3, len(live))):
+        """Read the leaderboard and list the archive through these peers, and read the weights back through any."""
+        asked = self._rng.sample(live, min(3, len(live)))
+        for peer in asked:
+            await self.call(peer, "top", min(self._scenario.search.archive.size, limits.TOP_K))
+        for peer in asked:
             if (listing := await self._list(peer)) is not None:
                 self._record(listing)
                 ids = [id for id, _ in listing.candidates]

@@ -12,6 +12,8 @@ MASS_REJOIN_PEERS = 10
 
 
 def setup(scenario: Scenario, cost: history.Cost, skew_s: float = 0.0) -> history.Setup:
+    machines = scenario.machines
+    shares_cores = cost == "simulated" and machines.burnt and machines.cores
     return history.Setup(
         name=scenario.name,
         peers=scenario.ring.peers,
@@ -24,6 +26,7 @@ def setup(scenario: Scenario, cost: history.Cost, skew_s: float = 0.0) -> histor
         population=scenario.search.islands.population,
         skew_s=skew_s,
         aged=scenario.ring.aged_archive_mb > 0,
+        slowdown=2 * scenario.ring.peers / machines.cores if shares_cores else 1.0,  # a peer and its evaluator
     )
 
 

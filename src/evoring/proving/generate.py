@@ -6,6 +6,7 @@ testing). Faults also tend to land just after one another, since recovery is whe
 """
 
 from collections.abc import Callable, Sequence
+from itertools import pairwise
 from random import Random
 from typing import Any, TypeVar
 
@@ -21,6 +22,7 @@ LAB_CHURN = 0.03  # the share of the peers that crash in a minute
 LARGE_RING = 100  # from here on a scenario is a lab's run with churn, not a storm of faults
 DISASTER_RING = 10  # from here on, a ring that has lost power can vote with a peer absent
 DISASTER_SHARE = 0.3
+STARVED_SHARE = 0.15
 
 _RULES: tuple[Rule, ...] = ("random", "neighbours", "host", "token_holder", "best_holders", "everyone")
 _DISKS: tuple[DiskState, ...] = ("intact", "empty", "old", "damaged", "full")
@@ -57,6 +59,9 @@ def _large(seed: int, peers: int, churn_per_minute: float, rng: Random) -> Scena
         faults.Pause(at_s=at_s(), for_s=10, victims=Choice(choose="random", count=10)),
         faults.BadNetwork(at_s=at_s(), for_s=20, loss=0.02, jitter_s=0.02, duplicate=0.01),
         faults.Leave(at_s=at_s(), victims=Choice(choose="random", count=2)),
+        faults.StalledDisk(at_s=at_s(), for_s=20, victims=Choice(choose="random", share=rng.choice((0.1, 1.0)))),
+        faults.FullDisk(at_s=at_s(), for_s=20, victims="host"),
+        faults.UnreadableDisk(at_s=at_s(), for_s=10, victims=Choice(choose="random", share=0.3)),
     ]
     return Scenario(
         name=f"random-{seed}",
@@ -85,40 +90,61 @@ class _Small:
 
     def scenario(self) -> Scenario:
         rng = self._rng
+        weights_bytes, size = rng.choice((40, 300, 1500, 1500, 6000)), rng.choice((5, 20, 100))
+        # Room for so many entries in each segment: from two, through about what the leaders need, to plenty.
+        entries = rng.choice((2, 2 + size / self._peers, 8 + 4 * size / self._peers, 10_000, 10_000))
+        disk_mb = round(entries * min(3, self._peers) * max(weights_bytes + 200, 4096) / 1e6, 3)
         cost_s = rng.choice((0.1, 0.3, 0.8, 0.8, 2.0)) if self._peers <= 10 else rng.choice((0.5, 0.8, 2.0))
+        cores = rng.choice((1, 1 + self._peers // 8)) if rng.random() < STARVED_SHARE else 0
+        burnt = cores > 0 and rng.random() < 0.5
         return Scenario(
             name=f"random-{self._seed}",
             seed=self._seed,
             warm_up=rng.choice((4.0, 4.0, 7.0)),
             duration_s=self._duration_s,
-            ring=RingSettings(peers=self._peers, hosts=rng.choice((0, 0, 1, 2, 3, max(1, self._peers // 3)))),
+            ring=RingSettings(peers=self._peers, hosts=self._hosts()),
             machines=Machines(
                 latency_s=rng.choice((0.0001, 0.0005, 0.005, 0.02)),
                 jitter_s=rng.choice((0.0001, 0.001, 0.01)),
                 sync_s=rng.choice((0.0005, 0.004, 0.004, 0.03)),
                 launch_s=rng.choice((0.05, 0.5, 1.0)),
+                cores=cores,
+                burnt=burnt,
             ),
             search=Search(
                 problem=ProblemSettings(direction=rng.choice(("maximize", "maximize", "minimize"))),
                 islands=IslandSettings(
                     count=rng.randint(1, 3), population=rng.randint(3, 6), draw_every=rng.choice((5, 50))
                 ),
-                archive=ArchiveSettings(size=rng.choice((5, 20, 100))),
+                archive=ArchiveSettings(size=size, disk_mb=disk_mb),
                 stop=self._stop_rules(cost_s),
             ),
             workload=Shape(
-                cost_s=cost_s,
-                weights_bytes=rng.choice((40, 300, 1500, 1500, 6000)),
+                cost_s=round(cost_s * cores / self._peers, 4) if burnt else cost_s,  # so that it takes about as long
+                weights_bytes=weights_bytes,
                 rediscover_share=rng.choice((0.0, 0.3, 0.6)),
                 pool_size=rng.choice((30, 10_000)),
                 failure_share=rng.choice((0.0, 0.0, 0.05)),
                 noise=rng.choice((0.0, 0.0, 0.0, 0.3)),
+                trend=rng.choice((0.0, 1.0, 1.0, 10.0)),
+                step=rng.choice((0.0, 0.0, 0.0, 2.0)),
             ),
             clients=Load(
-                per_second=rng.choice((1.0, 3.0, 8.0)), submit=rng.choice((0.02, 0.15)), zipf=rng.choice((0.0, 1.0))
+                per_second=rng.choice((1.0, 3.0, 8.0)),
+                top=rng.choice((0.1, 0.4)),
+                submit=rng.choice((0.02, 0.15)),
+                zipf=rng.choice((0.0, 1.0)),
+                top_k=rng.choice((3, 10, size, 2 * size)),
             ),
             faults=self._faults(),
         )
+
+    def _hosts(self) -> int | tuple[int, ...]:
+        rng, peers = self._rng, self._peers
+        if peers < 3 or rng.random() < 0.75:
+            return rng.choice((0, 0, 1, 2, 3, max(1, peers // 3)))
+        cuts = {0, peers - 1, peers, *rng.sample(range(1, peers), rng.randint(0, 2))}  # the last has a lone peer
+        return tuple(end - begin for begin, end in pairwise(sorted(cuts)))
 
     def _stop_rules(self, cost_s: float) -> StopRules:
         """Often the run ends by itself while the faults still rage."""
@@ -136,6 +162,7 @@ class _Small:
         makers: list[Callable[[], Sequence[Fault]]] = [
             *(self._crash, self._crash, self._crash, self._partition, self._partition, self._churn, self._leave),
             *(self._stall, self._bad_disk, self._bad_network, self._clock_jump, self._operator),
+            *(self._bad_disk, self._bad_disk_and_crash, self._flood),
         ]
         chosen = rng.sample(makers, rng.randint(1, 5))
         drawn = [fault for _ in range(rng.randint(2, 8)) for fault in rng.choice(chosen)()]
@@ -258,9 +285,32 @@ class _Small:
         return [faults.SlowPeer(**self._aimed(), factor=rng.choice((3, 20)), period_s=rng.choice((0.3, 1.0, 4.0)))]
 
     def _bad_disk(self) -> list[Fault]:
-        if self._rng.random() < 0.5:
-            return [faults.FullDisk(**self._aimed())]
-        return [faults.SlowDisk(**self._aimed(), sync_s=self._rng.choice((0.1, 0.5, 3.0)))]
+        return [self._disk_fault(self._aimed())]
+
+    def _disk_fault(self, aimed: dict[str, Any]) -> Fault:
+        rng = self._rng
+        kinds: tuple[Fault, ...] = (
+            faults.FullDisk(**aimed),
+            faults.SlowDisk(**aimed, sync_s=rng.choice((0.1, 0.5, 3.0))),
+            faults.StalledDisk(**aimed),
+            faults.UnreadableDisk(**aimed, share=rng.choice((1.0, 1.0, 0.5, 0.1)), writes_fail=rng.random() < 0.6),
+        )
+        return rng.choice(kinds)
+
+    def _bad_disk_and_crash(self) -> list[Fault]:
+        """The same peers, often all, go down and come back early or late in a long spell of bad disks."""
+        rng, peers = self._rng, self._peers
+        victims = tuple(rng.sample(range(peers), min(peers, rng.choice((1, 3, peers // 2 + 1, peers, peers)))))
+        at_s = round(rng.uniform(0, self._duration_s / 3), 3)
+        for_s = round((self._duration_s - at_s) * rng.uniform(0.3, 1.0), 3)
+        crash_s = round(at_s + for_s * rng.choice((0.0, 0.5, 0.9)), 3)
+        kind = rng.choice((faults.Kill, faults.PowerLoss, faults.Terminate))
+        crash = kind(at_s=crash_s, for_s=rng.choice((0.5, 3.0, 12.0)), victims=victims)
+        return [self._disk_fault({"at_s": at_s, "for_s": for_s, "victims": victims}), crash]
+
+    def _flood(self) -> list[Fault]:
+        rng = self._rng
+        return [faults.Flood(**self._aimed(), per_second=rng.choice((3.0, 15.0)), timeout_s=rng.choice((0.3, 10.0)))]
 
     def _bad_network(self) -> list[Fault]:
         rng = self._rng
@@ -284,5 +334,6 @@ class _Small:
         if draw < 0.4:
             return [faults.Stop(at_s=max(at_s, self._duration_s / 3))]
         if draw < 0.8 and self._peers > 1:
-            return [faults.Twin(at_s=at_s)]
+            full = faults.FullDisk(**{**self._timed(), "at_s": at_s}, victims="everyone", twins_only=True)
+            return [faults.Twin(at_s=at_s), *([full] if self._rng.random() < 0.3 else [])]
         return [faults.Retire(at_s=at_s)]  # of a peer that is most likely up, or else will be back

@@ -60,6 +60,7 @@ class Setup(Item, frozen=True, kw_only=True):
     aged: bool = False  # the disks began with candidates that the fitness log does not show
     must_finish: bool = True  # a stop rule or a `stop` is met, and whoever never returns is retired
     archive_disk_mb: float = 200.0
+    slowdown: float = 1.0  # how many times its cost an evaluation may take, where evaluators share cores
 
 
 class Mark(Item, frozen=True):
@@ -180,13 +181,15 @@ class Call(Item, frozen=True):
     islands: tuple[tuple[Scored, ...], ...] = ()
     holds_token: bool = False
     message: str = ""  # of a refusal
+    archived: tuple[str, ...] = ()  # of the candidates, those that it shows as archived
+    exact_to: int = 0
 
 
 class Listing(Item, frozen=True):
     """The audit: every page of the archive in order, as read through one peer.
 
-    The audit also makes a `weights` call for each listed candidate (or a sample, if they are very many), and a
-    `best`, `status` and `islands` call at every live peer.
+    The audit also makes a `weights` call for each listed candidate (or a sample, if they are very many), a
+    `best`, `status` and `islands` call at every live peer, and a `top` of the whole leaderboard at a few.
     """
 
     time: float
@@ -230,13 +233,14 @@ _STATUSES: dict[type[BaseException], int] = {
     errors.Conflict: 409,
     errors.EvaluationFailed: 422,
     errors.Unsure: 503,
+    errors.NoRoom: 507,
 }
 
 
 def call(begin: float, end: float, peer: int, operation: Operation, argument: str, answer: object) -> Call:
     """Record a call from what it gave: a view, weights, None, or the exception that it raised.
 
-    Any exception but the five refusals of `model.errors` means that no answer came.
+    Any exception but the six refusals of `model.errors` means that no answer came.
     """
     status = _STATUSES.get(type(answer), NO_ANSWER) if isinstance(answer, BaseException) else OK
     return Call(begin, end, peer, operation, argument, status, **_essentials(answer))
@@ -248,11 +252,15 @@ def _essentials(answer: object) -> dict[str, Any]:
         found["candidates"] = scored([answer])
     if isinstance(answer, views.Best | views.Entry):
         found["proof"] = structure_id(answer.structure).hex()
+    if isinstance(answer, views.Listed | views.Top | views.Page):
+        shown = [answer] if isinstance(answer, views.Listed) else answer.candidates
+        found["archived"] = tuple(each.id for each in shown if each.archived)
     match answer:
         case views.Entry() | views.Acknowledged():
             found["holders"] = tuple(answer.holders)
-        case views.Top():
-            found.update(candidates=scored(answer.candidates), unreachable=answer.unreachable)
+        case views.Top() | views.Page():
+            exact_to = answer.exact_to if isinstance(answer, views.Top) else 0
+            found.update(candidates=scored(answer.candidates), unreachable=answer.unreachable, exact_to=exact_to)
         case views.Status():
             found.update(candidates=scored([answer.best] if answer.best else []), state=answer.state)
         case views.ThisPeer():

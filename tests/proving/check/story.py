@@ -76,6 +76,7 @@ class Story:
         self.event(time, holders[0], "archived", id=id, fitness=fitness, holders=list(holders))
 
     def call(self, time, peer, operation, candidates=(), *, argument="", status=200, took_s=0.1, **answer):
+        argument = argument or ("10" if operation == "top" else "")
         self.add(h.Call(time, time + took_s, peer, operation, argument, status, tuple(candidates), **answer))
 
     def fault(self, begin, end, kind, **details):

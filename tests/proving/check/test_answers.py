@@ -138,15 +138,3 @@ def test_a_peer_that_is_gone_can_be_retired_while_there_is_a_majority(down, outc
     story.kill(20, *down)
     story.call(40, 0, "retire", argument="6", status=409)
     assert story.outcome("progress") == outcome
-
-
-@pytest.mark.parametrize(
-    ("disk_mb", "fitness", "outcome"),
-    [(0.1, 1.5, "breached"), (0.02, 1.5, "kept"), (0.004, 1.5, "kept"), (0.004, 2.5, "breached")],
-)
-def test_a_good_result_must_be_archived_and_a_record_even_when_room_is_short(disk_mb, fitness, outcome):
-    story = audited(archive_disk_mb=disk_mb)
-    story.evaluate(20, 0, key(3), fitness)
-    for peer in range(7):
-        story.event(50, peer, "finished", declared=False)
-    assert story.outcome("progress") == outcome

@@ -2,7 +2,7 @@
 
 import pytest
 
-from tests.proving.check.story import Story, key
+from tests.proving.check.story import Story
 
 
 def finished(peers=7, done=None, by=0):
@@ -86,15 +86,6 @@ def test_a_side_of_one_keeps_evolving(until, outcome):
     assert story.outcome("P7") == outcome
 
 
-@pytest.mark.parametrize(("merged", "outcome"), [(True, "kept"), (False, "breached")])
-def test_the_smaller_sides_results_merge(merged, outcome):
-    story = finished()
-    story.cut_off(2, 8, 0)
-    story.evaluate(5, 0, key(1), 9.0)
-    story.audit(60, [(key(1), 9.0)] * merged)
-    assert story.outcome("P7") == outcome
-
-
 def token_lost(replaced_at):
     story = Story()
     for peer in range(7):
@@ -126,19 +117,6 @@ def test_each_side_needs_its_own_token():
     assert story.outcome("P6") == "kept"
 
 
-@pytest.mark.parametrize(("kept", "outcome"), [(True, "breached"), (False, "kept")])
-def test_only_results_that_are_still_in_the_peers_state_must_merge(kept, outcome):
-    story = finished()
-    story.cut_off(2, 8, 0)
-    story.evaluate(5, 0, key(1), 9.0)
-    lives = {story.pid[0]: 1}
-    for time, still_held in ((6, lives), (8, lives if kept else {})):
-        story.wipe(time, 0)
-        story.report(time + 1.5, 0, "recovered", still_held)
-    story.audit(60, [])
-    assert story.outcome("P7") == outcome
-
-
 @pytest.mark.parametrize(
     ("resent_at", "said_so", "outcome"), [(14, False, "kept"), (12, True, "kept"), (12, False, "not exercised")]
 )
@@ -149,3 +127,12 @@ def test_a_token_that_is_sent_again_counts_as_replaced(resent_at, said_so, outco
     story.kill(11, 0)
     story.pulses(resent_at, 40, 1)
     assert story.outcome("P6") == outcome
+
+
+@pytest.mark.parametrize(("full", "outcome"), [((), "breached"), ((1,), "breached"), ((1, 2, 3, 4), "kept")])
+def test_a_few_full_disks_do_not_excuse_a_late_finish(full, outcome):
+    story = finished()
+    story.call(5, 0, "stop")
+    for peer in full:
+        story.fault(2, 45, "full_disk", peers=(peer,))
+    assert story.outcome("P5") == outcome

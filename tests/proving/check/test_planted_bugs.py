@@ -1,16 +1,22 @@
 """The checker catches real bugs. Each is planted in the real peer code, in a scenario that passes without it."""
 
 import asyncio
+import contextlib
 import functools
 
 import pytest
 from msgspec.structs import replace
 
 from evoring.model.search import ArchiveSettings, IslandSettings, Search
+from evoring.peer.api import PeerApi
 from evoring.peer.archive import listing
+from evoring.peer.archive.leaderboard import Leaderboard
+from evoring.peer.archive.outbox import Outbox
+from evoring.peer.archive.promotion import Promoter
 from evoring.peer.archive.repair import Repair
 from evoring.peer.archive.shelf import Label, Shelf
 from evoring.peer.archive.writes import Writer
+from evoring.peer.copies.sender import Sender
 from evoring.peer.evolve.state import State
 from evoring.peer.finish.ending import Ending
 from evoring.peer.finish.token import TokenRing
@@ -22,7 +28,10 @@ from evoring.peer.quorum.opening import Opening
 from evoring.peer.quorum.register import Ballot, Register, Settled, Votes
 from evoring.peer.restart.report import Reporter
 from evoring.peer.restart.restore import Restart
-from evoring.peer.ring import peerset
+from evoring.peer.ring import peerset, placement
+from evoring.peer.ring.detector import Detector
+from evoring.peer.ring.members import Members
+from evoring.peer.storage.store import Store, Unreadable
 from evoring.proving.faults import Choice, Kill, Leave, Partition, PowerLoss
 from evoring.proving.scenario import Load, Machines, RingSettings, load
 from evoring.proving.sim import simulate
@@ -67,6 +76,7 @@ DAMAGED_DISKS = {
 SCENARIOS = {
     "damaged-disks": DAMAGED_DISKS,
     "one-gone": ONE_GONE,
+    "two-machines": {"ring": RingSettings(peers=12, hosts=(9, 3))},
     "racing-reads": RACING_READS,
     "wiped-voter": WIPED_VOTER,
     "empty-disk": LATE_RETURN,
@@ -111,6 +121,33 @@ def skipping_the_sync(patch):
 
     patch(Shelf, "put", put_in_cache)
     patch(Shelf, "get", get_from_cache)
+
+
+@bug("P1", "unreadable-after-power-cut", "must have had it")
+def taking_an_unreadable_disk_for_an_empty_one(patch):
+    read = Store._read
+
+    async def read_or_nothing(store, work):
+        with contextlib.suppress(Unreadable):
+            return await read(store, work)
+
+    patch(Store, "_read", read_or_nothing)
+
+
+@bug("P1", "tiny-budget", "does not list it")
+def evicting_what_is_archived(patch):
+    patch(Shelf, "is_displaced", lambda shelf, label: label[:2] < shelf._floor)
+
+
+@bug("P1", "tiny-budget", "was shown as archived")
+def calling_every_leader_archived(patch):
+    listed = PeerApi._listed
+    patch(PeerApi, "_listed", lambda *arguments: [replace(each, archived=True) for each in listed(*arguments)])
+
+
+@bug("P2", "full-then-terminated", "exited with 0")
+def exiting_as_if_all_were_saved(patch):
+    patch(Sender, "has_unsaved_results", False)
 
 
 @bug("P2", "every-kind-of-disk", "reported `resumed` on its old disk")
@@ -214,6 +251,16 @@ def never_finishing(patch):
     patch(Ending, "on_pulse", lambda ending: ending._register.settle(thorough=True))
 
 
+@bug("P5", "full-disk-at-the-finish", "but had not")
+def waiting_for_room_on_its_own_disk(patch):
+    is_ready = Ending._is_ready_to_be_done
+
+    async def only_with_room(ending):
+        return not ending._ctx.store.trouble and await is_ready(ending)
+
+    patch(Ending, "_is_ready_to_be_done", only_with_room)
+
+
 @bug("P6", "token-lost", "had no token")
 def never_replacing_the_token(patch):
     """The first token is made. It is never sent again, and no other is made."""
@@ -237,6 +284,65 @@ def waiting_for_a_majority_before_evaluating(patch):
     patch(Ending, "_allowance", allow_only_with_a_majority)
 
 
+@bug("P8", "tiny-budget", "that lacks")
+def keeping_only_records(patch):
+    post = Outbox.post
+
+    def post_if_record(outbox, record, submitted=False, **keywords):
+        if submitted or outbox.rank(record) > outbox._register.facts.best_rank:
+            post(outbox, record, submitted, **keywords)
+
+    patch(Outbox, "post", post_if_record)
+
+
+@bug("P8", "leaders-made-alone", "that lacks")
+def keeping_256_results_while_cut_off(patch):
+    post = Outbox.post
+
+    def post_and_trim(outbox, *arguments, **keywords):
+        post(outbox, *arguments, **keywords)
+        if len(outbox) > 256:
+            outbox.remove(min(outbox.records.values(), key=outbox.rank).id)
+
+    patch(Outbox, "post", post_and_trim)
+
+
+@bug("P8", "many-ties", "that lacks")
+def answering_top_from_a_ranking_10_s_old(patch):
+    top, answers = Leaderboard.top, {}
+
+    async def remembered(leaderboard, count):
+        key = count, leaderboard._ctx.me, asyncio.get_running_loop().time() // 10, leaderboard._register.facts.finished
+        answers[key] = answers.get(key) or await top(leaderboard, count)
+        return answers[key]
+
+    patch(Leaderboard, "top", remembered)
+
+
+def claim_exact_to(patch, ranks):
+    top = PeerApi.top
+
+    async def claim(api, k):
+        return replace(await top(api, k), exact_to=ranks)
+
+    patch(PeerApi, "top", claim)
+
+
+@bug("P8", "leaders-do-not-fit", "called 100 ranks exact")
+def calling_ranks_exact_that_do_not_fit(patch):
+    claim_exact_to(patch, 100)
+
+
+@bug("P8", "leaders-do-not-fit", "called only 1 ranks exact")
+def vouching_only_for_the_best(patch):
+    claim_exact_to(patch, 1)
+
+
+@bug("P8", "tiny-budget", "it is not archived")
+def finishing_without_archiving_the_leaders(patch):
+    patch(Promoter, "_due", lambda *_: [])
+
+
 @bug("answers", "calm", "its evaluations had given")
 def rounding_the_fitness(patch):
     offer = Writer.offer
@@ -246,6 +352,31 @@ def rounding_the_fitness(patch):
 @bug("storage", "empty-disk", "3 copies are due")
 def never_repairing(patch):
     patch(Repair, "run", lambda repair: asyncio.sleep(0))
+
+
+@bug("storage", "uneven-machines", "its share is")
+def walking_the_whole_ring_for_another_machine(patch):
+    patch(placement, "LOOK_AHEAD", 100)
+
+
+@bug("storage", "two-machines", "on one machine only")
+def ignoring_machines(patch):
+    patch(Members, "_host", lambda members, peer: "")
+
+
+@bug("storage", "tiny-budget", "whose budget is")
+def never_evicting(patch):
+    patch(Shelf, "_to_evict", lambda *_: [])
+
+
+@bug("progress", "twin-on-a-full-disk", "gave way to a twin")
+def giving_way_to_any_later_twin(patch):
+    async def give_way(detector, row):
+        if await detector._is_live(row):
+            detector.twin = row
+            detector.twin_found.set()
+
+    patch(Detector, "_check_twin", give_way)
 
 
 @bug("progress", "empty-disk", "nothing had damaged")

@@ -156,3 +156,29 @@ def test_one_job_may_outlive_a_rebuild(unannounced, verdict):
     story.work(11, 11 + unannounced, 0)
     story.event(14, 0, "restart", outcome="recovered", life=99, lives={life: 10}, state_time=10)
     assert story.outcome("P2") == verdict
+
+
+@pytest.mark.parametrize(("cut_off", "verdict"), [(False, "breached"), (True, "kept")])
+def test_new_is_untrue_once_a_backup_in_reach_has_brought_the_run_back(cut_off, verdict):
+    story = Story()
+    story.event(1, 1, "started")
+    story.wipe(30, *range(7))
+    story.kill(35, 1)
+    story.launch(36, 1, "old", copied_at=20)
+    if cut_off:
+        story.cut_off(33, 70, 1)
+    story.wipe(50, 0)
+    story.report(52, 0, "new")
+    assert ("had the run" in story.evidence("P2")) == (verdict == "breached")
+
+
+@pytest.mark.parametrize(("until", "verdict"), [(22, "kept"), (40, "breached")])
+@pytest.mark.parametrize("fault", ["full_disk", "stalled_disk", "unreadable_disk"])
+def test_a_peer_that_can_save_nowhere_must_stop_evaluating(fault, until, verdict):
+    story = Story()
+    story.fault(10, 46, fault)
+    life = story.work(0, until, 0)
+    story.kill(45, *range(7))
+    story.launch(47, 0)
+    story.report(48, 0, "resumed", {life: 10})
+    assert story.outcome("P2") == verdict

@@ -4,14 +4,14 @@ The checker judges the promises. `EXPECTED` adds what a trap is about, where kee
 ring avoided it, or that the scenario reached it at all.
 """
 
-from collections import Counter
+from collections import Counter, defaultdict
 from pathlib import Path
 
 import pytest
 from msgspec.structs import replace
 
 from evoring.proving.generate import generate
-from evoring.proving.history import Call, Evaluation, Event, Exit, Fault, Mark
+from evoring.proving.history import Call, Evaluation, Event, Exit, Fault, Mark, Usage
 from evoring.proving.scenario import load, shipped_names
 from evoring.proving.sim import simulate
 from evoring.proving.sim.timeline import timeline
@@ -86,6 +86,19 @@ def reads(run, begin_s, end_s):
     return {call.status for call in calls if call.status and begin_s < call.begin - run.zero_s < end_s}
 
 
+def last_top(run):
+    return [call for call in run.history.all(Call) if call.operation == "top"][-1]
+
+
+def disk_use_levels_off(run):
+    """Over the last third of a search that keeps improving, no database grows by a tenth."""
+    sizes = defaultdict(list)
+    for sample in run.history.all(Usage):
+        if sample.time - run.zero_s > 0.66 * run.scenario.duration_s:
+            sizes[sample.peer].append(sample.disk_bytes)
+    return len(sizes) == run.scenario.ring.peers and all(each[-1] < 1.1 * each[0] for each in sizes.values())
+
+
 EXPECTED = {
     "calm": [lambda run: not accused(run) and len(events(run, "token_replaced")) <= 1],
     "starved-peer": [lambda run: set(accused(run)) <= {2}],
@@ -127,6 +140,14 @@ EXPECTED = {
     "finish-under-churn": [lambda run: finished_s(run) < healed_s(run)],
     "rolling-restart": [lambda run: set(outcomes(run).values()) == {"resumed"}],
     "paused-peer": [hardly_evaluated_twice],
+    "tiny-budget": [exercised("P8"), disk_use_levels_off],
+    "leaders-do-not-fit": [exercised("P8"), lambda run: 10 < last_top(run).exact_to < 100],
+    "leaders-made-alone": [lambda run: last_top(run).exact_to == 400],
+    "many-ties": [exercised("P8"), lambda run: len({fitness for _, fitness in last_top(run).candidates}) < 5],
+    "poor-submits": [
+        lambda run: any(call.status == 507 for call in run.history.all(Call)),
+        lambda run: last_top(run).exact_to == 20,
+    ],
 }
 
 

@@ -8,6 +8,7 @@ from evoring.proving.check.archive import check_survival, check_uniqueness
 from evoring.proving.check.best import check_best
 from evoring.proving.check.facts import Facts
 from evoring.proving.check.finish import check_ending, check_partitions
+from evoring.proving.check.leaders import check_leaders
 from evoring.proving.check.measures import Measures, measure
 from evoring.proving.check.progress import check_progress
 from evoring.proving.check.restarts import check_restarts
@@ -26,6 +27,7 @@ _CHECKS = (
     check_ending,
     check_token,
     check_partitions,
+    check_leaders,
     check_answers,
     check_storage,
     check_progress,

@@ -32,10 +32,10 @@ class Copy(NamedTuple):
     last: float
 
 
-def acknowledgements(facts: Facts) -> dict[str, list[Acknowledgement]]:
-    """By id, earliest first."""
+def acknowledgements(facts: Facts, *, leaders_too: bool = False) -> dict[str, list[Acknowledgement]]:
+    """By id, earliest first. With `leaders_too`, also those that say only that an entry has its copies."""
     found = [Acknowledgement(c.end, c.peer, *c.candidates[0], c.holders) for c in facts.answered("submit")]
-    for event in facts.events("archived"):
+    for event in (*facts.events("archived"), *(facts.events("replicated") if leaders_too else ())):
         id, fitness, holders = (event.fields[name] for name in ("id", "fitness", "holders"))
         found.append(Acknowledgement(event.time, event.peer, id, fitness, tuple(holders)))
     by_id: dict[str, list[Acknowledgement]] = {}
@@ -46,13 +46,17 @@ def acknowledgements(facts: Facts) -> dict[str, list[Acknowledgement]]:
 
 def check_survival(facts: Facts) -> Verdict:
     by_id = acknowledgements(facts)
-    everything = [each for of_id in by_id.values() for each in of_id]
+    everything = [each for of_id in acknowledgements(facts, leaders_too=True).values() for each in of_id]
+    for shown in _shown_as_archived(facts):
+        if shown.id not in by_id or shown.time + facts.skew_s < by_id[shown.id][0].time:
+            by_id.setdefault(shown.id, []).insert(0, shown)
     losses = [*_missing_from_listings(facts, by_id), *_missing_from_reads(facts, by_id)]
     breaches = [*_too_few_holders(facts, everything), *(breach for _, breach in losses if breach)]
     last_failure = [max((p.exit.time for p in own if p.exit), default=0.0) for own in facts.machines.of_peer]
     audit = facts.mark("audit")
     tested = sum(
-        any(of_id[0].time < last_failure[peer] < audit for peer in of_id[0].holders) for of_id in by_id.values()
+        any(each.time < last_failure[peer] < audit for each in of_id for peer in each.holders)
+        for of_id in by_id.values()
     )
     excused = len({id for id, breach in losses if not breach})
     return verdict(
@@ -62,6 +66,13 @@ def check_survival(facts: Facts) -> Verdict:
         exercised=tested > 0 and bool(facts.history.all(Listing)),
         summary=f"{len(by_id):,} acknowledged; {tested:,} had a holder fail; {excused:,} missed with every copy gone",
     )
+
+
+def _shown_as_archived(facts: Facts) -> Iterator[Acknowledgement]:
+    """Such an answer does not say whose disks vouch for it."""
+    for call in facts.answered("get", "top", "page"):
+        fitness = dict(call.candidates)
+        yield from (Acknowledgement(call.end, call.peer, id, fitness[id], ()) for id in call.archived)
 
 
 def _too_few_holders(facts: Facts, everything: list[Acknowledgement]) -> Iterator[Breach]:
@@ -99,10 +110,13 @@ def _unexcused(
     facts: Facts, owed: list[Acknowledgement], asked: int, begin: float, end: float, unreachable: int, what: str
 ) -> Breach | None:
     """A miss is a breach if a disk that must hold the candidate could be reached, or was said to have been."""
-    for copy in _sure_copies(facts, owed, begin):
+    first = owed[0]
+    if not first.holders and not unreachable and len(facts.disks_lost(facts.began, end)) < facts.copies_due(end):
+        message = f"{first.id} was shown as archived at {facts.when(first.time)}; peer {asked} {what}"
+        return Breach(end, (asked, first.peer), message)
+    for copy in sure_copies(facts, owed, begin):
         claimed = unreachable == 0 and facts.retired.get(copy.peer, end) >= end
         if facts.machines.disk_keeps(*copy, end) and (claimed or facts.reachable(asked, copy.peer, begin, end)):
-            first = owed[0]
             message = (
                 f"{first.id} was acknowledged at {facts.when(first.time)} with holders {list(first.holders)}, and the "
                 f"disk of peer {copy.peer} must have had it since {facts.when(copy.last)}; peer {asked} {what}"
@@ -111,7 +125,7 @@ def _unexcused(
     return None
 
 
-def _sure_copies(facts: Facts, owed: list[Acknowledgement], until: float) -> Iterator[Copy]:
+def sure_copies(facts: Facts, owed: list[Acknowledgement], until: float) -> Iterator[Copy]:
     machines, id = facts.machines, owed[0].id
     evaluated = facts.shown[id][0].end - facts.skew_s if facts.shown[id] else facts.began
     copies = [Copy(peer, evaluated, each.time + facts.skew_s) for each in owed for peer in each.holders]
@@ -143,7 +157,7 @@ def check_uniqueness(facts: Facts) -> Verdict:
         breaches += [
             facts.breach(time, read.peer, f"named {id} {n} times in one {where}") for id, n in times.items() if n > 1
         ]
-    by_id = acknowledgements(facts)
+    by_id = acknowledgements(facts, leaders_too=True)
     repeated = sum(len(facts.shown[id]) > 1 or len(of_id) > 1 for id, of_id in by_id.items())
     return verdict(
         "P3",

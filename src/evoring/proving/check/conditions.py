@@ -16,6 +16,7 @@ from evoring.proving.history import Fault, FaultKind, History, Lifted
 MILD_LOSS = 0.05
 MILD_DELAY_S = 0.25
 
+HARMLESS: tuple[FaultKind, ...] = ("flood", "clock_jump")
 CANNOT_SAVE: tuple[FaultKind, ...] = ("full_disk", "full_twin_disk", "stalled_disk", "unreadable_disk")
 
 
@@ -48,6 +49,18 @@ class Conditions:
             for fault in history.all(Fault)
         ]
         self.partitions = [condition for condition in self.all if condition.fault.kind == "partition"]
+
+    def during(self, begin: float, end: float) -> Iterator[Condition]:
+        return (each for each in self.all if each.begin <= end and begin <= each.end)
+
+    def on_links(self, begin: float, end: float) -> Iterator[Condition]:
+        """The conditions that may have kept messages between live peers from getting through in good time."""
+        for each in self.during(begin, end):
+            is_mild = each.fault.loss <= MILD_LOSS and each.fault.delay_s <= MILD_DELAY_S
+            if each.fault.kind in ("partition", "pause") or (
+                each.fault.kind in ("network", "slow_peer") and not is_mild
+            ):
+                yield each
 
     def on(self, peer: int, begin: float, end: float, *kinds: FaultKind) -> Iterator[Condition]:
         return (c for c in self.all if c.fault.kind in kinds and peer in c.peers and c.begin <= end and begin <= c.end)

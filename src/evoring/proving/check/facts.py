@@ -1,5 +1,6 @@
 """A history, indexed for the questions that the checks and the measures ask."""
 
+from bisect import bisect, bisect_left
 from collections import defaultdict
 from collections.abc import Iterator
 from functools import cached_property
@@ -8,7 +9,7 @@ from operator import attrgetter
 
 from evoring.model.errors import InvalidInput
 from evoring.peer.ring.placement import ring_order, segment_of
-from evoring.proving.check.conditions import Conditions
+from evoring.proving.check.conditions import HARMLESS, Conditions
 from evoring.proving.check.machines import Machines
 from evoring.proving.check.verdict import Breach
 from evoring.proving.check.work import kept_counts
@@ -16,6 +17,8 @@ from evoring.proving.history import OK, Call, Evaluation, Event, History, Listin
 
 # A peer counts as reachable once its process has been up this long: it has loaded, joined and been noticed.
 SETTLE_S = 5.0
+# This long after the last fault, launch or exit, nothing of it is left to excuse a refusal.
+QUIET_S = 10.0
 
 
 class Facts:
@@ -66,6 +69,44 @@ class Facts:
         return max(times, default=self.began)
 
     @cached_property
+    def finished_at(self) -> float:
+        """The first time that anyone said so."""
+        told = [call.end for call in self.answered("status") if call.state == "finished"]
+        return min([*told, *(event.time for event in self.events("finished"))], default=inf)
+
+    @cached_property
+    def changes(self) -> list[float]:
+        """When a process, a boot or a fault began or ended, or a peer was retired."""
+        times = [time for process in self.machines.processes for time in (process.begin, process.end)]
+        times += [event.time for name in ("boot", "renumbered", "retired") for event in self.events(name)]
+        return sorted(times + [time for each in self.conditions.all for time in (each.begin, each.end)])
+
+    def is_steady(self, begin: float, end: float) -> bool:
+        return bisect_left(self.changes, begin) == bisect(self.changes, end)
+
+    def is_calm(self, begin: float, end: float) -> bool:
+        """Every unretired peer was up, and nothing was wrong with any."""
+        members = (peer for peer in range(self.peers) if self.retired.get(peer, inf) > begin)
+        return (
+            self.is_steady(begin, end)
+            and all(each.fault.kind in HARMLESS for each in self.conditions.during(begin, end))
+            and all(self.machines.running(peer, begin, end) for peer in members)
+        )
+
+    def is_connected(self, peer: int, begin: float, end: float) -> bool:
+        """No link was slow or lossy, and all whom this peer could reach could reach each other, throughout."""
+        faults = list(self.conditions.on_links(begin, end))
+        if any(each.fault.kind != "partition" or each.begin > begin or each.end < end for each in faults):
+            return False
+        side = [
+            other for other in range(self.peers) if not any(c.cuts(peer, other) or c.cuts(other, peer) for c in faults)
+        ]
+        return not any(each.cuts(one, other) for each in faults for one in side for other in side)
+
+    def score(self, evaluation: Evaluation) -> float:
+        return -inf if evaluation.fitness is None else evaluation.fitness * self.sign
+
+    @cached_property
     def shown(self) -> dict[str, list[Evaluation]]:
         """For every id that the ring showed to anyone, its evaluations in the order in which they ended."""
         ids = {id for _, _, id, _ in self.sightings()}
@@ -76,13 +117,13 @@ class Facts:
         return {id: sorted(by_short_id[id[: self.id_digits]], key=attrgetter("end")) for id in ids}
 
     def sightings(self) -> Iterator[tuple[float, int, str, float]]:
-        """Every (time, peer, id, fitness) in an answer or an `archived` event."""
+        """Every (time, peer, id, fitness) in an answer or an event."""
         for call in self.history.all(Call):
             for candidates in (call.candidates, *call.islands):
                 yield from ((call.end, call.peer, *candidate) for candidate in candidates)
         for listing in self.history.all(Listing):
             yield from ((listing.time, listing.peer, *candidate) for candidate in listing.candidates)
-        for event in self.events("archived"):
+        for event in (*self.events("archived"), *self.events("replicated")):
             yield event.time, event.peer, event.fields["id"], event.fields["fitness"]
 
     @cached_property
@@ -101,7 +142,7 @@ class Facts:
 
     @cached_property
     def longest_evaluation_s(self) -> float:
-        return max((each.work_s for each in self.history.all(Evaluation)), default=0.0)
+        return self.setup.slowdown * max((each.work_s for each in self.history.all(Evaluation)), default=0.0)
 
     def disks_lost(self, since: float, until: float) -> list[int]:
         """The peers that may have lost something that they synced in the span."""

@@ -1,20 +1,19 @@
-"""P5, the run ends only after every peer is done, and P7, a smaller side evolves but cannot finish."""
+"""P5, the run ends only after every peer is done, and P7, a smaller side evolves but cannot finish.
+
+That the results of a smaller side merge after the heal is part of P8.
+"""
 
 from bisect import bisect_left
-from collections import Counter
 from collections.abc import Iterator
 from itertools import pairwise
 from math import inf
 
-from evoring.peer.archive.budget import LEAST_CHARGE_BYTES
-from evoring.proving.check.archive import acknowledgements
+from evoring.proving.check.conditions import HARMLESS
 from evoring.proving.check.facts import SETTLE_S, Facts
 from evoring.proving.check.machines import Process
 from evoring.proving.check.quorum import can_vote, is_sure
-from evoring.proving.check.restarts import may_be_torn
 from evoring.proving.check.verdict import Breach, Verdict, verdict
-from evoring.proving.check.work import held
-from evoring.proving.history import Evaluation, Event, Listing
+from evoring.proving.history import Evaluation, Event
 
 # The longest time from the first answer to the last poll until the finish is declared.
 POLL_S = 5.0
@@ -23,13 +22,6 @@ CARRY_ON_S = 10.0
 # From when a stopped run can finish until it has, on top of two evaluations.
 FINISH_S = 30.0
 MOST_FULL_DISKS = 3
-ENTRY_BYTES = 400  # at most, besides its weights
-
-
-def finished_at(facts: Facts) -> float:
-    """The first time that anyone said so."""
-    told = [call.end for call in facts.answered("status") if call.state == "finished"]
-    return min([*told, *(event.time for event in facts.events("finished"))], default=inf)
 
 
 def must_finish(facts: Facts) -> bool:
@@ -41,7 +33,7 @@ def must_finish(facts: Facts) -> bool:
 
 
 def check_ending(facts: Facts) -> Verdict:
-    end = finished_at(facts)
+    end = facts.finished_at
     breaches = [
         *_unasked_retirements(facts),
         *_held_up(facts, end),
@@ -82,12 +74,12 @@ def _held_up(facts: Facts, finished: float) -> Iterator[Breach]:
 
 def _can_finish(facts: Facts, stopped: float, begin: float, end: float) -> bool:
     members = [peer for peer in range(facts.peers) if facts.retired.get(peer, inf) > begin]
-    during = [each for each in facts.conditions.all if each.begin <= end and begin <= each.end]
+    during = list(facts.conditions.during(begin, end))
     full = {peer for each in during if each.fault.kind.startswith("full") for peer in each.peers}
     with_room = set(members) - full
     return (
         all(facts.machines.running(peer, begin, end) for peer in members)
-        and all(each.fault.kind in ("full_disk", "full_twin_disk", "flood", "clock_jump") for each in during)
+        and all(each.fault.kind in ("full_disk", "full_twin_disk", *HARMLESS) for each in during)
         and len(full) <= MOST_FULL_DISKS
         and len(with_room) >= facts.copies_due(begin)
         and is_sure(facts, begin, with_room)
@@ -125,7 +117,6 @@ def check_partitions(facts: Facts) -> Verdict:
             first, last = (bisect_left(process.evaluations, time, key=lambda e: e.end) for time in (begin, end))
             made += process.evaluations[first:last]
             breaches += _idle(facts, process, begin, end, process.evaluations[first:last], CARRY_ON_S + 2 * longest_s)
-    breaches += unarchived(facts, made)
     return verdict(
         "P7",
         "a smaller side evolves but cannot finish",
@@ -165,40 +156,3 @@ def _idle(
             message = f"finished no evaluation on the smaller side from {facts.when(before)} to {facts.when(after)}"
             yield facts.breach(before + limit_s, process.peer, message)
             return
-
-
-def unarchived(facts: Facts, made: list[Evaluation]) -> Iterator[Breach]:
-    """Kept results that rank far above any bar, and yet never reached the archive. Acknowledged ones are P1's."""
-    if finished_at(facts) == inf or not facts.history.all(Listing):
-        return
-    listing = facts.history.all(Listing)[0]
-    # Entries that were lost with all their holders had raised the bar all the same.
-    admitted = {id: of_id[0].fitness for id, of_id in acknowledgements(facts).items()} | dict(listing.candidates)
-    scores = sorted((fitness * facts.sign for fitness in admitted.values()), reverse=True)
-    rank = 1 if _short_of_room(facts, listing) else max(1, facts.setup.archive_size // 4)
-    bar = scores[rank - 1] if len(scores) >= rank else -inf
-    present = {id[: facts.id_digits] for id in admitted}
-    for each in made:
-        if each.fitness is None or each.fitness * facts.sign <= bar or each.id in present or each.kind == "submitted":
-            continue
-        last = facts.machines.running(each.peer, listing.time, listing.time)
-        if last and each.peer not in facts.retired and _in_state(facts, each, last):
-            message = f"found {each.id} with fitness {each.fitness} at {facts.when(each.end)} and kept it"
-            yield facts.breach(
-                listing.time, each.peer, f"{message}; it would rank in the top {rank}, but is not archived"
-            )
-
-
-def _short_of_room(facts: Facts, listing: Listing) -> bool:
-    """Once the fullest peer has used half of its budget the bar rightly tightens, until only a record clears it."""
-    fullest = max(Counter(facts.segment(id) for id, _ in listing.candidates).values(), default=0)
-    used_bytes = fullest * facts.setup.copies * max(facts.setup.weights_bytes + ENTRY_BYTES, LEAST_CHARGE_BYTES)
-    return used_bytes >= facts.setup.archive_disk_mb * 1e6 / 2
-
-
-def _in_state(facts: Facts, evaluation: Evaluation, holder: Process) -> bool:
-    maker = facts.machines.that_logged(evaluation.peer, evaluation.pid, evaluation.begin)
-    if maker is holder:
-        return True
-    count = max((held(report, maker) or 0 for report in holder.events.get("restart", [])[-1:]), default=0)
-    return evaluation in maker.evaluations[:count] and not may_be_torn(facts, holder.peer, evaluation.end)

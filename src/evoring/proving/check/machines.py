@@ -76,9 +76,9 @@ class Machines:
     def up_at(self, time: float) -> list[int]:
         return [peer for peer in range(len(self.of_peer)) if self.running(peer, time, time)]
 
-    def has_twin(self, process: Process) -> bool:
+    def has_twin(self, process: Process, begin: float = -inf, end: float = inf) -> bool:
         others = (other for other in self.of_peer[process.peer] if other is not process)
-        return any(other.begin < process.end and process.begin < other.end for other in others)
+        return any(other.begin < min(process.end, end) and max(process.begin, begin) < other.end for other in others)
 
     def host(self, peer: int) -> str:
         return (self.of_peer[peer] and self.of_peer[peer][-1].launch.host) or f"peer {peer}"

@@ -4,17 +4,14 @@ from collections.abc import Iterator
 from itertools import islice, pairwise
 from math import inf
 
-from evoring.proving.check.facts import SETTLE_S, Facts
-from evoring.proving.check.finish import finished_at, unarchived
+from evoring.proving.check.facts import QUIET_S, SETTLE_S, Facts
 from evoring.proving.check.quorum import can_read, can_vote, has_earned, is_sure
 from evoring.proving.check.token import REPLACE_S
 from evoring.proving.check.verdict import Breach, Verdict, verdict
-from evoring.proving.history import OK, Call, Evaluation, Launch, Listing, Mark
+from evoring.proving.history import OK, Call, Launch, Listing, Mark
 
 # In a calm ring that can vote, a peer has its vote this long after its boot.
 CATCH_UP_S = 3.0
-# This long after the last fault, launch or exit, nothing of it is left to excuse a refusal.
-QUIET_S = 10.0
 
 
 def check_progress(facts: Facts) -> Verdict:
@@ -23,7 +20,6 @@ def check_progress(facts: Facts) -> Verdict:
     breaches += [*_needless_refusals(facts), *_ousted_by_a_full_disk(facts)]
     if audit < inf:
         breaches += [*_one_token(facts, audit), *_left_behind(facts, audit)]
-        breaches += unarchived(facts, facts.history.all(Evaluation))
         if can_vote(facts, audit):
             breaches += [*_service(facts, audit), *_retirements(facts, audit)]
     return verdict(
@@ -85,17 +81,14 @@ def _needless_replacement(facts: Facts) -> Iterator[Breach]:
 
 def _needless_refusals(facts: Facts) -> Iterator[Breach]:
     """A majority that is sure of the best must tell it, whoever else is absent or cut off."""
-    changes = [time for process in facts.machines.processes for time in (process.begin, process.end)]
-    changes += [event.time for event in (*facts.events("boot"), *facts.events("renumbered"), *facts.events("retired"))]
-    changes += [time for each in facts.conditions.all for time in (each.begin, each.end)]
     for call in facts.calls("best", "top"):
         since = call.begin - QUIET_S
         asked = facts.machines.running(call.peer, since, call.end)
         if call.status in (OK, 404) or not asked or max(asked.first("started"), asked.first("voting")) > since:
             continue
-        if any(since <= time <= call.end for time in changes):
+        if not facts.is_steady(since, call.end):
             continue
-        during = [each for each in facts.conditions.all if each.begin <= call.end and since <= each.end]
+        during = list(facts.conditions.during(since, call.end))
         side = [peer for peer in range(facts.peers) if facts.conditions.clear(call.peer, peer, since, call.end)]
         is_whole = not any(each.cuts(one, other) for each in during for one in side for other in side)
         if is_whole and is_sure(facts, since, side):
@@ -107,7 +100,7 @@ def _one_token(facts: Facts, audit: float) -> Iterator[Breach]:
     """One token counts its hops upward, and with nothing failing it needs no replacement."""
     exits = (process.end for process in facts.machines.processes if process.end < audit)
     quiet = max([facts.mark("calm"), *exits]) + REPLACE_S
-    pulses = [event for event in facts.events("token_pulse") if quiet < event.time < finished_at(facts)]
+    pulses = [event for event in facts.events("token_pulse") if quiet < event.time < facts.finished_at]
     for earlier, later in pairwise(pulses):
         one, other = earlier.fields, later.fields
         backwards = other["hops"] < one["hops"] and later.time - earlier.time > facts.skew_s
@@ -121,7 +114,7 @@ def _left_behind(facts: Facts, audit: float) -> Iterator[Breach]:
     expected = ["restart"] if facts.events("started") else []
     expected += ["voting"] if expected and can_vote(facts, audit) else []
     expected += ["sure"] if expected and can_read(facts, audit) else []
-    expected += ["finished"] if finished_at(facts) < audit else []
+    expected += ["finished"] if facts.finished_at < audit else []
     for peer in range(facts.peers):
         process = facts.machines.running(peer, audit - SETTLE_S, audit)
         if process is None:

@@ -10,7 +10,6 @@ import msgspec
 
 from evoring.peer.ring.placement import LOOK_AHEAD, hosts_first
 from evoring.proving.check.facts import Facts
-from evoring.proving.check.finish import finished_at
 from evoring.proving.check.goodput import Window
 from evoring.proving.check.restarts import restarts
 from evoring.proving.check.token import replacement_times_s
@@ -131,7 +130,7 @@ def _restored_at(facts: Facts, holders: list[int], supplies: list[Event], gone: 
 
 
 def _finish_s(facts: Facts) -> float | None:
-    end = finished_at(facts)
+    end = facts.finished_at
     if end == inf:
         return None
     first_done = {event.peer: event.time for event in reversed(facts.events("done"))}

@@ -156,7 +156,8 @@ def _never_saved(facts: Facts, process: Process, report: Event, rollback: Rollba
     is_final = report is process.events["restart"][-1] and process.end > facts.mark("audit")
     if not lost or not (is_final or report.fields["outcome"] == "resumed"):
         return None
-    begin, end, exit = lost[0].end, lost[-1].begin, crashed.exit
+    begin, exit = lost[0].end, crashed.exit
+    end = min(lost[-1].begin, lost[-1].end - lost[-1].work_s * facts.setup.slowdown)
     if end - begin - facts.conditions.paused_s(process.peer, begin, end) > FRESH_S:
         fault = f"it went on evaluating until {facts.when(end)} with nothing saved"
     elif exit and exit.how == "term" and not exit.error and begin < (exit.asked_at or -inf):
@@ -196,6 +197,16 @@ def _can_tell(facts: Facts, other: int, first: float, last: float, process: Proc
         and facts.machines.disk_keeps(other, first, last, report.time)
         and facts.reachable(process.peer, other, process.begin, report.time)
     )
+
+
+def is_in_state(facts: Facts, evaluation: Evaluation, holder: Process, since: float) -> bool:
+    """Whether the process has had the result from this time on."""
+    maker = facts.machines.that_logged(evaluation.peer, evaluation.pid, evaluation.begin)
+    if maker is holder:
+        return True
+    reports = [report for report in holder.events.get("restart", ()) if report.time <= since]
+    count = max((held(report, maker) or 0 for report in reports[-1:]), default=0)
+    return evaluation in maker.evaluations[:count] and not may_be_torn(facts, holder.peer, evaluation.end)
 
 
 def may_be_torn(facts: Facts, peer: int, made: float) -> bool:

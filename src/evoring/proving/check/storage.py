@@ -4,6 +4,7 @@ import math
 from collections import Counter, defaultdict
 from collections.abc import Iterator
 
+from evoring.proving.check.conditions import HARMLESS
 from evoring.proving.check.facts import Facts
 from evoring.proving.check.restarts import STATE_COPIES
 from evoring.proving.check.verdict import Breach, Verdict, verdict
@@ -29,10 +30,10 @@ def check_storage(facts: Facts) -> Verdict:
 
 
 def _entry_holders(facts: Facts, disks: list[Holdings]) -> dict[str, list[int]]:
-    """Of the listed entries. A displaced leader may stay on a disk, and is owed no copies."""
+    """Of what is listed. Any other entry is below the floor and may be let go, or else P1 or P8 misses it."""
     holders: dict[str, list[int]] = {id: [] for each in facts.history.all(Listing) for id, _ in each.candidates}
     for disk in disks:
-        for id in holders.keys() & disk.ids:
+        for id in filter(holders.__contains__, disk.ids):
             holders[id].append(disk.peer)
     return holders
 
@@ -73,7 +74,7 @@ def _on_one_machine(facts: Facts, disks: list[Holdings]) -> Iterator[Breach]:
 def _swamped(facts: Facts, disks: list[Holdings]) -> Iterator[Breach]:
     """Spare copies outlast a fault for a while, so this is judged only where no peer has stood in for another."""
     has_failed = any(process.exit for process in facts.machines.processes)
-    if has_failed or any(each.fault.kind not in ("flood", "clock_jump") for each in facts.conditions.all):
+    if has_failed or any(each.fault.kind not in HARMLESS for each in facts.conditions.all):
         return
     share = len({id for disk in disks for id in disk.ids}) * facts.setup.copies / len(disks)
     for disk in disks:
@@ -88,7 +89,8 @@ def _over_budget(facts: Facts, disks: list[Holdings]) -> Iterator[Breach]:
     """However long the search improves. An aged ring may have been given more than its budget."""
     weights_bytes = facts.setup.weights_bytes
     for disk in () if facts.setup.aged else disks:
-        for segment, count in Counter(map(facts.segment, disk.ids)).most_common(1):
-            if (count - SPARE_ENTRIES) * weights_bytes > MOST_BUDGETS * facts.segment_bytes:
-                used = f"{count * weights_bytes:,} bytes of segment {segment}"
-                yield facts.breach(disk.time, disk.peer, f"holds {used}; its budget is {facts.segment_bytes:,.0f}")
+        segments = max(len(set(map(facts.segment, disk.ids))), facts.copies_due(facts.began))
+        budget_bytes = segments * facts.segment_bytes
+        if (len(disk.ids) - segments * SPARE_ENTRIES) * weights_bytes > MOST_BUDGETS * budget_bytes:
+            used = f"{len(disk.ids) * weights_bytes:,} bytes of {segments} segments"
+            yield facts.breach(disk.time, disk.peer, f"holds {used}, whose budget is {budget_bytes:,.0f}")

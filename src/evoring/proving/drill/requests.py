@@ -26,7 +26,7 @@ _ROUTES: dict[Operation, tuple[str, str, type | None]] = {
     "peer": ("GET", "/v1/peer", views.ThisPeer),
     "islands": ("GET", "/v1/peer/islands", views.Islands),
 }
-_REFUSALS = {400: errors.InvalidInput, 409: errors.Conflict, 422: errors.EvaluationFailed}
+_REFUSALS = {400: errors.InvalidInput, 409: errors.Conflict, 422: errors.EvaluationFailed, 507: errors.NoRoom}
 _KEEP_ALIVE_S = 30.0
 
 

@@ -88,7 +88,7 @@ class Saboteur:
             return ()
         found = self._token_holder() if question == "token_holder" else self._best_holders()
         if not found:
-            why = "no peer has had the token yet" if question == "token_holder" else "nothing is archived yet"
+            why = "no peer has had the token yet" if question == "token_holder" else "nothing has its copies yet"
             self._stage.history.add(history.NotApplied(self._stage.now(), f"{action.fault.kind} of {question}", why))
         return found
 
@@ -105,8 +105,9 @@ class Saboteur:
 
     def _best_holders(self) -> Sequence[int]:
         sign = self._stage.run.problem.sign
-        archived = [event.fields for event in self._stage.history.all(history.Event) if event.event == "archived"]
-        return max(archived, key=lambda fields: sign * fields["fitness"])["holders"] if archived else ()
+        events = self._stage.history.all(history.Event)
+        copied = [event.fields for event in events if event.event in ("replicated", "archived")]
+        return max(copied, key=lambda fields: sign * fields["fitness"])["holders"] if copied else ()
 
     def _insist(self, operation: history.Operation, argument: int | None = None) -> Coroutine[Any, Any, object]:
         awake = [machine.id for machine in self._machines if machine.processes and not machine.pauses]

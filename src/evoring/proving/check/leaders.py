@@ -1,0 +1,153 @@
+"""P8, `top` gives the true best: exact at the finish, and at most 5 s behind in a connected ring.
+
+The truth is the fitness function's own log. A `top` must hold every kept result that is better than the last rank which
+it calls exact, so ties may be broken in any way. And it must call as many ranks exact as the disks have room for.
+"""
+
+from bisect import insort
+from collections import Counter
+from collections.abc import Iterator
+from itertools import takewhile
+from math import inf
+from operator import attrgetter
+
+from evoring.proving.check.archive import Acknowledgement, acknowledgements, sure_copies
+from evoring.proving.check.facts import QUIET_S, SETTLE_S, Facts
+from evoring.proving.check.restarts import is_in_state
+from evoring.proving.check.verdict import Breach, Verdict, verdict
+from evoring.proving.history import Call, Evaluation, Listing
+
+BEHIND_S = 5.0
+ENTRY_BYTES = 400  # at most, besides its weights
+LEAST_ENTRY_BYTES = 4096  # what the smallest entry counts for
+LEADERS_SHARE = 0.5  # of a segment's budget, at least
+
+
+def check_leaders(facts: Facts) -> Verdict:
+    truth, breaches = _Truth(facts), []
+    for call, results in truth.at_each_top():
+        missed = next((each for each in _absent(facts, call, results) if truth.is_owed(each, call)), None)
+        if missed:
+            message = (
+                f"called {call.exact_to} ranks exact in a top of {len(call.candidates)} that lacks {missed.id}, which "
+                f"peer {missed.peer} found at {facts.when(missed.end)} with fitness {missed.fitness}"
+            )
+            breaches.append(facts.breach(call.end, call.peer, message))
+        if call.exact_to < facts.setup.archive_size and call.exact_to < (due := truth.ranks_due(call, results)):
+            message = f"called only {call.exact_to} ranks exact in a calm ring, where {due} fit"
+            breaches.append(facts.breach(call.end, call.peer, message))
+    tops = facts.answered("top")
+    ranks = sum(min(call.exact_to, len(call.candidates)) for call in tops)
+    return verdict(
+        "P8",
+        "top gives the true best",
+        [*breaches, *_left_out_of_the_archive(facts)],
+        exercised=ranks > 0,
+        summary=f"{ranks:,} exact ranks in {len(tops):,} lists",
+    )
+
+
+def _absent(facts: Facts, call: Call, results: list[Evaluation]) -> Iterator[Evaluation]:
+    """The results that would have ranked among the exact ones. A short list claims that there are no more."""
+    if ranks := min(int(call.argument), call.exact_to):
+        shown = {id[: facts.id_digits]: fitness * facts.sign for id, fitness in call.candidates}
+        last = call.candidates[ranks - 1][1] * facts.sign if len(call.candidates) >= ranks else -inf
+        better = takewhile(lambda each: facts.score(each) > last, results)
+        yield from (each for each in better if shown.get(each.id, -inf) < facts.score(each))
+
+
+def _left_out_of_the_archive(facts: Facts) -> Iterator[Breach]:
+    """At the finish the whole leaderboard is archived. The audit reads the weights of what is listed."""
+    listed = {id for listing in facts.history.all(Listing) for id, _ in listing.candidates}
+    for call in facts.answered("top"):
+        if not listed or not call.candidates or not facts.finished_at < facts.mark("audit") <= call.begin:
+            continue
+        # The head is the best that the ring remembers (P4), even if every copy of it is gone.
+        leaders = [id for id, _ in call.candidates[: call.exact_to]][call.candidates[0][0] not in listed :]
+        for id in [id for id in leaders if id not in listed or id not in call.archived][:1]:
+            what = "archived" if id in listed else "listed"
+            yield facts.breach(call.end, call.peer, f"showed {id} as a leader after the finish, but it is not {what}")
+
+
+class _Truth:
+    def __init__(self, facts: Facts) -> None:
+        self._facts = facts
+        self._copied: dict[str, list[Acknowledgement]] = {
+            id[: facts.id_digits]: of_id for id, of_id in acknowledgements(facts, leaders_too=True).items()
+        }
+
+    def at_each_top(self) -> Iterator[tuple[Call, list[Evaluation]]]:
+        """With the results that are old enough to be in it, best first."""
+        facts, results = self._facts, list[Evaluation]()
+        coming = sorted((e for e in facts.history.all(Evaluation) if e.fitness is not None), key=attrgetter("end"))
+        coming.reverse()
+        for call in facts.answered("top"):
+            while coming and coming[-1].end <= self._as_of(call):
+                insort(results, coming.pop(), key=lambda each: -facts.score(each))
+            yield call, results
+
+    def is_owed(self, result: Evaluation, call: Call) -> bool:
+        """It is kept if it has had its copies and a disk still holds one, or if it is in its finder's state.
+
+        It is owed if a peer that keeps it was in reach. It is also owed if all its holders have merely crashed, since
+        the ring can tell that it may lack something.
+        """
+        facts, as_of = self._facts, self._as_of(call)
+        # The ring has had time to settle after a start or a heal. A finish is proof of that.
+        span = (as_of if facts.finished_at < call.begin else as_of - SETTLE_S), call.end
+        if not facts.is_connected(call.peer, *span):
+            return False
+        copied = [each for each in self._copied.get(result.id, ()) if each.fitness * facts.sign >= facts.score(result)]
+        if copied := [each for each in copied if each.time <= call.end]:
+            holders = self._holders(copied, call)
+            if not holders:
+                return False
+            is_intact = set(copied[0].holders) <= set(holders)
+            was_never_split = not any(facts.conditions.on_links(result.end, call.end))
+            if copied[0].time <= as_of and (
+                (is_intact and was_never_split) or self._is_any_in_reach(holders, call, *span)
+            ):
+                return True
+        finder = facts.machines.running(result.peer, *span)
+        return (
+            finder is not None
+            and result.kind != "submitted"  # its client has had no answer
+            and facts.retired.get(result.peer, inf) > call.end
+            and not facts.machines.has_twin(finder, *span)
+            and self._is_any_in_reach([result.peer], call, *span)
+            and is_in_state(facts, result, finder, as_of)
+        )
+
+    def ranks_due(self, call: Call, results: list[Evaluation]) -> int:
+        """As many of the best as fit into the leaders' least share of each segment, unless some have been lost."""
+        facts = self._facts
+        if not facts.is_calm(call.begin - QUIET_S, call.end):
+            return 0
+        room = LEADERS_SHARE * facts.segment_bytes // max(facts.setup.weights_bytes + ENTRY_BYTES, LEAST_ENTRY_BYTES)
+        used, due = Counter[int](), 0
+        for id, result in {each.id: each for each in results}.items():
+            used[facts.segment(id)] += 1
+            if used[facts.segment(id)] >= room or due == facts.setup.archive_size:
+                break
+            due += self.is_owed(result, call)
+        return 0 if due > call.exact_to and self._has_lost_a_leader(call) else due
+
+    def _has_lost_a_leader(self, call: Call) -> bool:
+        """Nothing can take its place, if the floor has let go of those below it."""
+        facts = self._facts
+        if len(facts.disks_lost(facts.began, call.end)) < facts.copies_due(call.end):
+            return False
+        return any(of_id[0].time < call.end and not self._holders(of_id, call) for of_id in self._copied.values())
+
+    def _holders(self, copied: list[Acknowledgement], call: Call) -> list[int]:
+        facts = self._facts
+        copies = (copy for copy in sure_copies(facts, copied, call.begin) if facts.machines.disk_keeps(*copy, call.end))
+        return [copy.peer for copy in copies if facts.retired.get(copy.peer, inf) > call.end]
+
+    def _is_any_in_reach(self, peers: list[int], call: Call, begin: float, end: float) -> bool:
+        up = (peer for peer in peers if self._facts.machines.running(peer, begin, end))
+        return any(self._facts.conditions.clear(call.peer, peer, begin, end) for peer in up)
+
+    def _as_of(self, call: Call) -> float:
+        finished = self._facts.finished_at
+        return max(call.begin - BEHIND_S, finished if finished < call.begin else -inf) - self._facts.skew_s
