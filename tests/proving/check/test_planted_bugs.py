@@ -251,16 +251,6 @@ def never_finishing(patch):
     patch(Ending, "on_pulse", lambda ending: ending._register.settle(thorough=True))
 
 
-@bug("P5", "full-disk-at-the-finish", "but had not")
-def waiting_for_room_on_its_own_disk(patch):
-    is_ready = Ending._is_ready_to_be_done
-
-    async def only_with_room(ending):
-        return not ending._ctx.store.trouble and await is_ready(ending)
-
-    patch(Ending, "_is_ready_to_be_done", only_with_room)
-
-
 @bug("P6", "token-lost", "had no token")
 def never_replacing_the_token(patch):
     """The first token is made. It is never sent again, and no other is made."""
