@@ -16,7 +16,7 @@ import subprocess
 import sys
 import tempfile
 import time
-from concurrent.futures import FIRST_COMPLETED, Future, ProcessPoolExecutor, wait
+from concurrent.futures import FIRST_COMPLETED, Future, ProcessPoolExecutor, ThreadPoolExecutor, wait
 from functools import cache, partial
 from pathlib import Path
 from typing import Any
@@ -27,6 +27,7 @@ FUNCTIONS = REPORTED | TUNING
 WORKERS = 16
 COST_S = 0.05
 EVALUATIONS = 2000
+STAGGER_S = 8.0
 RIVALS = ("tpe", "cma")
 
 Log = list[tuple[float, float]]  # seconds since the launch, and the loss
@@ -101,6 +102,17 @@ def compare(name: str, seed: int) -> dict[str, Any]:
     return row
 
 
+def run(seed: int) -> None:
+    """The searches mostly sleep, so the functions overlap; they are staggered so that their start-ups do not."""
+    with ThreadPoolExecutor(len(REPORTED)) as threads:
+        rows = []
+        for name in REPORTED:
+            rows.append(threads.submit(compare, name, seed))
+            time.sleep(STAGGER_S)
+        for row in rows:
+            print(json.dumps(row.result()), flush=True)
+
+
 def _brief(*numbers: float) -> list[float]:
     return [float(f"{number:.3g}") for number in numbers]
 
@@ -111,14 +123,13 @@ def report(rows: list[dict[str, Any]]) -> None:
     def cell(values: list[float], style: str) -> str:
         return f"{statistics.median(values):{style}} ({max(values):{style}})".replace("inf", "never")
 
-    print(
-        "| | best: evoring, TPE, CMA-ES | wall seconds: the same | time to match, over their wall time: TPE, CMA-ES |"
-    )
+    print("Best loss and wall seconds of evoring, TPE and CMA-ES. Then evoring's time to match TPE and CMA-ES:")
+    print("over their wall time, and over the time at which they found their best.")
     for name in dict.fromkeys(row["function"] for row in rows):
         runs = [row for row in rows if row["function"] == name]
         cells = [cell([run[tool][0] for run in runs], ".2g") for tool in ("evoring", *RIVALS)]
         cells += [cell([run[tool][1] for run in runs], ".1f") for tool in ("evoring", *RIVALS)]
-        cells += [cell([run[rival][3] / run[rival][1] for run in runs], ".2f") for rival in RIVALS]
+        cells += [cell([run[rival][3] / run[rival][at] for run in runs], ".2f") for at in (1, 2) for rival in RIVALS]
         print(f"| {name} | {' | '.join(cells)} |")
 
 
@@ -130,8 +141,7 @@ if __name__ == "__main__":
             with_optuna(sampler, name, int(seed), log)
         case ["run", *seeds]:
             for seed in seeds:
-                for name in REPORTED:
-                    print(json.dumps(compare(name, int(seed))), flush=True)
+                run(int(seed))
         case ["report", path]:
             report(list(map(json.loads, Path(path).read_text().splitlines())))
         case _:
