@@ -128,9 +128,10 @@ class Lifetime:
     async def _serve_http(self, peer: Peer) -> None:
         """Importing aiohttp takes as long as all the rest, so it waits until the first evaluation should be under way.
 
-        The socket is already listening, so an early client is only kept waiting.
+        The socket is already listening, so an early client is only kept waiting. A new peer has nothing to evaluate
+        until a client starts the run, or a copy has arrived.
         """
-        await asyncio.sleep(HTTP_DELAY_S)
+        await asyncio.sleep(0 if self._premises.folder.is_fresh else HTTP_DELAY_S)
         await asyncio.to_thread(importlib.import_module, "evoring.web.server")
         from evoring.web.server import serve
 
