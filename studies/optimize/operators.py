@@ -35,7 +35,7 @@ def search(
     evaluations: int,
     seed: int,
     sign: float = -1,
-    parents: int = 66,
+    parents: int = 98,
     under_way: int = 16,
     population: int = 0,
 ) -> Candidate:

@@ -43,7 +43,7 @@ def test_steps_shrink_and_follow_a_narrow_valley():
 
 
 @pytest.mark.parametrize("function", [lambda p: 0, lambda p: p[0] * 1e308, lambda p: Random(p[0]).random()])
-@pytest.mark.parametrize("parents", [2, 66])
+@pytest.mark.parametrize("parents", [2, 98])
 def test_flat_huge_and_patternless_functions_breed_within_the_space(function, parents):
     with np.errstate(all="raise", under="ignore"):
         best = search(FunctionProblem(function, [Float(-1, 1), Int(0, 0)]), 300, seed=0, parents=parents)
