@@ -19,6 +19,5 @@ if __name__ == "__main__":
         with tempfile.TemporaryDirectory() as folder:
             began, space = time.monotonic(), [evoring.Float(-5, 5)] * dimensions
             best = evoring.minimize(sphere, space, evaluations=evaluations, workers=WORKERS, dir=folder).best
-            print(
-                f"{evaluations} evaluations, {dimensions} dimensions: {time.monotonic() - began:.1f} s, {best.fitness:.2g}"
-            )
+            wall_s = time.monotonic() - began
+            print(f"{evaluations} evaluations, {dimensions} dimensions: {wall_s:.1f} s, best {best.fitness:.2g}")
