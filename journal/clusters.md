@@ -49,6 +49,9 @@ so the launcher goes by history. Every refusal is retried. It gives up only on p
 10 s, when a person is probably still watching. The batch script waits 15 minutes, and systemd for ever. The one final
 refusal is that of a process whose id a newer one has taken, as the two would oust each other in turn.
 
+We first had systemd restart the launcher after any exit. Two machines with the same ids would then have ousted each other for
+ever, so the patience is the launcher's own, and status 2 stays final.
+
 ## Load on the file server
 
 The launcher looked at two files of each peer ten times a second. Restart reports come early in a life, so the interval is now half the

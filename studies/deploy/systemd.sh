@@ -67,10 +67,13 @@ say "== The launcher is killed"
 inside bash -c "kill -KILL $(launcher)"
 await_progress
 
-say "== The data file is missing for longer than the launcher's patience"
+say "== The run file is missing for 5 s, and the data file for 30 s"
 mv root/etc/evoring/{peak.txt,away}
+mv root/etc/evoring/run.{toml,away}
 inside systemctl restart evoring
-await 60 "the launcher has given up" inside sh -c 'journalctl --unit evoring | grep status=2'
+sleep 5
+mv root/etc/evoring/run.{away,toml}
+sleep 25
 mv root/etc/evoring/{away,peak.txt}
 await_progress
 

@@ -2,7 +2,9 @@
 
 import ipaddress
 import socket
-from contextlib import suppress
+import time
+from collections.abc import Callable
+from contextlib import ExitStack, suppress
 from pathlib import Path
 from typing import Annotated
 
@@ -12,12 +14,15 @@ from msgspec.structs import replace
 from evoring.cli.terminal import say, warn
 from evoring.host.resources import allowed_cores
 from evoring.launch import resume
+from evoring.launch.addresses import reserve
 from evoring.launch.folder import RingFolder
 from evoring.launch.share import even_share, parse_ids, spell_ids
 from evoring.launch.supervisor import PATIENCE_S, Plan, Supervisor, refusal_of
-from evoring.model.errors import InvalidInput
+from evoring.model.errors import EvoringError, InvalidInput
 from evoring.model.files import load_run, write_run
 from evoring.model.search import Run
+
+RETRY_S = 2.0
 
 Port = Annotated[int, Parameter(validator=validators.Number(gte=0, lte=60000))]
 Seconds = Annotated[float, Parameter(validator=validators.Number(gte=0))]
@@ -38,7 +43,7 @@ def launch(
     evaluators: Annotated[int | None, Parameter(validator=validators.Number(gte=1))] = None,
     exit_when_finished: bool = False,
     grace_s: Seconds = 20.0,
-    patience_s: Seconds = PATIENCE_S,
+    patience_s: Seconds | None = None,
 ) -> None:
     """
     Parameters
@@ -68,26 +73,55 @@ def launch(
     grace_s
         How long peers get to save after SIGTERM or Ctrl-C.
     patience_s
-        Give up after this long if every peer has refused to run from the first. Other refusals are retried for ever.
+        How long to keep trying while nothing can be started; inf for ever. Default: 10 for peers that refuse to run,
+        and none for a wrong run file, folder or address. Once a peer has run, it is always tried again.
     """
-    run, cores = load_run(run_file), allowed_cores()
-    if not run.secret:
-        raise InvalidInput(f"{run_file} is a client's file; peers need the run file that has the `secret`")
-    share = _share(run.peers, machine, machines, ids, max(1, cores // run.problem.threads))
-    if port and http_port and abs(port - http_port) < len(share):
-        raise InvalidInput(f"--port and --http-port must be at least {len(share)} apart, for {len(share)} peers")
-    folder, address = RingFolder(dir), _address(host)
-    evaluators = evaluators or max(1, cores // len(share) // run.problem.threads)
-    plan = Plan(
-        folder, run.run_id, share, address, port, http_port, join, evaluators, exit_when_finished, grace_s, patience_s
-    )
-    _install(run, folder)
-    with folder.claim(share):
-        who = f"Peers {spell_ids(share)} at {address}, each" if len(share) > 1 else f"Peer {share[0]} at {address},"
-        say(f"{who} with {evaluators * run.problem.threads} of this machine's {cores} allowed cores.")
-        if len(share) > cores:
-            warn(f"{len(share)} peers share {cores} cores, so each evaluates more slowly")
-        _supervise(plan)
+    patience = PATIENCE_S if patience_s is None else patience_s
+
+    def prepare(held: ExitStack) -> Supervisor:
+        run, cores = load_run(run_file), allowed_cores()
+        if not run.secret:
+            raise InvalidInput(f"{run_file} is a client's file; peers need the run file that has the `secret`")
+        share = _share(run.peers, machine, machines, ids, max(1, cores // run.problem.threads))
+        if port and http_port and abs(port - http_port) < len(share):
+            raise InvalidInput(f"--port and --http-port must be at least {len(share)} apart, for {len(share)} peers")
+        folder, address = RingFolder(dir), _address(host)
+        each = evaluators or max(1, cores // len(share) // run.problem.threads)
+        plan = Plan(
+            folder, run.run_id, share, address, port, http_port, join, each, exit_when_finished, grace_s, patience
+        )
+        _install(run, folder)
+        held.enter_context(folder.claim(share))
+        _announce(run, plan, cores)
+        return Supervisor(plan, warn, say)
+
+    with ExitStack() as held:
+        _supervise(_retrying(prepare, held, patience_s or 0.0))
+
+
+def _retrying(prepare: Callable[[ExitStack], Supervisor], held: ExitStack, patience_s: float) -> Supervisor:
+    """At boot, or while a file server restarts, the run file, the folder or the address may come late."""
+    deadline, told = time.monotonic() + patience_s, ""
+    while True:
+        try:
+            with ExitStack() as attempt:
+                supervisor = prepare(attempt)
+                held.push(attempt.pop_all())
+                return supervisor
+        except (EvoringError, OSError) as error:
+            if time.monotonic() >= deadline:
+                raise EvoringError(str(error)) from None
+            if told != (told := str(error)):
+                warn(f"{error}; trying again")
+        time.sleep(RETRY_S)
+
+
+def _announce(run: Run, plan: Plan, cores: int) -> None:
+    share, address = plan.peers, plan.host
+    who = f"Peers {spell_ids(share)} at {address}, each" if len(share) > 1 else f"Peer {share[0]} at {address},"
+    say(f"{who} with {plan.evaluators * run.problem.threads} of this machine's {cores} allowed cores.")
+    if len(share) > cores:
+        warn(f"{len(share)} peers share {cores} cores, so each evaluates more slowly")
 
 
 def _share(peers: int, machine: int | None, machines: int | None, ids: str | None, cores: int) -> list[int]:
@@ -111,6 +145,8 @@ def _address(host: str) -> str:
             f"--host {host} means {address} here, which no other machine can reach; give this machine's network "
             "address, or 127.0.0.1 for a ring that stays on it"
         )
+    with ExitStack() as held:
+        reserve(address, 0, held)  # refuses an address that this machine does not have
     return address
 
 
@@ -134,8 +170,7 @@ def _install(run: Run, folder: RingFolder) -> None:
         write_run(replace(held, problem=run.problem), folder.run_file, update=True)
 
 
-def _supervise(plan: Plan) -> None:
-    supervisor = Supervisor(plan, warn, say)
+def _supervise(supervisor: Supervisor) -> None:
     with suppress(KeyboardInterrupt), supervisor.running():
         supervisor.idle.wait()
         if supervisor.refusals:
