@@ -86,6 +86,13 @@ CLOCKS = {
     "Systime|Date|Time": lambda s: [int(s * 1e3), f"{at(s):%Y%m%d}", f"{at(s):%T}"],
     "mUtcDate|mUtcTime": lambda s: [f"{at(s):%Y%m%d}", f"{at(s):%H%M%S}"],
     "zulu hour|zulu min|zulu sec": lambda s: [at(s).hour, at(s).minute, at(s).second],
+    "Year|Month|Day|Hour|Minute|Second": lambda s: [*at(s).timetuple()[:5], s % 60],
+    "HH|MM|SS": lambda s: at(s).timetuple()[3:6],
+    "Date": lambda s: [1.7e9 + s],
+    "IRIG": lambda s: [f"{at(s):%j:%T.%f}"],
+    "Elapsed": lambda s: [f"{s} s"],
+    "Timer": lambda s: [f"{at(s):%M:%S}"],
+    "Time|Aika|Zaehler": lambda s: [s, int(1000 * s + 40 * np.sin(99 * s)), int(s * 16)],
     "Uhr": lambda s: [f"{at(s):%T.%f}"],
     "Heure UTC": lambda s: [f"{at(s):%Hh%Mm%Ss}"],
     "Clock": lambda s: [f"{at(s):%d.%m.%Y %H.%M.%S}"],
@@ -126,6 +133,12 @@ def test_a_clock_under_an_unknown_name_shows_gaps_and_claims_no_rate(read):
     assert "'Aika' rises steadily" in log.remarks.assumptions[0]
     log = read(rows, time="Aika", time_unit="ms")
     assert (log.stretches, log.step_s, log.remarks.assumptions) == (WHOLE, 0.25, [])
+
+
+@pytest.mark.parametrize("spell", [int, lambda s: s + 0.04 * np.sin(99 * s)])
+def test_so_does_a_coarse_or_jittery_one(read, spell):
+    log = read(table(["Aika"], lambda s: [spell(s)]))
+    assert (log.stretches, log.counters) == (WHOLE, {"aika"})
 
 
 def test_a_guessed_unit_is_stated_and_a_row_of_units_settles_it(read):
@@ -173,6 +186,7 @@ INTERLEAVED = {
     "evenly spaced": two_sensors(["Time", "Box"], lambda s, one: [s + one / 20, "AB"[one]]),
     "no clock": two_sensors(["Box"], lambda s, one: [one]),
     "no label": two_sensors(["Time"], lambda s, one: [s]),
+    "no label, and noise": timed(seconds=[row // 2 / 4 for row in range(ROWS)]),
     "each row twice": two_sensors(["Time"], lambda s, one: [s], offset=0),
     "neither clock nor label": two_sensors([], lambda s, one: [], offset=2),
 }
@@ -207,6 +221,14 @@ def test_other_sensors_rows_join_the_next_pitch_and_never_an_earlier_one(read, e
     expected = [np.nan if row in (0, GAP_AT) else ((row - 1) // every * every) ** 2 for row in range(ROWS)]
     np.testing.assert_array_equal(log.columns["alt"], expected)
     assert log.rows[:2].tolist() == [1, 3]
+
+
+def test_rows_between_are_other_sensors_only_if_they_take_no_time(read):
+    header, *rows = timed()
+    extra = [new for number, row in enumerate(rows) for new in [row, [row[0] + 0.1, "", 1]][: 1 + (number % 10 == 0)]]
+    assert read([header, *extra]).stretches == WHOLE
+    failing = [[time, pitch if number % 10 else "", roll] for number, (time, pitch, roll) in enumerate(rows)]
+    assert read([header, *failing]).stretches[:2] == [(1, 10), (11, 20)]
 
 
 def test_columns_with_only_a_long_name_are_read_and_nameless_ones_are_listed(save):
@@ -264,6 +286,11 @@ def test_the_user_names_the_encoding(save):
     assert checked(path, target="Pitch (°)", encoding="cp1252").channels == ("Pitch (°)", "Roll")
     with pytest.raises(InvalidInput, match="'hex' is no encoding"):
         parse_options({"encoding": "hex"})
+
+
+def test_an_empty_name_for_the_logs_does_not_mean_generated_flights():
+    with pytest.raises(InvalidInput, match="the option data is empty"):
+        PitchProblem(data="")
 
 
 def test_an_ascii_locale_gets_escapes_and_no_traceback(save):

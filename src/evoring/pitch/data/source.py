@@ -13,6 +13,8 @@ from evoring.pitch.options import DataOptions, hint
 
 
 def load(options: DataOptions) -> Dataset:
+    if options.data == "":
+        raise InvalidInput("the option data is empty; name the logs, or leave it out to search on generated flights")
     data = load_logs(options) if options.data else _generate(options)
     for reason in data.layout.left_out:
         print(f"evoring: leaving out {reason}", file=sys.stderr)

@@ -3,7 +3,7 @@
 Recorders repeat and skip single ticks all the time, and that is no gap.
 """
 
-from collections.abc import Iterator, Mapping, Sequence
+from collections.abc import Mapping, Sequence
 from typing import NamedTuple
 
 import numpy as np
@@ -69,22 +69,24 @@ def find_clock(
         remarks.assume(
             "no column of times was found, so the rows are taken as evenly spaced; the option time names one"
         )
-        never = np.zeros(len(cells), bool)
-        return Clock(None, ~never, np.full(len(cells), np.nan), never, never, never)
+        jumps, starts, off_rate = np.zeros((3, len(cells)), bool)
+        return Clock(None, ~jumps, np.full(len(cells), np.nan), jumps, starts, off_rate)
     clock = _choose(clocks, bool(options.time), remarks)
     if clock.is_guess:
         remarks.assume(f"{clock.name!r} is taken to count {clock.unit}; the option time_unit says otherwise")
     return clock
 
 
-def _candidates(cells: pl.DataFrame, named: str | None) -> Iterator[str]:
+def _candidates(cells: pl.DataFrame, named: str | None) -> list[str]:
     if named is not None:
-        found = [name for name in cells.columns if name.casefold() == named.casefold()]
-    else:
-        sample = zip(cells.columns, *map(cells.row, range(0, len(cells), 1 + len(cells) // 8)), strict=True)
-        with_colons = {name for name, *texts in sample if any(text and text.count(":") > 1 for text in texts)}
-        found = [name for name in cells.columns if names.may_be_clock(name) or name in with_colons]
-    return (name for name in found if cells[name].count() and (named or not names.is_date(name) or name in with_colons))
+        return [name for name in cells.columns if name.casefold() == named.casefold() and cells[name].count()]
+    found = []
+    for name, *texts in zip(cells.columns, *map(cells.row, range(0, len(cells), 1 + len(cells) // 8)), strict=True):
+        has_colons = any(text and text.count(":") > 1 for text in texts)
+        is_mere_date = names.is_date(name) and len(set(texts)) < 4
+        if (has_colons or (names.may_be_clock(name) and not is_mere_date)) and cells[name].count():
+            found.append(name)
+    return found
 
 
 def _is_surely_clock(column: pl.Series) -> bool:
@@ -155,7 +157,7 @@ def _read(name: str, cells: pl.DataFrame, unit: str | None) -> Clock:
         raise InvalidInput(f"{name} runs backward; the rows must be in the order of time")
     wraps = np.zeros(len(rows), bool)
     for period_s in () if times.period_s else (_DAY_S, _WEEK_S):
-        wraps |= (wrap := np.abs(elapsed + period_s - tick) < 1.5 * tick)
+        wraps |= (wrap := (np.abs(elapsed + period_s - tick) < 1.5 * tick) & (elapsed < -period_s / 2))
         elapsed[wrap] += period_s
     step = float(np.median(elapsed / rows)) or float(elapsed[np.abs(elapsed) <= tick].mean())  # several rows a tick
     is_jump = new_day | (np.abs(elapsed - rows * step) > 1.5 * tick)

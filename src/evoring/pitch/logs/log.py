@@ -76,13 +76,15 @@ def read_log(path: Path, target: str, options: LogOptions = _DEFAULTS) -> Log:
     if target in rejected:
         raise InvalidInput(f"its column {target!r} {rejected[target]}")
 
-    rows = _moments(table, target, columns, remarks)
+    rows = _moments(table, target, columns, options, remarks)
     is_merged = len(rows) < len(cells)
     cells = cells[rows] if is_merged else cells
     steady = steady_columns(cells, {name: values[rows] for name, values in columns.items() if name != target})
     clock = find_clock(cells.drop(target), table.units, list(steady), options, remarks)
     clock = _with_marked_flights(clock, cells, np.diff(np.cumsum(table.headers)[rows], prepend=0) > 0, remarks)
     if is_merged:
+        if not clock.name:  # only the count of rows can show that the target was silent for a while
+            clock.jumps[1:] |= np.diff(rows) > 2.5 * np.quantile(np.diff(rows), 0.9)
         columns = {name: sensors.hold_latest(values, rows, clock.jumps) for name, values in columns.items()}
     if sensors.refuse_interleaved(cells, target, columns[target], clock, is_vouched=options.time == ""):
         remarks.assume(f"rows that share a time in {clock.name!r} are taken as successive moments")
@@ -106,11 +108,15 @@ def read_log(path: Path, target: str, options: LogOptions = _DEFAULTS) -> Log:
     )
 
 
-def _moments(table: Table, target: str, columns: dict[str, Floats], remarks: Remarks) -> Ints:
+def _moments(table: Table, target: str, columns: dict[str, Floats], options: LogOptions, remarks: Remarks) -> Ints:
     """The rows that count as moments: all, or only the target's if other sensors have rows of their own."""
     has_target = ~np.isnan(columns[target])
     readable = list(columns) if table.headers.any() else table.cells.columns  # a header fills every column
-    if not sensors.has_rows_between(table.cells, has_target, readable):
+
+    def clock() -> Clock:
+        return find_clock(table.cells.filter(has_target).drop(target), table.units, [], options, Remarks())
+
+    if not sensors.has_rows_between(table.cells, has_target, readable, clock):
         return np.arange(len(has_target))
     remarks.assume(f"rows without {target} are taken as other sensors', whose latest values join the next {target}")
     remarks.changes.add("other sensors' rows are no gaps")

@@ -40,6 +40,7 @@ _SENSORS = {"c", "i", "instance", "inst", "core", "lane", "sensor", "imu", "ahrs
 @lru_cache(maxsize=4096)
 def words(name: str) -> tuple[str, ...]:
     """TimeUS, time_us and "Time [us]" all have the words time and us."""
+    name = {"hh": "h", "mm": "min", "ss": "s"}.get(name.casefold(), name)
     spaced = re.sub(r"(?<=[a-z])(?=[A-Z])", " ", name).casefold().replace("_", " ")
     return tuple(re.findall(r"[^\W\d]+", _RUN_TOGETHER.sub(r"\1 \2", spaced)))
 

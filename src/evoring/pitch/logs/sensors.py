@@ -1,6 +1,6 @@
 """Logs in which a row is not a moment: several sensors take turns, in the same columns or each in its own."""
 
-from collections.abc import Mapping
+from collections.abc import Callable, Mapping
 
 import numpy as np
 import polars as pl
@@ -19,13 +19,18 @@ class Interleaved(InvalidInput):
     """Read as successive moments, such rows are easy to predict, and the skill would mean nothing."""
 
 
-def has_rows_between(cells: pl.DataFrame, has_target: Mask, readable: list[str]) -> bool:
-    """Whether the rows without the target are other sensors', and not a failure of its own sensor."""
+def has_rows_between(cells: pl.DataFrame, has_target: Mask, readable: list[str], clock: Callable[[], Clock]) -> bool:
+    """Whether the rows without the target are other sensors', and not a failure of its own sensor.
+
+    They are if they come all the time, or take up no time on the `clock` of the target's rows, or have own columns."""
     at = np.flatnonzero(has_target)
     breaks = np.diff(at) > 1
     if breaks.sum() < 3:
         return False
     if breaks.mean() > 0.45:
+        return True
+    found = clock() if breaks.mean() > 0.02 else None
+    if found and found.step and found.advancing > 0.8 and np.median(found.elapsed[1:][breaks]) < 1.2 * found.step:
         return True
     inside = cells[readable].slice(at[0], at[-1] - at[0])
     with_target = inside.filter(has_target[at[0] : at[-1]]).count().row(0)
@@ -61,6 +66,9 @@ def refuse_interleaved(cells: pl.DataFrame, target: str, values: Floats, clock: 
     usual = changes[is_even].mean() if is_even.any() else changes.mean()
     across = changes[~is_shared & is_even]
     repeats = shares and len(across) >= 8 and changes[is_shared].mean() < 0.1 * across.mean()
+    if shares and clock.unit in ("s", "ms", "us", "ns") and (elapsed == 0).mean() > 0.3:
+        tick = np.median(elapsed[elapsed > 0])  # rounding gives a power of ten, so any other was written twice
+        repeats |= tick < 0.9 and abs(np.log10(tick) - np.round(np.log10(tick))) > 0.05
     for name, labels in _switching_columns(cells, at, target).items():
         order = np.argsort(labels, kind="stable")
         own = np.diff(pitch[order])[np.diff(labels[order]) == 0] ** 2
@@ -73,7 +81,7 @@ def refuse_interleaved(cells: pl.DataFrame, target: str, values: Floats, clock: 
     zigzag = min(np.mean((pitch[lag:] - pitch[:-lag]) ** 2) for lag in range(2, 5))
     if (repeats or 0 < zigzag < (0.7 if shares else 0.2) * usual) and not is_vouched:
         raise Interleaved(
-            f"its rows are not successive moments: {target} {'repeats' if repeats else 'zigzags'} as if several "
+            f"its rows are not successive moments: {'they repeat' if repeats else target + ' zigzags'} as if several "
             'sensors took turns; keep the rows of one, or set the option time = "" to take them as they are'
         )
     return bool(shares)

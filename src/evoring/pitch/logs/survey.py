@@ -114,7 +114,7 @@ class Survey:
         task = Task(self._options.target, self._options.horizon, change_spread, self._step_s)
         identity["channels"] = ", ".join(channels)
         # Present only where the identity differs from 0.2.0's anyway, so that the refusal of its runs names the cause.
-        identity |= {f"changed since 0.2.0: {change}": "so" for change in sorted(self._changes)}
+        identity |= {f"changed since 0.2.0: {change}": "true" for change in sorted(self._changes)}
         return Dataset(rows, Layout(channels, task, stretches, identity, self._left_out(), self._assumptions()))
 
     def _left_out(self) -> list[str]:

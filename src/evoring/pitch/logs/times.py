@@ -19,12 +19,14 @@ DIAL_S = 12 * 3600
 _SECONDS = r"(?<seconds>[0-5]\d(?:[.,]\d+)?)"
 TIME_OF_DAY = r"^(?<date>.*?)(?<hours>\d{1,2}):(?<minutes>\d\d):(?<seconds>\d\d(?:[.,]\d+)?)"
 _LAYOUTS = {  # and after how many seconds each wraps round
+    r"^(?<date>\d{3}):(?<hours>\d\d):(?<minutes>\d\d):(?<seconds>\d\d(?:[.,]\d+)?)$": DIAL_S,  # IRIG: the day first
     TIME_OF_DAY: DIAL_S,
     rf"^(?<date>.+[ T_]|)(?<hours>\d\d?)(?:\.|h ?)(?<minutes>[0-5]\d)(?:\.|m ?){_SECONDS}\D*$": DIAL_S,  # 9.05.30
     rf"^(?<date>.{{6,}}[ T_])(?<hours>\d\d)[-_]?(?<minutes>[0-5]\d)[-_]?{_SECONDS}(?:Z|[-+][\d:]+)?$": DIAL_S,
     r"^(?<date>)(?<hours>)(?<minutes>\d+):(?<seconds>\d\d[.,]\d+)$": 3600,  # as a spreadsheet shows fractions
     r"^(?<date>.*?)(?<hours>\d\d?):(?<minutes>\d\d?):(?<seconds>\d\d?(?:[.,]\d+)?)": DIAL_S,  # 9:5:3
 }
+_MINUTES_SECONDS = r"^(?<date>)(?<hours>)(?<minutes>\d+):(?<seconds>\d\d)$"
 _UNIX_1985, _UNIX_2096 = 5e8, 4e9
 # A clock that names no unit has the first whose step is below the bound. That fits all from 0.5 to 100 rows a second.
 _LARGEST_STEP = {"days": 1e-4, "s": 10, "ms": 2e3, "us": 2e6, "ns": np.inf}
@@ -42,11 +44,14 @@ def read_times(column: pl.Series, table: pl.DataFrame, unit: str | None) -> Time
     if joined := _from_parts(column.name, table):
         return joined
     sample = column.drop_nulls().gather_every(1 + column.count() // 200)
-    for layout, period_s in _LAYOUTS.items():
+    is_fast = (column != column.shift()).sum() > 0.15 * len(column)  # too fast for hours and minutes
+    for layout, period_s in (({_MINUTES_SECONDS: 3600} if is_fast else {}) | _LAYOUTS).items():
         if sample.str.contains(layout).sum() > (0.5 if layout != TIME_OF_DAY else 0.4) * len(sample):
             parts = column.str.extract_groups(layout if _is_padded(sample, layout) else [*_LAYOUTS][-1]).struct.unnest()
             hours, minutes, seconds = (_number(parts[part]) for part in ("hours", "minutes", "seconds"))
             return Times((np.nan_to_num(hours) * 3600 + minutes * 60 + seconds) % period_s, period_s, parts["date"])
+    if len(suffixes := sample.str.extract(r"^[\d.,]+ ?(\pL+)$").unique()) == 1 and names.unit_in(suffixes[0] or ""):
+        column, unit = column.str.strip_suffix(suffixes[0]).str.strip_chars(), names.unit_in(suffixes[0])
     values = exact_numbers(column, table)
     if 2 * np.isfinite(values).sum() < column.count():
         example = column.filter(np.isnan(values)).drop_nulls()[0]
