@@ -20,7 +20,7 @@ from evoring.launch.takeover import await_vacancy
 from evoring.model.errors import EvoringError
 
 EXIT_REFUSED = 2
-REPLACED = "a newer process runs as peer"  # how the message of that refusal begins
+REPLACED = ("a newer process runs as peer", "another process runs as peer")  # how the message of that refusal begins
 PATIENCE_S = 10.0
 TICK_S = 0.1
 ADDRESSES_AN_ARGUMENT = 1000  # Linux allows an argument 128 KiB

@@ -1,7 +1,6 @@
 """One peer, from its start to its end. It is a single boot, unless a fault of its disk makes it start afresh."""
 
 import asyncio
-import sqlite3
 from collections.abc import Sequence
 
 from evoring.model.errors import Unsure
@@ -9,7 +8,6 @@ from evoring.model.search import Run
 from evoring.peer.boot import Boot
 from evoring.peer.ports import DiskDamaged, DiskError, PeerStopped, Ports
 from evoring.peer.ring.rpc import ANYONE
-from evoring.peer.storage import meta
 from evoring.peer.storage.salvage import salvage
 from evoring.peer.storage.store import Unreadable
 from evoring.peer.waiting import within
@@ -80,28 +78,36 @@ class Peer:
         await boot.wind_down()
         sender = boot.sender
         await within(LAST_TRY_S, sender.until(lambda: not sender.has_unsaved_results))
-        if sender.has_unsaved_results and boot.detector.twin is None:
+        if (twin := boot.detector.twin) is not None:
+            raise PeerStopped(await self._hand_over(boot, twin.address))
+        if sender.has_unsaved_results:
             message = (
                 f"peer {ctx.me} could not save its latest results, on its own disk or on another peer's, and they are "
                 f"lost: {ctx.store.trouble or 'its disk does not respond'}"
             )
             ctx.log("unsaved", message=message)
             raise Unsaved(message)
-        if (twin := boot.detector.twin) is not None:
-            await boot.register.exchange_with(ANYONE, twin.address)  # it may have nobody else to learn the facts from
-            await boot.repair.hand_over(twin.address)
-            stranded = boot.evolving and not boot.sender.fresh_copies()
-            raise PeerStopped(
-                f"a newer process runs as peer {ctx.me} at {twin.address}; this one has handed over its work and exits"
-                + (". No other peer took a copy of its islands, which remain only in its folder" if stranded else "")
-            )
+
+    async def _hand_over(self, boot: Boot, address: str) -> str:
+        """Leaves the id to the process at this address, and says how that went."""
+        ctx = boot.ctx
+        await boot.register.exchange_with(ANYONE, address)  # it may have nobody else to learn the facts from
+        kept = [] if await boot.repair.hand_over(address) else ["some of its entries"]
+        if boot.evolving and (boot.sender.has_unsaved_results or not boot.sender.fresh_copies()):
+            kept.append("its islands")
+        fault = f" Its disk fails: {ctx.store.trouble}." if ctx.store.trouble else ""
+        ending = f"exits, but could not hand over {' or '.join(kept)}; keep its folder"
+        return (
+            f"{'another' if fault else 'a newer'} process runs as peer {ctx.me} at {address}; "
+            f"this one {ending if kept else 'has handed over its work and exits'}.{fault}"
+        )
 
     async def _rebuild(self) -> None:
         store = self.boot.ctx.store
         store.trouble = "the database is damaged, and is being rebuilt"
         while not self._shut_down.is_set():
             try:
-                await self._ports.disk.rebuild(_salvage)
+                await self._ports.disk.rebuild(salvage)
             except (DiskError, DiskDamaged) as error:
                 if store.trouble != (trouble := f"the database is damaged, and cannot be rebuilt yet: {error}"):
                     self._ports.log("disk_error", error=trouble)
@@ -111,8 +117,3 @@ class Peer:
                 self._ports.log("disk_rebuilt")
                 store.trouble = None
                 return
-
-
-def _salvage(old: sqlite3.Connection, new: sqlite3.Connection) -> None:
-    salvage(old, new)
-    meta.delete_damaged(new)

@@ -20,14 +20,9 @@ def get(connection: sqlite3.Connection, key: str, kind: Any) -> Any:
     row = connection.execute("SELECT checksum, value FROM meta WHERE key = ?", (key,)).fetchone()
     if row is None:
         return None
-    if not _is_intact(key, *row):
+    if not is_intact(key, *row):
         raise sqlite3.DatabaseError(f"the value of {key!a} is damaged")
     return msgspec.msgpack.decode(row[1], type=kind)
-
-
-def delete_damaged(connection: sqlite3.Connection) -> None:
-    rows = connection.execute("SELECT rowid, key, checksum, value FROM meta").fetchall()
-    connection.executemany("DELETE FROM meta WHERE rowid = ?", [row[:1] for row in rows if not _is_intact(*row[1:])])
 
 
 def delete(connection: sqlite3.Connection, key: str) -> None:
@@ -39,7 +34,7 @@ def keys(connection: sqlite3.Connection, prefix: str) -> list[str]:
     return [key for (key,) in rows if isinstance(key, str) and key.startswith(prefix)]
 
 
-def _is_intact(key: object, checksum: object, value: object) -> bool:
+def is_intact(key: object, checksum: object, value: object) -> bool:
     return isinstance(key, str) and isinstance(value, bytes) and checksum == _checksum(key, value)
 
 

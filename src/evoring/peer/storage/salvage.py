@@ -6,7 +6,7 @@ import sqlite3
 from collections.abc import Iterator
 from typing import Any
 
-from evoring.peer.storage import archive, blobs, format1, schema
+from evoring.peer.storage import archive, blobs, format1, meta, schema
 from evoring.peer.storage.rows import intact_record
 
 LAST_ROWID = 2**40
@@ -15,7 +15,8 @@ LAST_ROWID = 2**40
 def salvage(old: sqlite3.Connection, new: sqlite3.Connection) -> None:
     schema.create(new)
     for row in _readable(old, "key, checksum, value", "meta"):
-        new.execute("REPLACE INTO meta VALUES (?, ?, ?)", row)
+        if meta.is_intact(*row):
+            new.execute("REPLACE INTO meta VALUES (?, ?, ?)", row)
     with contextlib.suppress(sqlite3.Error, UnicodeDecodeError):
         if format1.is_used_by(old):
             format1.upgrade_values(new)
