@@ -31,7 +31,10 @@ gap, and mislabels the rate alike in training and prediction. So it is guessed, 
 
 Repeated times are no sign: a clock in whole seconds repeats on every 4 Hz log. Nor is a column that cycles: a subframe
 count does. The sign is in the target. Between successive moments it changes least from one row to the next, and as much within a tick as
-across one. If instead the rows with the same label are much closer to each other than neighbours are, the label names sensors.
+across one. If instead the rows with the same label are mostly nearer to each other than neighbours are, the label names sensors.
+
+The first rule compared mean squares. It passed every test, and then refused 7 of 380 random slices of the real logs: on the
+ground, pitch and ground speed flicker together, and a few rows decide a mean. Counting rows in place of summing squares refuses none.
 
 Such a log is refused, not split: one file would give two near copies of a flight, and they could land in training and test.
 

@@ -206,6 +206,15 @@ def test_where_chooses_one_sensor(read):
     assert np.allclose(log.columns["pitch"], walk(0))
 
 
+def test_sensors_that_flicker_on_the_ground_are_not_interleaved(read):
+    for seed in range(20):
+        rng = np.random.default_rng(seed)
+        moves = rng.random(80) < 0.08
+        speeds = np.where(moves, 0.1, 0.2 * (rng.random(80) < 0.05))
+        pitches = 1 + 0.01 * (moves & (rng.random(80) < 0.9)) + 0.01 * (np.arange(80) // 25)
+        assert read([["Time", "Pitch", "GndSpd"], *zip(range(80), pitches, speeds, strict=True)]).stretches == [(0, 80)]
+
+
 def test_a_coarse_clock_with_a_count_of_subframes_is_not_interleaved(read):
     assert read(table(["Time", "Subframe"], lambda s: [f"{at(s):%T}", int(s * 4) % 4])).stretches == WHOLE
 

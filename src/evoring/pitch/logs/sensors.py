@@ -70,9 +70,7 @@ def refuse_interleaved(cells: pl.DataFrame, target: str, values: Floats, clock: 
         tick = np.median(elapsed[elapsed > 0])  # rounding gives a power of ten, so any other was written twice
         repeats |= tick < 0.9 and abs(np.log10(tick) - np.round(np.log10(tick))) > 0.05
     for name, labels in _switching_columns(cells, at, target).items():
-        order = np.argsort(labels, kind="stable")
-        own = np.diff(pitch[order])[np.diff(labels[order]) == 0] ** 2
-        if repeats or names.names_sensor(name) or 0 < _typical(own) < 0.5 * _typical(changes):
+        if repeats or names.names_sensor(name) or _follows_its_label(pitch, labels):
             first = cells[name].gather(at).drop_nulls().sort()[0]
             raise Interleaved(
                 f"its rows alternate between sensors, which the column {name!r} tells apart; "
@@ -87,9 +85,13 @@ def refuse_interleaved(cells: pl.DataFrame, target: str, values: Floats, clock: 
     return bool(shares)
 
 
-def _typical(squares: Floats) -> float:
-    """Their mean without the largest, which come from gaps."""
-    return float(np.sort(squares)[: 1 + int(0.95 * len(squares))].mean()) if len(squares) else np.inf
+def _follows_its_label(values: Floats, labels: Ints) -> bool:
+    """Whether, where the label switches, the last row with the new label is mostly nearer than the row just above."""
+    order = np.argsort(labels, kind="stable")
+    switches = (np.diff(labels[order]) == 0) & (np.diff(order) > 1)
+    rows, earlier = order[1:][switches], order[:-1][switches]
+    nearer = np.abs(values[rows] - values[earlier]) < np.abs(values[rows] - values[rows - 1])
+    return bool(nearer.sum() > len(rows) / 2 + 2 * np.sqrt(len(rows)))  # four standard errors above chance
 
 
 def _switching_columns(cells: pl.DataFrame, at: Ints, target: str) -> Mapping[str, Ints]:
