@@ -110,11 +110,17 @@ class Facts:
     def shown(self) -> dict[str, list[Evaluation]]:
         """For every id that the ring showed to anyone, its evaluations in the order in which they ended."""
         ids = {id for _, _, id, _ in self.sightings()}
-        by_short_id: dict[str, list[Evaluation]] = {id[: self.id_digits]: [] for id in ids}
-        for evaluation in self.history.all(Evaluation):
-            if evaluation.id in by_short_id:
-                by_short_id[evaluation.id].append(evaluation)
-        return {id: sorted(by_short_id[id[: self.id_digits]], key=attrgetter("end")) for id in ids}
+        return {id: self.results_of(id) for id in ids}
+
+    def results_of(self, id: str) -> list[Evaluation]:
+        return self._results.get(id[: self.id_digits], [])
+
+    @cached_property
+    def _results(self) -> dict[str, list[Evaluation]]:
+        by_id = defaultdict(list)
+        for evaluation in sorted(self.history.all(Evaluation), key=attrgetter("end")):
+            by_id[evaluation.id].append(evaluation)
+        return by_id
 
     def sightings(self) -> Iterator[tuple[float, int, str, float]]:
         """Every (time, peer, id, fitness) in an answer or an event."""

@@ -15,7 +15,7 @@ from evoring.proving.check.archive import Acknowledgement, acknowledgements, sur
 from evoring.proving.check.facts import QUIET_S, SETTLE_S, Facts
 from evoring.proving.check.restarts import is_in_state
 from evoring.proving.check.verdict import Breach, Verdict, verdict
-from evoring.proving.history import Call, Evaluation, Listing
+from evoring.proving.history import Call, Evaluation, Holdings, Listing
 
 BEHIND_S = 5.0
 ENTRY_BYTES = 400  # at most, besides its weights
@@ -67,6 +67,14 @@ def _left_out_of_the_archive(facts: Facts) -> Iterator[Breach]:
         for id in [id for id in leaders if id not in listed or id not in call.archived][:1]:
             what = "archived" if id in listed else "listed"
             yield facts.breach(call.end, call.peer, f"showed {id} as a leader after the finish, but it is not {what}")
+        last = call.candidates[: call.exact_to][-1:]
+        for disk in facts.history.all(Holdings) if last else ():
+            for id in disk.ids:
+                if (
+                    id not in listed
+                    and min(map(facts.score, facts.results_of(id)), default=-inf) > last[0][1] * facts.sign
+                ):
+                    yield facts.breach(disk.time, disk.peer, f"holds {id}, which would be a leader but is not listed")
 
 
 class _Truth:

@@ -274,5 +274,5 @@ def _overstated(facts: Facts, process: Process, call: Call) -> Iterator[Breach]:
 
 def _worst_score(facts: Facts, id: str) -> float:
     """An id is on the islands once, with whichever of its results came first."""
-    results = (each.fitness for each in facts.history.all(Evaluation) if each.id == id)
+    results = (each.fitness for each in facts.results_of(id))
     return min(fitness * facts.sign for fitness in results if fitness is not None)
