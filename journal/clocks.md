@@ -40,7 +40,7 @@ Such a log is refused, not split: one file would give two near copies of a fligh
 
 Still missed: two noisy sensors with no label, under a clock that could have been rounded to 0.1 s or 1 s; this gets only a stated
 assumption. A target that was filled forward onto other sensors' rows, each with its own time, gets no word. One sensor's whole
-flight followed by another's is taken for two flights.
+flight followed by another's is taken for two flights, unless their label has a name such as `C` or `Instance`.
 
 ## Runs that 0.2.0 began
 

@@ -187,6 +187,10 @@ INTERLEAVED = {
     "no clock": two_sensors(["Box"], lambda s, one: [one]),
     "no label": two_sensors(["Time"], lambda s, one: [s]),
     "no label, and noise": timed(seconds=[row // 2 / 4 for row in range(ROWS)]),
+    "one after the other": [
+        ["Time", "Core", "Pitch"],
+        *([s, one, p + one] for one in (0, 1) for s, p, _ in timed()[1:]),
+    ],
     "each row twice": two_sensors(["Time"], lambda s, one: [s], offset=0),
     "neither clock nor label": two_sensors([], lambda s, one: [], offset=2),
 }

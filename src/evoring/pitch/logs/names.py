@@ -78,6 +78,11 @@ def names_flight(name: str) -> bool:
     return set(words(name)) - _NUMBERING in ({"flight"}, {"flightid"}, {"sortie"}, {"session"})
 
 
+def names_instance(name: str) -> bool:
+    """A source or a device may be another aircraft."""
+    return names_sensor(name) and not {"source", "src", "device"}.intersection(words(name))
+
+
 def names_sensor(name: str) -> bool:
     spelled = set(words(name)) - _NUMBERING
     return bool(spelled) and spelled <= _SENSORS

@@ -57,6 +57,10 @@ def refuse_interleaved(cells: pl.DataFrame, target: str, values: Floats, clock: 
     at = np.flatnonzero(~np.isnan(values))
     if len(at) < 16:
         return False
+    for name in filter(names.names_instance, cells.columns):
+        is_new = (cells[name] != cells[name].shift()).fill_null(False).to_numpy()
+        if is_new.any() and (clock.elapsed[is_new] < 0).all():  # one sensor's whole flight, and then another's
+            raise _labelled(cells[name])
     pitch = values[at].astype(np.float64)
     changes = np.diff(pitch) ** 2
     elapsed = clock.elapsed[at[1:]]
@@ -71,11 +75,7 @@ def refuse_interleaved(cells: pl.DataFrame, target: str, values: Floats, clock: 
         repeats |= tick < 0.9 and abs(np.log10(tick) - np.round(np.log10(tick))) > 0.05
     for name, labels in _switching_columns(cells, at, target).items():
         if repeats or names.names_sensor(name) or _follows_its_label(pitch, labels):
-            first = cells[name].gather(at).drop_nulls().sort()[0]
-            raise Interleaved(
-                f"its rows alternate between sensors, which the column {name!r} tells apart; "
-                f"choose one with the option where, such as {f'{name}={first[:40]}'!r}"
-            )
+            raise _labelled(cells[name].gather(at))
     zigzag = min(np.mean((pitch[lag:] - pitch[:-lag]) ** 2) for lag in range(2, 5))
     if (repeats or 0 < zigzag < (0.7 if shares else 0.2) * usual) and not is_vouched:
         raise Interleaved(
@@ -83,6 +83,14 @@ def refuse_interleaved(cells: pl.DataFrame, target: str, values: Floats, clock: 
             'sensors took turns; keep the rows of one, or set the option time = "" to take them as they are'
         )
     return bool(shares)
+
+
+def _labelled(labels: pl.Series) -> Interleaved:
+    example = f"{labels.name}={labels.drop_nulls().sort()[0][:40]}"
+    return Interleaved(
+        f"its rows alternate between sensors, which the column {labels.name!r} tells apart; "
+        f"choose one with the option where, such as {example!r}"
+    )
 
 
 def _follows_its_label(values: Floats, labels: Ints) -> bool:
