@@ -6,6 +6,7 @@ from typing import Any, TypeVar
 
 from evoring.model.search import Run
 from evoring.peer.ports import BEAT_S, Ports, until_beat
+from evoring.peer.ring.health import Health
 from evoring.peer.ring.members import Members
 from evoring.peer.ring.rpc import Rpc
 from evoring.peer.storage.store import Store
@@ -27,7 +28,8 @@ class Context:
         self.store = Store(ports.disk, ports.log)
         network = ports.network
         self.members = Members(run.peers, me, network.address, network.host, ports.rng, max(run.archive.copies, 2))
-        self.rpc = Rpc(network, self.members, self.spawn, ports.rng)
+        self.health = Health()
+        self.rpc = Rpc(network, self.members, self.health, self.spawn, ports.rng)
 
     def beat_in(self, about_s: float, beat_s: float = BEAT_S) -> float:
         return until_beat(self.wall_clock(), about_s, beat_s)

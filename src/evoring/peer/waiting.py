@@ -1,13 +1,20 @@
 """The ways in which protocol code waits."""
 
 import asyncio
-from collections.abc import Awaitable, Callable, Coroutine, Iterable
+import contextlib
+from collections.abc import AsyncIterator, Awaitable, Callable, Coroutine, Iterable
 from typing import Any, Generic, TypeVar
+
+from evoring.model.errors import Unsure
 
 T = TypeVar("T")
 Wish = TypeVar("Wish")
 
 Spawn = Callable[[Coroutine[Any, Any, T]], asyncio.Task[T]]
+
+OVERLAPPING_ROUNDS = 2
+TURN_S = 2.0
+OVERLOADED = "this peer is overloaded; try again"
 
 
 def now() -> float:
@@ -56,6 +63,17 @@ async def within(timeout_s: float, awaitable: Awaitable[T]) -> T | None:
         return None
 
 
+@contextlib.asynccontextmanager
+async def in_turn(turns: asyncio.Semaphore) -> AsyncIterator[None]:
+    """Work that would queue for long is refused, since its caller will have gone by then."""
+    if not await within(TURN_S, turns.acquire()):
+        raise Unsure(OVERLOADED)
+    try:
+        yield
+    finally:
+        turns.release()
+
+
 async def first_successes(attempts: Iterable[asyncio.Future[T | None]], needed: int, hedge_s: float) -> list[T]:
     """Run `needed` attempts at once, and one more whenever one fails or none ends for `hedge_s`.
 
@@ -83,7 +101,10 @@ async def first_successes(attempts: Iterable[asyncio.Future[T | None]], needed: 
 
 
 class SharedRounds(Generic[Wish, T]):
-    """Serves many callers with one round of work, which always begins after each of them has asked."""
+    """Serves many callers with one round of work, which always begins after each of them has asked.
+
+    Slow rounds are spaced further apart, so that only a few overlap however slow they become.
+    """
 
     def __init__(
         self, spawn: Spawn[None], work: Callable[[list[Wish]], Awaitable[T]], spacing_s: Callable[[], float]
@@ -93,6 +114,7 @@ class SharedRounds(Generic[Wish, T]):
         self._spacing_s = spacing_s
         self._queued: list[tuple[Wish, asyncio.Future[T]]] = []
         self._next_start = float("-inf")
+        self._running: list[float] = []  # when each began
 
     def join(self, wish: Wish) -> asyncio.Future[T]:
         future: asyncio.Future[T] = asyncio.get_running_loop().create_future()
@@ -103,8 +125,11 @@ class SharedRounds(Generic[Wish, T]):
 
     async def _run_round(self) -> None:
         await asyncio.sleep(max(0.0, self._next_start - now()))
-        self._next_start = now() + self._spacing_s()
+        began = now()
+        self._running.append(began)
+        self._next_start = began + max(self._spacing_s(), (began - self._running[0]) / OVERLAPPING_ROUNDS)
         served, self._queued = self._queued, []
         result = await self._work([wish for wish, _ in served])
+        self._running.remove(began)
         for _, future in served:
             resolve(future, result)

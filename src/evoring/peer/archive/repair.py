@@ -139,6 +139,8 @@ class Repair:
         confirmed = self._confirmation(index, peer)
         if confirmed is None:
             return not self._is_premature(index, peer)
+        if self._ctx.health.is_overloaded:
+            return False  # what is new since then came with all its copies
         changed = confirmed.digests != self._shelf.segments[index].digests
         return now() - confirmed.time >= (NEW_ENTRIES_S if changed else AUDIT_S)
 
@@ -167,7 +169,8 @@ class Repair:
             return False
         best = max(segment.entries.values())[:2]
         confirmation = Confirmation(self._ctx.members.boot_of(peer), list(segment.digests), best, now())
-        lacking = await self._ctx.rpc.call(peer, Offer(index, confirmation.digests), PULL_TURN_S / 2, tries=4)
+        offer = Offer(index, confirmation.digests)
+        lacking = await self._ctx.rpc.call(peer, offer, PULL_TURN_S / 2, self._ctx.health.tries(4))
         if lacking == 0:
             self._confirmed[index, peer] = confirmation
             self._refusing.get(index, set()).discard(peer)

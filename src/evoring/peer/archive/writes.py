@@ -83,7 +83,7 @@ class Writer:
         owner = self._ctx.members.owner_of(record.id)
         coordinators = [self._ctx.me] if owner in (self._ctx.me, *self._ctx.members.suspects) else [owner, self._ctx.me]
         attempts = (self._ctx.spawn(through(peer)) for peer in coordinators)
-        for holders in await first_successes(attempts, 1, 1.5 * _hedge_s(request)):
+        for holders in await first_successes(attempts, 1, 1.5 * self._hedge_s(request)):
             self.offer(record)
             return holders
         return None
@@ -122,7 +122,7 @@ class Writer:
 
         copies = self._register.copies
         attempts = (self._ctx.spawn(keep_on(peer)) for peer in list(self.nearest(record.id, SPARE_HOLDERS)))
-        holders = await first_successes(attempts, copies, _hedge_s(request))
+        holders = await first_successes(attempts, copies, self._hedge_s(request))
         if len(holders) < copies:
             return []
         self.offer(record)
@@ -141,6 +141,7 @@ class Writer:
             self.on_migrant(record)
         return True
 
-
-def _hedge_s(request: Coordinate) -> float:
-    return HEDGE_S + request.patience_s + len(request.record.body) / HEDGE_BYTES_PER_S
+    def _hedge_s(self, request: Coordinate) -> float:
+        """A hedge makes a spare copy, which a peer that is only as slow as all the others does not call for."""
+        transfer_s = len(request.record.body) / HEDGE_BYTES_PER_S
+        return HEDGE_S + request.patience_s + transfer_s + 4 * self._ctx.health.slack_s

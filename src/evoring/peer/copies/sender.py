@@ -179,7 +179,7 @@ class Sender:
         return members.distance(members.positions[self._ctx.me], peer) >= FAR_PLACES
 
     def _is_lagging(self, peer: int) -> bool:
-        return peer in self._confirmed and now() - self._confirmed[peer][1] > LAGGING_S
+        return peer in self._confirmed and now() - self._confirmed[peer][1] > LAGGING_S + self._ctx.health.slack_s
 
     async def _send_round(self) -> None:
         # Wait for this beat's results. A state without any is committed all the same, to show that it is current.

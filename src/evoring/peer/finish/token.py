@@ -5,8 +5,10 @@ a lost one can be replaced eagerly:
 
 - A peer that passed the token sends it again when its successor goes down. A copy that is behind is dropped by the
   first peer that has seen the token travel further.
-- The holder broadcasts a pulse. When pulses stop, a staggered timer makes a new generation. The highest identity wins,
-  and a lower token is merged into the ledger of the peer that stops it.
+- The holder broadcasts a pulse. When pulses stop, a peer makes a new generation, unless one that sits before it on the
+  ring answers and so takes that on (the bully rule). Each asks only a few, so silence costs a peer a few calls, where
+  a token of its own would cost a broadcast and a poll. The highest identity wins, and a lower token is merged into the
+  ledger of the peer that stops it.
 """
 
 import asyncio
@@ -18,15 +20,18 @@ from evoring.peer.finish.ledger import Ledger, Sheet
 from evoring.peer.quorum.facts import Facts
 from evoring.peer.quorum.register import Register
 from evoring.peer.ring.rpc import Message, Request
-from evoring.peer.waiting import Bell, now
+from evoring.peer.waiting import Bell, first_successes, now, within
 
 LAP_S = 1.5
 HOP_S = 0.01  # at least, so that in a large ring a lap is longer and each peer's share of the bytes stays the same
 PASS_S = 0.5
 PULSE_S = 1.5
 SILENCE_S = 4.5
-STAGGER_S = 0.4
-STAGGERED_PEERS = 4
+DEFER_S = 0.35
+DEFER_HEDGE_S = 0.1
+DEFER_TO_PEERS = 8
+DEFER_WITHIN_S = 6.0
+MAX_PASS_S = 2.0
 
 Identity = tuple[int, int, int]  # generation, and the peer and boot that made it
 
@@ -47,6 +52,12 @@ class Token(Request[bool], frozen=True):
 class Pulse(Request[None], frozen=True):
     mark: Mark
     best_score: float | None  # the last that was settled
+
+
+class Defer(Request[bool], frozen=True):
+    """Will you see to it that there is a token, and one that is no lower than this?"""
+
+    identity: Identity
 
 
 class Exchange(Request[Sheet], frozen=True):
@@ -88,6 +99,7 @@ class TokenRing:
         return lap_s(len(self._ctx.members.alive()))
 
     async def run(self) -> None:
+        self._ctx.rpc.serve(Defer, self._on_defer)
         self._ctx.spawn(self._watch())
         self._ctx.spawn(self._keep_in_touch())
         while True:
@@ -100,15 +112,16 @@ class TokenRing:
             await self._pass(mark, arrived)
 
     async def _pass(self, mark: Mark, arrived: Mark) -> None:
-        """Gives way if another token arrives meanwhile."""
+        """Gives way if another token arrives meanwhile, or if this one turns out to have gone on."""
         members = self._ctx.members
-        here, tried = members.positions[self._ctx.me], set()
-        while self.held is arrived and mark.identity == self.seen.identity:
+        here, tried = members.positions[self._ctx.me], set[int]()
+        while self.held is arrived and mark.identity == self.seen.identity and not (tried and self._is_ahead(mark)):
             willing = (p for p in members.clockwise(here + 1) if p not in tried and p not in members.suspects)
             peer = next(willing, self._ctx.me)
             distance = members.distance(here + 1, peer) + 1
             onward = Mark(mark.identity, mark.travel + distance, mark.hops + 1, mark.pulses)
-            if await self._ctx.rpc.call(peer, Token(onward, self._ledger.sheet(), self._register.facts), PASS_S):
+            token = Token(onward, self._ledger.sheet(), self._register.facts)
+            if await self._ctx.rpc.call(peer, token, min(PASS_S * (1 + len(tried)), MAX_PASS_S)):
                 self._passed_to, self._visited = peer, max(self._visited, mark, key=_progress)
                 break
             tried.add(peer)
@@ -116,8 +129,11 @@ class TokenRing:
         if self.held is arrived:
             self.held = None
 
+    def _is_ahead(self, mark: Mark) -> bool:
+        return _progress(self.seen) > _progress(mark)
+
     def _pulse_if_due(self, mark: Mark) -> Mark:
-        if now() - self._pulsed_at < PULSE_S or mark.identity != self.seen.identity:
+        if now() - self._pulsed_at < PULSE_S + self._ctx.health.slack_s / 2 or mark.identity != self.seen.identity:
             return mark
         mark = Mark(mark.identity, mark.travel, mark.hops, max(mark.pulses, self.seen.pulses) + 1)
         self._see(mark, self._ctx.me)
@@ -168,17 +184,27 @@ class TokenRing:
             self._arrived.ring()
 
     async def _watch(self) -> None:
-        members, rng = self._ctx.members, self._ctx.rng
         while True:
-            await asyncio.sleep(max(0.0, SILENCE_S - self.silence_s))
+            await asyncio.sleep(max(PULSE_S, SILENCE_S - self.silence_s))
             heard_at = self._heard_at
-            if self.silence_s >= SILENCE_S - 1e-3:
-                first = list(itertools.islice(members.clockwise(0), STAGGERED_PEERS))
-                turn = first.index(self._ctx.me) if self._ctx.me in first else STAGGERED_PEERS + 3 * rng.random()
+            if self.silence_s >= SILENCE_S - 1e-3 and self._register.facts.start:
                 # Also lets a peer that was paused read the pulses that are waiting for it.
-                await asyncio.sleep(STAGGER_S * (turn + 0.25))
-                if self._heard_at == heard_at:
-                    self._make("token_replaced" if self._register.facts.start else "token_made")
+                await asyncio.sleep(DEFER_HEDGE_S + self._ctx.health.slack_s)
+                if self._heard_at == heard_at and not await self._defer() and self._heard_at == heard_at:
+                    self._make("token_replaced")
+
+    async def _defer(self) -> bool:
+        ctx = self._ctx
+        before = list(itertools.takewhile(lambda peer: peer != ctx.me, ctx.members.clockwise(0)))
+        peers = dict.fromkeys([*before[-1:], *ctx.rng.sample(before, min(len(before), DEFER_TO_PEERS))])
+
+        async def ask(peer: int) -> bool | None:
+            return await ctx.rpc.call(peer, Defer(self.seen.identity), DEFER_S, ctx.health.tries(2)) or None
+
+        return bool(await within(DEFER_WITHIN_S, first_successes(map(ctx.spawn, map(ask, peers)), 1, DEFER_HEDGE_S)))
+
+    def _on_defer(self, request: Defer, sender: int) -> bool:
+        return bool(self._register.facts.start) and self.seen.identity >= request.identity
 
     def make_first(self) -> None:
         """For the peer that starts the run, so that the ledger need not wait for a timer."""
@@ -200,7 +226,7 @@ class TokenRing:
                     if sheet := await self._ctx.rpc.call(peer, Exchange(self._ledger.sheet()), 2.0):
                         self._ledger.merge(sheet)
                         has_history = True
-            await asyncio.sleep(2 * self._lap_s if has_history else 1.0)
+            await asyncio.sleep(2 * self._lap_s if has_history else 1.0 + self._ctx.health.slack_s)
 
     def _on_exchange(self, request: Exchange, sender: int) -> Sheet:
         self._ledger.merge(request.sheet)

@@ -15,7 +15,7 @@ import itertools
 
 from evoring.peer.context import Context
 from evoring.peer.quorum.facts import Facts, Start
-from evoring.peer.quorum.poll import Tally
+from evoring.peer.quorum.poll import DIRECT_PEERS, Tally
 from evoring.peer.quorum.register import Register, Votes
 from evoring.peer.ring import peerset
 from evoring.peer.ring.detector import Detector
@@ -34,11 +34,13 @@ class Census(Message, frozen=True):
     voted: bytes
     sure: bytes
     facts: Facts
-    members: list[Presence]
+    members: list[Presence]  # where the asker's table differs
+    boot: int  # the asker's, as the hub knows it
 
 
 class CatchMeUp(Request[Census], frozen=True):
     mine: Presence
+    digests: list[int]
 
 
 def is_nearly_everyone(agreed: int, facts: Facts, peers: int, majority: int) -> bool:
@@ -55,7 +57,9 @@ class CatchUp:
         self._detector = detector
         self._answered = 0  # since this boot
         self._changed = Bell()
-        self._rounds = SharedRounds(ctx.spawn, self._hold_ballot, lambda: 0.1 + ctx.run.peers / 3000)
+        self._rounds = SharedRounds(
+            ctx.spawn, self._hold_ballot, lambda: 0.1 + ctx.run.peers / 3000 + ctx.health.slack_s
+        )
         ctx.rpc.serve(CatchMeUp, self._on_request)
         ctx.members.listeners.append(lambda peer: self._changed.ring())
         register.listeners.append(self._changed.ring)
@@ -83,11 +87,12 @@ class CatchUp:
             if len(members.alive()) >= members.majority and (census := await self._ask()):
                 members.merge(census.members)
                 register.learn(census.facts)
-                if any(row.peer == self._ctx.me and row.boot == boot for row in census.members):
+                if census.boot == boot:
                     agreed |= peerset.unpack(census.agreed)
                     self._answered |= peerset.unpack(census.answered)
                     await self._weigh(census, agreed, boot)
-            await asyncio.sleep(RETRY_S[min(attempt, len(RETRY_S) - 1)] * (1 + members.size / 300))
+            wait_s = RETRY_S[min(attempt, len(RETRY_S) - 1)] * (1 + members.size / 300)
+            await asyncio.sleep(wait_s + 2 * self._ctx.health.slack_s * self._ctx.rng.random())
             if register.voting:
                 await self._await_the_unheard(min(attempt**2 / 4, LONGEST_WAIT_S) * (1 + members.size / 300))
             attempt += 1
@@ -107,7 +112,7 @@ class CatchUp:
         """They may stay away for days, which is too long to keep the hub busy. Or the hub may not reach them."""
         ends = now() + patience_s
         while self._unheard and now() < ends:
-            present = [peer for peer in self._unheard if self._ctx.members.is_alive(peer)]
+            present = [peer for peer in self._unheard if self._ctx.members.is_alive(peer)][:DIRECT_PEERS]
             answered = await asyncio.gather(*(self._register.exchange_with(peer) for peer in present))
             self._answered |= peerset.of(itertools.compress(present, answered))
             if self._unheard:
@@ -115,14 +120,16 @@ class CatchUp:
 
     async def _ask(self) -> Census | None:
         hedge_s = 1.0 + self._ctx.run.peers / 300
-        return await ask_hub(self._ctx, Hub.CATCH_UP, CatchMeUp(self._ctx.members.mine), hedge_s, timeout_s=6.0)
+        request = CatchMeUp(self._ctx.members.mine, list(self._ctx.members.digests))
+        return await ask_hub(self._ctx, Hub.CATCH_UP, request, hedge_s, timeout_s=6.0)
 
     async def _on_request(self, request: CatchMeUp, sender: int) -> Census:
         members = self._ctx.members
         members.merge([request.mine])
         tally = await self._rounds.join(None)
         votes, answered = tally.answer, peerset.pack(tally.answered)
-        return Census(answered, votes.agreed, votes.voted, votes.sure, self._register.facts, members.table())
+        facts, rows = self._register.facts, members.differences(request.digests)
+        return Census(answered, votes.agreed, votes.voted, votes.sure, facts, rows, members.boot_of(sender))
 
     async def _hold_ballot(self, wishes: list[None]) -> Tally[Votes]:
         return await self._register.ballot(sure=True, retry=True, registers_boots=True)

@@ -86,8 +86,8 @@ class Decisions:
         if len(self._ctx.members.alive()) < self._ctx.members.majority:
             return None
         reading = await ask_hub(self._ctx, Hub.BEST, ReadBest(self._register.facts.best), READ_HEDGE_S, timeout_s=4.0)
-        if reading is not None and not reading.sure:  # the hub may be on the wrong side of a bad link
-            reading = await self._on_read(ReadBest(None), self._ctx.me)
+        if reading is not None and not reading.sure and not self._ctx.health.is_overloaded:
+            reading = await self._on_read(ReadBest(None), self._ctx.me)  # the hub may be behind a bad link
         return reading
 
     async def _on_read(self, request: ReadBest, sender: int) -> Reading:

@@ -14,14 +14,17 @@ from typing import Any, Generic, TypeVar
 
 import msgspec
 
+from evoring.model.errors import Unsure
 from evoring.peer.context import Context
 from evoring.peer.ring import peerset
 from evoring.peer.ring.rpc import Message, Request, raw, reply_decoder, request_decoder
-from evoring.peer.waiting import Bell, now
+from evoring.peer.waiting import OVERLOADED, Bell, in_turn, now
 
 Answer = TypeVar("Answer")
 
 DIRECT_PEERS = 32
+CHEAP_POLL_PEERS = 8
+SEARCHES = 2  # at once
 WAVES_S = (0.15, 0.3, 0.6, 1.5)
 WAVES_FOR_STRAGGLERS = 2  # once a majority has answered
 
@@ -53,6 +56,7 @@ class Tally(Generic[Answer]):
 class Poller:
     def __init__(self, ctx: Context) -> None:
         self._ctx = ctx
+        self._searches = asyncio.Semaphore(SEARCHES)
         ctx.rpc.serve(Relay, self._relay)
 
     async def poll(
@@ -74,7 +78,8 @@ class Poller:
             arrived.append((answered, answer))
             bell.ring()
 
-        for wave, patience_s in enumerate(WAVES_S):
+        for wave, usual_s in enumerate(WAVES_S):
+            patience_s = usual_s + 2 * self._ctx.health.slack_s
             missing = [peer for peer in members.alive() if not tally.answered >> peer & 1]
             if not missing or (wave >= WAVES_FOR_STRAGGLERS and tally.answered.bit_count() >= members.majority):
                 break
@@ -94,11 +99,20 @@ class Poller:
                     return tally
         return tally
 
+    async def search(self, question: Question[Answer], enough: Callable[[Tally[Answer]], bool]) -> Tally[Answer]:
+        """A poll that any peer may want at any time, and so the first work to be shed. Raises Unsure."""
+        if self._ctx.members.size <= CHEAP_POLL_PEERS:
+            return await self.poll(question, enough)
+        async with in_turn(self._searches):
+            if self._ctx.health.is_overloaded:
+                raise Unsure(OVERLOADED)
+            return await self.poll(question, enough)
+
     def _ask(
         self, question: Question[Answer], peers: list[int], patience_s: float, count: Callable[[int, Answer], None]
     ) -> None:
         rpc, members = self._ctx.rpc, self._ctx.members
-        timeout_s = 2 * WAVES_S[-1]  # an answer to an early wave still counts in a later one
+        timeout_s = patience_s + 2 * WAVES_S[-1]  # an answer to an early wave still counts in a later one
 
         def ask_directly(peer: int) -> None:
             rpc.ask(peer, question, timeout_s, lambda answer: None if answer is None else count(1 << peer, answer))

@@ -1,8 +1,8 @@
 """Gets this peer's islands back at a start, and says truthfully how that went (P2).
 
-An old disk looks just like a good one, so every start asks the ring. The peer waits only seconds for silent holders
-and then carries on with the best that it has. It keeps asking, and whenever a version turns up that its state does
-not cover, it merges that fork and reports again.
+An old disk looks just like a good one, so every start asks the ring. The peer waits only seconds for silent holders,
+or longer if the ring is slow or it would have nothing, and then carries on with the best that it has. It keeps asking,
+and whenever a version turns up that its state does not cover, it merges that fork and reports again.
 """
 
 import asyncio
@@ -29,6 +29,8 @@ from evoring.peer.waiting import now
 PATIENCE_S = 5.0
 PATIENCE_WITH_NOTHING_S = 8.0
 FETCH_PATIENCE_S = 8.0
+PATIENCE_PER_SLACK = 10
+PATIENCE_WITH_LIVE_HOLDERS_S = 60.0  # before a state is called lost
 ASK_AGAIN_S = 0.3
 ASK_AGAIN_TIMES = 40
 LIKELY_HOLDERS = 10
@@ -50,6 +52,7 @@ class Restart:
         self._state = state
         self._sender = sender
         self._absorbing = asyncio.Lock()
+        self._answered: set[int] = set()  # likely holders
         self._torn: list[Snapshot] = []  # absorbed without some of their candidates
         sender.before_first_copy = self._mend_from
         ctx.rpc.serve(Holding, self._on_holding)
@@ -61,18 +64,21 @@ class Restart:
         on_disk = self._ctx.spawn(self._read_disk(own))
         asking_nearby = self._ctx.spawn(self._ask_likely_holders())
         surveying = self._ctx.spawn(self._survey_until_sure())
-        await asyncio.wait([surveying], timeout=PATIENCE_S)
-        if not own and not self.evidence.copies:
-            await asyncio.wait([surveying], timeout=PATIENCE_WITH_NOTHING_S - PATIENCE_S)
+        began = now()
+        while not surveying.done() and self._waits_for_holders(now() - began):
+            await asyncio.wait([surveying], timeout=ASK_AGAIN_S)
         surveying.cancel()
         asking_nearby.cancel()
         for snapshot in await on_disk:
             if not any(_is_ahead(copy.stamp, snapshot.manifest.version) for copy in self.evidence.copies):
                 await self._absorb_disk(snapshot, salvaged)
-        deadline = now() + FETCH_PATIENCE_S
-        while not await self._absorb_copies() and now() < deadline:
-            await asyncio.sleep(ASK_AGAIN_S)
-            await self._survey(by_myself=now() > deadline - FETCH_PATIENCE_S / 2)
+        began = now()
+        while not await self._absorb_copies():
+            has_state = own or self._state.lineage.earlier
+            if now() - began > self._patience_s(FETCH_PATIENCE_S if has_state else PATIENCE_WITH_LIVE_HOLDERS_S):
+                break
+            await asyncio.sleep(ASK_AGAIN_S + self._ctx.health.slack_s)
+            await self._survey(by_myself=now() > began + FETCH_PATIENCE_S / 2)
         for snapshot in await on_disk:
             if not self._state.lineage.includes(snapshot.manifest.version):
                 await self._absorb_disk(snapshot, salvaged)
@@ -90,30 +96,43 @@ class Restart:
                     await self._absorb_copies()
                     self._report()
 
+    def _patience_s(self, usual_s: float) -> float:
+        return usual_s + PATIENCE_PER_SLACK * self._ctx.health.slack_s
+
+    def _waits_for_holders(self, waited_s: float) -> bool:
+        if self.evidence.on_disk or self.evidence.copies:
+            return waited_s < self._patience_s(PATIENCE_S)
+        may_answer = any(map(self._ctx.members.is_alive, self._unheard_holders()))
+        return waited_s < self._patience_s(PATIENCE_WITH_LIVE_HOLDERS_S if may_answer else PATIENCE_WITH_NOTHING_S)
+
+    def _unheard_holders(self) -> list[int]:
+        named = [peer for stamp in self.evidence.on_disk for peer in stamp.holders]
+        nearest = itertools.islice(self._ctx.members.successors(self._ctx.me), LIKELY_HOLDERS)
+        return [peer for peer in dict.fromkeys([*named, *nearest]) if peer not in self._answered]
+
     def _report(self) -> None:
         self.evidence.disk_is_behind = self._detector.disk_is_behind
         self.reporter.report()
 
     async def _survey_until_sure(self) -> None:
         await self._detector.joined.wait()
-        for attempt in itertools.count():
-            await self._survey(by_myself=attempt % 4 == 3)
+        while True:
+            await self._survey(by_myself=False)
             if self.evidence.is_conclusive():
                 return
-            await asyncio.sleep(ASK_AGAIN_S)
+            await asyncio.sleep(ASK_AGAIN_S + self._ctx.health.slack_s)
 
     async def _ask_likely_holders(self) -> None:
-        """In a split ring a poll spends seconds on peers that are not yet known to be out of reach."""
+        """The hub may not reach them. And in a split ring its poll spends seconds on peers that are out of reach."""
 
         async def ask(peer: int) -> None:
             if surveyed := await self._surveyor.ask_directly(peer):
+                self._answered.add(peer)
                 self.evidence.add(surveyed)
 
-        members, me = self._ctx.members, self._ctx.me
         while True:
-            await asyncio.sleep(2 * ASK_AGAIN_S)
-            named = [peer for stamp in self.evidence.on_disk for peer in stamp.holders]
-            for peer in dict.fromkeys([*named, *itertools.islice(members.successors(me), LIKELY_HOLDERS)]):
+            await asyncio.sleep(2 * ASK_AGAIN_S + self._ctx.health.slack_s)
+            for peer in self._unheard_holders():
                 self._ctx.spawn(ask(peer))
 
     async def _survey(self, by_myself: bool) -> None:

@@ -4,6 +4,7 @@ Each peer pings its next live successor, and checks any peer that fails a call o
 of life, since a request may have come over a one-way link. A peer that fails the check is *silent* for this peer.
 It is accused before the ring only if a witness cannot reach it either and none can. So a peer that is deaf or
 starved accuses nobody, and since a peer falls silent only once, accusing and refuting cannot loop.
+An overloaded peer checks few others at a time.
 """
 
 import asyncio
@@ -21,6 +22,7 @@ PING_S = 0.35
 PINGS_BEFORE_SILENT = 5
 WITNESSES = 4
 SEEDS_AT_ONCE = 4
+CHECKS_WHEN_OVERLOADED = 2
 
 
 class Pong(Message, frozen=True):
@@ -85,16 +87,23 @@ class Detector:
 
     async def run(self) -> None:
         self._ctx.spawn(self._look_for_the_absent())
+        self._ctx.spawn(self._measure_lag())
         width = 1
         while True:
             after_me = self._members.clockwise(self._members.positions[self._ctx.me] + 1)
             watched = [peer for peer in itertools.islice(after_me, width) if peer != self._ctx.me]
             answered = await asyncio.gather(*(self._greet(peer) for peer in watched))
-            if any(answered) or len(watched) < width:
+            if any(answered) or len(watched) < width or (width > 1 and self._ctx.health.is_overloaded):
                 width = 1
                 await asyncio.sleep(self._ctx.beat_in(HEARTBEAT_S))
             else:
                 width *= 4  # so that a run of 300 silent peers takes five rounds, not 300
+
+    async def _measure_lag(self) -> None:
+        while True:
+            due = now() + self._ctx.beat_in(HEARTBEAT_S / 2)
+            await asyncio.sleep(due - now())
+            self._ctx.health.note_lag(now() - due)
 
     async def _look_for_the_absent(self) -> None:
         """Absent peers are probed for ever, so that splits heal. A random peer's digest shows missed news."""
@@ -110,7 +119,8 @@ class Detector:
                 self._probe(rng.choice(list(members.silent)))
             for _ in range(3 if lonely else turn % 2):
                 self._probe(rng.randrange(members.size))
-            await asyncio.sleep(self._ctx.beat_in(HEARTBEAT_S / 4 if lonely and turn < 40 else HEARTBEAT_S))
+            wait_s = HEARTBEAT_S / 4 if lonely and turn < 40 else HEARTBEAT_S
+            await asyncio.sleep(self._ctx.beat_in(wait_s + self._ctx.health.slack_s))
 
     def _greet_seeds(self, everyone: bool) -> None:
         """An absent peer may be back at a join address that the table does not have."""
@@ -156,7 +166,7 @@ class Detector:
 
     async def _sync(self, peer: int, at_once: bool) -> None:
         if not at_once:  # most differences are news that is still on its way
-            await asyncio.sleep(HEARTBEAT_S / 2)
+            await asyncio.sleep(HEARTBEAT_S / 2 + self._ctx.health.slack_s)
             pong = await self._ctx.rpc.call(peer, Ping(self._members.mine, None), 3 * PING_S)
             at_once = pong is not None and pong.digest != self._members.digest
         if at_once and await self._news.sync_with(peer) and not self.joined.is_set():
@@ -171,16 +181,19 @@ class Detector:
 
     def _doubt(self, peer: int, pings: int = PINGS_BEFORE_SILENT) -> None:
         row = self._members.rows[peer]
+        if self._ctx.health.is_overloaded and len(self._members.suspects) >= CHECKS_WHEN_OVERLOADED:
+            return
         if row and peer != self._ctx.me and self._members.is_alive(peer) and peer not in self._members.suspects:
             self._members.suspects.add(peer)
             self._ctx.spawn(self._check(row, pings))
 
     async def _check(self, row: Presence, pings: int) -> None:
-        members = self._members
-        if not await self._greet(row.peer, tries=pings) and members.is_alive(row.peer):
+        members, health, began = self._members, self._ctx.health, now()
+        if not await self._greet(row.peer, tries=health.tries(pings)) and members.is_alive(row.peer):
             testimony = await self._ask_witnesses(row)
             in_haste = pings < PINGS_BEFORE_SILENT
-            if members.rows[row.peer] == row and not (in_haste and True in testimony):
+            is_up = health.has_answered(row.peer, began) or (in_haste and True in testimony)
+            if members.rows[row.peer] == row and not is_up:
                 members.set_silent(row.peer, True)
                 if False in testimony and True not in testimony:
                     members.merge([row.accused()])
@@ -190,12 +203,14 @@ class Detector:
 
     async def _ask_witnesses(self, row: Presence) -> list[bool | None]:
         # Those who answered lately are on this side of any split; random ones guard against a shared bad link.
-        candidates = [*list(self._ctx.rpc.recently_answered)[-2:], *self._members.others(WITNESSES)]
+        candidates = [*self._ctx.health.recently_answered()[-2:], *self._members.others(WITNESSES)]
         witnesses = [peer for peer in dict.fromkeys(candidates) if peer not in (row.peer, self._ctx.me)][:WITNESSES]
-        return await asyncio.gather(*(self._ctx.rpc.call(peer, PingFor(row), PING_S, tries=2) for peer in witnesses))
+        tries = self._ctx.health.tries(2)
+        return await asyncio.gather(*(self._ctx.rpc.call(peer, PingFor(row), PING_S, tries) for peer in witnesses))
 
     async def _reaches(self, row: Presence, tries: int) -> bool:
-        pong = await self._ctx.rpc.call(ANYONE, Ping(self._members.mine, None), PING_S, tries, row.address)
+        ping = Ping(self._members.mine, None)
+        pong = await self._ctx.rpc.call(ANYONE, ping, PING_S, self._ctx.health.tries(tries), row.address)
         return pong is not None and pong.mine.peer == row.peer and pong.mine.boot >= row.boot
 
     async def _is_live(self, row: Presence) -> bool:

@@ -1,7 +1,7 @@
 """Work that is cheaper done once for many is sent to the owner of a fixed key, its hub.
 
-A hub has no authority and no state that matters. If it is slow the next peer is asked, and at last the caller
-does the work itself.
+A hub has no authority and no state that matters. If it is slow the next peers are asked. Only in a small ring does the
+caller at last do the work itself: in a large one, all callers doing so would turn a slow hub into a swamped ring.
 """
 
 import enum
@@ -11,6 +11,10 @@ from collections.abc import Iterator
 from evoring.peer.context import Context
 from evoring.peer.ring.rpc import Reply, Request
 from evoring.peer.waiting import first_successes
+
+HUBS_ASKED = 3
+SMALL_RING = 32
+TRIES = 4
 
 
 class Hub(enum.IntEnum):
@@ -26,8 +30,11 @@ def hub_of(ctx: Context, hub: Hub) -> int:
 
 
 async def ask_hub(ctx: Context, hub: Hub, request: Request[Reply], hedge_s: float, timeout_s: float) -> Reply | None:
-    peers = dict.fromkeys([*itertools.islice(_trusted(ctx, hub), 2), ctx.me])
-    replies = await first_successes((ctx.rpc.call(peer, request, timeout_s) for peer in peers), 1, hedge_s)
+    peers = list(itertools.islice(_trusted(ctx, hub), HUBS_ASKED))
+    if ctx.me not in peers and ctx.members.size <= SMALL_RING and not ctx.health.is_overloaded:
+        peers[-1:] = [ctx.me]
+    calls = (ctx.rpc.call(peer, request, timeout_s / TRIES, TRIES) for peer in peers)
+    replies = await first_successes(calls, 1, hedge_s + 4 * ctx.health.slack_s)
     return replies[0] if replies else None
 
 

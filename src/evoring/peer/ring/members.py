@@ -18,6 +18,7 @@ from evoring.peer.ring import placement
 from evoring.peer.waiting import now
 
 TIE_BREAK_BITS = 24
+BUCKETS = 32
 NEWS_ROWS = 10  # what fits in a datagram beside a ballot
 
 
@@ -47,6 +48,7 @@ class Members:
         self.silent: dict[int, None] = {}
         self.suspects: set[int] = set()  # alive as far as anyone knows, but being checked
         self.digest = 0  # of all rows
+        self.digests = [0] * BUCKETS  # of the rows of every 32nd peer
         self.boots_digest = 0  # of the boots alone: the crash vector, as ballots compare it
         self.listeners: list[Callable[[int], None]] = []  # told of a peer that came, went or rebooted
         self.on_contradiction: Callable[[Presence], None] = lambda row: None  # another row for this very peer
@@ -74,6 +76,11 @@ class Members:
 
     def table(self) -> list[Presence]:
         return [row for row in self.rows if row]
+
+    def differences(self, digests: list[int]) -> list[Presence]:
+        """The rows of each bucket in which another peer's table differs."""
+        buckets = (bucket for bucket, digest in enumerate(digests) if digest != self.digests[bucket])
+        return [row for bucket in buckets for row in self.rows[bucket::BUCKETS] if row]
 
     def new_boots(self, within_s: float) -> list[Presence]:
         """The latest few boots that this peer has learned of, which others may not know yet."""
@@ -169,7 +176,9 @@ class Members:
         rebooted = old is None or old.boot != row.boot
         for each in (old, row) if old else (row,):
             mark = _mark(each.peer, each.boot)
-            self.digest ^= mark * (2 * each.version + 1) & (1 << 64) - 1
+            versioned = mark * (2 * each.version + 1) & (1 << 64) - 1
+            self.digest ^= versioned
+            self.digests[row.peer % BUCKETS] ^= versioned
             self.boots_digest ^= mark
         if rebooted:
             self.silent.pop(row.peer, None)

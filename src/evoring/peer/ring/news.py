@@ -1,4 +1,4 @@
-"""Spreads changes of presence: by broadcast at once, and by comparing whole tables when that was missed.
+"""Spreads changes of presence: by broadcast at once, and by comparing digests of the tables when that was missed.
 
 Broadcasts go through a hub, which batches them, so 600 peers coming back cost some tens of broadcasts and not 600.
 """
@@ -8,7 +8,7 @@ import asyncio
 from evoring.peer.context import Context
 from evoring.peer.ring.hubs import Hub, ask_hub
 from evoring.peer.ring.members import Presence
-from evoring.peer.ring.rpc import Request
+from evoring.peer.ring.rpc import Message, Request
 from evoring.peer.waiting import Bell, now
 
 BATCH_S = 0.1
@@ -25,9 +25,16 @@ class News(Request[None], frozen=True):
     rows: list[Presence]
 
 
-class SyncTable(Request[list[Presence]], frozen=True):
-    """Answered with the rows in which the receiver's table differs."""
+class Differences(Message, frozen=True):
+    digests: list[int]
+    rows: list[Presence]
 
+
+class SyncTable(Request[Differences], frozen=True):
+    digests: list[int]
+
+
+class Missed(Request[None], frozen=True):
     rows: list[Presence]
 
 
@@ -41,6 +48,7 @@ class NewsDesk:
         ctx.rpc.serve(Announce, self._on_announce)
         ctx.rpc.serve(News, lambda news, _: self._members.merge(news.rows))
         ctx.rpc.serve(SyncTable, self._on_sync)
+        ctx.rpc.serve(Missed, lambda missed, _: self._merge_table(missed.rows))
 
     async def load(self) -> int:
         """Take the saved table, and give the boot that this disk last saw (0 if none)."""
@@ -60,16 +68,20 @@ class NewsDesk:
         self._ctx.spawn(ask_hub(self._ctx, Hub.NEWS, Announce([row]), hedge_s=0.3, timeout_s=1.0))
 
     async def sync_with(self, peer: int) -> bool:
-        rows = await self._ctx.rpc.call(peer, SyncTable(self._members.table()), 3.0)
-        self._merge_table(rows or [])
-        return rows is not None
+        theirs = await self._ctx.rpc.call(peer, SyncTable(self._members.digests), 1.0, tries=3)
+        if theirs is not None:
+            self._merge_table(theirs.rows)
+            known = set(theirs.rows)
+            if missed := [row for row in self._members.differences(theirs.digests) if row not in known]:
+                self._ctx.rpc.tell([peer], Missed(missed))
+        return theirs is not None
 
     async def run(self) -> None:
         save_at = now() + SAVE_EVERY_S
         while True:
             if await self._bell.wait(SAVE_EVERY_S):
                 self._broadcast()
-                await asyncio.sleep(BATCH_S)
+                await asyncio.sleep(BATCH_S + self._ctx.health.slack_s / 2)
             if now() >= save_at:
                 save_at = now() + SAVE_EVERY_S
                 self._ctx.spawn(self.save(patience_s=2.0))
@@ -88,11 +100,8 @@ class NewsDesk:
         self._bell.ring()
         return True
 
-    def _on_sync(self, request: SyncTable, sender: int) -> list[Presence]:
-        theirs = {row.peer: row for row in request.rows}
-        different = [row for row in self._members.table() if theirs.get(row.peer) != row]
-        self._merge_table(request.rows)
-        return different
+    def _on_sync(self, request: SyncTable, sender: int) -> Differences:
+        return Differences(self._members.digests, self._members.differences(request.digests))
 
     def _merge_table(self, rows: list[Presence]) -> None:
         # After a split each side's table accuses the other's peers, who would be slow to hear of it.

@@ -2,12 +2,13 @@
 
 Each part declares its requests beside the code that serves them; a request's class name is its name on the
 wire. Every handler must be safe to run twice. A call that gets no answer gives None: that is a result, not an error.
+Every timeout is lengthened by the slack (see `health`).
 """
 
 import asyncio
 import functools
 import typing
-from collections import deque
+from collections import Counter
 from collections.abc import Awaitable, Callable, Iterable
 from random import Random
 from typing import Any, ClassVar, Generic, Literal, TypeVar
@@ -15,14 +16,15 @@ from typing import Any, ClassVar, Generic, Literal, TypeVar
 import msgspec
 
 from evoring.model.errors import Unsure
-from evoring.peer.ports import Network
+from evoring.peer.ports import DATAGRAM_PAYLOAD_BYTES, Network
+from evoring.peer.ring.health import Health
 from evoring.peer.ring.members import Members
-from evoring.peer.waiting import Spawn, resolve
+from evoring.peer.waiting import Spawn, now, resolve
 
 Reply = TypeVar("Reply")
 Traffic = Literal["deltas", "repair", "archive", "control"]
 
-MAX_HANDLERS_WAITING = 4096
+MAX_HANDLERS_WAITING = 4096  # of each kind, so that a flood of one keeps no other out
 ANYONE = -1
 
 
@@ -43,6 +45,7 @@ class Envelope(Message, frozen=True):
     sender: int
     receiver: int  # an address may have passed to another peer
     reply_to: str
+    sent_ms: int  # by the caller's clock; a reply adds the time that its handler took
     body: msgspec.Raw
 
 
@@ -67,31 +70,33 @@ def transfer_timeout_s(size_bytes: int) -> float:
 
 
 class _Call:
-    __slots__ = ("address", "future", "kind", "payload", "peer", "timeout_s", "timer", "tries")
+    __slots__ = ("address", "body", "future", "kind", "peer", "sent", "timeout_s", "timer", "tries")
     address: str
+    body: msgspec.Raw
     future: asyncio.Future[Any]
     kind: type[Request[Any]]
-    payload: bytes
     peer: int
+    sent: float
     timeout_s: float
     timer: asyncio.TimerHandle
     tries: int
 
 
 class Rpc:
-    def __init__(self, network: Network, members: Members, spawn: Spawn[None], rng: Random) -> None:
+    def __init__(self, network: Network, members: Members, health: Health, spawn: Spawn[None], rng: Random) -> None:
         self.kinds: dict[str, type[Request[Any]]] = {}
         self.sent_bytes: dict[str, int] = dict.fromkeys(typing.get_args(Traffic), 0)
         self.sent_messages = 0
-        self.recently_answered: deque[int] = deque(maxlen=8)
         self.on_sign_of_life: Callable[[int], None] = lambda peer: None  # from a peer believed down
         self._network = network
         self._members = members
+        self._health = health
         self._spawn = spawn
         self._handlers: dict[type[Request[Any]], Callable[[Any, int], Any]] = {}
-        self._handlers_waiting = 0
+        self._handlers_waiting: Counter[type[Request[Any]]] = Counter()
+        self._in_hand: set[int] = set()  # others' calls
         self._calls: dict[int, _Call] = {}
-        self._last_call = rng.getrandbits(62)  # so that a reply to an earlier boot matches nothing
+        self._last_call = self._first_call = rng.getrandbits(62)  # so that a reply to an earlier boot matches nothing
         self._open = False
         members.listeners.append(self._abandon_calls_to)
 
@@ -121,7 +126,7 @@ class Rpc:
         future: asyncio.Future[Reply | None] = asyncio.get_running_loop().create_future()
         if address is None:
             if peer == self._members.me:
-                self._handle(request, peer, functools.partial(resolve, future))
+                self._handle(request, peer, 0, functools.partial(resolve, future))
                 return future
             if (row := self._members.rows[peer]) is None:
                 future.set_result(None)
@@ -131,7 +136,7 @@ class Rpc:
         call = self._calls[self._last_call] = _Call()
         call.peer, call.address, call.kind, call.future = peer, address, type(request), future
         call.timeout_s, call.tries = timeout_s, tries
-        call.payload = self._wrap(call.kind.__name__, self._last_call, peer, request)
+        call.body = raw(request)
         self._try(self._last_call)
         return future
 
@@ -141,22 +146,35 @@ class Rpc:
 
     def tell(self, peers: Iterable[int], request: Request[None]) -> None:
         """Send once to each of the other peers, wanting no reply."""
-        payload = self._wrap(type(request).__name__, 0, ANYONE, request)
+        payload = self._wrap(type(request).__name__, 0, ANYONE, 0, request)
         for peer in peers:
             if peer != self._members.me and (row := self._members.rows[peer]):
                 self._send(row.address, payload, request.traffic)
 
     def _try(self, number: int) -> None:
         call = self._calls[number]
-        if call.tries and not call.future.done():
-            call.tries -= 1
-            call.timer = call.future.get_loop().call_later(call.timeout_s, self._try, number)
-            self._send(call.address, call.payload, call.kind.traffic)
-            return
-        del self._calls[number]
-        if not call.future.done() and call.peer != ANYONE:
-            self._members.on_doubt(call.peer)
-        resolve(call.future, None)
+        call.tries -= 1
+        call.sent = now()
+        call.timer = call.future.get_loop().call_later(call.timeout_s, self._allow_slack, number)
+        payload = self._wrap(call.kind.__name__, number, call.peer, round(call.sent * 1000), call.body)
+        self._send(call.address, payload, call.kind.traffic)
+
+    def _allow_slack(self, number: int) -> None:
+        """The slack is that of now, since a load may have begun after the call."""
+        call = self._calls[number]
+        call.timer = call.future.get_loop().call_later(self._health.slack_s, self._time_out, number)
+
+    def _time_out(self, number: int) -> None:
+        call = self._calls[number]
+        is_wanted = not call.future.done()
+        if is_wanted and call.peer != ANYONE and self._members.is_alive(call.peer):
+            self._health.note_timeout(call.peer)
+            if not call.tries and not self._health.has_answered(call.peer, call.sent):
+                self._members.on_doubt(call.peer)
+        if call.tries and is_wanted:
+            self._try(number)
+        else:
+            self._end(number, None)
 
     def _abandon_calls_to(self, peer: int) -> None:
         if not self._members.is_alive(peer):
@@ -168,9 +186,9 @@ class Rpc:
         call.timer.cancel()
         resolve(call.future, reply)
 
-    def _wrap(self, kind: str, call: int, receiver: int, body: object) -> bytes:
+    def _wrap(self, kind: str, call: int, receiver: int, sent_ms: int, body: object) -> bytes:
         reply_to = self._network.address if kind and call else ""
-        return _encode((kind, call, self._members.me, receiver, reply_to, body))
+        return _encode((kind, call, self._members.me, receiver, reply_to, sent_ms, body))
 
     def _send(self, address: str, payload: bytes, traffic: Traffic) -> None:
         self.sent_bytes[traffic] += len(payload)
@@ -184,36 +202,43 @@ class Rpc:
         if envelope.receiver not in (ANYONE, self._members.me):
             return
         if not envelope.kind:
+            # A reply that comes too late for its call tells the most about the load.
+            if self._first_call < envelope.call <= self._last_call and len(payload) <= DATAGRAM_PAYLOAD_BYTES:
+                self._health.note_answer(envelope.sender, now() - envelope.sent_ms / 1000)
             if (call := self._calls.get(envelope.call)) is not None:
-                self.recently_answered.append(envelope.sender)
                 self._end(envelope.call, reply_decoder(call.kind)(envelope.body))
-        elif (kind := self.kinds.get(envelope.kind)) is not None:
-            request = request_decoder(kind)(envelope.body)
-            self._handle(request, envelope.sender, functools.partial(self._reply, envelope, kind.traffic))
+        elif (kind := self.kinds.get(envelope.kind)) is not None and envelope.call not in self._in_hand:
+            reply = functools.partial(self._reply, envelope, now(), kind.traffic)
+            self._handle(request_decoder(kind)(envelope.body), envelope.sender, envelope.call, reply)
         if not self._members.is_alive(envelope.sender):
             self.on_sign_of_life(envelope.sender)
 
-    def _reply(self, to: Envelope, traffic: Traffic, reply: object) -> None:
+    def _reply(self, to: Envelope, received: float, traffic: Traffic, reply: object) -> None:
         if to.call and reply is not None and self._open:
-            self._send(to.reply_to, self._wrap("", to.call, to.sender, reply), traffic)
+            sent_ms = to.sent_ms + int((now() - received) * 1000)
+            self._send(to.reply_to, self._wrap("", to.call, to.sender, sent_ms, reply), traffic)
 
-    def _handle(self, request: Request[Any], sender: int, reply: Callable[[Any], None]) -> None:
-        if self._handlers_waiting >= MAX_HANDLERS_WAITING:
+    def _handle(self, request: Request[Any], sender: int, call: int, reply: Callable[[Any], None]) -> None:
+        kind = type(request)
+        if self._handlers_waiting[kind] >= MAX_HANDLERS_WAITING:
             reply(None)
-            return
-        result = self._handlers[type(request)](request, sender)
-        if hasattr(result, "__await__"):
-            self._handlers_waiting += 1
-            self._spawn(self._reply_later(result, reply))
+        elif hasattr(result := self._handlers[kind](request, sender), "__await__"):
+            self._handlers_waiting[kind] += 1
+            if call:
+                self._in_hand.add(call)  # so that a retry does not start the work again
+            self._spawn(self._reply_later(kind, call, result, reply))
         else:
             reply(result)
 
-    async def _reply_later(self, result: Awaitable[object], reply: Callable[[Any], None]) -> None:
+    async def _reply_later(
+        self, kind: type[Request[Any]], call: int, result: Awaitable[object], reply: Callable[[Any], None]
+    ) -> None:
         try:
             reply(await result)
         except Unsure:  # a failed read, for one: silence is the only answer that claims nothing
             reply(None)
-        self._handlers_waiting -= 1
+        self._handlers_waiting[kind] -= 1
+        self._in_hand.discard(call)
 
 
 _encode = msgspec.msgpack.Encoder().encode

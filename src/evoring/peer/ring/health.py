@@ -1,0 +1,66 @@
+"""Local health, as in Lifeguard: a peer that sees everything run late blames itself or the load, not the others.
+
+A timeout cannot tell slow from dead, and each wrong guess makes more work. So every timeout gains the *slack*, which
+follows the round trips to other peers and the lag of this peer's own loop. It takes the median over several peers, so
+that one slow peer is still found out. Where packets are lost, a verdict on a peer takes more tries.
+"""
+
+import math
+import statistics
+
+from evoring.peer.waiting import now
+
+SAMPLED_PEERS = 16
+SAMPLE_LASTS_S = 3.0
+SLACK_PER_DELAY = 4
+MAX_SLACK_S = 4.0
+OVERLOAD_LAG_S = 0.05
+LOSS_WEIGHT = 1 / 32
+TOLERATED_LOSS = 0.16  # of calls
+MAX_TRIES_FACTOR = 4
+TIMEOUTS_COUNTED = 4  # in a row; a longer silence is an outage
+
+
+class Health:
+    def __init__(self) -> None:
+        self._round_trips: dict[int, tuple[float, float]] = {}  # by peer, oldest first: when it answered, and how fast
+        self._lags_s = (0.0, 0.0)  # of the last two heartbeats
+        self._timeouts: dict[int, int] = {}  # by peer, since its last answer
+        self._loss = 0.0
+
+    @property
+    def slack_s(self) -> float:
+        since = now() - SAMPLE_LASTS_S
+        recent_s = [took_s for when, took_s in self._round_trips.values() if when > since]
+        return min(SLACK_PER_DELAY * max(statistics.median_low(recent_s or [0.0]), self._lags_s[-1]), MAX_SLACK_S)
+
+    @property
+    def is_overloaded(self) -> bool:
+        """The loop lags and goes on lagging, which one pause or one burst does not cause."""
+        return min(self._lags_s) > OVERLOAD_LAG_S
+
+    def tries(self, usual: int) -> int:
+        """As many as it takes for all to be lost as rarely as `usual` tries are on a fair network."""
+        factor = math.log(TOLERATED_LOSS) / math.log(max(self._loss, TOLERATED_LOSS))
+        return round(usual * min(factor, MAX_TRIES_FACTOR))
+
+    def recently_answered(self) -> list[int]:
+        return list(self._round_trips)
+
+    def has_answered(self, peer: int, since: float) -> bool:
+        return peer in self._round_trips and self._round_trips[peer][0] > since
+
+    def note_lag(self, lag_s: float) -> None:
+        self._lags_s = (self._lags_s[-1], lag_s)
+
+    def note_timeout(self, peer: int) -> None:
+        self._timeouts[peer] = self._timeouts.get(peer, 0) + 1
+
+    def note_answer(self, peer: int, took_s: float) -> None:
+        """Timeouts count as losses only now that the peer has shown itself to be alive."""
+        self._round_trips.pop(peer, None)
+        self._round_trips[peer] = (now(), took_s)
+        if len(self._round_trips) > SAMPLED_PEERS:
+            del self._round_trips[next(iter(self._round_trips))]
+        lost = min(self._timeouts.pop(peer, 0), TIMEOUTS_COUNTED)
+        self._loss = (1 - (1 - self._loss) * (1 - LOSS_WEIGHT) ** lost) * (1 - LOSS_WEIGHT)

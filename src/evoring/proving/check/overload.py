@@ -1,0 +1,36 @@
+"""Overload must not feed itself: 30 s after the last launch, exit or fault, a whole ring is back to normal."""
+
+from collections.abc import Iterator
+from itertools import pairwise
+
+from evoring.proving.check.facts import Facts
+from evoring.proving.check.quorum import can_read
+from evoring.proving.check.verdict import Breach
+from evoring.proving.history import OK
+
+RECOVERY_S = 30.0
+UNANSWERED_SHARE = 0.01
+
+
+def lasting_overload(facts: Facts) -> Iterator[Breach]:
+    changes = [time for process in facts.machines.processes for time in (process.begin, process.end)]
+    changes += [time for each in facts.conditions.all for time in (each.begin, each.end)]
+    changes += [event.time for name in ("boot", "started") for event in facts.events(name)]
+    last = min(facts.mark("audit"), facts.ended)
+    for changed, end in pairwise(sorted([*(time for time in changes if time < last), last])):
+        begin = changed + RECOVERY_S
+        is_calm = not any(each.begin <= begin < each.end for each in facts.conditions.all)
+        if begin < end and is_calm and len(facts.machines.up_at(begin)) == facts.peers:
+            yield from _abnormal(facts, begin, end - facts.skew_s)
+
+
+def _abnormal(facts: Facts, begin: float, end: float) -> Iterator[Breach]:
+    late = f"over {RECOVERY_S:g} s after the last fault"
+    for name in ("peer_down", "token_replaced", "voting"):
+        if events := [event for event in facts.events(name) if begin < event.time < end]:
+            yield facts.breach(events[0].time, events[0].peer, f"logged {name} {late}, the first of {len(events)}")
+    reads = [call for call in facts.calls("best", "top", "get") if begin < call.begin and call.end < end]
+    failed = [call for call in reads if call.status not in (OK, 404)]
+    if len(failed) > UNANSWERED_SHARE * len(reads) and can_read(facts, begin):
+        message = f"left a read unanswered {late}, the first of {len(failed)} in {len(reads)}"
+        yield facts.breach(failed[0].begin, failed[0].peer, message)
