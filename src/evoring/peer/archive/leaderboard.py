@@ -14,6 +14,7 @@ from collections import Counter
 from collections.abc import Iterable
 from typing import NamedTuple
 
+from evoring.model.errors import Unsure
 from evoring.peer.archive.budget import Budget
 from evoring.peer.archive.listing import LOWEST, Entry, Listing, merged
 from evoring.peer.archive.shelf import Rank
@@ -24,7 +25,7 @@ from evoring.peer.ring import peerset
 from evoring.peer.ring.hubs import Hub, ask_hub, hub_of
 from evoring.peer.ring.placement import segment_of
 from evoring.peer.ring.rpc import Message, Request
-from evoring.peer.waiting import SharedRounds, now
+from evoring.peer.waiting import OVERLOADED, SharedRounds, now
 
 FRESH_S = 2.0  # with `outbox.OVERDUE_S` and a poll's own time, less than P8's 5 s
 USUAL_DEPTH = 1300
@@ -95,6 +96,8 @@ class Leaderboard:
         request = ReadTop(count, self._register.facts.finished)
         top = await ask_hub(self._ctx, Hub.TOP, request, hedge_s=1.0, timeout_s=5.0)
         if top is None or top.answered < self._ctx.members.majority:
+            if self._ctx.health.is_overloaded:
+                raise Unsure(OVERLOADED)
             top = await self._on_read_top(request, self._ctx.me)
         self._register.learn(Facts(best=top.best))
         return top
