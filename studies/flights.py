@@ -52,7 +52,7 @@ def fixed_gru(options: dict[str, Any], rounds: int, seed: int) -> float:
         structure = design | {"rate": 0.004, "dropout": 0.2, "ridge": ridge, "seed": seed * rounds + number}
         result = problem.evaluate(structure, last)
         last = [Candidate("last", structure, result.fitness, result.weights)]
-        best = min(best or result, result, key=lambda each: each.metrics["validation_mse"])
+        best = min(best or result, result, key=lambda each: float(each.metrics["validation_mse"] or 0))
     assert best is not None
     return problem.test_errors(best.weights).model
 

@@ -61,7 +61,7 @@ def test_a_finishing_run_names_who_is_not_done_within_one_screen():
 
 def test_users_text_cannot_command_the_terminal():
     hostile = "\x1b[2J\x9b31m\r\x07\x7f\u202e[bold]é"
-    entry = Entry("ab" * 16, 1.0, True, {hostile: hostile}, {hostile: 1.0}, [], [0])
+    entry = Entry("ab" * 16, 1.0, True, {hostile: hostile}, {hostile: 1.0}, [], None, [0])
     for shown in (plain(words.candidate(entry)), plain(hostile), as_json(entry)):
         assert shown.replace("\n", "").isprintable()
         assert "[bold]" in shown

@@ -125,6 +125,7 @@ UNUSABLE = {
     "Result(1, 'text')": "must be bytes",
     f"Result(1, bytes({limits.WEIGHTS_BYTES + 1}))": "limit",
     "Result(1, metrics={'a': [1, 2]})": "the metric 'a'",
+    "Result(1, metrics={'a': 'b' * 99_999})": "limit",
     "Result(1, metrics={1: 1})": "name",
     "Result(1, metrics={str(n): n for n in range(9999)})": "limit",
     "1 / 0": "ZeroDivisionError",
@@ -145,6 +146,13 @@ async def test_unusable_results_fail_and_the_worker_goes_on(tmp_path):
         assert "\n" not in output.error and len(output.traceback) < 10_000
         assert "evoring/host/" not in output.traceback
     assert "problems.py" in outputs[list(UNUSABLE).index("1 / 0")].traceback
+
+
+@on_uvloop
+async def test_metrics_may_be_text_or_missing(tmp_path):
+    with a_pool(tmp_path) as pool:
+        (output,) = await evaluate(pool, "Result(1, metrics={'a': 'b', 'c': None, 'd': float('nan'), 'e': True})")
+    assert output.record.open().metrics == {"a": "b", "c": None, "d": None, "e": 1.0}
 
 
 @on_uvloop
@@ -280,7 +288,7 @@ async def test_evaluation_goes_on_when_the_spool_cannot_be_written(tmp_path):
     with a_pool(tmp_path) as pool:
         outputs = await evaluate(pool, limit, "Result(1, bytes(9000))", "Result(2)")
     assert [output.record.fitness for output in outputs] == [0, 1, 2]
-    assert [record.fitness for _, record in Spool(tmp_path / "spool").salvage()] == [0, 2]
+    assert [each.record.fitness for each in Spool(tmp_path / "spool").salvage()] == [0, 2]
 
 
 DOOMED = """
@@ -303,9 +311,9 @@ async def test_sigkill_ends_the_workers_and_loses_only_the_job_in_flight(tmp_pat
             doomed.send_signal(signal.SIGKILL)
     wait_for(lambda: not any(map(is_alive, (tmp_path / "pids").read_text().split())))
     with a_pool(tmp_path) as pool:
-        assert [record.fitness for _, record in pool.salvage()] == [0, 1, 2, 3, 4]
+        assert [each.record.fitness for each in pool.salvage()] == [0, 1, 2, 3, 4]
         await evaluate(pool, "Result(9)")
-    assert [record.fitness for _, record in Spool(tmp_path / "spool").salvage()] == [9]
+    assert [each.record.fitness for each in Spool(tmp_path / "spool").salvage()] == [9]
     assert len(list((tmp_path / "spool").iterdir())) == 1
 
 

@@ -12,9 +12,9 @@ from evoring.model.record import seal
 
 def write(folder, numbers):
     writer = SpoolWriter(os.fsencode(Spool(folder).new_stem()))
-    records = [(n, seal(n.to_bytes(16), b"1", (), Result(n, bytes(100)))) for n in numbers]
-    for job, record in records:
-        writer.append(msgspec.msgpack.encode(Scored(job, record, 0.0)))
+    records = [Scored(n, seal(n.to_bytes(16), b"1", (), Result(n, bytes(100))), 0.0) for n in numbers]
+    for scored in records:
+        writer.append(msgspec.msgpack.encode(scored))
     return records
 
 
@@ -40,7 +40,7 @@ def test_only_the_previous_process_is_salvaged(tmp_path):
 
 
 def test_damage_never_gives_a_wrong_record(tmp_path):
-    records = [record for _, record in write(tmp_path, range(8))]
+    records = [scored.record for scored in write(tmp_path, range(8))]
     content = next(tmp_path.iterdir()).read_bytes()
     rng = random.Random(1)
     counts = set()

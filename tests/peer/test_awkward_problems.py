@@ -1,6 +1,5 @@
 """Problems that are valid, but unlike the usual workload."""
 
-import pytest
 from msgspec.structs import replace
 
 from evoring import Result
@@ -62,7 +61,6 @@ def test_a_space_that_runs_out_ends_the_run_while_peers_keep_crashing():
     assert "run out" in events(run, "done")[0].fields["reason"]
 
 
-@pytest.mark.xfail(reason="blame follows the order of claims, which is not always that of evaluation")
 def test_a_child_that_takes_its_peer_down_is_given_up_for_good_and_no_other(monkeypatch):
     fatal, deaths = [], []
 

@@ -10,7 +10,7 @@ from evoring.model.search import ArchiveSettings, IslandSettings
 from evoring.peer.archive import repair
 from evoring.peer.archive.shelf import Shelf
 from evoring.peer.copies.manifest import Head, Manifest
-from evoring.peer.evolve import claims, idset
+from evoring.peer.evolve import claims, idset, known
 from evoring.peer.finish import ledger
 from evoring.peer.storage import archive, blobs, meta
 from evoring.proving.faults import Kill, PowerLoss, SlowDisk
@@ -110,7 +110,10 @@ def test_in_a_soak_disk_and_memory_level_off(monkeypatch):
     A restart reads the disk and nothing else, so it does not slow down either.
     """
     monkeypatch.setattr(idset, "BUCKET_BYTES", idset.MARK_BYTES)
-    monkeypatch.setattr(claims, "KNOWN_BUCKETS", 64)
+    for module, name, value in [(known, "IN_MEMORY", 50), (known, "REMEMBERED", 200), (claims, "SAVE_EVERY_S", 2.0)]:
+        monkeypatch.setattr(module, name, value)
+    for module in (known, claims):
+        monkeypatch.setattr(module, "BUCKETS", 64)
     monkeypatch.setattr(ledger, "HISTORY_SAMPLES", 10)
     disk_bytes, memory_bytes = [], []
 

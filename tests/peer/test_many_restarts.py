@@ -3,6 +3,7 @@
 import itertools
 
 import pytest
+from msgspec.structs import replace
 
 from evoring.model.candidate import structure_id
 from evoring.model.search import IslandSettings, StopRules
@@ -30,13 +31,14 @@ def test_after_twenty_restarts_no_id_names_two_candidates_and_islands_keep_their
             members = [record for island in islands for record in island]
             sizes.add((*map(len, islands), len({record.id for record in members})))
             for record in members:
-                assert named.setdefault(record.id, record) == record
+                candidate = replace(record.candidate(), origin=None)  # a check evaluates one again elsewhere
+                assert named.setdefault(record.id, candidate) == candidate
             if id == 0:
                 elites.append((stage.now(), max(record.fitness for record in members)))
 
     run = watch(calm(islands=ISLANDS, duration_s=165, faults=faults), look, 0.5, Hills(0))
     assert len({event.pid for event in events(run, "restart", 0)}) == 21
-    assert all(structure_id(record.candidate().structure) == id for id, record in named.items())
+    assert all(structure_id(candidate.structure) == id for id, candidate in named.items())
     assert sizes == {(4, 4, 4, 12)}
     for (time, _), (_, next_best) in itertools.pairwise(elites):  # a restart from a copy may undo 3 s of work
         assert next_best >= min(best for then, best in elites if time - 3 <= then <= time)

@@ -11,7 +11,9 @@ from evoring.model.record import REF_BYTES
 from evoring.model.search import StopRules
 from evoring.peer.copies.manifest import EMPTY_SLOT, LIVES_KEPT, Head, Life, Lineage, Manifest, Stamp
 from evoring.peer.copies.vault import Vault
+from evoring.peer.evolve import known
 from evoring.peer.evolve.idset import BUCKET_BYTES, MARK_BYTES, IdSet
+from evoring.peer.evolve.known import KnownIds
 from evoring.peer.quorum.facts import Champion, Facts, Rules, Start
 from evoring.peer.ring import peerset
 
@@ -172,23 +174,14 @@ def test_a_bucket_of_ids_forgets_the_least_recently_used(steps):
     assert [number for number in range(3 * IDS_A_BUCKET) if ids.touch(an_id(number))] == sorted(warmest_first)
 
 
-def id_set(numbers, buckets):
-    ids = IdSet(buckets)
-    for number in numbers:
-        ids.add(an_id(number))
-    return ids
+@given(st.lists(st.sets(st.integers(0, 40)), max_size=5))
+def test_known_ids_merge_to_their_union_and_hold_each_once(sets):
+    def same_bucket(number):
+        return bytes(2) + an_id(number)[2:]
 
-
-def test_sets_of_ids_merge_to_their_union_while_there_is_room():
-    mine = id_set(range(200), 64)
-    for _ in range(2):
-        mine.merge(id_set(range(100, 300), 64).buckets)
-    assert sum(map(len, mine.buckets.values())) == 300 * MARK_BYTES  # first, as a touch removes repeats
-    assert [number for number in range(400) if mine.touch(an_id(number))] == list(range(300))
-
-
-def test_a_full_set_of_ids_keeps_its_size_and_those_that_were_merged_last():
-    mine = id_set(range(1000), 4)
-    mine.merge(id_set(range(1000, 1040), 4).buckets)
-    assert sum(map(len, mine.buckets.values())) == 4 * BUCKET_BYTES
-    assert all(mine.touch(an_id(number)) for number in range(990, 1040))
+    mine = KnownIds(store=None)
+    for numbers in sets:
+        mine.merge({0: (len(numbers), b"".join(same_bucket(number)[-known.MARK_BYTES :] for number in numbers))})
+    union = set().union(*sets)
+    assert {number for number in range(50) if mine.is_recent(same_bucket(number))} == union
+    assert mine._recent_ids == len(union)

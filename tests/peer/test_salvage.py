@@ -6,12 +6,17 @@ from types import SimpleNamespace
 import pytest
 
 from evoring import Result
-from evoring.model.record import seal
+from evoring.model.record import SETUP, seal
 from evoring.model.search import Search
 from evoring.peer.archive.outbox import Outbox
 from evoring.peer.copies.manifest import Waiting
 from evoring.peer.evolve.state import State
+from evoring.peer.ports import Evaluated
 from evoring.peer.quorum.facts import Facts
+
+
+def result(job, inputs=()):
+    return Evaluated(job, seal(job.to_bytes(16), b"1", (), Result(job)), 1.0, inputs)
 
 
 def state_of(life):
@@ -32,12 +37,12 @@ def state_of(life):
 )
 def test_only_an_unbroken_run_after_the_commit_is_salvaged(spool, salvaged):
     before, after = state_of(1), state_of(2)
-    before.count_evaluation(failed=False)
+    before.count_evaluation(result(0))
     for job in (10, 11, 12):
         before.add_child(Waiting(job, job.to_bytes(16), b"1", (), 0), ())
     snapshot = before.snapshot(())
     after.absorb(snapshot)
-    after.take_salvaged(snapshot.manifest, [(job, seal(job.to_bytes(16), b"1", (), Result(job))) for job in spool])
+    after.take_salvaged(snapshot.manifest, [result(job) for job in spool])
     assert [record.fitness for record in after.outbox.records.values()] == salvaged
     assert after.evaluations == 1 + len(salvaged)
 
@@ -46,11 +51,21 @@ def test_only_an_unbroken_run_after_the_commit_is_salvaged(spool, salvaged):
 def test_a_child_that_was_bred_after_the_commit_is_salvaged_too(spool, salvaged):
     before, after = state_of(1), state_of(2)
     jobs = {"done": before.new_number(), "waiting": before.new_number()}
-    before.count_evaluation(failed=False)
+    before.count_evaluation(result(0))
     before.add_child(Waiting(jobs["waiting"], jobs["waiting"].to_bytes(16), b"1", (), 0), ())
     snapshot = before.snapshot(())
     jobs["late"] = before.new_number()
     after.absorb(snapshot)
-    results = [(job, seal(job.to_bytes(16), b"1", (), Result(1.0))) for job in map(jobs.get, spool.split())]
+    results = [result(job) for job in map(jobs.get, spool.split())]
     after.take_salvaged(snapshot.manifest, results)
     assert len(after.outbox) == len(after.islands.records) == after.evaluations - 1 == salvaged
+
+
+def test_a_result_of_inputs_that_were_not_verified_is_not_salvaged():
+    before, after = state_of(1), state_of(2)
+    before.baseline.accept((SETUP + b"good",))
+    for job in (10, 11):
+        before.add_child(Waiting(job, job.to_bytes(16), b"1", (), 0), ())
+    after.absorb(snapshot := before.snapshot(()))
+    after.take_salvaged(snapshot.manifest, [result(10, (SETUP + b"good",)), result(11, (SETUP + b"edit",))])
+    assert [record.fitness for record in after.outbox.records.values()] == [10]

@@ -33,7 +33,7 @@ def test_what_is_no_history_is_refused(tmp_path, content, message):
 
 
 def test_a_call_keeps_what_the_checker_needs():
-    entry = h.call(1, 2, 0, "get", "ab", views.Entry("ab", 0.5, True, {"a": 1}, {}, [], [3, 4]))
+    entry = h.call(1, 2, 0, "get", "ab", views.Entry("ab", 0.5, True, {"a": 1}, {}, [], None, [3, 4]))
     assert (entry.status, entry.candidates, entry.holders) == (200, (("ab", 0.5),), (3, 4))
     assert entry.proof == structure_id({"a": 1}).hex()
     missed = h.call(1, 2, 0, "get", "ab", errors.NotFound("no", (1, 2)))

@@ -47,7 +47,9 @@ class FakeApi:
 
     def add(self, structure, fitness, metrics=None):
         id = structure_id(structure).hex()
-        self.entries[id] = views.Entry(id, fitness, True, structure, metrics or {"error": 1 - fitness}, [], [0, 1, 2])
+        self.entries[id] = views.Entry(
+            id, fitness, True, structure, metrics or {"error": 1 - fitness}, [], None, [0, 1, 2]
+        )
         return self.entries[id]
 
     def _member(self, id):
@@ -102,7 +104,9 @@ class FakeApi:
     async def full_page(self, after):
         page = await self.page(after)
         entries = (self.entries[each.id] for each in page.candidates)
-        described = [views.Described(e.id, e.fitness, True, e.structure, e.metrics, e.parents) for e in entries]
+        described = [
+            views.Described(e.id, e.fitness, True, e.structure, e.metrics, e.parents, e.origin) for e in entries
+        ]
         return views.FullPage(described, page.unreachable, page.next)
 
     async def get(self, id, local=False):

@@ -75,4 +75,6 @@ def _table(entries: list[Exported]) -> str:
         lines.append(f"{entry.rank:>4}  {entry.id}  {entry.fitness:>12.6g}  {again:>12}")
     figures = entries[0].metrics | entries[0].assessment
     lines += ["", "The best:"] if figures else []
-    return "\n".join(lines + [f"  {name:<28} {value:.6g}" for name, value in figures.items()])
+    return "\n".join(
+        lines + [f"  {name:<28} {value:{'.6g' if isinstance(value, float) else ''}}" for name, value in figures.items()]
+    )

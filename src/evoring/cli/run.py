@@ -5,6 +5,7 @@ from pathlib import Path
 from typing import Annotated
 
 from cyclopts import Parameter, validators
+from msgspec.structs import replace
 
 from evoring.cli import words
 from evoring.cli.board import Board
@@ -17,7 +18,7 @@ from evoring.launch.folder import RingFolder
 from evoring.launch.local import LocalRing
 from evoring.launch.supervisor import Plan, Supervisor
 from evoring.model.errors import EvoringError, InvalidInput, NotFound
-from evoring.model.files import load_search, with_directory, write_run
+from evoring.model.files import load_search, write_run
 from evoring.model.search import ArchiveSettings, IslandSettings, ProblemSettings, Run, Search, StopRules
 from evoring.model.views import Status
 from evoring.results.finished import FinishedRing
@@ -68,8 +69,8 @@ def run(
         the_run = _create(folder, search, peers)
     plan = Plan(folder, the_run.run_id, list(range(the_run.peers)), evaluators=evaluators)
     with folder.claim(plan.peers):
-        if search and search.problem.directory != the_run.problem.directory:  # the project has moved
-            write_run(with_directory(the_run, search.problem.directory), folder.run_file, update=True)
+        if search and search.problem != the_run.problem:  # in what may change, such as where the project lies
+            write_run(replace(the_run, problem=search.problem), folder.run_file, update=True)
         ended = resuming and not folder.any_running() and FinishedRing.open(the_run, folder)
         say(f"{'Resuming the' if resuming else 'Starting a'} ring of {the_run.peers} in {dir}. Ctrl-C pauses it.")
         try:
@@ -129,10 +130,13 @@ class _Progress:
 def _conclude(client: Client, folder: RingFolder) -> None:
     status = client.status()
     say(f"{words.headline(status)} {words.progress(status)}.")
+    if causes := words.failures(status):
+        log = folder.data(status.failure_causes[0].peer) / "events.jsonl"
+        say(f"Failures   {causes}\n{'':<11}Tracebacks are in {log}")
     if losses := words.losses(client.ring().members):
         warn(f"at the last start, {losses}")
     try:
         best = client.get(client.best().id)
     except NotFound:
-        raise EvoringError(f"no evaluation succeeded; see {folder.data(0) / 'events.jsonl'}") from None
+        raise EvoringError("no evaluation gave a fitness") from None
     say(f"\nThe best candidate:\n{words.candidate(best)}\n\n`evoring export --dir {folder.path}` writes the results.")

@@ -40,12 +40,13 @@ def trial(
 
 
 def _show(attempt: Attempt) -> None:
-    outcome = f"failed: {attempt.error}" if attempt.error else f"fitness {attempt.fitness:.6g}"
+    no_fitness = "infeasible" if attempt.infeasible else f"failed: {attempt.error}"
+    outcome = no_fitness if attempt.fitness is None else f"fitness {attempt.fitness:.6g}"
     say(f"{attempt.origin:<6} {attempt.seconds:>9.3f} s {attempt.size_bytes:>10,} bytes  {outcome}")
 
 
 def _summary(found: Trial, search: Search) -> str:
-    good = [attempt for attempt in found.attempts if not attempt.error]
+    good = [attempt for attempt in found.attempts if attempt.fitness is not None]
     failed = [attempt for attempt in found.attempts if attempt.error]
     lines = ["", f"Loading    {found.load_s:.2f} s, at every start of a peer"]
     if good:

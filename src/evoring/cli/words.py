@@ -10,7 +10,7 @@ from evoring.model.search import StopRules
 from evoring.model.views import Member, Obstacle, Ranked, Status
 
 IDS_SHOWN = 200  # characters
-ROUTINE = ("not_started", "not_done", "down")  # obstacles that do not by themselves harm a run
+ROUTINE = ("not_started", "not_done", "down", "forgetting")  # obstacles that do not by themselves harm a run
 UNSURE = ("no_majority", "unheard")
 
 
@@ -20,6 +20,7 @@ def report(status: Status, members: list[Member], link: str) -> str:
         "Ends": _end(status),
         "Best": _best(status),
         "Peers": _peers(status),
+        "Failures": failures(status),
         "Restarts": losses(members) or "no peer lost work at its last start",
         "Copies": _copies(status),
         "Token": _token(status),
@@ -58,6 +59,8 @@ def one_line(status: Status) -> str:
     best = f", best {status.best.fitness:.6g}" if status.best else ""
     left = f", about {duration(status.remaining_s)} left" if status.remaining_s and not status.stop_reason else ""
     trouble = " ".join(each.message for each in pressing(status))
+    if status.failures and status.failure_causes:
+        trouble += f"{trouble and ' '}{status.failures:,} failed, the last with {status.failure_causes[0].error}"
     state = "finishing" if status.state == "running" and status.stop_reason else status.state
     return (
         f"[{duration(status.elapsed_s)}] {state}: {status.up}/{status.peers} peers up, "
@@ -66,7 +69,7 @@ def one_line(status: Status) -> str:
 
 
 def candidate(view: Ranked) -> str:
-    fields = msgspec.structs.asdict(view)
+    fields = msgspec.to_builtins(view)
     return _table(
         {name: value if name == "id" else json.dumps(value, ensure_ascii=False) for name, value in fields.items()}
     )
@@ -101,9 +104,20 @@ def _ids(ids: list[int]) -> str:
 
 
 def progress(status: Status) -> str:
-    failed = f" ({status.failures:,} failed)" if status.failures else ""
+    counts = {"failed": status.failures, "infeasible": status.infeasible}
+    failed = ", ".join(f"{count:,} {name}" for name, count in counts.items() if count)
+    failed = failed and f" ({failed})"
     rate = f", now {status.evaluations_per_minute:,.0f} a minute" if status.state == "running" else ""
     return f"{status.evaluations:,} evaluations{failed} in {duration(status.elapsed_s)}{rate}"
+
+
+def failures(status: Status) -> str:
+    """The latest causes, a line each."""
+    lines = (
+        f"{each.error} (peer {each.peer}, {duration(max(0.0, time.time() - each.time))} ago)"
+        for each in status.failure_causes
+    )
+    return f"\n{'':<11}".join(lines)
 
 
 def _end(status: Status) -> str:

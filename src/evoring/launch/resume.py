@@ -44,7 +44,7 @@ def refuse_changes(folder: RingFolder, run: Run, search: Search | None, peers: i
 
 
 def _fixed_part(search: Search) -> dict[str, Any]:
-    problem = msgspec.structs.replace(search.problem, directory="")
+    problem = msgspec.structs.replace(search.problem, directory="", noisy=False, tolerance=0.0)
     sections = {"problem": problem, "islands": search.islands, "archive": search.archive}
     return {name: msgspec.to_builtins(section) for name, section in sections.items()}
 

@@ -14,7 +14,8 @@ from evoring.model.errors import InvalidInput
 Structure: TypeAlias = Any
 """A JSON value."""
 
-Metrics: TypeAlias = dict[str, float]
+Metrics: TypeAlias = dict[str, float | str | None]
+"""None is a figure that is missing."""
 
 ID_BYTES = 16
 
@@ -28,7 +29,15 @@ class Result(msgspec.Struct, frozen=True):
 
     fitness: float
     weights: bytes = b""
-    metrics: Mapping[str, float] = {}
+    metrics: Mapping[str, float | str | None] = {}
+
+
+class Origin(msgspec.Struct, frozen=True):
+    """Where a result came from. Those of 0.2.0 have none."""
+
+    peer: int
+    time: float  # Unix seconds, by that peer's clock
+    code: str  # a hash of the problem's source files
 
 
 class Candidate(msgspec.Struct, frozen=True):
@@ -40,6 +49,7 @@ class Candidate(msgspec.Struct, frozen=True):
     weights: bytes = b""
     metrics: Metrics = {}
     parents: tuple[str, ...] = ()
+    origin: Origin | None = None
 
 
 class Problem(Protocol):

@@ -11,7 +11,7 @@ from pathlib import Path
 
 import msgspec
 
-from evoring.model.candidate import Candidate, Metrics, Structure
+from evoring.model.candidate import Candidate, Metrics, Origin, Structure
 from evoring.model.errors import InvalidInput
 from evoring.model.search import ProblemSettings
 
@@ -32,6 +32,7 @@ class Exported(msgspec.Struct):
     rescored: float | None = None  # its fitness when scored again in a fresh process
     assessment: dict[str, float] = {}  # on data that the search never saw
     notes: list[str] = []
+    origin: Origin | None = None
 
     @property
     def reproduces(self) -> bool:
@@ -64,7 +65,14 @@ def write_candidate(export: Path, rank: int, candidate: Candidate) -> Exported:
     (folder / WEIGHTS).write_bytes(candidate.weights)
     digest = hashlib.sha256(candidate.weights).hexdigest()
     return Exported(
-        rank, candidate.id, candidate.fitness, candidate.structure, candidate.metrics, candidate.parents, digest
+        rank,
+        candidate.id,
+        candidate.fitness,
+        candidate.structure,
+        candidate.metrics,
+        candidate.parents,
+        digest,
+        origin=candidate.origin,
     )
 
 
@@ -73,7 +81,7 @@ def read_candidate(export: Path, entry: Exported) -> Candidate:
     weights = _read(path)
     if hashlib.sha256(weights).hexdigest() != entry.weights_sha256:
         raise InvalidInput(f"{path} is damaged or was changed: its checksum is not the one in {MANIFEST}")
-    return Candidate(entry.id, entry.structure, entry.fitness, weights, entry.metrics, entry.parents)
+    return Candidate(entry.id, entry.structure, entry.fitness, weights, entry.metrics, entry.parents, entry.origin)
 
 
 def write_manifest(export: Path, manifest: Manifest) -> None:

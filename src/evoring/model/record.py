@@ -9,9 +9,11 @@ import zlib
 
 import msgspec
 
-from evoring.model.candidate import ID_BYTES, Candidate, Metrics, Result
+from evoring.model.candidate import ID_BYTES, Candidate, Metrics, Origin, Result
 
 REF_BYTES = ID_BYTES + 4
+FINGERPRINT_BYTES = 8  # of one input of an evaluator: half names it, and half is its state
+SETUP = bytes(FINGERPRINT_BYTES // 2)  # names the input that is the machine and all that was loaded
 
 
 class Body(msgspec.Struct, array_like=True, frozen=True):
@@ -19,6 +21,7 @@ class Body(msgspec.Struct, array_like=True, frozen=True):
     metrics: Metrics
     parents: tuple[bytes, ...]
     weights: bytes
+    origin: Origin | None = None
 
 
 class Record(msgspec.Struct, array_like=True, frozen=True, gc=False):
@@ -42,11 +45,13 @@ class Record(msgspec.Struct, array_like=True, frozen=True, gc=False):
         body = self.open()
         structure = msgspec.json.decode(body.structure)
         parents = tuple(parent.hex() for parent in body.parents)
-        return Candidate(self.id.hex(), structure, self.fitness, body.weights, body.metrics, parents)
+        return Candidate(self.id.hex(), structure, self.fitness, body.weights, body.metrics, parents, body.origin)
 
 
-def seal(id: bytes, structure: bytes, parents: tuple[bytes, ...], result: Result) -> Record:
-    body = msgspec.msgpack.encode(Body(structure, dict(result.metrics), parents, result.weights))
+def seal(
+    id: bytes, structure: bytes, parents: tuple[bytes, ...], result: Result, origin: Origin | None = None
+) -> Record:
+    body = msgspec.msgpack.encode(Body(structure, dict(result.metrics), parents, result.weights, origin))
     fitness = float(result.fitness) + 0.0  # SQLite would turn -0.0 into 0.0 and so break the checksum
     return Record(id, fitness, _checksum(id, fitness, body), body)
 

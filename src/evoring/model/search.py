@@ -26,6 +26,10 @@ class ProblemSettings(Section, frozen=True):
     # The problem's code runs in this folder and imports from it. It may differ between machines; empty: no folder.
     directory: str = ""
     threads: Annotated[int, Meta(ge=1, le=4096)] = 1  # of BLAS and OpenMP, in each evaluator
+    noisy: bool = False  # two evaluations of one structure may differ, so peers are not checked against each other
+    tolerance: Annotated[float, Meta(ge=0, le=1e9)] = (
+        1e-4  # by which they may differ otherwise, as a share of the fitness
+    )
 
     @property
     def sign(self) -> float:
@@ -73,3 +77,5 @@ class Run(Search, frozen=True, kw_only=True):
     secret: str = ""
     certificate: str = ""  # PEM; what clients trust when a peer serves TLS
     identity: dict[str, str] = {}  # the problem's, when the run was created
+    candidate_bytes: int = 0  # these two are from a trial evaluation when the run was created; 0: not known
+    evaluator_bytes: int = 0

@@ -4,7 +4,7 @@ from typing import Literal
 
 import msgspec
 
-from evoring.model.candidate import Structure
+from evoring.model.candidate import Metrics, Origin, Structure
 from evoring.model.search import StopRules
 
 Outcome = Literal["new", "resumed", "recovered", "lost"]
@@ -33,8 +33,9 @@ class Listed(Ranked, frozen=True):
 
 class Described(Listed, frozen=True):
     structure: Structure
-    metrics: dict[str, float]
+    metrics: Metrics
     parents: list[str]
+    origin: Origin | None
 
 
 class Entry(Described, frozen=True):
@@ -101,7 +102,17 @@ class TokenSighting(View, frozen=True):
 
 
 ObstacleKind = Literal[
-    "not_started", "no_majority", "unheard", "down", "few_copies", "disk", "failing", "no_room", "no_token", "not_done"
+    "not_started",
+    "no_majority",
+    "unheard",
+    "down",
+    "few_copies",
+    "disk",
+    "failing",
+    "forgetting",
+    "no_room",
+    "no_token",
+    "not_done",
 ]
 
 
@@ -112,6 +123,14 @@ class Obstacle(View, frozen=True):
     message: str
     peers: list[int]
     remedy: str
+
+
+class Cause(View, frozen=True):
+    """The last time that an evaluation failed in this way. That peer's event log has the traceback."""
+
+    error: str
+    peer: int
+    time: float
 
 
 class Status(View, frozen=True):
@@ -137,6 +156,8 @@ class Status(View, frozen=True):
     token: TokenSighting
     best: Ranked | None  # read through the register; None if the archive is empty or no majority answered
     obstacles: list[Obstacle]
+    infeasible: int = 0  # evaluations, which are not among the failures
+    failure_causes: tuple[Cause, ...] = ()  # the latest few, newest first
 
     @property
     def absent(self) -> list[int]:

@@ -2,13 +2,14 @@
 
 import asyncio
 import functools
+from collections import Counter
 from collections.abc import Awaitable, Callable, Coroutine
 from typing import Any, Concatenate, ParamSpec, TypeVar
 
 import msgspec
 
 from evoring.model import limits, views
-from evoring.model.candidate import Structure, parse_id, structure_id
+from evoring.model.candidate import Metrics, Origin, Structure, parse_id, structure_id
 from evoring.model.errors import Conflict, EvaluationFailed, EvoringError, InvalidInput, NotFound, Unsure
 from evoring.model.record import Record
 from evoring.model.search import StopRules
@@ -17,7 +18,7 @@ from evoring.peer.archive.listing import LOWEST, Entry
 from evoring.peer.archive.lookup import Summary
 from evoring.peer.boot import Boot
 from evoring.peer.peer import Peer
-from evoring.peer.ports import Failed
+from evoring.peer.ports import WITHDRAWN, Failed
 from evoring.peer.quorum.facts import Start
 from evoring.peer.waiting import within
 
@@ -59,6 +60,7 @@ class PeerApi:
     def __init__(self, peer: Peer) -> None:
         self._peer = peer
         self._submits: dict[bytes, asyncio.Task[views.Acknowledged | EvoringError]] = {}
+        self._clients: Counter[bytes] = Counter()  # that wait for each submit
 
     @property
     def boot(self) -> Boot:
@@ -139,9 +141,19 @@ class PeerApi:
         record = await lookup.fetch_found(key, await (lookup.find_here(key) if local else lookup.find(key)))
         return record.open().weights
 
-    @_in_the_boot
     async def submit(self, structure: Structure) -> views.Acknowledged:
+        """If the last client that waits for it leaves, it is dropped, unless its evaluation has begun."""
         id = structure_id(structure)
+        self._clients[id] += 1
+        try:
+            return await self._join_submit(id, structure)
+        finally:
+            self._clients -= Counter([id])
+            if id in self._submits and id not in self._clients and self._peer.boot.serving:
+                self.boot.breeder.withdraw_submit(id)
+
+    @_in_the_boot
+    async def _join_submit(self, id: bytes, structure: Structure) -> views.Acknowledged:
         self._refuse_if_stopping()
         if id not in self._submits:
             if len(self._submits) >= limits.SUBMITS_IN_FLIGHT:
@@ -182,8 +194,11 @@ class PeerApi:
         if record is None and found:
             record = await boot.lookup.fetch(id, found.holders)
         self._refuse_if_stopping()
-        if record is None:
-            record = _succeeded(await boot.breeder.submit(id, structure))
+        while record is None:
+            if id not in self._clients:
+                raise Unsure("the client has gone")
+            result = await boot.breeder.submit(id, structure)
+            record = None if isinstance(result, Failed) and result.error == WITHDRAWN else _succeeded(result)
         holders = await within(ACKNOWLEDGE_S, asyncio.shield(boot.migration.send_with_receipt(record)))
         if holders is None:
             raise Unsure(f"{id.hex()} is evaluated, but does not have {boot.register.copies} copies yet; try again")
@@ -213,12 +228,20 @@ class PeerApi:
 
 def _fields(
     id: bytes, archived: bool, summary: Summary
-) -> tuple[str, float, bool, Structure, dict[str, float], list[str]]:
+) -> tuple[str, float, bool, Structure, Metrics, list[str], Origin | None]:
     parents = [parent.hex() for parent in summary.parents]
-    return id.hex(), summary.fitness, archived, msgspec.json.decode(summary.structure), summary.metrics, parents
+    return (
+        id.hex(),
+        summary.fitness,
+        archived,
+        msgspec.json.decode(summary.structure),
+        summary.metrics,
+        parents,
+        summary.origin,
+    )
 
 
 def _succeeded(result: Record | Failed) -> Record:
     if isinstance(result, Failed):
-        raise EvaluationFailed(f"the evaluation failed: {result.error}")
+        raise EvaluationFailed(result.error if result.infeasible else f"the evaluation failed: {result.error}")
     return result

@@ -3,7 +3,6 @@
 import asyncio
 from collections.abc import Sequence
 
-from evoring.model.record import Record
 from evoring.model.search import Run
 from evoring.peer.archive.champion import keep_the_best
 from evoring.peer.archive.leaderboard import Leaderboard
@@ -20,13 +19,16 @@ from evoring.peer.copies.sender import Sender
 from evoring.peer.copies.vault import Vault
 from evoring.peer.evolve.breeder import Breeder
 from evoring.peer.evolve.claims import Claims
+from evoring.peer.evolve.failures import Failures
 from evoring.peer.evolve.migration import Migration
 from evoring.peer.evolve.state import State
+from evoring.peer.evolve.verifier import Verifier
 from evoring.peer.finish.bookkeeper import Bookkeeper
 from evoring.peer.finish.ending import Ending
 from evoring.peer.finish.ledger import Ledger
+from evoring.peer.finish.quota import Quota
 from evoring.peer.finish.token import TokenRing
-from evoring.peer.ports import Ports
+from evoring.peer.ports import Evaluated, Evaluator, Ports
 from evoring.peer.quorum.catchup import CatchUp
 from evoring.peer.quorum.decisions import Decisions
 from evoring.peer.quorum.facts import Facts, Start
@@ -38,7 +40,7 @@ from evoring.peer.restart.survey import Surveyor
 from evoring.peer.ring.detector import Detector
 from evoring.peer.ring.news import NewsDesk
 from evoring.peer.storage.store import until_readable
-from evoring.peer.waiting import within
+from evoring.peer.waiting import Bell, within
 
 JOIN_S = 1.0
 FACTS_S = 0.5
@@ -79,13 +81,10 @@ class Boot:
         surveyor = Surveyor(ctx, self.vault, poller, self.ledger.heard_of)
         self.restart = Restart(ctx, self.vault, surveyor, self.detector, self.state, self.sender)
 
-        self.claims = Claims(ctx, self.shelf, self.ledger.settled_claims)
+        self.claims = Claims(ctx, self.ledger.settled_claims)
         self.ledger.listeners.append(self.claims.settle)
-        self.migration = Migration(ctx, self.state, self.shelf, self.writer, self.leaderboard)
-        self.breeder = Breeder(ctx, ports.evaluator, self.state, self.sender, self.migration)
-        self.ending = Ending(ctx, self.register, self.ledger, self.state, self.breeder, self.migration, self.sender)
+        self._wire_the_search(ports.evaluator)
         self.register.is_busy = lambda: self.ending.is_busy() or self.promoter.is_busy
-        self.breeder.failures.has_ever_worked = lambda: bool(self.register.facts.best or self.state.islands.records)
         self.token.on_pulse = lambda: ctx.spawn(self.ending.on_pulse())
         self.bookkeeper = Bookkeeper(
             ctx,
@@ -97,17 +96,39 @@ class Boot:
             self.sender,
             self.restart.reporter,
             self.repair,
+            self.ending,
+            self.claims.known,
         )
 
         self.loaded = False
         self.serving = False
         self.evolving = False
 
-    async def start(self, finished: asyncio.Event, salvaged: list[tuple[int, Record]], disk_was_damaged: bool) -> None:
+    def _wire_the_search(self, evaluator: Evaluator) -> None:
+        """The ending looks at the breeder, and the breeder asks the ending, so some links are looked up late."""
+        ctx, state, register, wake = self.ctx, self.state, self.register, Bell()
+
+        def look() -> None:
+            self.ending.look()
+
+        def has_ever_worked() -> bool:
+            return bool(register.facts.best or state.islands.records or state.infeasible)
+
+        self.migration = Migration(ctx, state, self.shelf, self.writer, self.leaderboard, look)
+        self.failures = Failures(ctx, wake, has_ever_worked, self.ledger.note_failure)
+        verifier = Verifier(ctx, evaluator, state, register, lambda: self.breeder.has_room())
+        parts = self.sender, self.migration, self.failures, verifier
+        self.breeder: Breeder = Breeder(ctx, evaluator, state, *parts, wake, lambda: self.ending.allowance(), look)
+        quota = Quota(ctx, self.ledger, self.claims)
+        self.ending: Ending = Ending(
+            ctx, register, self.ledger, state, self.breeder, self.migration, self.sender, quota
+        )
+
+    async def start(self, finished: asyncio.Event, salvaged: list[Evaluated], disk_was_damaged: bool) -> None:
         """Nothing is answered before the disk has been read, so an answer of "I hold nothing" is true."""
         ctx = self.ctx
         await until_readable(ctx.store.open)
-        for part in (self.detector, self.register, self.shelf, self.vault, self.ledger, self.claims):
+        for part in (self.detector, self.register, self.shelf, self.vault, self.ledger, self.claims, self.failures):
             await until_readable(part.load)
         ctx.log("boot", life=ctx.life, boot=ctx.members.mine.boot)
         ctx.rpc.open(self.detector.hung_up)
@@ -138,9 +159,11 @@ class Boot:
             await asyncio.sleep(0.05)
 
     async def _save_the_rest(self) -> None:
-        await asyncio.gather(self.register.sync(), self.bookkeeper.close(), self.claims.save(), self.news.save())
+        await asyncio.gather(
+            self.register.sync(), self.bookkeeper.close(), self.claims.save(), self.failures.save(), self.news.save()
+        )
 
-    async def _start_search(self, salvaged: list[tuple[int, Record]], disk_was_damaged: bool) -> None:
+    async def _start_search(self, salvaged: list[Evaluated], disk_was_damaged: bool) -> None:
         ctx, reporter = self.ctx, self.restart.reporter
         if self.vault.of(ctx.me):
             self.register.learn(Facts(start=Start.RUNNING))

@@ -6,7 +6,7 @@ only tells people when something happened, and sets the beat.
 
 import asyncio
 import sqlite3
-from collections.abc import Callable, Sequence
+from collections.abc import Callable, Collection, Sequence
 from dataclasses import dataclass
 from random import Random
 from typing import Protocol, TypeVar
@@ -89,7 +89,10 @@ class Evaluate(msgspec.Struct, array_like=True, tag=1, frozen=True):
     id: bytes
     structure: bytes
     parents: tuple[Record, ...]
-    urgent: bool = False  # a client is waiting
+    urgent: bool = False  # a client or another peer is waiting
+    peer: int = 0  # for the result's origin
+    claimed: Record | None = None  # an earlier result, with which to compare this one
+    setup: bytes = b""  # if there is an evaluator process with this first fingerprint, the job is for that one
 
 
 class Bred(msgspec.Struct, array_like=True, tag=2, frozen=True):
@@ -102,6 +105,8 @@ class Evaluated(msgspec.Struct, array_like=True, tag=3, frozen=True):
     job: int
     record: Record
     seconds: float
+    inputs: tuple[bytes, ...] = ()  # fingerprints of what the evaluator process has read; see `host.evaluator.inputs`
+    agrees: bool | None = None  # with the result that was claimed
 
 
 class Failed(msgspec.Struct, array_like=True, tag=4, frozen=True):
@@ -111,6 +116,8 @@ class Failed(msgspec.Struct, array_like=True, tag=4, frozen=True):
     error: str  # one line
     traceback: str
     seconds: float
+    infeasible: bool = False  # the problem says so, which is no failure
+    began: bool = True  # False if no evaluator process could be started for it
 
 
 Job = Breed | Evaluate
@@ -135,11 +142,11 @@ class Evaluator(Protocol):
         urgent or a slot is about to run out of work.
         """
 
-    def withdraw(self) -> None:
-        """Drop the jobs that have not begun and are not urgent. Each gives `Failed` with error WITHDRAWN."""
+    def withdraw(self, jobs: Collection[int] | None = None) -> None:
+        """Drop these jobs, or all that are not urgent, unless they have begun. Each gives `Failed` with WITHDRAWN."""
 
-    def salvage(self) -> list[tuple[int, Record]]:
-        """The last jobs and results of the previous process on this disk, oldest first. Some may be committed."""
+    def salvage(self) -> list[Evaluated]:
+        """The last results of the previous process on this disk, oldest first. Some may be committed."""
 
 
 WITHDRAWN = "withdrawn"
@@ -151,7 +158,7 @@ class EventLog(Protocol):
 
 
 class PeerStopped(EvoringError):
-    """The peer cannot go on: a twin outranks it, or every evaluation fails."""
+    """The peer cannot go on: a twin outranks it, every evaluation fails, or its fitness is not the run's."""
 
 
 @dataclass(frozen=True)

@@ -62,6 +62,8 @@ def of_ring(boot: Boot, best: views.Ranked | None, best_refused: bool) -> views.
         leaders=facts.floor.leaders or ctx.run.archive.size,
         token=views.TokenSighting(token.seen.identity[0], token.seen.hops, token.last_holder, token.last_seen),
         best=best,
+        infeasible=sum(row.infeasible for row in rows),
+        failure_causes=boot.ledger.causes,
         obstacles=list(_obstacles(boot, best_refused)),
     )
 
@@ -136,8 +138,11 @@ def _obstacles(boot: Boot, best_refused: bool) -> Iterator[views.Obstacle]:
     if failing := [
         row.peer for row in boot.ledger.rows.values() if row.evaluations_fail and members.is_alive(row.peer)
     ]:
-        remedy = "Mend what `evaluation_failed` names in their event logs; they keep trying."
+        remedy = "Mend the cause; they keep trying. `evaluation_failed` in their event logs has the traceback."
         yield views.Obstacle("failing", "On some peers every evaluation fails.", failing, remedy)
+    if forgetting := [row.peer for row in boot.ledger.rows.values() if row.forgets_ids]:
+        message = "The oldest ids are being forgotten, so their structures may be evaluated again."
+        yield views.Obstacle("forgetting", message, forgetting, "More peers remember more. No result is wrong for it.")
     if up < boot.register.copies:
         message = f"Results wait in outboxes until {boot.register.copies} peers can be reached."
         yield views.Obstacle("few_copies", message, down, RESTART)

@@ -7,12 +7,13 @@ from random import Random
 
 from evoring.model.candidate import Result, Structure, canonical, structure_id
 from evoring.model.record import Record, seal
-from evoring.peer.evolve import claims, idset
-from evoring.peer.ring.placement import LOOK_AHEAD, hosts_first, ring_order, segment_of
+from evoring.peer.evolve import claims, known
+from evoring.peer.ring.placement import LOOK_AHEAD, hosts_first, positions, ring_order, segment_of
 from evoring.peer.storage import archive, meta, schema
 from evoring.proving.scenario import RingSettings, Scenario
 from evoring.proving.workload import weights_of
 
+_IDS_PER_MB = 20_000  # three weeks leave a peer 100 MB of archive, and 2 million ids of its own
 _OVERHEAD_BYTES = 100  # of an entry, beside its weights
 
 
@@ -22,10 +23,22 @@ def fill(connection: sqlite3.Connection, scenario: Scenario, peer: int) -> None:
     schema.create(connection)
     for record in _records(scenario, peer):
         archive.put(connection, record, scenario.search.problem.sign, archive.Retention.ARCHIVED)
-    rng = Random(f"claims/{peer}")
-    known = {bucket: rng.randbytes(idset.BUCKET_BYTES) for bucket in range(claims.KNOWN_BUCKETS)}
-    meta.put(connection, claims.KEY, known)
+    _fill_known(connection, scenario.ring, peer)
     connection.execute("COMMIT")
+
+
+def _fill_known(connection: sqlite3.Connection, ring: RingSettings, peer: int) -> None:
+    first = (positions(ring.peers)[peer] + 1 - claims.REPLICAS) * known.BUCKETS // ring.peers
+    span = range(first, first + min(known.BUCKETS, claims.REPLICAS * known.BUCKETS // ring.peers + 2))
+    count = int(ring.aged_archive_mb * _IDS_PER_MB * ring.peers / known.BUCKETS)
+    on_disk_bytes = max(0, count - known.IN_MEMORY // len(span)) * known.MARK_BYTES
+    recent = {}
+    for bucket in (each % known.BUCKETS for each in span):
+        marks = Random(bucket).randbytes(count * known.MARK_BYTES)
+        recent[bucket] = marks[on_disk_bytes:]
+        if on_disk_bytes:
+            meta.put(connection, known.key_of(bucket), marks[:on_disk_bytes])
+    meta.put(connection, known.KEY, (dict.fromkeys(recent, count), recent, False))
 
 
 def _records(scenario: Scenario, peer: int) -> Iterator[Record]:

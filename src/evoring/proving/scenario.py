@@ -18,7 +18,7 @@ from msgspec.structs import replace
 from evoring.model import limits
 from evoring.model.errors import InvalidInput
 from evoring.model.files import load_toml
-from evoring.model.search import Search, Section
+from evoring.model.search import ProblemSettings, Search, Section
 from evoring.proving.faults import Choice, Fault, PeerCount, Share, Span, Time
 from evoring.proving.workload import Shape
 
@@ -101,6 +101,10 @@ class Scenario(Section, frozen=True):
         """The workload, with what follows from the search filled in."""
         islands, problem = self.search.islands, self.search.problem
         return replace(self.workload, members=islands.count * islands.population, minimize=problem.sign < 0)
+
+    @property
+    def problem(self) -> ProblemSettings:
+        return replace(self.search.problem, noisy=self.search.problem.noisy or self.workload.noise > 0)
 
     @property
     def warm_up_s(self) -> float:

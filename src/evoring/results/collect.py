@@ -133,7 +133,7 @@ def history_from_disks(run: Run, folders: Sequence[Path]) -> list[Sample]:
 
 
 def _candidate(entry: Described) -> Candidate:
-    return Candidate(entry.id, entry.structure, entry.fitness, b"", entry.metrics, tuple(entry.parents))
+    return Candidate(entry.id, entry.structure, entry.fitness, b"", entry.metrics, tuple(entry.parents), entry.origin)
 
 
 def _floor(databases: Sequence[Path]) -> Floor:

@@ -79,11 +79,24 @@ def _write_table(path: Path, candidates: Sequence[Candidate]) -> None:
     with path.open("w", newline="", encoding="ascii") as file:
         table = csv.writer(file)
         table.writerow(
-            ["rank", "id", "fitness", *(f"metrics.{_inert(name)[1:-1]}" for name in metrics), "parents", "structure"]
+            [
+                "rank",
+                "id",
+                "fitness",
+                *(f"metrics.{_inert(name)[1:-1]}" for name in metrics),
+                "parents",
+                "structure",
+                "peer",
+                "time",
+                "code",
+            ]
         )
         for rank, each in enumerate(candidates, 1):
-            figures = (each.metrics.get(name, "") for name in metrics)
-            table.writerow([rank, each.id, each.fitness, *figures, " ".join(each.parents), _inert(each.structure)])
+            figures = (_inert(cell) if isinstance(cell, str) else cell for cell in map(each.metrics.get, metrics))
+            origin = (each.origin.peer, each.origin.time, _inert(each.origin.code)) if each.origin else ("", "", "")
+            table.writerow(
+                [rank, each.id, each.fitness, *figures, " ".join(each.parents), _inert(each.structure), *origin]
+            )
 
 
 def _inert(value: object) -> str:

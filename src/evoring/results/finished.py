@@ -56,7 +56,14 @@ class FinishedRing:
     def get(self, id: str, local: bool = False) -> views.Entry:
         found, archived, holders = self._find(id)
         return views.Entry(
-            found.id, found.fitness, archived, found.structure, found.metrics, list(found.parents), holders
+            found.id,
+            found.fitness,
+            archived,
+            found.structure,
+            found.metrics,
+            list(found.parents),
+            found.origin,
+            holders,
         )
 
     def weights(self, id: str, local: bool = False) -> bytes:

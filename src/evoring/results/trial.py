@@ -29,6 +29,7 @@ class Attempt(msgspec.Struct):
     size_bytes: int = 0
     error: str | None = None
     traceback: str = ""
+    infeasible: bool = False
     differences: list[str] | None = None  # from a second go in another process; None if there was none
 
 
@@ -78,7 +79,9 @@ async def _attempt(pool: WorkerPool, attempt: Attempt, breeding: Breed, job: int
             attempt.seconds = output.seconds
             return _Step(attempt, breeding, evaluation, output.record)
     assert isinstance(output, Failed)
-    attempt.error, attempt.traceback, attempt.seconds = output.error, output.traceback, output.seconds
+    attempt.infeasible, attempt.seconds = output.infeasible, output.seconds
+    if not output.infeasible:
+        attempt.error, attempt.traceback = output.error, output.traceback
     return None
 
 

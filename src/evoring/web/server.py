@@ -45,7 +45,7 @@ async def serve(api: "PeerApi", run: Run, sock: socket.socket) -> AsyncIterator[
         return authority().server_context(local_ip)
 
     door = Door(tls_for)
-    server = web.Server(_Gate(api, run, door).handle)
+    server = web.Server(_Gate(api, run, door).handle, handler_cancellation=True)
     with sock:
         sock.setblocking(False)
         sock.listen(limits.BACKLOG)

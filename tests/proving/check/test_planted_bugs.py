@@ -266,12 +266,12 @@ def finishing_on_a_minority(patch):
 
 @bug("P7", "side-of-one", "finished no evaluation")
 def waiting_for_a_majority_before_evaluating(patch):
-    allowance = Ending._allowance
+    allowance = Ending.allowance
 
     def allow_only_with_a_majority(ending):
         return allowance(ending) if len(ending._ctx.members.alive()) >= ending._ctx.members.majority else 0
 
-    patch(Ending, "_allowance", allow_only_with_a_majority)
+    patch(Ending, "allowance", allow_only_with_a_majority)
 
 
 @bug("P8", "tiny-budget", "that lacks")

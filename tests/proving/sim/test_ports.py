@@ -245,5 +245,5 @@ def test_the_evaluator_serves_urgent_work_first_withdraws_and_leaves_its_results
     assert [output.job for output in outputs] == [1, 5, 4, 3, 2]
     assert isinstance(outputs[2], Bred)
     assert outputs[3].error == WITHDRAWN
-    assert [record.id[0] for _, record in Evaluator(problem, medium, world.new_loop()).salvage()] == [1, 5, 2]
+    assert [each.record.id[0] for each in Evaluator(problem, medium, world.new_loop()).salvage()] == [1, 5, 2]
     world.loop.kill()

@@ -53,6 +53,15 @@ def evaluations(run, begin_s, end_s):
     return [each for each in run.history.all(Evaluation) if begin_s < each.end - run.zero_s < end_s]
 
 
+def repeated(made):
+    return {id for id, count in Counter(each.id for each in made).items() if count > 1}
+
+
+def verified(run):
+    """The ids that peers evaluated again on purpose."""
+    return {event.fields["id"] for event in run.history.all(Event) if event.event == "fitness_verified"}
+
+
 def exercised(*promises):
     return lambda run: all(run.report[promise].outcome == "kept" for promise in promises)
 
@@ -110,7 +119,7 @@ EXPECTED = {
     "twin": [one_twin_gave_way],
     "twin-across-a-pause": [one_twin_gave_way],
     "power-cut": [lambda run: sum(8 < e.time - run.zero_s < 20 for e in events(run, "voting")) == 10],
-    "slow-evaluations": [lambda run: len({e.id for e in evaluations(run, 0, 50)}) == len(evaluations(run, 0, 50))],
+    "slow-evaluations": [lambda run: repeated(evaluations(run, 0, 50)) <= verified(run)],
     "space-runs-out": [lambda run: finished_s(run) < healed_s(run) + run.scenario.settle_s],
     "side-of-one": [exercised("P7")],
     "outbox-behind-a-bad-link": [
@@ -157,7 +166,6 @@ FAILING = [
     "stalled-then-power-cut",
     "full-then-killed",
     "full-disk-at-the-finish",
-    "clients-hang-up",
 ]
 NOT_YET = pytest.mark.xfail(strict=True, raises=AssertionError)
 

@@ -41,6 +41,7 @@ class WorkerProcess:
         self.settings = settings
         self.environment = environment
         self.hung_up = False
+        self.setup = b""  # its first fingerprint, once it has loaded
         self._outgoing = bytearray()
         self._incoming = memoryview(mmap.mmap(-1, _READ_BYTES, mmap.MAP_PRIVATE))  # resident only as far as used
         self._deframer = Deframer()
@@ -79,6 +80,10 @@ class WorkerProcess:
             raise cannot_load(
                 settings, "an integer in its options does not fit 64 bits; write it as a string"
             ) from None
+
+    @property
+    def pid(self) -> int:
+        return self._process.pid
 
     @property
     def running_job(self) -> int:
@@ -160,6 +165,7 @@ class WorkerProcess:
             for reply in self.replies():
                 if isinstance(reply, protocol.Loaded):
                     self._await_doorbell()
+                    self.setup = reply.setup
                     return reply.identity
                 assert isinstance(reply, protocol.Raised)
                 raise cannot_load(self.settings, reply.error)

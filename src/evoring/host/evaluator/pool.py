@@ -6,15 +6,16 @@ caches cold. So it looks for outputs only every BATCH_S, unless a worker rings.
 
 import asyncio
 import time
-from collections.abc import Mapping, Sequence
+from collections.abc import Collection, Mapping, Sequence
 from pathlib import Path
+
+import msgspec
 
 from evoring.host.evaluator.child import WorkerProcess
 from evoring.host.evaluator.protocol import BATCH_S
 from evoring.host.evaluator.slot import Slot
 from evoring.host.evaluator.spool import Spool
-from evoring.model.record import Record
-from evoring.peer.ports import Evaluated, Job, Output, until_beat
+from evoring.peer.ports import Evaluate, Evaluated, Job, Output, until_beat
 
 LONGEST_LOOK_S = 2.0  # a longer gap means that the machine was paused, which is no fault of the job
 
@@ -36,6 +37,8 @@ class WorkerPool:
         loads = [len(slot.pending) for slot in self._slots]
         for job in jobs:
             idlest = loads.index(min(loads))
+            if isinstance(job, Evaluate) and job.setup:
+                idlest = min(range(self.slots), key=lambda n: (self._slots[n].setup != job.setup, loads[n]))
             loads[idlest] += 1
             shares[idlest].append(job)
         for slot, share in zip(self._slots, shares, strict=True):
@@ -50,13 +53,13 @@ class WorkerPool:
         outputs, self._outputs = self._outputs, []
         return outputs
 
-    def withdraw(self) -> None:
+    def withdraw(self, jobs: Collection[int] | None = None) -> None:
         for slot in self._slots:
-            slot.withdraw()
+            slot.withdraw(jobs)
 
-    def salvage(self) -> list[tuple[int, Record]]:
+    def salvage(self) -> list[Evaluated]:
         """Available until this process has a result of its own."""
-        return self._spool.salvage()
+        return [Evaluated(*msgspec.structs.astuple(scored)) for scored in self._spool.salvage()]
 
     def close(self) -> None:
         if self._timer is not None:

@@ -12,19 +12,20 @@ from collections.abc import Mapping, Sequence
 from functools import reduce
 from pathlib import Path
 from random import Random
-from typing import Any
+from typing import Any, SupportsFloat
 
 import msgspec
 
 from evoring.host.evaluator.seeding import Seeded
 from evoring.model import limits
-from evoring.model.candidate import Candidate, Metrics, Problem, Result, structure_id
+from evoring.model.candidate import Candidate, Metrics, Origin, Problem, Result, structure_id
 from evoring.model.errors import EvoringError, InvalidInput
 from evoring.model.record import Record, seal
 from evoring.model.search import ProblemSettings
 
 ERROR_CHARACTERS = 1000
 TRACEBACK_CHARACTERS = 8000
+NEAR_ZERO = 1e-5  # a smaller fitness is the difference of larger numbers, and has their rounding
 INFEASIBLE_HINT = "if the structure is infeasible, raise evoring.Infeasible"
 _OURS = os.path.dirname(os.path.dirname(os.path.dirname(__file__)))
 _OUR_FOLDERS = (os.path.join(_OURS, "host", ""), os.path.join(_OURS, "model", ""))
@@ -33,7 +34,7 @@ _OUR_FOLDERS = (os.path.join(_OURS, "host", ""), os.path.join(_OURS, "model", ""
 class Parent:
     """A cached record. Its weights are decoded once, and the rest for each call, as user code may change it."""
 
-    __slots__ = ("_fitness", "_metrics", "_parents", "_structure", "_weights", "id")
+    __slots__ = ("_fitness", "_metrics", "_origin", "_parents", "_structure", "_weights", "id")
 
     def __init__(self, record: Record) -> None:
         body = record.open()
@@ -41,12 +42,15 @@ class Parent:
         self._fitness = record.fitness
         self._structure = body.structure
         self._metrics = body.metrics
+        self._origin = body.origin
         self._parents = tuple(map(bytes.hex, body.parents))
         self._weights = body.weights
 
     def candidate(self) -> Candidate:
         structure = msgspec.json.decode(self._structure)
-        return Candidate(self.id.hex(), structure, self._fitness, self._weights, self._metrics.copy(), self._parents)
+        return Candidate(
+            self.id.hex(), structure, self._fitness, self._weights, self._metrics.copy(), self._parents, self._origin
+        )
 
 
 def load(settings: ProblemSettings) -> Problem:
@@ -97,7 +101,7 @@ def breed(problem: Problem, seed: int, parents: Sequence[Parent]) -> tuple[bytes
     return id, encoded
 
 
-def evaluate(problem: Problem, id: bytes, structure: bytes, parents: Sequence[Parent]) -> Record:
+def evaluate(problem: Problem, id: bytes, structure: bytes, parents: Sequence[Parent], origin: Origin) -> Record:
     result = problem.evaluate(msgspec.json.decode(structure), [parent.candidate() for parent in parents])
     if not isinstance(result, Result):
         raise InvalidInput(f"evaluate must return an evoring.Result, not {reprlib.repr(result)}")
@@ -105,7 +109,26 @@ def evaluate(problem: Problem, id: bytes, structure: bytes, parents: Sequence[Pa
     if not math.isfinite(fitness):
         raise InvalidInput(f"the fitness must be a finite number, not {fitness}; {INFEASIBLE_HINT}")
     checked = Result(fitness, _weights(result.weights), _metrics(result.metrics))
-    return seal(id, structure, tuple([parent.id for parent in parents]), checked)
+    return seal(id, structure, tuple([parent.id for parent in parents]), checked, origin)
+
+
+def reproduces(problem: Problem, claimed: Record | None, found: Record, tolerance: float) -> bool | None:
+    """Whether a second evaluation agrees with the first, if there was one.
+
+    Training can blow up a difference in rounding. So it is enough that the problem's `rescore`, which does not train,
+    gives each of the two results the fitness that it claims.
+    """
+
+    def is_close(one: float, other: float) -> bool:
+        return math.isclose(one, other, rel_tol=tolerance, abs_tol=tolerance * NEAR_ZERO)
+
+    if claimed is None:
+        return None
+    rescore = getattr(problem, "rescore", None)
+    return is_close(claimed.fitness, found.fitness) or (
+        rescore is not None
+        and all(is_close(rescore(each.candidate()).fitness, each.fitness) for each in (claimed, found))
+    )
 
 
 def describe(error: BaseException) -> tuple[str, str]:
@@ -136,21 +159,28 @@ def _weights(weights: object) -> bytes:
 
 
 def _metrics(metrics: object) -> Metrics:
-    if not isinstance(metrics, dict):
-        raise InvalidInput(f"metrics must be a dict of numbers, not {reprlib.repr(metrics)}")
-    checked = {}
+    if not isinstance(metrics, Mapping):
+        raise InvalidInput(f"metrics must be a dict, not {reprlib.repr(metrics)}")
+    checked: Metrics = {}
     size = 0
     for name, value in metrics.items():
         if not isinstance(name, str):
             raise InvalidInput(f"a metric's name must be a string, not {reprlib.repr(name)}")
-        size += len(name.encode()) + 8
+        checked[str(name)] = figure = _metric(name, value)
+        size += len(name.encode()) + (len(figure.encode()) if isinstance(figure, str) else 8)
         if size > limits.METRICS_BYTES:
             raise InvalidInput(f"the metrics take more than the limit of {limits.METRICS_BYTES} bytes")
-        number = _number(value, f"the metric {name!r}")
-        if not math.isfinite(number):  # JSON could not show it to clients
-            raise InvalidInput(f"the metric {name!r} must be a finite number, not {number}")
-        checked[str(name)] = number
     return checked
+
+
+def _metric(name: str, value: object) -> float | str | None:
+    if isinstance(value, str):
+        return _encodable(value)
+    if isinstance(value, SupportsFloat) and not getattr(value, "ndim", 0):
+        return float(value) if math.isfinite(value) else None  # JSON has no NaN
+    if value is not None:
+        raise InvalidInput(f"the metric {name!r} must be a number, text or None, not {reprlib.repr(value)}")
+    return None
 
 
 def _encodable(text: str) -> str:

@@ -53,6 +53,8 @@ class EvaluateOrder(Message, frozen=True):
     structure: bytes
     parents: list[bytes]
     urgent: bool
+    peer: int
+    claimed: Record | None
 
 
 class Orders(Message, frozen=True):
@@ -64,11 +66,12 @@ class Orders(Message, frozen=True):
 
 
 class Withdraw(Message, frozen=True):
-    pass
+    jobs: set[int]
 
 
 class Loaded(Message, frozen=True):
     identity: dict[str, str]
+    setup: bytes  # its first fingerprint
 
 
 class Child(Message, frozen=True):
@@ -81,6 +84,8 @@ class Scored(Message, frozen=True):
     job: int
     record: Record
     seconds: float
+    inputs: tuple[bytes, ...] = ()
+    agrees: bool | None = None
 
 
 class Raised(Message, frozen=True):
@@ -88,6 +93,7 @@ class Raised(Message, frozen=True):
     error: str
     traceback: str
     seconds: float
+    infeasible: bool = False
 
 
 class Withdrawn(Message, frozen=True):

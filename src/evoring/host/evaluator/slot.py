@@ -7,7 +7,7 @@ that was running when its worker died is failed.
 import asyncio
 import os
 from collections import OrderedDict
-from collections.abc import Callable, Iterable, Mapping
+from collections.abc import Callable, Collection, Iterable, Mapping
 from pathlib import Path
 
 from evoring.host.evaluator import protocol
@@ -41,7 +41,9 @@ class ParentCache:
             if isinstance(job, Breed):
                 orders.append(protocol.BreedOrder(job.job, hex(job.seed), refs))
             else:
-                orders.append(protocol.EvaluateOrder(job.job, job.id, job.structure, refs, job.urgent))
+                orders.append(
+                    protocol.EvaluateOrder(job.job, job.id, job.structure, refs, job.urgent, job.peer, job.claimed)
+                )
         evicted = []
         while self._total_bytes > PARENT_CACHE_BYTES:
             ref, size = self._sizes.popitem(last=False)
@@ -94,11 +96,12 @@ class Slot:
         if self._is_ready:
             self._send(self._cache.orders(jobs))
 
-    def withdraw(self) -> None:
+    def withdraw(self, jobs: Collection[int] | None) -> None:
         """The worker alone knows which jobs have begun, so it gives them back, once its current one ends."""
-        self._withdrawn = {number for number, job in self.pending.items() if not _is_urgent(job)}
+        routine = (number for number, job in self.pending.items() if not _is_urgent(job))
+        self._withdrawn.update(routine if jobs is None else self.pending.keys() & jobs)
         if self._is_ready:
-            self._send(protocol.Withdraw())
+            self._send(protocol.Withdraw(self._withdrawn))
         elif self._replacing is None:
             self._give_back_withdrawn()
 
@@ -126,6 +129,11 @@ class Slot:
         self._process.close()
 
     @property
+    def setup(self) -> bytes:
+        """Empty while it has no worker that has loaded the problem."""
+        return self._process.setup if self._is_ready else b""
+
+    @property
     def _is_ready(self) -> bool:
         return self._is_loaded and self._replacing is None
 
@@ -149,17 +157,18 @@ class Slot:
         replies = self._process.replies()
         for reply in replies:
             if isinstance(reply, protocol.Scored):
-                self._finish(Evaluated(reply.job, reply.record, reply.seconds))
+                self._finish(Evaluated(reply.job, reply.record, reply.seconds, reply.inputs, reply.agrees))
             elif isinstance(reply, protocol.Child):
                 self._finish(Bred(reply.job, reply.id, reply.structure))
             elif isinstance(reply, protocol.Withdrawn):
                 self._finish(Failed(reply.job, WITHDRAWN, "", 0.0))
             elif isinstance(reply, protocol.Loaded):
+                self._process.setup = reply.setup
                 self._on_loaded(reply.identity)
             elif reply.job == protocol.NO_JOB:
                 self._load_error = str(cannot_load(self._settings, reply.error))
             else:
-                self._finish(Failed(reply.job, reply.error, reply.traceback, reply.seconds))
+                self._finish(Failed(reply.job, reply.error, reply.traceback, reply.seconds, reply.infeasible))
         return len(replies)
 
     def _on_loaded(self, identity: Mapping[str, str]) -> None:
@@ -217,11 +226,11 @@ class Slot:
             return
 
     async def _back_off(self, error: str) -> None:
-        """If no worker gets as far as a job, the jobs fail, and so the peer learns why."""
+        """If no worker gets as far as a job, the jobs come back, and so the peer learns why."""
         barren_starts = self._barren_starts
         if barren_starts >= BARREN_STARTS:
             for number in list(self.pending):
-                self._finish(Failed(number, error, "", 0.0))
+                self._finish(Failed(number, error, "", 0.0, began=False))
         self._barren_starts = barren_starts + 1
         await asyncio.sleep(min(barren_starts, BARREN_STARTS) * RESTART_PAUSE_S)
 

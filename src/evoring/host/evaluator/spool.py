@@ -19,7 +19,6 @@ from pathlib import Path
 import msgspec
 
 from evoring.host.evaluator.protocol import Scored, decode_reply
-from evoring.model.record import Record
 
 VERSION = 1
 KEEP_S = 5.0
@@ -73,13 +72,13 @@ class Spool:
         self._workers += 1
         return self._folder / f"{self._process}-{self._workers}"
 
-    def salvage(self) -> list[tuple[int, Record]]:
+    def salvage(self) -> list[Scored]:
         entries: list[tuple[int, Scored]] = []
         for path, process in self._earlier.items():
             if process == self._process - 1:
                 with contextlib.suppress(OSError):
                     entries += read_entries(path.read_bytes())
-        return [(scored.job, scored.record) for _, scored in sorted(entries, key=lambda entry: entry[0])]
+        return [scored for _, scored in sorted(entries, key=lambda entry: entry[0])]
 
     def forget_earlier(self) -> None:
         while self._earlier:

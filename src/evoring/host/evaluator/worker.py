@@ -9,19 +9,21 @@ import sys
 import time
 from collections import deque
 from functools import partial
-from typing import NoReturn
+from typing import Any, NoReturn
 
 from evoring.host.evaluator import problem, protocol
+from evoring.host.evaluator.inputs import Inputs
 from evoring.host.evaluator.problem import Parent
 from evoring.host.evaluator.protocol import FRAMES_SENT, NO_JOB, RUNNING_JOB, BreedOrder, EvaluateOrder
 from evoring.host.evaluator.spool import SpoolWriter
 from evoring.host.framing import LENGTH
-from evoring.model.candidate import Problem
+from evoring.model.candidate import Infeasible, Origin, Problem
 
 NICENESS = 10
 LEAK_SLACK_BYTES = 64 * 1024 * 1024
 LEAK_CHECK_EVALUATIONS = 16
 LEAK_CHECK_S = 1.0
+FILE_CLOCK_S = 0.01  # by which the times of files lag
 
 
 class Channel:
@@ -93,7 +95,9 @@ class LeakWatch:
 
 
 class Worker:
-    def __init__(self, channel: Channel, loaded: Problem) -> None:
+    def __init__(self, channel: Channel, loaded: Problem, inputs: Inputs, tolerance: float) -> None:
+        self._inputs = inputs
+        self._tolerance = tolerance
         self._channel = channel
         self._problem = loaded
         self._spool: SpoolWriter | None = None
@@ -131,12 +135,19 @@ class Worker:
             for ref in request.evict:
                 del self._cache[ref]
         elif isinstance(request, protocol.Withdraw):
-            for queue in (self._breeds, self._evaluations):
-                while queue:
-                    protocol.append_frame(self._channel.outgoing, protocol.Withdrawn(queue.popleft()[0].job))
+            for queue in (self._urgent, self._breeds, self._evaluations):
+                self._give_back(queue, request.jobs)
             self._flush(urgent=True)
         elif isinstance(request, protocol.SpoolTo):
             self._spool = SpoolWriter(request.stem)
+
+    def _give_back(self, queue: deque[Any], jobs: set[int]) -> None:
+        for _ in range(len(queue)):
+            if (job := queue[0][0].job) in jobs:
+                protocol.append_frame(self._channel.outgoing, protocol.Withdrawn(job))
+                queue.popleft()
+            else:
+                queue.rotate(-1)
 
     def _breed(self, order: BreedOrder, parents: list[Parent]) -> None:
         """Children that come quickly share one write. A crash may lose them, but their seeds give them again."""
@@ -146,7 +157,7 @@ class Worker:
         try:
             reply = protocol.Child(order.job, *problem.breed(self._problem, int(order.seed, 16), parents))
         except BaseException as error:  # sys.exit() in user code is just another failure
-            reply = protocol.Raised(order.job, *problem.describe(error), time.monotonic() - began)
+            reply = _raised(order.job, error, began)
         self._channel.words[RUNNING_JOB] = NO_JOB
         protocol.append_frame(self._channel.outgoing, reply)
         self._breeding_s += time.monotonic() - began
@@ -160,10 +171,13 @@ class Worker:
         began = time.monotonic()
         self._channel.words[RUNNING_JOB] = order.job
         try:
-            record = problem.evaluate(self._problem, order.id, order.structure, parents)
-            reply = protocol.Scored(order.job, record, time.monotonic() - began)
+            origin = Origin(order.peer, time.time(), self._inputs.code)
+            record = problem.evaluate(self._problem, order.id, order.structure, parents, origin)
+            inputs = self._inputs.fingerprints(since_ns=int((origin.time - FILE_CLOCK_S) * 1e9))
+            agrees = problem.reproduces(self._problem, order.claimed, record, self._tolerance)
+            reply = protocol.Scored(order.job, record, time.monotonic() - began, inputs, agrees)
         except BaseException as error:
-            reply = protocol.Raised(order.job, *problem.describe(error), time.monotonic() - began)
+            reply = _raised(order.job, error, began)
         self._channel.words[RUNNING_JOB] = NO_JOB
         self._evaluation_s = reply.seconds
         start = protocol.append_frame(outgoing, reply)
@@ -181,6 +195,10 @@ class Worker:
             self._channel.ring()
 
 
+def _raised(job: int, error: BaseException, began: float) -> protocol.Raised:
+    return protocol.Raised(job, *problem.describe(error), time.monotonic() - began, isinstance(error, Infeasible))
+
+
 def _leave_signals_to_the_peer() -> None:
     """Slurm and systemd signal every process of a job, which must not count as a failed evaluation.
 
@@ -194,20 +212,22 @@ def _leave_signals_to_the_peer() -> None:
 def _load_and_work(channel: Channel) -> None:
     request = channel.read()
     assert isinstance(request, protocol.Load)
+    inputs = Inputs()
     try:
         loaded = problem.load(request.settings)
         identity = problem.identity_of(loaded)
+        setup = inputs.loaded(request.settings)
     except BaseException as error:
         protocol.append_frame(channel.outgoing, protocol.Raised(NO_JOB, *problem.describe(error), 0.0))
         channel.flush()
         return
     # Only now, so that loading is quick on a busy core. The group takes in any threads and children made so far.
     os.setpriority(os.PRIO_PGRP, 0, os.getpriority(os.PRIO_PROCESS, 0) + NICENESS)
-    protocol.append_frame(channel.outgoing, protocol.Loaded(identity))
+    protocol.append_frame(channel.outgoing, protocol.Loaded(identity, setup))
     channel.flush()
     channel.ring()
     gc.freeze()
-    Worker(channel, loaded).work()
+    Worker(channel, loaded, inputs, request.settings.tolerance).work()
 
 
 def main() -> NoReturn:

@@ -37,6 +37,7 @@ def terms_of(run: Run) -> Terms:
         "identity": run.identity,
     }
     del settings["problem.directory"], settings["problem.seed_from"]
+    del settings["problem.noisy"], settings["problem.tolerance"]  # may be set in a run that has begun
     marks = sorted(mark for table in _marks(run).values() for mark in table.values())
     values = {name: _brief(value) for name, value in settings.items()}
     return Terms(values, b"".join(marks) if len(marks) <= _MARKS else b"")

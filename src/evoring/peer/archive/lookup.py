@@ -7,6 +7,7 @@ from collections.abc import Awaitable, Sequence
 
 import msgspec
 
+from evoring.model.candidate import Metrics, Origin
 from evoring.model.errors import NoRoom, NotFound, Unsure
 from evoring.model.record import Record
 from evoring.peer.archive.budget import Budget
@@ -40,12 +41,13 @@ class Summary(Message, frozen=True):
 
     fitness: float
     structure: bytes
-    metrics: dict[str, float]
+    metrics: Metrics
     parents: tuple[bytes, ...]
+    origin: Origin | None
 
     @property
     def size_bytes(self) -> int:
-        return len(self.structure) + sum(len(name) + 24 for name in self.metrics)
+        return len(self.structure) + sum(len(f"{name}{value}") + 8 for name, value in self.metrics.items())
 
 
 class Described(Message, frozen=True):
@@ -287,4 +289,4 @@ class Lookup:
 
 def _summary(record: Record) -> Summary:
     body = record.open()
-    return Summary(record.fitness, body.structure, body.metrics, body.parents)
+    return Summary(record.fitness, body.structure, body.metrics, body.parents, body.origin)

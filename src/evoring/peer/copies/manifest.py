@@ -90,8 +90,11 @@ class Head(Message, frozen=True):
     failures: int
     outbox: tuple[bytes, ...]  # refs
     waiting: tuple[Waiting, ...]
-    outsiders: tuple[bytes, ...]  # refs of the outbox and of waiting children's parents that are on no island
+    outsiders: tuple[bytes, ...]  # refs of the outbox, of waiting children's parents and of references, on no island
     last_job: int = 0  # a job with a higher number began after this version
+    infeasible: int = 0
+    references: tuple[tuple[bytes, ...], ...] = ()  # refs; these and `accepted` are the `Baseline`
+    accepted: tuple[bytes, ...] = ()
 
 
 class Manifest(Message, frozen=True):

@@ -1,4 +1,4 @@
-"""The steady-state loop: pick parents, breed, claim, evaluate, insert, commit.
+"""The steady-state loop: pick parents, breed, claim, evaluate, verify, insert, commit.
 
 More than a second of work is always under way, so the evaluator waits neither for a claim nor for the disk.
 """
@@ -6,6 +6,7 @@ More than a second of work is always under way, so the evaluator waits neither f
 import asyncio
 import itertools
 import math
+from collections import deque
 from collections.abc import Callable
 
 import msgspec
@@ -14,15 +15,16 @@ from evoring.model.record import Record
 from evoring.peer.context import Context
 from evoring.peer.copies.manifest import Waiting
 from evoring.peer.copies.sender import Sender
-from evoring.peer.evolve.claims import Claim, Verdict
+from evoring.peer.evolve.claims import Claim, Verdict, replicas
 from evoring.peer.evolve.failures import Failures
 from evoring.peer.evolve.idset import IdSet
 from evoring.peer.evolve.migration import Migration
 from evoring.peer.evolve.repeats import Repeats
 from evoring.peer.evolve.state import Child, State
+from evoring.peer.evolve.verifier import Verifier
 from evoring.peer.ports import WITHDRAWN, Bred, Breed, Evaluate, Evaluated, Evaluator, Failed, Job
 from evoring.peer.ring.placement import segment_of
-from evoring.peer.waiting import now, resolve, within
+from evoring.peer.waiting import Bell, now, resolve, within
 
 AHEAD_S = 1.5
 AHEAD_JOBS = 4
@@ -34,41 +36,75 @@ CLAIM_PATIENCE_S = 5.0
 SUSPECT_RESTARTS = 2
 FATAL_RESTARTS = 5
 COMMIT_WAIT_S = 1.0
+CHECKS = 2  # evaluations that a peer keeps back from its allowance until it is verified
+CHANGED = "the problem's files changed before this result could be verified"
 
 
 class Breeder:
-    def __init__(self, ctx: Context, evaluator: Evaluator, state: State, sender: Sender, migration: Migration) -> None:
-        self.allowance: Callable[[], float] = lambda: math.inf  # how many more evaluations may be begun
-        self.on_progress: Callable[[], None] = lambda: None
-        self.failures = Failures(ctx, self.feed)
+    def __init__(
+        self,
+        ctx: Context,
+        evaluator: Evaluator,
+        state: State,
+        sender: Sender,
+        migration: Migration,
+        failures: Failures,
+        verifier: Verifier,
+        wake: Bell,
+        allowance: Callable[[], float],
+        on_progress: Callable[[], None],
+    ) -> None:
+        """`allowance()` is how many more evaluations may be made. `wake` is rung when there may be room for more."""
+        self.failures = failures
+        self.slots = evaluator.slots
         self._ctx = ctx
         self._evaluator = evaluator
         self._state = state
         self._sender = sender
         self._migration = migration
+        self._verifier = verifier
+        self._wake = wake
+        self._allowance = allowance
+        self._on_progress = on_progress
         self._tried = IdSet(512)  # spares the owners of popular structures
         self._breeding: dict[int, tuple[int, tuple[Record, ...]]] = {}  # by job: island and parents
         self._evaluating: dict[int, Child] = {}
         self._submitted: dict[int, tuple[bytes, asyncio.Future[Record | Failed]]] = {}
+        self._held: deque[Evaluated | Failed] = deque()  # the first is in doubt
         self._unsent: list[Job] = []
+        self._turns = itertools.count()
         self._next_island = itertools.cycle(range(state.islands.count))
         self._random_cost_s = self._bred_cost_s = 1.0  # apart, or a cheap fill would queue minutes of stale children
-        self._repeats = Repeats(ctx, state.islands, migration, self.feed)
-        self._alone: Child | None = None  # nothing else is begun until it has ended
+        self._repeats = Repeats(ctx, state.islands, migration, wake)
+        self._blamed: Child | None = None  # for this start of the peer, in case it ends in a crash
+        self._is_verifying = False
         self._structure_bytes = 1  # the largest so far
         self._paused = False
 
     @property
     def in_flight(self) -> bool:
-        return bool(self._state.children or self._breeding or self._submitted)
+        return bool(self._state.children or self._breeding or self.begun)
+
+    @property
+    def begun(self) -> int:
+        """Evaluations that have gone to the evaluator and have not been counted yet."""
+        return len(self._evaluating) + len(self._submitted) + len(self._verifier.jobs)
 
     @property
     def is_evaluating(self) -> bool:
-        return bool(self._evaluating or self._submitted)
+        return self.begun > 0
 
     @property
     def is_stuck(self) -> bool:
-        return self._repeats.stuck and not self._evaluating
+        return self._repeats.stuck and not self._evaluating and not self.failures.to_retry
+
+    @property
+    def rate(self) -> float:
+        """Evaluations a second, if it lacks no work."""
+        return self.slots / self._cost_s
+
+    def has_room(self) -> bool:
+        return not self._paused and self.begun < self._allowance()
 
     @property
     def _cost_s(self) -> float:
@@ -76,27 +112,30 @@ class Breeder:
         return self._random_cost_s if len(islands.records) < len(islands.slots) else self._bred_cost_s
 
     async def run(self) -> None:
+        self._state.is_restored = True
         if self._state.inherited:
             await self._blame_the_restart_on(self._state.inherited[0])
+        self._ctx.spawn(self._feed_when_woken())
         while True:
             self.feed()
-            evaluations = self._state.evaluations
             for output in await self._evaluator.outputs():
                 if output.job in self._breeding:
                     self._on_bred(output)
                 elif not isinstance(output, Bred):
-                    self._on_evaluated(output)
-            if self._state.evaluations != evaluations:
-                self._sender.changed()
-            self.failures.stop_if_hopeless()
-            self.on_progress()
+                    self._verifier.note(output)
+                    self._held.append(output)
+            self._release()
 
     def submit(self, id: bytes, structure: bytes) -> asyncio.Future[Record | Failed]:
-        """Evaluate for a client, ahead of everything else. The result goes to the outbox whatever its rank."""
+        """Evaluate for a client, ahead of everything else."""
         job = self._state.new_number()
         self._submitted[job] = id, asyncio.get_running_loop().create_future()
-        self._evaluator.submit([Evaluate(job, id, structure, (), urgent=True)])
+        self._evaluator.submit([Evaluate(job, id, structure, (), True, self._ctx.me)])
         return self._submitted[job][1]
+
+    def withdraw_submit(self, id: bytes) -> None:
+        """Unless it has begun."""
+        self._evaluator.withdraw([job for job, (submitted, _) in self._submitted.items() if submitted == id])
 
     def withdraw(self) -> None:
         """Give up the children that have not begun."""
@@ -104,16 +143,29 @@ class Breeder:
         self._evaluator.withdraw()
 
     def pause(self) -> None:
-        """Begin nothing more, but keep the waiting children for the next boot."""
+        """Begin nothing more, but keep the waiting children for the next boot. None is to blame for this end."""
         self._paused = True
+        if child := self._blamed:
+            child.waiting, self._blamed = (
+                msgspec.structs.replace(child.waiting, restarts=child.waiting.restarts - 1),
+                None,
+            )
         self.withdraw()
 
     def feed(self) -> None:
         state = self._state
-        while state.inherited and (state.inherited[0] is self._alone or not self._is_held_back()):
+        while state.inherited and (state.inherited[0] is self._blamed or not self._is_held_back()):
             self._claim(state.inherited.pop(0))
-        rests = self._paused or self._repeats.resting or self._is_held_back()
-        room = 0 if rests else min(self._ahead(self._cost_s), self.allowance(), self.failures.room)
+        allowance = self._allowance()
+        allowance -= min(CHECKS, allowance - 1) if self._verifier.is_due and allowance > 0 else len(self._verifier.jobs)
+        rests = self._paused or self._is_held_back()
+        room = 0 if rests else min(self._ahead(self._cost_s), allowance, self.failures.room)
+        if room > 0 and self._repeats.stuck and not self._evaluating:
+            self.failures.retry(self._evaluation_works)
+        while self.failures.due and len(self._evaluating) < room:
+            if (waiting := self.failures.due.pop()).id not in state.children:
+                self._begin(state.add_child(msgspec.structs.replace(waiting, number=state.new_number()), ()))
+        room = 0 if self._repeats.resting else room
         while (under_way := len(self._breeding) + len(state.children)) < room:
             island, job = next(self._next_island), state.new_number()
             source = self._repeats.parents_from(island)
@@ -124,6 +176,14 @@ class Breeder:
             self._unsent.append(Breed(job, self._ctx.rng.getrandbits(63), parents))
         self._send()
 
+    async def _feed_when_woken(self) -> None:
+        while True:
+            await self._wake.wait(3600)
+            self.feed()
+
+    async def _evaluation_works(self) -> bool:
+        return not self.has_room() or await self._verifier.evaluation_works()
+
     async def _blame_the_restart_on(self, child: Child) -> None:
         """An evaluation may take the whole peer down, by using all its memory, and would do so at every start."""
         state, waiting = self._state, child.waiting
@@ -132,17 +192,19 @@ class Breeder:
             state.failures += 1
             self._tried.add(waiting.id)
             # The claim settles as known, or the next peer that breeds this structure would go down as often.
-            self._ctx.spawn(self._ask_owner(Claim(waiting.id, self._ctx.members.mine.boot, waiting.number)))
+            self._ctx.spawn(self._ask_owner(self._claim_for(child)))
             error = f"the peer went down {waiting.restarts + 1} times before this evaluation could end"
             self.failures.log(waiting.id, Failed(waiting.number, error, "", 0.0))
             return
         child.waiting = msgspec.structs.replace(waiting, restarts=waiting.restarts + 1)
-        if child.waiting.restarts >= SUSPECT_RESTARTS:
-            self._alone = child
+        self._blamed = child
         await within(COMMIT_WAIT_S, asyncio.shield(self._sender.commit()))
 
     def _is_held_back(self) -> bool:
-        return self._alone is not None and self._state.children.get(self._alone.waiting.id) is self._alone
+        """The child that is blamed goes first, and a suspect is evaluated alone."""
+        child = self._blamed
+        is_suspect = child is not None and (child.waiting.restarts >= SUSPECT_RESTARTS or child.turn == math.inf)
+        return is_suspect and any(each is child for each in self._state.children.values())
 
     def _ahead(self, cost_s: float) -> int:
         """Capped by the population, since a child bred far ahead has stale parents."""
@@ -158,7 +220,9 @@ class Breeder:
 
     def _on_bred(self, output: Bred | Evaluated | Failed) -> None:
         island, parents = self._breeding.pop(output.job)
-        if isinstance(output, Failed):
+        if isinstance(output, Failed) and output.infeasible:
+            self._repeats.note_repeat(at_random=not parents)
+        elif isinstance(output, Failed):
             self.failures.note(None, output)
         elif isinstance(output, Bred):
             state, id = self._state, output.id
@@ -169,16 +233,18 @@ class Breeder:
                 waiting = Waiting(state.new_number(), id, output.structure, tuple(each.ref for each in parents), island)
                 self._claim(state.add_child(waiting, parents))
 
+    def _claim_for(self, child: Child) -> Claim:
+        return Claim(child.waiting.id, self._ctx.members.mine.boot, child.waiting.number, self._state.evaluations)
+
     def _claim(self, child: Child) -> None:
         """Nearly every claim is settled by its first call, which is therefore made without the cost of a task."""
-        members = self._ctx.members
-        claim = Claim(child.waiting.id, members.mine.boot, child.waiting.number)
+        members, claim = self._ctx.members, self._claim_for(child)
 
         async def insist() -> None:
             self._on_verdict(child, await self._ask_owner(claim))
 
         def on_reply(verdict: Verdict | None) -> None:
-            if verdict is None or verdict == Verdict.NOT_THE_OWNER:
+            if verdict is None or verdict == Verdict.ASK_ANOTHER:
                 self._ctx.spawn(insist())
             else:
                 self._on_verdict(child, verdict)
@@ -189,67 +255,111 @@ class Breeder:
         id = child.waiting.id
         if self._paused:
             return
-        if verdict == Verdict.GRANTED and len(self._evaluating) < self.allowance():
+        if verdict == Verdict.GRANTED and self.has_room():
             self._repeats.note_new(at_random=not child.parents)
-            self._evaluating[child.waiting.number] = child
-            self._unsent.append(Evaluate(child.waiting.number, id, child.waiting.structure, child.parents))
+            self._begin(child)
         else:
             del self._state.children[id]
             if verdict == Verdict.KNOWN:
                 self._tried.add(id)
             if verdict != Verdict.GRANTED:
                 self._repeats.note_repeat(at_random=not child.parents)
-            self.on_progress()
+            self._on_progress()
         # Otherwise the job goes with the next batch, which saves a system call for each.
         queued = len(self._evaluating) - len(self._unsent) - self._evaluator.slots
         if queued * self._cost_s < LOW_S * self._evaluator.slots or queued <= self._evaluator.slots:
             self.feed()
 
+    def _begin(self, child: Child) -> None:
+        waiting, child.turn = child.waiting, next(self._turns)
+        self._evaluating[waiting.number] = child
+        self._unsent.append(Evaluate(waiting.number, waiting.id, waiting.structure, child.parents, False, self._ctx.me))
+
     async def _ask_owner(self, claim: Claim) -> Verdict:
         """A claim that nobody answers counts as granted: better a repeat than an idle evaluator."""
         members, began = self._ctx.members, now()
         while True:
-            for peer in list(itertools.islice(members.clockwise(segment_of(claim.id, members.size)), 3)):
+            for peer in replicas(self._ctx, segment_of(claim.id, members.size)):
                 verdict = await self._ctx.rpc.call(peer, claim, CLAIM_S)
-                if verdict is not None and verdict != Verdict.NOT_THE_OWNER:
+                if verdict is not None and verdict != Verdict.ASK_ANOTHER:
                     return verdict
             is_idle = len(self._evaluating) < self._evaluator.slots
             if now() - began > (2 * CLAIM_S if is_idle else CLAIM_PATIENCE_S):
                 return Verdict.GRANTED
             await asyncio.sleep(CLAIM_S / 2)
 
-    def _on_evaluated(self, output: Evaluated | Failed) -> None:
-        state = self._state
-        if output.job in self._submitted:
-            id, client = self._submitted.pop(output.job)
-            state.count_evaluation(failed=isinstance(output, Failed))
-            if isinstance(output, Evaluated):
-                state.outbox.post(output.record)
+    def _release(self) -> None:
+        """Results are counted in the order in which they were made, so none passes one that is in doubt."""
+        evaluations = self._state.evaluations
+        while self._held and not self._is_verifying:
+            output = self._held[0]
+            if (parents := self._parents_of(output.job)) is None:
+                self._held.popleft()  # a job from before the database was rebuilt
+            elif isinstance(output, Evaluated) and self._verifier.doubts(output):
+                self._is_verifying = True
+                self._ctx.spawn(self._verify(output, parents))
             else:
-                self.failures.log(id, output)
-            resolve(client, output.record if isinstance(output, Evaluated) else output)
-            return
-        if (child := self._evaluating.pop(output.job, None)) is None:
-            return  # a job from before the database was rebuilt
+                self._on_evaluated(self._held.popleft(), parents)
+        if self._state.evaluations != evaluations:
+            self._sender.changed()
+        self.failures.stop_if_hopeless()
+        self._on_progress()
+
+    def _parents_of(self, job: int) -> tuple[Record, ...] | None:
+        if job in self._evaluating:
+            return self._evaluating[job].parents
+        if job in self._verifier.jobs:
+            return self._verifier.jobs[job][0][1:]
+        return () if job in self._submitted else None
+
+    async def _verify(self, result: Evaluated, parents: tuple[Record, ...]) -> None:
+        self._sender.commit()  # of the doubt, which the verifier notes before this can begin
+        stands = await self._verifier.verify(result, parents, submitted=result.job in self._submitted)
+        self._held.popleft()
+        self._is_verifying = False
+        self._on_evaluated(result if stands else Failed(result.job, CHANGED, "", result.seconds), parents)
+        self._sender.changed()
+        self._release()
+        self.feed()
+
+    def _on_evaluated(self, output: Evaluated | Failed, parents: tuple[Record, ...]) -> None:
+        state, is_check = self._state, self._verifier.jobs.pop(output.job, None) is not None
+        child, submit = self._evaluating.pop(output.job, None), self._submitted.pop(output.job, None)
+        was_made = isinstance(output, Evaluated) or (output.began and output.error != WITHDRAWN)
+        if was_made:
+            state.count_evaluation(output)
+        if isinstance(output, Evaluated):
+            self._verifier.admit(output, parents)
+            state.outbox.post(output.record)
+            if is_check:
+                state.islands.add_migrant(output.record)
+        if submit:
+            if was_made and isinstance(output, Failed) and not output.infeasible:
+                self.failures.log(submit[0], output)
+            resolve(submit[1], output.record if isinstance(output, Evaluated) else output)
+        elif child and was_made:
+            self._on_result(child, output)
+        elif child and isinstance(output, Failed) and not output.began:
+            state.inherited.append(child)
+            self.failures.note(None, output)
+        elif child and not self._paused:
+            del state.children[child.waiting.id]
+
+    def _on_result(self, child: Child, output: Evaluated | Failed) -> None:
         id = child.waiting.id
-        withdrawn = isinstance(output, Failed) and output.error == WITHDRAWN
-        if not (withdrawn and self._paused):
-            del state.children[id]
-        if withdrawn:
-            return
+        del self._state.children[id]
         self._tried.add(id)
-        self._repeats.note_new(at_random=False)  # it may have children that nobody has tried
         if child.parents:
             self._bred_cost_s = _blend(self._bred_cost_s, output.seconds)
         else:
             self._random_cost_s = _blend(self._random_cost_s, output.seconds)
-        state.count_evaluation(failed=isinstance(output, Failed))
-        if isinstance(output, Failed):
-            self.failures.note(id, output)
-        else:
-            self.failures.in_a_row = 0
-            state.islands.add(child.waiting.island, output.record)
-            state.outbox.post(output.record)
+        if isinstance(output, Failed) and not output.infeasible:
+            self.failures.note(child.waiting, output)
+            return
+        self.failures.note_success(id)
+        if isinstance(output, Evaluated):
+            self._repeats.note_new(at_random=False)  # it may have children that nobody has tried
+            self._state.islands.add(child.waiting.island, output.record)
             self._migration.now_and_then()
 
 

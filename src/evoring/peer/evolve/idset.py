@@ -22,14 +22,5 @@ class IdSet:
         bucket, mark = self._bucket(id), id[-MARK_BYTES:]
         self.buckets[bucket] = (mark + self.buckets.get(bucket, b"").replace(mark, b""))[:BUCKET_BYTES]
 
-    def merge(self, buckets: dict[int, bytes]) -> None:
-        """Those of `buckets` count as warmer."""
-        for bucket, theirs in buckets.items():
-            mine = self.buckets.get(bucket, b"")
-            if len(theirs) < BUCKET_BYTES and mine != theirs:
-                marks = (mine[start : start + MARK_BYTES] for start in range(0, len(mine), MARK_BYTES))
-                theirs = (theirs + b"".join(mark for mark in marks if mark not in theirs))[:BUCKET_BYTES]
-            self.buckets[bucket] = theirs
-
     def _bucket(self, id: bytes) -> int:
         return int.from_bytes(id[5:8]) % self._bucket_count

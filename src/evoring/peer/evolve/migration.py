@@ -34,8 +34,16 @@ class Draw(Request[list[Record]], frozen=True):
 
 
 class Migration:
-    def __init__(self, ctx: Context, state: State, shelf: Shelf, writer: Writer, leaderboard: Leaderboard) -> None:
-        self.on_delivered: Callable[[], None] = lambda: None
+    def __init__(
+        self,
+        ctx: Context,
+        state: State,
+        shelf: Shelf,
+        writer: Writer,
+        leaderboard: Leaderboard,
+        on_delivered: Callable[[], None],
+    ) -> None:
+        self.on_delivered = on_delivered
         self.takes_migrants = False
         self._ctx = ctx
         self._state = state
@@ -73,7 +81,8 @@ class Migration:
     async def run(self) -> None:
         outbox = self._outbox
         for record in self._state.islands.records.values():
-            outbox.watch(record, self._writer.nearest(record.id))
+            if (origin := record.open().origin) is None or origin.peer == self._ctx.me:
+                outbox.watch(record, self._writer.nearest(record.id))
         while True:
             if outbox.prune():
                 self.on_delivered()

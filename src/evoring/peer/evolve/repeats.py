@@ -6,11 +6,11 @@ archive and tries again now and then. Only `Ending` sees whether every peer is s
 """
 
 import asyncio
-from collections.abc import Callable
 
 from evoring.peer.context import Context
 from evoring.peer.evolve.islands import Islands
 from evoring.peer.evolve.migration import Migration
+from evoring.peer.waiting import Bell
 
 MANY = 100
 STUCK = 2000
@@ -18,12 +18,12 @@ REST_S = 1.0
 
 
 class Repeats:
-    def __init__(self, ctx: Context, islands: Islands, migration: Migration, try_again: Callable[[], None]) -> None:
+    def __init__(self, ctx: Context, islands: Islands, migration: Migration, wake: Bell) -> None:
         self.resting = False
         self._ctx = ctx
         self._islands = islands
         self._migration = migration
-        self._try_again = try_again
+        self._wake = wake
         self._in_a_row = 0
         self._random_in_a_row = 0
 
@@ -56,4 +56,4 @@ class Repeats:
         await asyncio.sleep(REST_S)
         await (self._migration.draw_one() if had_members else self._migration.refill())
         self.resting = False
-        self._try_again()
+        self._wake.ring()

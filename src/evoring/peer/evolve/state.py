@@ -3,6 +3,8 @@
 Random state is not part of it. Each boot draws a new stream, so no stream is replayed after a rollback.
 """
 
+import itertools
+import math
 from dataclasses import dataclass
 
 import msgspec
@@ -11,7 +13,9 @@ from evoring.model.record import Record
 from evoring.peer.archive.outbox import Outbox
 from evoring.peer.context import Context
 from evoring.peer.copies.manifest import Head, Life, Lineage, Manifest, Snapshot, Stamp, Waiting
+from evoring.peer.evolve.baseline import Baseline
 from evoring.peer.evolve.islands import Islands
+from evoring.peer.ports import Evaluated, Failed
 
 JOB_BITS = 16
 
@@ -20,6 +24,7 @@ JOB_BITS = 16
 class Child:
     parents: tuple[Record, ...]
     waiting: Waiting
+    turn: float = math.inf  # in the evaluator's queue
 
 
 class State:
@@ -28,7 +33,10 @@ class State:
         self.children: dict[bytes, Child] = {}  # by id
         self.inherited: list[Child] = []  # children of earlier lives that this one has not taken up yet
         self.outbox = outbox
+        self.baseline = Baseline(ctx.sign)
+        self.is_restored = False
         self.failures = 0
+        self.infeasible = 0
         self.evaluations = 0
         self._ctx = ctx
         self._lineage = Lineage(Life(ctx.life, 0, 0, 0))
@@ -51,24 +59,37 @@ class State:
         child = self.children[waiting.id] = Child(parents, waiting)
         return child
 
-    def count_evaluation(self, failed: bool) -> None:
+    def count_evaluation(self, output: Evaluated | Failed) -> None:
         self._made += 1
         self.evaluations += 1
-        self.failures += failed
+        if isinstance(output, Failed):
+            self.infeasible += output.infeasible
+            self.failures += not output.infeasible
 
     def snapshot(self, holders: tuple[int, ...]) -> Snapshot:
         self._step += 1
         members = self.islands.records
         outbox = {record.ref: record for record in self.outbox.records.values()}
-        outsiders = {ref: record for ref, record in outbox.items() if ref not in members}
+        references = [[(record.ref, record) for record in reference] for reference in self.baseline.references]
+        outsiders = {ref: record for ref, record in itertools.chain(outbox.items(), *references) if ref not in members}
         for child in self.children.values():
             for ref in child.waiting.parents:
                 if ref not in members:
                     outsiders[ref] = child.parents[child.waiting.parents.index(ref)]
-        waiting = tuple([child.waiting for child in self.children.values()])
+        waiting = tuple([child.waiting for child in sorted(self.children.values(), key=lambda child: child.turn)])
         stamp = Stamp(self.lineage, self._ctx.wall_clock(), holders)
-        head = Head(stamp, self.failures, tuple(outbox), waiting, tuple(outsiders), self._next_number)
-        settled = waiting[0].number if waiting else self._next_number + 1
+        baseline = tuple([tuple([ref for ref, _ in each]) for each in references]), self.baseline.trusted
+        head = Head(
+            stamp,
+            self.failures,
+            tuple(outbox),
+            waiting,
+            tuple(outsiders),
+            self._next_number,
+            self.infeasible,
+            *baseline,
+        )
+        settled = min([each.number for each in waiting], default=self._next_number + 1)
         return Snapshot(Manifest(head, b"".join(self.islands.slots)), members | outsiders, settled)
 
     def absorb(self, snapshot: Snapshot) -> None:
@@ -76,6 +97,8 @@ class State:
         head, records = snapshot.manifest.head, snapshot.records
         self._descend_from(head.stamp.lineage)
         self.failures = max(self.failures, head.failures)
+        self.infeasible = max(self.infeasible, head.infeasible)
+        self.baseline.absorb(head, records)
         self._next_number = max(self._next_number, head.last_job + self._job_offset)
         self.absorb_members(snapshot)
         for waiting in head.waiting:
@@ -93,7 +116,7 @@ class State:
             if ref in records:
                 self.outbox.post(records[ref], late=True)
 
-    def take_salvaged(self, manifest: Manifest, results: list[tuple[int, Record]]) -> None:
+    def take_salvaged(self, manifest: Manifest, results: list[Evaluated]) -> None:
         """Results that the last life's evaluator finished after its last commit count as that life's."""
         waiting = {(child.number, child.id) for child in manifest.head.waiting if child.id in self.children}
         last_job = manifest.head.last_job
@@ -101,11 +124,12 @@ class State:
         fresh: dict[bytes, Record] = {}
         # Only an unbroken run from the commit onwards, so that a life's count always means its first so many.
         reaches_commit = False
-        for job, record in results:
+        for result in results:
+            job, record = result.job, result.record
             was_waiting = (job, record.id) in waiting
             is_later = was_waiting or 0 < job - last_job < 1 << JOB_BITS
             reaches_commit |= was_waiting and manifest.version.evaluations == 0
-            if is_later and reaches_commit:
+            if is_later and reaches_commit and (self._ctx.run.problem.noisy or self.baseline.covers(result.inputs)):
                 fresh[record.id] = record
             elif fresh or is_later:
                 break

@@ -7,7 +7,9 @@ from evoring.peer.archive.repair import Repair
 from evoring.peer.context import Context
 from evoring.peer.copies.sender import Sender
 from evoring.peer.evolve.breeder import Breeder
+from evoring.peer.evolve.known import KnownIds
 from evoring.peer.evolve.state import State
+from evoring.peer.finish.ending import Ending
 from evoring.peer.finish.ledger import OUTCOMES, Ledger, Row
 from evoring.peer.finish.token import TokenRing
 from evoring.peer.quorum.register import Register
@@ -29,6 +31,8 @@ class Bookkeeper:
         sender: Sender,
         reporter: Reporter,
         repair: Repair,
+        ending: Ending,
+        known: KnownIds,
     ) -> None:
         self._ctx = ctx
         self._ledger = ledger
@@ -39,6 +43,8 @@ class Bookkeeper:
         self._sender = sender
         self._reporter = reporter
         self._repair = repair
+        self._ending = ending
+        self._known = known
         self._ticks = itertools.count()
         self._is_restored = False
         ledger.own_row = self._own_row
@@ -76,6 +82,8 @@ class Bookkeeper:
         # Being stuck outlasts a restart, or under churn the peers would never all be stuck at once.
         last = self._ledger.rows.get(ctx.me)
         was_stuck = last is not None and last.stuck and last.evaluations == state.evaluations
+        if self._token.held:
+            self._ending.renew_quota()
         return Row(
             peer=ctx.me,
             boot=ctx.members.mine.boot,
@@ -92,4 +100,8 @@ class Bookkeeper:
             started=ctx.began,
             evaluations_fail=breeder.failures.are_many,
             stuck=breeder.is_stuck or (was_stuck and not breeder.is_evaluating),
+            infeasible=state.infeasible,
+            forgets_ids=self._known.forgetting,
+            reserved=self._ending.quota.reserved,
+            rate=self._ending.quota.rate,
         )

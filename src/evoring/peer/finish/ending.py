@@ -16,6 +16,7 @@ from evoring.peer.evolve.breeder import Breeder
 from evoring.peer.evolve.migration import Migration
 from evoring.peer.evolve.state import State
 from evoring.peer.finish.ledger import Ledger
+from evoring.peer.finish.quota import Quota
 from evoring.peer.finish.token import lap_s
 from evoring.peer.quorum.facts import Facts, Start
 from evoring.peer.quorum.register import Register
@@ -39,6 +40,7 @@ class Ending:
         breeder: Breeder,
         migration: Migration,
         sender: Sender,
+        quota: Quota,
     ) -> None:
         self._ctx = ctx
         self._register = register
@@ -47,13 +49,12 @@ class Ending:
         self._breeder = breeder
         self._migration = migration
         self._sender = sender
+        self.quota = quota
         self._all_stuck_since = math.inf
         self._announced: str | None = None
         self._declared = False
         self._bell = Bell()
         self._finished = Bell()
-        breeder.allowance = self._allowance
-        breeder.on_progress = migration.on_delivered = self.look
         register.listeners += [self.look, self._finished.ring]
         ledger.listeners.append(self.look)
 
@@ -151,11 +152,23 @@ class Ending:
     def is_busy(self) -> bool:
         return bool(self._state.outbox) or self._breeder.in_flight
 
-    def _allowance(self) -> float:
+    def allowance(self) -> float:
         if self.reason():
             return 0
-        limit = self.rules.evaluations_per_peer
-        return math.inf if limit is None else limit - self._state.evaluations
+        rules, made = self.rules, self._state.evaluations
+        own = (rules.evaluations_per_peer or math.inf) - made
+        return (
+            min(own, self.quota.allowance(rules.evaluations, made, self._breeder.slots)) if rules.evaluations else own
+        )
+
+    def renew_quota(self) -> None:
+        """For the holder of the token."""
+        breeder = self._breeder
+        if (budget := self.rules.evaluations) is not None:
+            before = self.allowance()
+            self.quota.renew(budget, self._state.evaluations, breeder.begun, breeder.rate)
+            if self.allowance() > before:
+                breeder.feed()
 
     def _apply_ring_wide_rules(self) -> None:
         facts = self._register.facts
@@ -177,7 +190,8 @@ class Ending:
         rules, best = self.rules, self._register.facts.best
         if rules.target_fitness is not None and best and best.score >= rules.target_fitness * self._ctx.sign:
             return f"the target fitness of {rules.target_fitness:g} was reached"
-        if rules.evaluations and self._ledger.others_evaluations + self._state.evaluations >= rules.evaluations:
+        made = max(self._ledger.others_evaluations + self._state.evaluations, self.quota.spent)
+        if rules.evaluations and made >= rules.evaluations:
             return f"the ring has made its {rules.evaluations:,} evaluations"
         if rules.duration_s and self._ledger.elapsed_s >= rules.duration_s:
             return f"the run has lasted its {rules.duration_s:,g} s"

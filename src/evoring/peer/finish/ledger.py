@@ -7,7 +7,7 @@ import typing
 from collections import deque
 from collections.abc import Callable
 
-from evoring.model.views import Outcome
+from evoring.model.views import Cause, Outcome
 from evoring.peer.context import Context
 from evoring.peer.copies.manifest import Life
 from evoring.peer.restart.survey import Heard
@@ -18,6 +18,8 @@ KEY = "ledger"
 OUTCOMES: tuple[Outcome, ...] = typing.get_args(Outcome)
 HISTORY_SAMPLES = 300
 RATE_WINDOW_S = 60.0
+CAUSES = 5
+CAUSE_CHARACTERS = 300
 PROBED_S = 8.0
 
 
@@ -37,6 +39,10 @@ class Row(Message, frozen=True, gc=False):
     started: int  # Unix seconds
     evaluations_fail: bool
     stuck: bool  # it finds no new structure
+    infeasible: int = 0
+    forgets_ids: bool = False
+    reserved: int = 0  # this and `rate` are its `Quota`
+    rate: float = 0.0
 
 
 class Sample(Message, frozen=True):
@@ -51,6 +57,7 @@ class Sheet(Message, frozen=True):
     rows: list[Row]
     elapsed_s: float
     history: list[Sample]
+    causes: tuple[Cause, ...] = ()
 
 
 class _Outranked(typing.NamedTuple):
@@ -67,6 +74,7 @@ class Ledger:
         self.own_row: Callable[[], Row | None] = lambda: None
         self.listeners: list[Callable[[], None]] = []
         self.others_evaluations = 0
+        self.causes: tuple[Cause, ...] = ()  # of the latest failures, newest first
         self._outranked: dict[int, _Outranked] = {}
         self._ctx = ctx
         self._elapsed_s = 0.0
@@ -105,7 +113,7 @@ class Ledger:
         if row := self.own_row():
             self.rows[row.peer] = row
         history = list(self.history) if with_history else []
-        return Sheet(list(self.rows.values()), self.elapsed_s, history)
+        return Sheet(list(self.rows.values()), self.elapsed_s, history, self.causes)
 
     def merge(self, sheet: Sheet) -> None:
         rows = self.rows
@@ -122,10 +130,19 @@ class Ledger:
         total = sum(row.evaluations for row in rows.values())
         self.others_evaluations = total - (rows[self._ctx.me].evaluations if self._ctx.me in rows else 0)
         self._elapsed_s += max(0.0, sheet.elapsed_s - self.elapsed_s)
+        if sheet.causes != self.causes:
+            self._merge_causes(sheet.causes)
         if sheet.history:
             self._merge_history(sheet.history)
         for listener in self.listeners:
             listener()
+
+    def note_failure(self, error: str) -> None:
+        self._merge_causes((Cause(error[:CAUSE_CHARACTERS], self._ctx.me, self._ctx.wall_clock()),))
+
+    def _merge_causes(self, causes: tuple[Cause, ...]) -> None:
+        latest = {each.error: each for each in sorted((*self.causes, *causes), key=lambda each: each.time)}
+        self.causes = tuple(sorted(latest.values(), key=lambda each: -each.time)[:CAUSES])
 
     def _note_outranked(self, row: Row, by: Row) -> None:
         """After a rollback of the whole ring, a backup can bring a higher boot id than that of a later life."""

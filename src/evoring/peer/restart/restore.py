@@ -20,6 +20,7 @@ from evoring.peer.copies.sender import Sender
 from evoring.peer.copies.transfer import GetManifest, Holding, pull_records
 from evoring.peer.copies.vault import Vault
 from evoring.peer.evolve.state import State
+from evoring.peer.ports import Evaluated
 from evoring.peer.restart.report import Evidence, Reporter
 from evoring.peer.restart.survey import Surveyor
 from evoring.peer.ring.detector import Detector
@@ -57,7 +58,7 @@ class Restart:
         sender.before_first_copy = self._mend_from
         ctx.rpc.serve(Holding, self._on_holding)
 
-    async def restore(self, salvaged: list[tuple[int, Record]], disk_was_damaged: bool) -> None:
+    async def restore(self, salvaged: list[Evaluated], disk_was_damaged: bool) -> None:
         own = self._vault.of(self._ctx.me)
         self.evidence.on_disk = [manifest.head.stamp for manifest in own]
         self.evidence.disk_was_damaged = disk_was_damaged
@@ -146,7 +147,7 @@ class Restart:
             snapshots.append(Snapshot(manifest, {record.ref: record for record in records}))
         return snapshots
 
-    async def _absorb_disk(self, snapshot: Snapshot, salvaged: list[tuple[int, Record]]) -> None:
+    async def _absorb_disk(self, snapshot: Snapshot, salvaged: list[Evaluated]) -> None:
         if snapshot.manifest.refs() - snapshot.records.keys():
             self.evidence.disk_was_damaged = True
             await self._complete(snapshot, list(dict.fromkeys(copy.holder for copy in self.evidence.copies)))

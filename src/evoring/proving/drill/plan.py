@@ -60,7 +60,7 @@ class Plan:
         """The same on every machine, but for the folder in which the fitness function keeps its log."""
         search = self.scenario.search
         options = {"cost": self.cost, "log": ".", **msgspec.structs.asdict(self.scenario.shape)}
-        problem = replace(search.problem, factory=workload.FACTORY, options=options, directory=str(logs))
+        problem = replace(self.scenario.problem, factory=workload.FACTORY, options=options, directory=str(logs))
         secret = self._derive("secret")
         return replace(
             create_run(replace(search, problem=problem), self.scenario.ring.peers, {}),

@@ -13,8 +13,7 @@ from dataclasses import dataclass, field
 from random import Random
 from typing import Any, TypeVar
 
-from evoring.model.record import Record
-from evoring.peer.ports import DiskDamaged, DiskError
+from evoring.peer.ports import DiskDamaged, DiskError, Evaluated
 from evoring.peer.storage.errors import translate
 from evoring.proving.faults import DiskFault, SlowDisk, StalledDisk, disk_error
 from evoring.proving.sim.cpu import COMMIT_S
@@ -42,7 +41,7 @@ class Medium:
     def __init__(self, image: bytes = b"", *, of_twin: bool = False) -> None:
         self.connection = _connect(image)
         self.of_twin = of_twin
-        self.spool: list[tuple[int, Record]] = []
+        self.spool: list[Evaluated] = []
 
     def image(self) -> bytes:
         """The database as a file. With a transaction open, as it will be once that is synced."""

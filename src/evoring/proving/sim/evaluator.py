@@ -4,7 +4,7 @@ import asyncio
 import math
 import re
 from collections import deque
-from collections.abc import Callable, Sequence
+from collections.abc import Callable, Collection, Sequence
 from random import Random
 from typing import Protocol
 
@@ -13,8 +13,9 @@ import msgspec
 from evoring.host.evaluator import problem as user_code
 from evoring.host.evaluator.protocol import BATCH_S
 from evoring.host.evaluator.spool import KEEP_S
-from evoring.model.candidate import Candidate, Problem, Result, Structure, structure_id
-from evoring.model.record import Record
+from evoring.model.candidate import Candidate, Infeasible, Origin, Problem, Result, Structure, structure_id
+from evoring.model.record import SETUP
+from evoring.model.search import ProblemSettings
 from evoring.peer.ports import WITHDRAWN, Bred, Breed, Evaluate, Evaluated, Failed, Job, Output
 from evoring.proving.history import Child, Evaluation, Item
 from evoring.proving.sim.disk import Medium
@@ -77,6 +78,7 @@ class Evaluator:
     """The Evaluator port of one process."""
 
     slots = 1
+    inputs: tuple[bytes, ...] = (SETUP + b"same",)
 
     def __init__(self, problem: Costed, medium: Medium, loop: Loop, burnt: bool = False) -> None:
         self._call_after = loop.call_after_burning if burnt else loop.call_later
@@ -84,7 +86,7 @@ class Evaluator:
         self._medium = medium
         self._loop = loop
         self._salvaged, medium.spool = medium.spool, []
-        self._lap: list[tuple[int, Record]] = []
+        self._lap: list[Evaluated] = []
         self._lap_began = loop.time()
         self._urgent: deque[Evaluate] = deque()
         self._breeds: deque[Breed] = deque()
@@ -112,14 +114,17 @@ class Evaluator:
         outputs, self._outputs = self._outputs, []
         return outputs
 
-    def withdraw(self) -> None:
-        dropped: list[Job] = [*self._breeds, *self._evaluations]
-        self._breeds.clear()
-        self._evaluations.clear()
+    def withdraw(self, jobs: Collection[int] | None = None) -> None:
+        routine: list[Job] = [*self._breeds, *self._evaluations]
+        dropped = routine if jobs is None else [job for job in (*self._urgent, *routine) if job.job in jobs]
+        gone = {job.job for job in dropped}
+        self._breeds = deque(job for job in self._breeds if job.job not in gone)
+        self._urgent = deque(job for job in self._urgent if job.job not in gone)
+        self._evaluations = deque(job for job in self._evaluations if job.job not in gone)
         self._unseen += [Failed(job.job, WITHDRAWN, "", 0.0) for job in dropped]
         self._hand_over()
 
-    def salvage(self) -> list[tuple[int, Record]]:
+    def salvage(self) -> list[Evaluated]:
         return list(self._salvaged)
 
     def _begin_next(self) -> None:
@@ -140,21 +145,24 @@ class Evaluator:
             try:
                 self._unseen.append(Bred(job.job, *user_code.breed(self._problem, job.seed, parents)))
             except Exception as error:
-                self._unseen.append(Failed(job.job, *_describe(error), 0.0))
+                self._unseen.append(Failed(job.job, *_describe(error), 0.0, isinstance(error, Infeasible)))
         self._finish(urgent=False)
 
     def _evaluate(self, job: Evaluate) -> None:
         parents = [user_code.Parent(parent) for parent in job.parents]
         try:
-            record = user_code.evaluate(self._problem, job.id, job.structure, parents)
+            record = user_code.evaluate(
+                self._problem, job.id, job.structure, parents, Origin(job.peer, self._loop.clock.now, "simulated")
+            )
+            agrees = user_code.reproduces(self._problem, job.claimed, record, ProblemSettings().tolerance)
         except Exception as error:
-            self._unseen.append(Failed(job.job, *_describe(error), self._evaluation_s))
+            self._unseen.append(Failed(job.job, *_describe(error), self._evaluation_s, isinstance(error, Infeasible)))
         else:
-            self._spool((job.job, record))
-            self._unseen.append(Evaluated(job.job, record, self._evaluation_s))
+            self._unseen.append(result := Evaluated(job.job, record, self._evaluation_s, self.inputs, agrees))
+            self._spool(result)
         self._finish(job.urgent)
 
-    def _spool(self, entry: tuple[int, Record]) -> None:
+    def _spool(self, entry: Evaluated) -> None:
         """Like the real spool, this keeps the current lap and the one before."""
         if self._loop.time() - self._lap_began >= KEEP_S:
             self._medium.spool, self._lap, self._lap_began = self._lap, [], self._loop.time()

@@ -108,19 +108,22 @@ class Process:
                 _resolve(answer, ConnectionResetError("the peer closed the connection"))
 
     async def request(self, operation: history.Operation, argument: Any) -> object:
-        """Serve a client, which runs on the stage's loop. As over HTTP, the work goes on if the client gives up."""
+        """Serve a client, which runs on the stage's loop. As over HTTP, its handler is cancelled if it gives up."""
         if self._api is None:
             raise ConnectionRefusedError("the peer is not listening yet")
         stage, answer = self._stage, self._stage.loop.create_future()
         method = getattr(self._api, "this_peer" if operation == "peer" else operation)
         arguments = () if argument is None and operation != "page" else (argument,)
-        serve = lambda: self.loop.create_task(self._serve(method, arguments, answer))  # noqa: E731
+        handlers: list[asyncio.Task[None]] = []
+        serve = lambda: handlers.append(self.loop.create_task(self._serve(method, arguments, answer)))  # noqa: E731
         stage.clock.post(stage.now() + stage.network.latency_s(), self.loop, serve)
         self._waiting[answer] = None
         try:
             return await answer
         finally:
             del self._waiting[answer]
+            for handler in handlers if answer.cancelled() else ():
+                stage.clock.post(stage.now() + stage.network.latency_s(), self.loop, handler.cancel)
 
     async def _serve(
         self, method: Callable[..., Any], arguments: tuple[Any, ...], answer: asyncio.Future[object]

@@ -26,7 +26,7 @@ class Stage:
         self.cores = Cores(cores, self.clock.new_loop(lambda error: self.fail("the cores", error))) if cores else None
         search = scenario.search
         self.run = Run(
-            problem=search.problem,
+            problem=scenario.problem,
             islands=search.islands,
             archive=search.archive,
             stop=search.stop,

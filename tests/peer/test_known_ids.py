@@ -1,0 +1,64 @@
+"""The ring remembers what it has evaluated, beyond what fits in memory, and never passes a child over unevaluated."""
+
+import pytest
+
+from evoring.peer.evolve import claims, known
+from evoring.proving.faults import Kill
+from evoring.proving.history import Evaluation
+from tests.peer.test_failures import Small, ran_out, scored, search
+from tests.peer.watched import calm, evolving, watch
+
+SPACE = 1500
+
+
+@pytest.fixture(autouse=True)
+def little_memory(monkeypatch):
+    monkeypatch.setattr(known, "IN_MEMORY", 50)
+    monkeypatch.setattr(claims, "SAVE_EVERY_S", 2.0)
+    monkeypatch.setattr("evoring.peer.evolve.idset.BUCKET_BYTES", 0)  # so that breeders remember nothing themselves
+
+
+@pytest.mark.parametrize("disk", [None, "intact", "empty"])
+def test_ids_on_disk_are_known_and_return_to_a_peer_that_lost_them(disk):
+    faults = tuple(Kill(at_s=7 + 5 * peer, victims=(peer,), for_s=1, disk=disk) for peer in range(4) if disk)
+    run, seen = search(Small(SPACE), faults=faults, peers=4)
+    assert len(scored(run)) > SPACE - 5 and ran_out(run)
+    assert len(run.history.all(Evaluation)) < SPACE + 10 + 40 * len(faults)  # a crash voids its last 2 s of grants
+    assert not any(obstacle.kind == "forgetting" for obstacle in seen[0].obstacles)
+
+
+def test_a_restart_fetches_only_what_was_missed(monkeypatch):
+    fetched, tail = [], known.KnownIds.tail
+
+    async def noted(self, *given):
+        fetched.append(await tail(self, *given))
+        return fetched[-1]
+
+    monkeypatch.setattr(known.KnownIds, "tail", noted)
+    search(Small(10**9), duration_s=60, faults=(Kill(at_s=50, victims=(1,), for_s=1),))
+    assert 0 < sum(map(len, fetched)) // known.MARK_BYTES < 500  # of 3,000
+
+
+def test_status_says_when_ids_are_forgotten(monkeypatch):
+    monkeypatch.setattr(known, "REMEMBERED", 100)
+    _, seen = search(Small(10**9), duration_s=10)
+    assert [obstacle.peers for obstacle in seen[0].obstacles if obstacle.kind == "forgetting"] in (
+        [[0, 1, 2]],
+        [[0, 2, 1]],
+    )
+
+
+def test_grants_beyond_the_limit_are_forgotten_and_not_taken_for_results(monkeypatch):
+    monkeypatch.setattr(claims, "GRANTS", 2)
+    verdicts = []
+
+    def look(stage, machines):
+        if 5 < stage.now() < 6.5:
+            table, boot = evolving(machines)[0].claims, evolving(machines)[1].ctx.members.mine.boot
+            for number in range(10):
+                verdicts.append(table._decide(claims.Claim(bytes([number]) * 16, boot, 2**60, 0), 1))
+            table.settle()
+            verdicts.extend(table._decide(claims.Claim(bytes([n]) * 16, boot, 2**60, 0), 1) for n in range(10))
+
+    watch(calm(peers=3, duration_s=8), look)
+    assert set(verdicts) == {claims.Verdict.GRANTED}
