@@ -71,6 +71,18 @@ async def test_writes_are_synced_in_order_off_the_loop(tmp_path):
 
 
 @on_uvloop
+async def test_reads_between_writes_do_not_split_their_commit(tmp_path):
+    statements = []
+    async with a_disk(tmp_path) as disk:
+        await disk.write(create)
+        await disk.read(lambda connection: connection.set_trace_callback(statements.append))
+        asked = [request for n in range(5) for request in (disk.read(rows), disk.write(put(n)))]
+        seen = (await asyncio.gather(*asked))[::2]
+        assert statements.count("COMMIT") == 1
+        assert all(set(range(n)) <= set(found) for n, found in enumerate(seen))
+
+
+@on_uvloop
 async def test_patient_writes_share_a_commit(tmp_path):
     statements = []
     async with a_disk(tmp_path) as disk:

@@ -91,6 +91,10 @@ class ThreadedDisk:
         self._database.close()
 
     def _run(self, requests: list[_Request]) -> None:
+        # Reads between writes wait for them all. With a sync before each, a slow disk would fall behind for good.
+        first = next((at for at, request in enumerate(requests) if request.kind != "read"), 0)
+        if all(request.kind != "rebuild" for request in requests):
+            requests[first:] = sorted(requests[first:], key=lambda request: request.kind == "read")
         for kind, group in groupby(requests, key=lambda request: request.kind):
             alike = list(group)
             works = [request.work for request in alike]

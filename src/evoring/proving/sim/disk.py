@@ -141,15 +141,14 @@ class Disk:
             self._timer = self._loop.call_later(self._due - self._loop.clock.now, self._work)
 
     def _work(self) -> None:
-        """Serve the reads at the head of the queue, and begin one transaction for the writes behind them."""
+        """Serve the reads at the head of the queue, and begin one transaction for all the writes behind them."""
         queue, self._timer = self._queue, None
         while queue and not queue[0][1]:
             work, _, future = queue.popleft()
             _settle(future, self._attempt(self._read, work))
-        batch = []
-        while queue and queue[0][1]:
-            batch.append(queue.popleft())
-        if not queue:
+        batch = [each for each in queue if each[1]]
+        self._queue = deque(each for each in queue if not each[1])
+        if not self._queue:
             self._due = float("inf")
         if batch:
             self._busy = True
