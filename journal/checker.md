@@ -165,3 +165,47 @@ one that another life's higher boot id forced.
 The last independent check found that one slow disk, pause or lossy link anywhere still switched that rule off, and that a peer could
 lose its vote for good unnoticed. Its patch closed both. Two gaps that it found remain, both after *every* disk has been lost: `new`
 is then excused even from a peer that came back on a backup, and even once backups have restored the run everywhere.
+
+## Second round: bad disks, budgets and the true top
+
+Version 0.2.0 passed 10,000 random scenarios and still gave wrong answers under default settings. The checker had written each
+of them down as an excuse: a full disk excused any lost work, a stalled sync was taken off a state's age, and once the archive's
+budget was half used only a record was demanded. Each excuse had been added to make a seed pass, by reading the peer's
+documentation instead of the promise. The simulator had no read errors at all.
+
+The faults and checks were written first, and run on the unchanged peer:
+
+| Scenario | The old checker | The new one, on the same peer |
+|---|---|---|
+| `unreadable-after-power-cut`, `unreadable-neighbours` | had no such fault | P1: a 404 that claims to have asked everyone |
+| `stalled-then-power-cut`, `full-then-killed` | passed | P2: `resumed` without 60 results; it had evaluated for 29 s with nothing saved |
+| `full-then-terminated`, and the stored `random-5209` | passed | P2: exit 0 after SIGTERM, without 15 and 38 results |
+| `full-disk-at-the-finish`, `clients-hang-up` | passed | P5: not finished 31 s after the stop, with every peer up |
+| `twin-on-a-full-disk` | passed | The healthy process gave way |
+| `uneven-machines`, `tiny-budget` | passed | Mended before their checks existed. The old behaviour is planted instead, and caught |
+
+Choices:
+
+- **Unsaved work is measured in work, not in age.** A peer that stops after 10 s and crashes a minute later has a state that is 70 s old,
+  and has lost 10 s. The check looks at the span from the first lost result to the start of the last one.
+- **P8 asks for each result, not for each rank.** Comparing the i-th fitness of the list with the i-th of the truth handles ties, but names no
+  culprit, and an excuse needs one. "Every kept result above the last exact rank is in the list" is the same condition, result by result.
+- **`exact_to` is checked from both sides.** Zero would satisfy the first check for ever.
+- **The first margin hid a planted bug.** A result was owed only 10 s after a heal, and a ring that is stopped at the heal is audited sooner. An outbox
+  cut to 256 passed. A finish is now itself the proof that the ring has settled.
+- **The audit of disks is a verdict of its own**, `storage`. Its balance check runs only without faults, since spare copies rightly outlast one.
+
+| The checker was wrong | Why | The fix |
+|---|---|---|
+| "Only 2 ranks exact, where 3 fit" | With room for two entries a segment, the floor's rounding decides | One entry of slack a segment |
+| A leader was missing from an exact list | Two holders had been rolled back and the third was down. Nobody in reach could know | Absent holders make it owed only if none has lost its disk |
+| An archived entry had one copy | All its holders were lost. The copy was a displaced leader on a fourth disk | Copies are owed to what is listed; P1 and P8 judge what is not |
+| "No evaluation for 12 s" | 29 evaluators shared one core | The history records how far sharing may stretch an evaluation |
+
+What the wider scenarios found in the new peer code:
+
+| Promise | Fault |
+|---|---|
+| P8 | `exact_to` counted entries above the acknowledged best, which the list leaves out. 9 of 250 seeds |
+| storage | Displaced leaders went only when the next entry came, so the first burst left disks at up to 9 times their budget. 9 of 250 seeds |
+| P2 | Every read between two writes cost a sync. With 3 s syncs the disk's queue never drained, and a peer's own state waited 25 s |
