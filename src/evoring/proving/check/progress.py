@@ -49,7 +49,8 @@ def _ousted_by_a_full_disk(facts: Facts) -> Iterator[Breach]:
             pairs = pairwise(facts.machines.of_peer[peer])
             for first, twin in islice(((one, other) for one, other in pairs if other.begin < one.end), 1):
                 gave_way = first.exit and first.exit.how == "exited" and first.end < twin.end
-                if gave_way and full.begin <= twin.begin and first.end < full.end:
+                could_save = not facts.conditions.suffers(peer, twin.begin, first.end, "full_disk", "unreadable_disk")
+                if gave_way and could_save and full.begin <= twin.begin and first.end < full.end:
                     yield facts.breach(first.end, peer, "gave way to a twin whose disk was full")
 
 
