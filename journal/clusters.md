@@ -78,5 +78,9 @@ restarts said `resumed`, and all tasks ended COMPLETED.
 | A node silent, its processes stopped and its locks held | 189 s. Woken later, its peers handed over and exited. |
 | A node killed | 154 s |
 
+A second run, on conda-forge's Python 3.15 and with the hold cut to 10 s, requeued all tasks eight times; Slurm held none for
+good. No start said `lost`. Of 105, 12 said `recovered` at first, as the other tasks were seconds behind, and then `resumed`. The three
+peers that were taken over said `recovered` later, when the woken processes showed them a newer state.
+
 Stopped processes on a local disk stand in for NFS here: their locks stay, as a server would keep them. That shows nothing about
 NFS's caching of names and attributes. `studies/deploy/systemd.sh` made 15 restarts under systemd 252, all `resumed`.

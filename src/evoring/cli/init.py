@@ -5,6 +5,7 @@ from pathlib import Path
 from msgspec.structs import replace
 
 from evoring.cli.terminal import say
+from evoring.host.footprint import describe
 from evoring.launch.creation import create_run
 from evoring.model.files import load_run, load_search, refuse_existing, write_run
 from evoring.model.search import Run, Search
@@ -15,7 +16,8 @@ def init(search_file: Path, /, *, peers: int, out: Path = Path("run.toml")) -> N
     Parameters
     ----------
     search_file
-        The search. Its problem is loaded once here, to record its version and data.
+        The search. Its problem is loaded once here, to record its version and data, and one candidate is evaluated,
+        to learn its size.
     peers
         How many peers the ring has. This never changes.
     out
@@ -28,6 +30,7 @@ def init(search_file: Path, /, *, peers: int, out: Path = Path("run.toml")) -> N
     say(
         f"Wrote {out}: run {run.run_id} of {peers} peers. Keep it private; `evoring client-file` makes one to hand out."
     )
+    say(describe(run, evaluators=1))
 
 
 def client_file(run_file: Path, /, *, out: Path) -> None:
@@ -45,6 +48,9 @@ def client_file(run_file: Path, /, *, out: Path) -> None:
 
 def new_run(search: Search, peers: int) -> Run:
     from evoring.host.evaluator.probe import problem_identity
+    from evoring.results.trial import sample_sizes
 
     run = create_run(search, peers, {})  # first, as it refuses a wrong count at once and the problem may load slowly
-    return replace(run, identity=problem_identity(search.problem))
+    run = replace(run, identity=problem_identity(search.problem))
+    candidate_bytes, evaluator_bytes = sample_sizes(search.problem)
+    return replace(run, candidate_bytes=candidate_bytes, evaluator_bytes=evaluator_bytes)

@@ -16,7 +16,7 @@ from evoring.host.resources import allowed_cores
 from evoring.launch import resume
 from evoring.launch.addresses import reserve
 from evoring.launch.folder import RingFolder
-from evoring.launch.share import even_share, parse_ids, spell_ids
+from evoring.launch.share import even_share, parse_ids, room_for, spell_ids
 from evoring.launch.supervisor import PATIENCE_S, Plan, Supervisor, refusal_of
 from evoring.model.errors import EvoringError, InvalidInput
 from evoring.model.files import load_run, write_run
@@ -122,6 +122,8 @@ def _announce(run: Run, plan: Plan, cores: int) -> None:
     say(f"{who} with {plan.evaluators * run.problem.threads} of this machine's {cores} allowed cores.")
     if len(share) > cores:
         warn(f"{len(share)} peers share {cores} cores, so each evaluates more slowly")
+    for warning in room_for(run, plan.folder, share, plan.evaluators):
+        warn(warning)
 
 
 def _share(peers: int, machine: int | None, machines: int | None, ids: str | None, cores: int) -> list[int]:

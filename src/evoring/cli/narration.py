@@ -13,6 +13,7 @@ REPEAT_AFTER_S = 600.0
 
 _LINES = {
     "listening": "Listening for peers at {peers} and for clients at {clients}.",
+    "short_of_room": "Warning: {message}.",
     "voting": "Caught up with the ring.",
     "restart": "{message}",
     "started": "The run has been started.",

@@ -12,10 +12,11 @@ from evoring.cli.board import Board
 from evoring.cli.init import new_run
 from evoring.cli.terminal import say, warn
 from evoring.client import Client, dashboard_link
-from evoring.host.resources import allowed_cores
+from evoring.host.footprint import describe
 from evoring.launch import resume
 from evoring.launch.folder import RingFolder
 from evoring.launch.local import LocalRing
+from evoring.launch.share import local_peers, room_for
 from evoring.launch.supervisor import Plan, Supervisor
 from evoring.model.errors import EvoringError, InvalidInput, NotFound
 from evoring.model.files import load_search, write_run
@@ -66,13 +67,17 @@ def run(
         the_run = folder.load_run()
         resume.refuse_changes(folder, the_run, search, peers)
     else:
-        the_run = _create(folder, search, peers)
+        the_run = _create(folder, search, peers, evaluators)
     plan = Plan(folder, the_run.run_id, list(range(the_run.peers)), evaluators=evaluators)
     with folder.claim(plan.peers):
         if search and search.problem != the_run.problem:  # in what may change, such as where the project lies
             write_run(replace(the_run, problem=search.problem), folder.run_file, update=True)
         ended = resuming and not folder.any_running() and FinishedRing.open(the_run, folder)
         say(f"{'Resuming the' if resuming else 'Starting a'} ring of {the_run.peers} in {dir}. Ctrl-C pauses it.")
+        if not resuming:
+            say(describe(the_run, evaluators))
+        for warning in room_for(the_run, folder, plan.peers, evaluators):
+            warn(warning)
         try:
             _see_through(plan, the_run, search.stop if search else None, keep_serving)
         except KeyboardInterrupt:
@@ -82,14 +87,15 @@ def run(
             say(f"The run in {dir} had finished before. Give another folder to search again.")
 
 
-def _create(folder: RingFolder, search: Search | None, peers: int | None) -> Run:
+def _create(folder: RingFolder, search: Search | None, peers: int | None, evaluators: int) -> Run:
     if folder.memory.exists() or folder.all_whereabouts():
         raise InvalidInput(
             f"{folder.path} holds peers but not their {folder.run_file.name}; restore it or give a new --dir"
         )
     if peers is None:
-        peers = max(3, allowed_cores() // search.problem.threads) if search else BUILT_IN_PEERS
+        peers = local_peers(search) if search else BUILT_IN_PEERS
     created = new_run(search or BUILT_IN, peers)
+    room_for(created, folder, list(range(peers)), evaluators)  # refused before there is a run to resume
     folder.create()
     write_run(created, folder.run_file)
     return created

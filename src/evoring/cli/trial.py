@@ -1,16 +1,21 @@
 """`evoring try`."""
 
 import statistics
+import textwrap
 from pathlib import Path
 from typing import Annotated
 
 from cyclopts import Parameter, validators
+from msgspec.structs import replace
 
 from evoring.cli.target import Json
 from evoring.cli.terminal import print_json, say
+from evoring.host.footprint import describe
+from evoring.launch.creation import create_run
+from evoring.launch.share import local_peers
 from evoring.model.errors import EvaluationFailed
 from evoring.model.files import load_search
-from evoring.model.search import Search
+from evoring.model.search import Run, Search
 from evoring.results.trial import Attempt, Trial, run_trial
 
 
@@ -20,6 +25,7 @@ def trial(
     *,
     count: Annotated[int, Parameter(name=("--count", "-n"), validator=validators.Number(gte=1, lte=10_000))] = 8,
     seed: int = 0,
+    peers: int | None = None,
     json: Json = False,
 ) -> None:
     """
@@ -31,10 +37,13 @@ def trial(
         How many evaluations: half of random structures, half of bred ones.
     seed
         Another seed tries other structures.
+    peers
+        The size of the ring for which to estimate a peer's disk and memory. Default: that of `evoring run` here.
     """
     search = load_search(search_file) if search_file else Search()
+    run = create_run(search, local_peers(search) if peers is None else peers, {})
     found = run_trial(search.problem, count, seed, (lambda _: None) if json else _show)
-    print_json(found) if json else say(_summary(found, search))
+    print_json(found) if json else say(_summary(found, run))
     if failed := [attempt for attempt in found.attempts if attempt.error]:
         raise EvaluationFailed(f"{len(failed)} of {count} failed; the first: {failed[0].error}")
 
@@ -45,22 +54,24 @@ def _show(attempt: Attempt) -> None:
     say(f"{attempt.origin:<6} {attempt.seconds:>9.3f} s {attempt.size_bytes:>10,} bytes  {outcome}")
 
 
-def _summary(found: Trial, search: Search) -> str:
+def _summary(found: Trial, run: Run) -> str:
     good = [attempt for attempt in found.attempts if attempt.fitness is not None]
     failed = [attempt for attempt in found.attempts if attempt.error]
     lines = ["", f"Loading    {found.load_s:.2f} s, at every start of a peer"]
     if good:
         seconds = [attempt.seconds for attempt in good]
         size = statistics.fmean(attempt.size_bytes for attempt in good)
-        islands_mb = size * search.islands.count * search.islands.population / 1e6
+        needs = describe(replace(run, candidate_bytes=round(size), evaluator_bytes=found.memory_bytes), evaluators=1)
         differences = dict.fromkeys(text for attempt in good for text in attempt.differences or ())
         repeated = sum(attempt.differences is not None for attempt in good)
         repeats = f"no: {'; '.join(differences)}" if differences else f"yes, {repeated} of them in another process"
         lines += [
             f"Cost       {statistics.fmean(seconds):.3g} s an evaluation, at most {max(seconds):.3g} s "
-            f"(the timeout is {search.problem.timeout_s:g} s)",
-            f"Size       {size:,.0f} bytes a candidate, so {islands_mb:,.1f} MB of islands a peer",
+            f"(the timeout is {run.problem.timeout_s:g} s)",
+            f"Size       {size:,.0f} bytes a candidate",
             f"Memory     {found.memory_bytes / 1e6:,.0f} MB an evaluator",
+            f"Needs      In a ring of {run.peers}:",
+            textwrap.indent(needs, " " * 11),
             f"Distinct   {len({attempt.id for attempt in good})} of {len(good)} structures",
             f"Repeats    {repeats}",
         ]

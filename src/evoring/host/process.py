@@ -43,6 +43,11 @@ def run_peer(
 
         import uvloop
 
+        from evoring.host.footprint import check_room
         from evoring.host.lifetime import Lifetime
+
+        for warning in check_room(run, [options.data], options.evaluators):
+            if witness:
+                witness("short_of_room", {"message": warning})
 
         uvloop.run(Lifetime(run, options, premises, adapt, witness).run())

@@ -31,6 +31,13 @@ def allowed_memory(proc: Path = PROC, environment: Mapping[str, str] = os.enviro
     return min(limits + [(size * MIB, "its Slurm job was given") for size in job])
 
 
+def peak_memory(pid: int) -> int:
+    """The most bytes that a process has held, less the files that it shares with others. 0 once it has ended."""
+    lines = (line.split() for line in _text(PROC / f"{pid}/status").splitlines())
+    sizes = {words[0]: 1024 * int(words[1]) for words in lines if words[-1:] == ["kB"]}
+    return sizes.get("VmHWM:", 0) - sizes.get("RssFile:", 0)
+
+
 def _slurm_cores(environment: Mapping[str, str]) -> list[int]:
     """Without a task plugin, Slurm grants cores and leaves the affinity mask as it is."""
     return _positive(environment.get("SLURM_CPUS_PER_TASK") or environment.get("SLURM_CPUS_ON_NODE", ""))

@@ -2,7 +2,21 @@
 
 import re
 
+from evoring.host.footprint import check_room
+from evoring.host.resources import allowed_cores
+from evoring.launch.folder import RingFolder
 from evoring.model.errors import InvalidInput
+from evoring.model.search import Run, Search
+
+
+def local_peers(search: Search) -> int:
+    """How many peers a ring on this machine has, unless the user says."""
+    return max(3, allowed_cores() // search.problem.threads)
+
+
+def room_for(run: Run, folder: RingFolder, peers: list[int], evaluators: int) -> list[str]:
+    """As `check_room`, for those of these peers that are not yet taking their share."""
+    return check_room(run, [folder.data(peer) for peer in peers if not folder.is_running(peer)], evaluators)
 
 
 def even_share(machine: int, machines: int, peers: int) -> list[int]:

@@ -2,11 +2,10 @@
 
 import asyncio
 import itertools
-import resource
 import tempfile
 import time
 from collections.abc import AsyncIterator, Callable
-from contextlib import asynccontextmanager, closing
+from contextlib import asynccontextmanager, closing, suppress
 from pathlib import Path
 from random import Random
 
@@ -14,11 +13,14 @@ import msgspec
 
 from evoring.host.evaluator.child import WorkerProcess
 from evoring.host.evaluator.pool import WorkerPool
+from evoring.host.resources import peak_memory
 from evoring.model.record import Record
 from evoring.model.search import ProblemSettings
 from evoring.peer.ports import Bred, Breed, Evaluate, Evaluated, Failed, Job, Output
 
 _REPEATS = 2  # of random structures, and as many of bred ones
+SAMPLE_S = 10.0
+SAMPLE_TRIES = 3
 
 
 class Attempt(msgspec.Struct):
@@ -50,7 +52,8 @@ async def _try_problem(settings: ProblemSettings, count: int, seed: int, show: C
     rng, numbers, began = Random(seed), itertools.count(), time.monotonic()
     attempts: list[Attempt] = []
     steps: list[_Step] = []
-    async with _evaluator(settings) as pool:
+    memory_bytes = 0
+    async with _evaluator(settings) as (pool, pid):
         load_s = time.monotonic() - began
         for index in range(count):
             chosen = rng.sample(steps * (1 + (len(steps) == 1)), 2) if steps and 2 * index >= count else []
@@ -60,12 +63,23 @@ async def _try_problem(settings: ProblemSettings, count: int, seed: int, show: C
                 pool, attempts[-1], Breed(next(numbers), rng.getrandbits(64), parents), next(numbers)
             ):
                 steps.append(step)
+            memory_bytes = max(memory_bytes, peak_memory(pid))
             show(attempts[-1])
-    async with _evaluator(settings) as pool:
+    async with _evaluator(settings) as (pool, _):
         for origin in ("breed", "random"):  # in another order, which shows state that leaks between evaluations
             for step in [step for step in steps if step.attempt.origin == origin][:_REPEATS]:
                 step.attempt.differences = await _differences(pool, step)
-    return Trial(load_s, 1024 * resource.getrusage(resource.RUSAGE_CHILDREN).ru_maxrss, attempts)
+    return Trial(load_s, memory_bytes, attempts)
+
+
+async def _sample(settings: ProblemSettings) -> tuple[int, int]:
+    async with _evaluator(settings) as (pool, pid):
+        with suppress(TimeoutError):
+            async with asyncio.timeout(SAMPLE_S):
+                for seed in range(SAMPLE_TRIES):
+                    if step := await _attempt(pool, Attempt("random"), Breed(2 * seed, seed, ()), 2 * seed + 1):
+                        return step.attempt.size_bytes, peak_memory(pid)
+    return 0, 0
 
 
 async def _attempt(pool: WorkerPool, attempt: Attempt, breeding: Breed, job: int) -> _Step | None:
@@ -106,11 +120,16 @@ async def _do(pool: WorkerPool, job: Job) -> Output:
 
 
 @asynccontextmanager
-async def _evaluator(settings: ProblemSettings) -> AsyncIterator[WorkerPool]:
+async def _evaluator(settings: ProblemSettings) -> AsyncIterator[tuple[WorkerPool, int]]:
     with tempfile.TemporaryDirectory() as spool, closing(WorkerProcess(settings, {})) as process:
         identity = process.wait_until_loaded()
         with closing(WorkerPool([process], identity, Path(spool))) as pool:
-            yield pool
+            yield pool, process.pid
+
+
+def sample_sizes(settings: ProblemSettings) -> tuple[int, int]:
+    """The bytes of one random candidate and of its evaluator; zeros if no evaluation succeeds within a few seconds."""
+    return asyncio.run(_sample(settings))
 
 
 def run_trial(settings: ProblemSettings, count: int, seed: int, show: Callable[[Attempt], None]) -> Trial:

@@ -1,0 +1,122 @@
+"""How much disk and memory a peer will need, and whether this machine has them.
+
+The size of a candidate and of an evaluator come from a trial evaluation, made when the run was created.
+studies/footprint.py compares these estimates with real rings.
+"""
+
+import math
+import shutil
+from contextlib import suppress
+from dataclasses import dataclass
+from pathlib import Path
+
+from evoring.host.resources import allowed_memory
+from evoring.model.errors import InvalidInput
+from evoring.model.search import Run
+from evoring.peer.archive.budget import Budget
+from evoring.peer.copies.holder import CACHED_OWNERS
+from evoring.peer.copies.sender import COPIES
+
+PEER_BYTES = 45e6  # the interpreter and its libraries
+TABLES_BYTES = 70e6  # known ids, the index of entries and connections' buffers, as they grow
+MEMBER_BYTES = 1000  # in memory, beside a candidate's own bytes
+BUFFERED_CANDIDATES = 30  # in messages, in the disk's queue and as parents
+LOGS_BYTES = 130e6  # the write-ahead log, the event log and the printed output, each at its limit
+SPOOL_BYTES = 67e6  # an evaluator's latest results, at their limit
+SPOOLED_CANDIDATES = 1000
+PAGE_SLACK = 1.1
+NOTABLE_SHARE = 0.25
+
+
+@dataclass(frozen=True)
+class Need:
+    least: float  # bytes, once the islands are full
+    most: float  # after churn and a long search
+    outbox: float  # more, at worst, in a long partition
+
+    def __str__(self) -> str:
+        return f"{spell_bytes(self.least)} to {spell_bytes(self.most)}"
+
+
+def disk_need(run: Run, evaluators: int) -> Need:
+    islands = _members(run) * run.candidate_bytes
+    copies, cached = (1 + min(count, run.peers - 1) for count in (COPIES, COPIES + CACHED_OWNERS))
+    archive = 2e6 * run.archive.disk_mb  # with its spare copies
+    spools = evaluators * min(SPOOL_BYTES, SPOOLED_CANDIDATES * run.candidate_bytes)
+    most = PAGE_SLACK * (cached * islands + archive) + spools + LOGS_BYTES
+    return Need(copies * islands, most, copies * _leaders(run) * run.candidate_bytes)
+
+
+def memory_need(run: Run, evaluators: int) -> Need:
+    each = run.candidate_bytes + MEMBER_BYTES
+    least = PEER_BYTES + evaluators * run.evaluator_bytes + _members(run) * each
+    # A restart holds the islands twice over for a moment, and a peer keeps the leaders that it found.
+    others = _members(run) + _leaders(run) / run.peers + evaluators * BUFFERED_CANDIDATES
+    return Need(least, least + TABLES_BYTES + others * each, _leaders(run) * each)
+
+
+def _members(run: Run) -> int:
+    """A short run does not fill its islands."""
+    shares = (run.stop.evaluations_per_peer, run.stop.evaluations and math.ceil(run.stop.evaluations / run.peers))
+    return min([run.islands.count * run.islands.population, *filter(None, shares)])
+
+
+def _leaders(run: Run) -> int:
+    totals = (run.stop.evaluations, run.stop.evaluations_per_peer and run.stop.evaluations_per_peer * run.peers)
+    return min([Budget(run.archive, run.peers).leaders, *filter(None, totals)])
+
+
+def check_room(run: Run, folders: list[Path], evaluators: int) -> list[str]:
+    """Warnings for peers that are about to start in these folders, which are on one file system.
+
+    Raises InvalidInput if they are new and could not even fill their islands. A peer that has a folder is never
+    refused, since the ring needs what it holds.
+    """
+    if not (folders and run.candidate_bytes):
+        return []
+    memory, source = allowed_memory()
+    budgets = [("memory", memory_need(run, evaluators), memory, f"{source} {spell_bytes(memory)}")]
+    used = 0
+    with suppress(OSError):  # a disk that fails is the peer's to report
+        used = sum(file.stat().st_size for folder in folders for file in folder.glob("peer.db*"))
+        place = next(path for path in (folders[0], *folders[0].absolute().parents) if path.exists())
+        free = shutil.disk_usage(place).free
+        budgets.append(("disk", disk_need(run, evaluators), used + free, f"{place} has {spell_bytes(free)} free"))
+    warnings = []
+    for what, each, room, supply in budgets:
+        need = Need(len(folders) * each.least, len(folders) * each.most, 0)
+        who = f"{len(folders)} peers need" if len(folders) > 1 else "a peer needs"
+        message = f"{who} {need} of {what}, and {supply}"
+        if need.least > room and not any(folder.exists() for folder in folders):
+            raise InvalidInput(f"{message}. Make room, or use fewer peers here or smaller islands")
+        if need.most > room:
+            warnings.append(f"{message}, which may run out")
+    return warnings
+
+
+def describe(run: Run, evaluators: int) -> str:
+    if not run.candidate_bytes:
+        return "A peer's need of disk and memory is not known, as no quick trial gave a result. See `evoring try`."
+    disk, memory = disk_need(run, evaluators), memory_need(run, evaluators)
+    lines = [
+        f"A peer will need {disk} of disk and {memory} of memory, "
+        f"with candidates of {spell_bytes(run.candidate_bytes)} and {evaluators} evaluator{'s' * (evaluators > 1)}."
+    ]
+    if disk.outbox > NOTABLE_SHARE * disk.most or memory.outbox > NOTABLE_SHARE * memory.most:
+        lines.append(
+            f"A long partition can add {spell_bytes(disk.outbox)} of disk and {spell_bytes(memory.outbox)} of memory, "
+            "in proportion to archive.size."
+        )
+    budget = Budget(run.archive, run.peers)
+    if (fitting := budget.leaders_that_fit(run.candidate_bytes)) < _leaders(run):
+        lines.append(
+            f"Only the best {fitting:,} or so will fit, not the {budget.leaders:,} of archive.size; "
+            f"archive.disk_mb = {math.ceil(budget.disk_mb_for_all_leaders(run.candidate_bytes))} would hold them all."
+        )
+    return "\n".join(lines)
+
+
+def spell_bytes(size: float) -> str:
+    unit, scale = next(pair for pair in (("GB", 1e9), ("MB", 1e6), ("KB", 1e3), ("bytes", 0)) if size >= pair[1])
+    size /= scale or 1
+    return f"{size:,.{1 if scale and size < 10 else 0}f} {unit}"

@@ -1,0 +1,54 @@
+from types import SimpleNamespace
+
+import pytest
+from msgspec.structs import replace
+
+from evoring.host import footprint
+from evoring.launch.creation import create_run
+from evoring.model.errors import InvalidInput
+from evoring.model.search import ArchiveSettings, Search, StopRules
+
+GB = 10**9
+HEAVY = replace(
+    create_run(Search(), 10, {}), candidate_bytes=2_000_000, evaluator_bytes=20_000_000
+)  # 1.6 GB of islands
+
+
+@pytest.fixture
+def room(tmp_path, monkeypatch):
+    def check(peers, disk_gb=1000, memory_gb=1000, run=HEAVY):
+        monkeypatch.setattr(footprint, "allowed_memory", lambda: (memory_gb * GB, "its cgroup allows"))
+        monkeypatch.setattr("shutil.disk_usage", lambda _: SimpleNamespace(free=disk_gb * GB))
+        return footprint.check_room(run, [tmp_path / "ring" / f"peer-{peer}" for peer in range(peers)], 1)
+
+    return check
+
+
+def test_the_peers_of_one_machine_add_up(room):
+    assert room(1, disk_gb=20, memory_gb=5) == []
+    assert "may run out" in room(2, disk_gb=20)[0]
+    with pytest.raises(InvalidInput, match=r"4 peers need 26 GB to .* of disk, and .* has 20 GB free"):
+        room(4, disk_gb=20)
+    with pytest.raises(InvalidInput, match=r"of memory, and its cgroup allows 5\.0 GB"):
+        room(4, memory_gb=5)
+
+
+def test_a_peer_that_has_files_is_credited_with_them_and_never_refused(room, tmp_path):
+    (folder := tmp_path / "ring" / "peer-0").mkdir(parents=True)
+    assert len(room(1, disk_gb=0, memory_gb=0)) == 2
+    with (folder / "peer.db").open("wb") as file:
+        file.truncate(16 * GB)  # sparse
+    assert room(1, disk_gb=2) == []
+
+
+def test_a_short_run_and_a_run_of_unknown_size_are_not_refused(room):
+    assert room(4, 20, 5, replace(HEAVY, stop=StopRules(evaluations=100))) == []
+    assert room(4, 0, 0, replace(HEAVY, candidate_bytes=0)) == []
+
+
+def test_the_budget_that_is_advised_holds_every_leader():
+    advised = footprint.describe(HEAVY, 1).rpartition("archive.disk_mb = ")[2].split()[0]
+    for disk_mb, fits in ((int(advised), True), (0.95 * int(advised), False)):
+        assert (
+            "will fit" not in footprint.describe(replace(HEAVY, archive=ArchiveSettings(disk_mb=disk_mb)), 1)
+        ) == fits
