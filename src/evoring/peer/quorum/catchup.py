@@ -8,6 +8,9 @@ When a majority has restarted together, no ballot can carry. The boot then votes
 roster have agreed, which is enough to stop the run and to retire peers. It is not enough for the best: an old disk
 looks like a good one, so the only peer that still has the value may be among the absent. The boot is sure only once
 every unretired peer has answered.
+
+Answers add up over time, since a large ring is never all up at once. Meanwhile the value may move to a peer that has
+answered already, from one that then loses its disk. So unless all agreed to one ballot, each has to answer twice.
 """
 
 import asyncio
@@ -55,7 +58,8 @@ class CatchUp:
         self._ctx = ctx
         self._register = register
         self._detector = detector
-        self._answered = 0  # since this boot
+        self._answered = 0  # in this pass
+        self._is_second_pass = False
         self._changed = Bell()
         self._rounds = SharedRounds(
             ctx.spawn, self._hold_ballot, lambda: 0.1 + ctx.run.peers / 3000 + ctx.health.slack_s
@@ -82,7 +86,7 @@ class CatchUp:
     async def _catch_up(self, boot: int) -> None:
         members, register = self._ctx.members, self._register
         agreed = attempt = 0
-        self._answered = 1 << self._ctx.me
+        self._answered, self._is_second_pass = 1 << self._ctx.me, False
         while not register.sure and members.mine.boot == boot:
             if len(members.alive()) >= members.majority and (census := await self._ask()):
                 members.merge(census.members)
@@ -91,6 +95,9 @@ class CatchUp:
                     agreed |= peerset.unpack(census.agreed)
                     self._answered |= peerset.unpack(census.answered)
                     await self._weigh(census, agreed, boot)
+                    if not (self._unheard or register.sure or self._is_second_pass):
+                        self._answered, self._is_second_pass, attempt = 1 << self._ctx.me, True, 0
+                        continue
             wait_s = RETRY_S[min(attempt, len(RETRY_S) - 1)] * (1 + members.size / 300)
             await asyncio.sleep(wait_s + 2 * self._ctx.health.slack_s * self._ctx.rng.random())
             if register.voting:
@@ -100,7 +107,9 @@ class CatchUp:
     async def _weigh(self, census: Census, agreed: int, boot: int) -> None:
         members, register = self._ctx.members, self._register
         voted = register.is_majority(peerset.unpack(census.voted), sure=False)
-        sure = register.is_majority(peerset.unpack(census.sure), sure=True) or not self._unheard
+        all_agreed = not register.facts.keepers(members.size) & ~peerset.unpack(census.agreed)
+        heard_all = all_agreed or (self._is_second_pass and not self._unheard)
+        sure = register.is_majority(peerset.unpack(census.sure), sure=True) or heard_all
         waiting = register.facts.start == Start.WAITING
         enough = voted or register.voting or is_nearly_everyone(agreed, register.facts, members.size, members.majority)
         if enough and await register.sync():
