@@ -13,7 +13,9 @@ pitch search through crashes and passed every check. `evoring bench` prints its 
 | | [Ballots](ballots.md) | One register of facts; crash vectors compared by digest |
 | | [Sure peers](sure-peers.md) | The best waits for every peer after a power cut |
 | | [Premature ends](premature-ends.md) | Conclusions count only beside their rules; only the ring knows that it has run out |
-| | [Ordering lives](ordering-lives.md) | By boot id and by time, heeding both |
+| | [Ordering lives](ordering-lives.md) | By boot id and by time, heeding both; since replaced |
+| | [Three wrong answers](wrong-answers.md) | Lives are not ranked; every peer is heard twice; what no protocol can tell |
+| | [Bad disks](bad-disks.md) | A failed read raises; evaluate only while some disk saves |
 | | [The leaderboard](leaderboard.md) | Two classes in one store; a floor that a hub raises |
 | | [Congestion](congestion.md) | A window of bytes on archive entries |
 | | [Token termination](token-termination.md) | Durable done reports, gathered by the token's holder |

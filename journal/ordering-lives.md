@@ -27,3 +27,4 @@ behind a `resumed`. A life's time is now never before its ancestors'. We also ju
 the higher boot id forces a new one. That does not hold for a life that has already ended.
 
 The ledger keeps an outranked row in memory only, so the evidence goes if every witness restarts.
+That, and a clock that is set back, [ended this design](wrong-answers.md#a-second-rollback-of-the-whole-ring).

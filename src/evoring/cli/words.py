@@ -21,7 +21,7 @@ def report(status: Status, members: list[Member], link: str) -> str:
         "Best": _best(status),
         "Peers": _peers(status),
         "Failures": failures(status),
-        "Restarts": losses(members) or "no peer lost work at its last start",
+        "Restarts": losses(members) or "no peer lost work in this run",
         "Copies": _copies(status),
         "Token": _token(status),
         "Dashboard": link,
@@ -143,9 +143,20 @@ def _peers(status: Status) -> str:
 
 
 def losses(members: list[Member]) -> str:
-    meanings = {"lost": "lost all island state", "recovered": "went back to a saved state, losing any later work"}
-    lists = {outcome: [member.id for member in members if member.outcome == outcome] for outcome in meanings}
-    return "; ".join(f"{named(ids)} {meanings[outcome]}" for outcome, ids in lists.items() if ids)
+    """Of the whole run. A ledger that 0.2.0 wrote has only the last outcomes."""
+    lost = {each.id: max(each.times_lost, each.outcome == "lost") for each in members}
+    recovered = {each.id: max(each.times_recovered, each.outcome == "recovered") for each in members}
+    told = []
+    for times, what in (
+        (lost, "lost all island state"),
+        (recovered, "went back to a saved state, losing any later work"),
+    ):
+        if ids := [id for id in times if times[id]]:
+            total = sum(times.values())
+            told.append(f"{named(ids)} {what}" + f" ({total:,} times in all)" * (total > len(ids)))
+    if last := max((member.last_loss or 0 for member in members), default=0):
+        told.append(f"the last loss was {duration(max(0.0, time.time() - last))} ago")
+    return "; ".join(told)
 
 
 def named(ids: list[int]) -> str:

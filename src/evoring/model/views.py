@@ -111,6 +111,7 @@ ObstacleKind = Literal[
     "failing",
     "forgetting",
     "no_room",
+    "unsaved",
     "no_token",
     "not_done",
 ]
@@ -177,6 +178,9 @@ class Member(View, frozen=True):
     missing_copies: int
     outcome: Outcome | None  # of its last start
     started: float | None  # Unix time of its last start
+    times_recovered: int = 0  # how many of its starts, in the whole run, have had that outcome
+    times_lost: int = 0
+    last_loss: float | None = None  # Unix time of the last such start
 
 
 class Sample(View, frozen=True):

@@ -28,7 +28,7 @@ from evoring.peer.finish.ending import Ending
 from evoring.peer.finish.ledger import Ledger
 from evoring.peer.finish.quota import Quota
 from evoring.peer.finish.token import TokenRing
-from evoring.peer.ports import Evaluated, Evaluator, Ports
+from evoring.peer.ports import Evaluator, Ports
 from evoring.peer.quorum.catchup import CatchUp
 from evoring.peer.quorum.decisions import Decisions
 from evoring.peer.quorum.facts import Facts, Start
@@ -68,7 +68,7 @@ class Boot:
         self.listing = Listing(ctx, self.shelf, self.outbox, self.register, poller)
         self.leaderboard = Leaderboard(ctx, self.register, self.listing)
 
-        self.ledger = Ledger(ctx)
+        self.ledger: Ledger = Ledger(ctx, lambda: self.bookkeeper.own_row())
         self.promoter = Promoter(
             ctx, self.shelf, self.register, self.writer, self.repair, lambda: self.ledger.elapsed_s
         )
@@ -76,10 +76,10 @@ class Boot:
 
         self.state = State(ctx, self.outbox)
         self.vault = Vault(ctx)
-        self.sender = Sender(ctx, self.vault, self.state.snapshot)
-        self.holder = Holder(ctx, self.vault, self.sender)
         surveyor = Surveyor(ctx, self.vault, poller, self.ledger.heard_of)
-        self.restart = Restart(ctx, self.vault, surveyor, self.detector, self.state, self.sender)
+        self.restart = Restart(ctx, self.vault, surveyor, self.detector, self.state, ports.evaluator)
+        self.sender = Sender(ctx, self.vault, self.state.snapshot, self.restart.take_from)
+        self.holder = Holder(ctx, self.vault, self.sender)
 
         self.claims = Claims(ctx, self.ledger.settled_claims)
         self.ledger.listeners.append(self.claims.settle)
@@ -124,7 +124,7 @@ class Boot:
             ctx, register, self.ledger, state, self.breeder, self.migration, self.sender, quota
         )
 
-    async def start(self, finished: asyncio.Event, salvaged: list[Evaluated], disk_was_damaged: bool) -> None:
+    async def start(self, finished: asyncio.Event, disk_was_damaged: bool) -> None:
         """Nothing is answered before the disk has been read, so an answer of "I hold nothing" is true."""
         ctx = self.ctx
         await until_readable(ctx.store.open)
@@ -135,7 +135,7 @@ class Boot:
         self.loaded = self.serving = True
         for work in (self.detector.run(), self.news.run(), self.catch_up.run(), self.ending.await_finish(finished)):
             ctx.spawn(work)
-        ctx.spawn(self._start_search(salvaged, disk_was_damaged))
+        ctx.spawn(self._start_search(disk_was_damaged))
         await within(JOIN_S, self.detector.joined.wait())
         for work in (self.repair.run(), self.holder.run(), self.token.run(), self.shelf.scrub()):
             ctx.spawn(work)
@@ -163,7 +163,7 @@ class Boot:
             self.register.sync(), self.bookkeeper.close(), self.claims.save(), self.failures.save(), self.news.save()
         )
 
-    async def _start_search(self, salvaged: list[Evaluated], disk_was_damaged: bool) -> None:
+    async def _start_search(self, disk_was_damaged: bool) -> None:
         ctx, reporter = self.ctx, self.restart.reporter
         if self.vault.of(ctx.me):
             self.register.learn(Facts(start=Start.RUNNING))
@@ -174,11 +174,10 @@ class Boot:
         ctx.log("started")
         self.ledger.set_running(not self.register.facts.finished)
         if not is_first_start:
-            await self.restart.restore(salvaged, disk_was_damaged)
+            await self.restart.restore(disk_was_damaged)
             ctx.spawn(self.restart.keep_asking())
             await within(FACTS_S, self.catch_up.has_voted.wait())  # an old disk may not know that this peer is done
         self.evolving = True
-        self.restart.on_absorbed = self.breeder.feed
         if reporter.latest and reporter.latest.outcome == "lost":
             ctx.spawn(self.migration.refill())
         for work in (self.sender.run(), self.migration.run(), self.breeder.run(), self.bookkeeper.run()):

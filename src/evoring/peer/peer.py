@@ -56,7 +56,7 @@ class Peer:
         try:
             async with ctx.tasks:
                 try:
-                    ctx.spawn(boot.start(self.finished, self._ports.evaluator.salvage(), rebuilt))
+                    ctx.spawn(boot.start(self.finished, rebuilt))
                     await self._until_the_end(boot)
                 finally:
                     boot.serving = False

@@ -146,7 +146,10 @@ class Evaluator(Protocol):
         """Drop these jobs, or all that are not urgent, unless they have begun. Each gives `Failed` with WITHDRAWN."""
 
     def salvage(self) -> list[Evaluated]:
-        """The last results of the previous process on this disk, oldest first. Some may be committed."""
+        """The last results of the previous process on this disk, oldest first. Some may be committed.
+
+        Raises DiskError.
+        """
 
 
 WITHDRAWN = "withdrawn"

@@ -85,6 +85,9 @@ def of_members(boot: Boot) -> views.Ring:
             missing_copies=row.missing_copies if row else 0,
             outcome=OUTCOMES[row.outcome] if row else None,
             started=row.started if row else None,
+            times_recovered=row.losses.recovered if row else 0,
+            times_lost=row.losses.lost if row else 0,
+            last_loss=(row.losses.last or None) if row else None,
         )
 
     history = [
@@ -135,6 +138,11 @@ def _obstacles(boot: Boot, best_refused: bool) -> Iterator[views.Obstacle]:
     full = [row.peer for row in boot.ledger.rows.values() if row.disk_fails and members.is_alive(row.peer)]
     if full:
         yield views.Obstacle("disk", "Some disks are full or failing.", full, "Free space there, or move those ids.")
+    if waiting := [row.peer for row in boot.ledger.rows.values() if row.waits and members.is_alive(row.peer)]:
+        message = (
+            "Peers have stopped evaluating, since neither their own disks nor their successors' can save the work."
+        )
+        yield views.Obstacle("unsaved", message, waiting, "Free space, or mend the disks. They go on by themselves.")
     if failing := [
         row.peer for row in boot.ledger.rows.values() if row.evaluations_fail and members.is_alive(row.peer)
     ]:

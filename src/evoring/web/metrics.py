@@ -65,6 +65,7 @@ class _Families(Collector):
         outcomes = Counter(member.outcome for member in members)
         by_outcome = {outcome: outcomes[outcome] for outcome in get_args(views.Outcome)}
         lost_at = max((member.started or 0 for member in members if member.outcome == "lost"), default=None)
+        losses = {"recovered": sum(m.times_recovered for m in members), "lost": sum(m.times_lost for m in members)}
         token_age_s = None if status.token.last_seen is None else max(0, self._now - status.token.last_seen)
         obstacles = {kind: sum(each.kind == kind for each in status.obstacles) for kind in get_args(views.ObstacleKind)}
         yield self._family("ring_state", "1 for the state that the run is in.", states, by="state")
@@ -76,6 +77,7 @@ class _Families(Collector):
         yield self._family("ring_remaining_seconds", "Time to the first stop rule, if known.", status.remaining_s)
         yield self._family("ring_missing_copies", "Archive entries that lack a confirmed copy.", status.missing_copies)
         yield self._family("ring_restarts", "Peers by the outcome of their last start.", by_outcome, by="outcome")
+        yield self._family("ring_losses", "Starts in the whole run that reported lost work.", losses, by="outcome")
         yield self._family("ring_lost_state_timestamp_seconds", "The latest start that lost its state.", lost_at)
         yield self._family("ring_token_generation", "Rises when the token is replaced.", status.token.generation)
         yield self._family("ring_token_age_seconds", "Time since this peer heard of the token.", token_age_s)

@@ -162,11 +162,7 @@ EXPECTED = {
 
 
 # The peer does not pass these yet. Whoever mends it takes the name out.
-FAILING = [
-    "stalled-then-power-cut",
-    "full-then-killed",
-    "full-disk-at-the-finish",
-]
+FAILING = []
 NOT_YET = pytest.mark.xfail(strict=True, raises=AssertionError)
 
 

@@ -19,6 +19,7 @@ from pathlib import Path
 import msgspec
 
 from evoring.host.evaluator.protocol import Scored, decode_reply
+from evoring.peer.ports import DiskError
 
 VERSION = 1
 KEEP_S = 5.0
@@ -54,7 +55,7 @@ class SpoolWriter:
 
     def _create(self, side: int) -> int:
         with contextlib.suppress(FileExistsError):
-            os.mkdir(os.path.dirname(self._stem))
+            os.mkdir(os.path.dirname(self._stem), 0o700)
         return os.open(b"%s.%d" % (self._stem, side), os.O_WRONLY | os.O_CREAT | os.O_TRUNC, 0o600)
 
 
@@ -63,7 +64,12 @@ class Spool:
 
     def __init__(self, folder: Path) -> None:
         self._folder = folder.absolute()
-        named = ((path, _NAME.fullmatch(path.name)) for path in self._folder.glob("*"))
+        self._error: OSError | None = None
+        try:
+            paths = list(self._folder.iterdir())
+        except OSError as error:
+            paths, self._error = [], None if isinstance(error, FileNotFoundError) else error
+        named = ((path, _NAME.fullmatch(path.name)) for path in paths)
         self._earlier = {path: int(match[1]) for path, match in named if match}
         self._process = max(self._earlier.values(), default=0) + 1
         self._workers = 0
@@ -76,8 +82,12 @@ class Spool:
         entries: list[tuple[int, Scored]] = []
         for path, process in self._earlier.items():
             if process == self._process - 1:
-                with contextlib.suppress(OSError):
+                try:
                     entries += read_entries(path.read_bytes())
+                except OSError as error:
+                    self._error = error
+        if self._error is not None:
+            raise DiskError(str(self._error))
         return [scored for _, scored in sorted(entries, key=lambda entry: entry[0])]
 
     def forget_earlier(self) -> None:

@@ -106,10 +106,12 @@ class Holder:
                 self._absorbed[key] = boot
         held = {(other, each.version) for other in self._vault.manifests for each in self._vault.of(other)}
         self._absorbed = {key: by for key, by in self._absorbed.items() if key in held}
-        versions = sorted((each.version for each in self._vault.of(owner)), key=lambda version: version.boot)
+        stamps = [each.head.stamp for each in self._vault.of(owner)]
+        cached = (
+            [] if self._is_least_useful_cache(owner) else sorted(stamps, key=lambda each: each.lineage.evaluations)[-1:]
+        )
+        versions = (stamp.lineage.current for stamp in stamps if stamp not in cached)
         spent = [version for version in versions if self._absorbed.get((owner, version)) == boot]
-        if not self._is_least_useful_cache(owner):
-            spent = [version for version in spent if version != versions[-1]]
         if spent:
             await self._discard(owner, spent)
 

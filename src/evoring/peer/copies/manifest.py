@@ -4,6 +4,9 @@ Each process of a peer is a *life*. A state descends from a line of lives, and f
 forked and been merged. One version *covers* another if it holds all of its work; if neither covers the other, they
 are a fork. The lineage is a version vector, cut to the last few lives.
 
+That partial order is the only one among versions. Boot ids and clocks do not rank lives, since a backup can bring back
+any boot id and a clock can be set.
+
 Earlier lives lie beyond a *horizon*, and count as covered. A life that starts alone from an old disk takes a low boot
 id although it is recent. So a life is beyond the horizon only if both its boot id and its time say so. A clock that is
 ahead can at worst make a version be merged twice.
@@ -23,7 +26,7 @@ _STRIDE_BYTES = 32 * REF_BYTES
 
 class Life(Message, frozen=True):
     life: int
-    boot: int  # orders the lives
+    boot: int
     step: int  # grows with every commit
     evaluations: int  # made in this life
     began: int = 0  # Unix seconds, and no earlier than the lives that it descends from
@@ -53,7 +56,7 @@ class Lineage(Message, frozen=True):
     def includes(self, other: Life) -> bool:
         for life in (self.current, *self.earlier):
             if life.life == other.life:
-                return life.step >= other.step
+                return life.step >= other.step and life.evaluations >= other.evaluations
         return self.horizon.hides(other)
 
     def absorb(self, other: "Lineage") -> "Lineage":
@@ -79,10 +82,31 @@ class Waiting(Message, frozen=True):
     restarts: int = 0  # of the peer, while this child was the next to be evaluated
 
 
+class Losses(Message, frozen=True, gc=False):
+    """How many of a peer's starts, in the whole run, have reported a loss of work."""
+
+    recovered: int = 0
+    lost: int = 0
+    last: int = 0  # Unix seconds
+
+    def merge(self, other: "Losses") -> "Losses":
+        return Losses(max(self.recovered, other.recovered), max(self.lost, other.lost), max(self.last, other.last))
+
+
 class Stamp(Message, frozen=True):
     lineage: Lineage
     time: float  # wall clock, when this was the peer's current state
     holders: tuple[int, ...]  # who it was being copied to
+    losses: Losses = Losses()
+    reported: Horizon = Horizon()  # whatever the state lacks of the lives beyond this has been reported as lost
+
+    def is_ahead_of(self, other: "Stamp") -> bool:
+        version = other.lineage.current
+        return self.lineage.current != version and self.lineage.includes(version)
+
+    def accounts_for(self, life: Life) -> bool:
+        """Whether that life's work is in this state, or is known to be lost."""
+        return not life.evaluations or self.lineage.includes(life) or self.reported.hides(life)
 
 
 class Head(Message, frozen=True):

@@ -18,8 +18,8 @@ from typing import NamedTuple
 
 from evoring.model.record import Record
 from evoring.peer.context import Context
-from evoring.peer.copies.manifest import Manifest, Snapshot
-from evoring.peer.copies.transfer import Delta, Stored, Whole
+from evoring.peer.copies.manifest import Life, Manifest, Snapshot
+from evoring.peer.copies.transfer import Delta, Holding, Stored, Whole
 from evoring.peer.copies.vault import Vault
 from evoring.peer.ring.placement import with_stand_ins
 from evoring.peer.ring.rpc import transfer_timeout_s
@@ -45,12 +45,19 @@ class _Taken(NamedTuple):
 
 
 class Sender:
-    def __init__(self, ctx: Context, vault: Vault, take_snapshot: Callable[[tuple[int, ...]], Snapshot]) -> None:
+    def __init__(
+        self,
+        ctx: Context,
+        vault: Vault,
+        take_snapshot: Callable[[tuple[int, ...]], Snapshot],
+        take_from: Callable[[int, Life | None], Awaitable[bool]],
+    ) -> None:
+        """`take_from(holder, version)` merges what a holder has before its copy is replaced."""
         self.settled_claims = 0  # as in the newest version that is safe on another peer
-        self.before_first_copy: Callable[[int], Awaitable[None]] = lambda holder: asyncio.sleep(0)
         self._ctx = ctx
         self._vault = vault
         self._take_snapshot = take_snapshot
+        self._take_from = take_from
         self._committed: _Taken | None = None
         self._batches = self._saved_batches = 0
         self._saved_at = float("-inf")  # when the newest saved version was last the present one
@@ -65,6 +72,7 @@ class Sender:
         self._away: dict[int, float] = {}  # holders that are down, and since when
         self._state_bytes = 0
         ctx.members.listeners.append(self._on_change)
+        ctx.rpc.serve(Holding, self._on_holding)
 
     @property
     def committed(self) -> Snapshot | None:
@@ -84,10 +92,6 @@ class Sender:
         while not condition():
             self._saved.clear()
             await self._saved.wait()
-
-    async def until_behind(self) -> None:
-        while self.keeps_up:
-            await asyncio.sleep(self._ctx.beat_in(self._saved_at + UNSAVED_S - now()))
 
     def changed(self) -> None:
         """Call when there are new results."""
@@ -174,6 +178,11 @@ class Sender:
             records = self.committed.records.values() if self.committed else ()
             self._state_bytes = sum(len(record.body) for record in records)
 
+    async def _on_holding(self, request: Holding, holder: int) -> bool:
+        if not await self._take_from(holder, request.version):
+            return False
+        return bool(self.committed and self.committed.manifest.covers(request.version)) or await self.commit()
+
     def _is_far(self, peer: int) -> bool:
         members = self._ctx.members
         return members.distance(members.positions[self._ctx.me], peer) >= FAR_PLACES
@@ -200,7 +209,7 @@ class Sender:
         rpc, snapshot, began = self._ctx.rpc, taken.snapshot, now()
         stored: Stored | None = Stored.SEND_WHOLE
         if holder not in self._confirmed:
-            await self.before_first_copy(holder)
+            await self._take_from(holder, None)
         elif holder not in self._overdue:
             delta = _delta(self._confirmed[holder][0], snapshot)
             if (size := sum(len(record.body) for record in delta.records)) <= DELTA_BYTES:

@@ -1,6 +1,7 @@
 """The steady-state loop: pick parents, breed, claim, evaluate, verify, insert, commit.
 
-More than a second of work is always under way, so the evaluator waits neither for a claim nor for the disk.
+More than a second of work is always under way, so the evaluator waits neither for a claim nor for the disk. But
+nothing is begun while the state cannot be saved anywhere (P2).
 """
 
 import asyncio
@@ -36,6 +37,7 @@ CLAIM_PATIENCE_S = 5.0
 SUSPECT_RESTARTS = 2
 FATAL_RESTARTS = 5
 COMMIT_WAIT_S = 1.0
+LOOK_EVERY_S = 1.0
 CHECKS = 2  # evaluations that a peer keeps back from its allowance until it is verified
 CHANGED = "the problem's files changed before this result could be verified"
 
@@ -57,6 +59,7 @@ class Breeder:
         """`allowance()` is how many more evaluations may be made. `wake` is rung when there may be room for more."""
         self.failures = failures
         self.slots = evaluator.slots
+        self.waits_for_a_save = False  # and has for long enough to tell people
         self._ctx = ctx
         self._evaluator = evaluator
         self._state = state
@@ -104,7 +107,11 @@ class Breeder:
         return self.slots / self._cost_s
 
     def has_room(self) -> bool:
-        return not self._paused and self.begun < self._allowance()
+        return not self._is_paused and self.begun < self._allowance()
+
+    @property
+    def _is_paused(self) -> bool:
+        return self._paused or not self._sender.keeps_up
 
     @property
     def _cost_s(self) -> float:
@@ -116,6 +123,7 @@ class Breeder:
         if self._state.inherited:
             await self._blame_the_restart_on(self._state.inherited[0])
         self._ctx.spawn(self._feed_when_woken())
+        self._ctx.spawn(self._heed_saving())
         while True:
             self.feed()
             for output in await self._evaluator.outputs():
@@ -154,11 +162,13 @@ class Breeder:
 
     def feed(self) -> None:
         state = self._state
-        while state.inherited and (state.inherited[0] is self._blamed or not self._is_held_back()):
+        while (
+            state.inherited and not self._is_paused and (state.inherited[0] is self._blamed or not self._is_held_back())
+        ):
             self._claim(state.inherited.pop(0))
         allowance = self._allowance()
         allowance -= min(CHECKS, allowance - 1) if self._verifier.is_due and allowance > 0 else len(self._verifier.jobs)
-        rests = self._paused or self._is_held_back()
+        rests = self._is_paused or self._is_held_back()
         room = 0 if rests else min(self._ahead(self._cost_s), allowance, self.failures.room)
         if room > 0 and self._repeats.stuck and not self._evaluating:
             self.failures.retry(self._evaluation_works)
@@ -180,6 +190,24 @@ class Breeder:
         while True:
             await self._wake.wait(3600)
             self.feed()
+
+    async def _heed_saving(self) -> None:
+        """Children that are put off wait among the inherited ones, where those of a fork turn up too."""
+        sender = self._sender
+        while True:
+            await within(2 * LOOK_EVERY_S, sender.until(lambda: sender.keeps_up))
+            if not sender.keeps_up:
+                self.waits_for_a_save = True
+                self._ctx.log("evaluation_paused")
+                await sender.until(lambda: sender.keeps_up)
+                self.waits_for_a_save = False
+                self._ctx.log("evaluation_resumed")
+            self.feed()
+            while sender.keeps_up:
+                await asyncio.sleep(self._ctx.beat_in(LOOK_EVERY_S))
+                if self._state.inherited or not self.in_flight:
+                    self.feed()
+            self.withdraw()
 
     async def _evaluation_works(self) -> bool:
         return not self.has_room() or await self._verifier.evaluation_works()
@@ -253,7 +281,8 @@ class Breeder:
 
     def _on_verdict(self, child: Child, verdict: Verdict) -> None:
         id = child.waiting.id
-        if self._paused:
+        if self._is_paused:
+            self._state.inherited.append(child)
             return
         if verdict == Verdict.GRANTED and self.has_room():
             self._repeats.note_new(at_random=not child.parents)
@@ -342,7 +371,9 @@ class Breeder:
         elif child and isinstance(output, Failed) and not output.began:
             state.inherited.append(child)
             self.failures.note(None, output)
-        elif child and not self._paused:
+        elif child and (self._paused or self._allowance() > self.begun):
+            state.inherited.append(child)
+        elif child:
             del state.children[child.waiting.id]
 
     def _on_result(self, child: Child, output: Evaluated | Failed) -> None:

@@ -12,7 +12,7 @@ import msgspec
 from evoring.model.record import Record
 from evoring.peer.archive.outbox import Outbox
 from evoring.peer.context import Context
-from evoring.peer.copies.manifest import Head, Life, Lineage, Manifest, Snapshot, Stamp, Waiting
+from evoring.peer.copies.manifest import Head, Horizon, Life, Lineage, Losses, Manifest, Snapshot, Stamp, Waiting
 from evoring.peer.evolve.baseline import Baseline
 from evoring.peer.evolve.islands import Islands
 from evoring.peer.ports import Evaluated, Failed
@@ -38,6 +38,8 @@ class State:
         self.failures = 0
         self.infeasible = 0
         self.evaluations = 0
+        self.losses = Losses()
+        self.reported = Horizon()
         self._ctx = ctx
         self._lineage = Lineage(Life(ctx.life, 0, 0, 0))
         self._began = ctx.began
@@ -77,7 +79,7 @@ class State:
                 if ref not in members:
                     outsiders[ref] = child.parents[child.waiting.parents.index(ref)]
         waiting = tuple([child.waiting for child in sorted(self.children.values(), key=lambda child: child.turn)])
-        stamp = Stamp(self.lineage, self._ctx.wall_clock(), holders)
+        stamp = Stamp(self.lineage, self._ctx.wall_clock(), holders, self.losses, self.reported)
         baseline = tuple([tuple([ref for ref, _ in each]) for each in references]), self.baseline.trusted
         head = Head(
             stamp,
@@ -116,18 +118,21 @@ class State:
             if ref in records:
                 self.outbox.post(records[ref], late=True)
 
-    def take_salvaged(self, manifest: Manifest, results: list[Evaluated]) -> None:
-        """Results that the last life's evaluator finished after its last commit count as that life's."""
+    def take_salvaged(self, manifest: Manifest, results: list[Evaluated]) -> int:
+        """Results that the last life's evaluator finished after its last commit count as that life's.
+
+        Gives the number of those that cannot be taken, and are lost.
+        """
         waiting = {(child.number, child.id) for child in manifest.head.waiting if child.id in self.children}
         last_job = manifest.head.last_job
         newest_job = max((child.number for child in manifest.head.waiting), default=last_job)
+        unsaved = {r.job for r in results if (r.job, r.record.id) in waiting or 0 < r.job - last_job < 1 << JOB_BITS}
         fresh: dict[bytes, Record] = {}
         # Only an unbroken run from the commit onwards, so that a life's count always means its first so many.
         reaches_commit = False
         for result in results:
             job, record = result.job, result.record
-            was_waiting = (job, record.id) in waiting
-            is_later = was_waiting or 0 < job - last_job < 1 << JOB_BITS
+            was_waiting, is_later = (job, record.id) in waiting, job in unsaved
             reaches_commit |= was_waiting and manifest.version.evaluations == 0
             if is_later and reaches_commit and (self._ctx.run.problem.noisy or self.baseline.covers(result.inputs)):
                 fresh[record.id] = record
@@ -145,6 +150,7 @@ class State:
         last = manifest.version
         later = msgspec.structs.replace(last, step=last.step + bool(fresh), evaluations=last.evaluations + len(fresh))
         self._descend_from(msgspec.structs.replace(manifest.head.stamp.lineage, current=later))
+        return sum(each.job in unsaved and each.record.id not in fresh for each in results)
 
     def _descend_from(self, lineage: Lineage) -> None:
         self._began = max(self._began, lineage.current.began)  # or a clock that was set back would age this life

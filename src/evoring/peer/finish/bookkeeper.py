@@ -47,7 +47,6 @@ class Bookkeeper:
         self._known = known
         self._ticks = itertools.count()
         self._is_restored = False
-        ledger.own_row = self._own_row
 
     @property
     def evaluations(self) -> int:
@@ -74,7 +73,7 @@ class Bookkeeper:
             self._ledger.record_sample(self.evaluations, facts.best.score)
         await self._ledger.save()
 
-    def _own_row(self) -> Row | None:
+    def own_row(self) -> Row | None:
         ctx, state, breeder, report = self._ctx, self._state, self._breeder, self._reporter.latest
         if report is None or not self._is_restored:
             return None
@@ -100,6 +99,9 @@ class Bookkeeper:
             started=ctx.began,
             evaluations_fail=breeder.failures.are_many,
             stuck=breeder.is_stuck or (was_stuck and not breeder.is_evaluating),
+            made=state.lineage.current.evaluations,
+            losses=state.losses,
+            waits=breeder.waits_for_a_save,
             infeasible=state.infeasible,
             forgets_ids=self._known.forgetting,
             reserved=self._ending.quota.reserved,

@@ -1,9 +1,9 @@
 """Stop rules, this peer's done report, and the declaration that the run is finished (P5, P7).
 
-A peer is done when a stop rule is met, nothing is in flight, its outbox is empty and its state is saved. Only a change
-of the rules that it had missed wakes it again. Migrants never do, so acknowledgements do the job of Safra's message
-counts. When every peer is done or retired, the token's holder holds a fresh ballot, and declares only if it carries
-among sure peers and nobody has results left.
+A peer is done when a stop rule is met, nothing is in flight, its outbox is empty and its state is saved, here or on a
+holder. Only a change of the rules that it had missed wakes it again. Migrants never do, so acknowledgements do the job
+of Safra's message counts. When every peer is done or retired, the token's holder holds a fresh ballot, and declares
+only if it carries among sure peers and nobody has results left.
 """
 
 import asyncio
@@ -91,7 +91,7 @@ class Ending:
             self._migration.takes_migrants = False
             self._ctx.log("done", reason=self.reason())
             register.learn(Facts(rules=register.facts.rules, done=peerset.pack(1 << self._ctx.me)))
-            await register.sync()
+            await within(FLUSH_S, register.sync())
             while self.done or register.facts.finished:
                 await self._bell.wait(3600)
 
@@ -117,8 +117,7 @@ class Ending:
         self._ledger.set_running(False)
         if not self._declared:
             self._ctx.log("finished", declared=False)
-        while not await self._register.sync():
-            await asyncio.sleep(LOOK_EVERY_S)
+        await within(FLUSH_S, self._register.sync())  # if no disk has it, a restarted ring finishes again
         finished.set()
 
     async def _wind_down(self) -> None:
@@ -144,10 +143,8 @@ class Ending:
         self._breeder.failures.stop_if_hopeless(FAILURES_AT_THE_END)
         if self.done:
             return True
-        if not await self._sender.commit():
-            return False
         await within(FLUSH_S, self._sender.flush())
-        return self.reason() is not None and not self.is_busy()
+        return not self._sender.has_unsaved_results and self.reason() is not None and not self.is_busy()
 
     def is_busy(self) -> bool:
         return bool(self._state.outbox) or self._breeder.in_flight

@@ -9,7 +9,7 @@ from collections.abc import Callable
 
 from evoring.model.views import Cause, Outcome
 from evoring.peer.context import Context
-from evoring.peer.copies.manifest import Life
+from evoring.peer.copies.manifest import Life, Losses
 from evoring.peer.restart.survey import Heard
 from evoring.peer.ring.rpc import Message
 from evoring.peer.waiting import now
@@ -20,7 +20,8 @@ HISTORY_SAMPLES = 300
 RATE_WINDOW_S = 60.0
 CAUSES = 5
 CAUSE_CHARACTERS = 300
-PROBED_S = 8.0
+DISPLACED_LIVES = 4
+REPORTED_S = 60.0
 
 
 class Row(Message, frozen=True, gc=False):
@@ -43,6 +44,9 @@ class Row(Message, frozen=True, gc=False):
     forgets_ids: bool = False
     reserved: int = 0  # this and `rate` are its `Quota`
     rate: float = 0.0
+    made: int = 0  # evaluations of this life, saved or not
+    losses: Losses = Losses()
+    waits: bool = False  # for its state to be saved
 
 
 class Sample(Message, frozen=True):
@@ -52,31 +56,26 @@ class Sample(Message, frozen=True):
 
 
 class Sheet(Message, frozen=True):
-    """A ledger as it is sent and saved. The token's has no history."""
+    """A ledger as it is sent and saved. The token's has no history, and no displaced rows."""
 
     rows: list[Row]
     elapsed_s: float
     history: list[Sample]
     causes: tuple[Cause, ...] = ()
-
-
-class _Outranked(typing.NamedTuple):
-    """A life that began later than one with a higher boot id."""
-
-    row: Row
-    since: float
+    displaced: tuple[Row, ...] = ()
 
 
 class Ledger:
-    def __init__(self, ctx: Context) -> None:
+    def __init__(self, ctx: Context, own_row: Callable[[], Row | None]) -> None:
         self.rows: dict[int, Row] = {}
         self.history: list[Sample] = []
-        self.own_row: Callable[[], Row | None] = lambda: None
         self.listeners: list[Callable[[], None]] = []
         self.others_evaluations = 0
         self.causes: tuple[Cause, ...] = ()  # of the latest failures, newest first
-        self._outranked: dict[int, _Outranked] = {}
+        self._displaced: dict[int, dict[int, Row]] = {}  # by peer and life
+        self._displaced_at: dict[int, float] = {}
         self._ctx = ctx
+        self._own_row = own_row
         self._elapsed_s = 0.0
         self._running_since: float | None = None
         self._recent: deque[tuple[float, int]] = deque()
@@ -98,9 +97,8 @@ class Ledger:
         self._elapsed_s, self._running_since = self.elapsed_s, now() if running else None
 
     def heard_of(self, peer: int) -> list[Heard]:
-        outranked = self._outranked.get(peer)
-        rows = (self.rows.get(peer), outranked.row if outranked else None)
-        return [Heard(Life(row.life, row.boot, row.step, 0, row.started), row.time) for row in rows if row]
+        rows = (self.rows.get(peer), *self._displaced.get(peer, {}).values())
+        return [Heard(Life(r.life, r.boot, r.step, r.made, r.started), r.time, r.losses) for r in rows if r]
 
     def is_stuck(self, peer: int) -> bool:
         return peer in self.rows and self.rows[peer].stuck
@@ -110,10 +108,12 @@ class Ledger:
         return (row.boot, row.settled_claims) if row else (0, 0)
 
     def sheet(self, with_history: bool = False) -> Sheet:
-        if row := self.own_row():
+        if row := self._own_row():
             self.rows[row.peer] = row
-        history = list(self.history) if with_history else []
-        return Sheet(list(self.rows.values()), self.elapsed_s, history, self.causes)
+        if not with_history:
+            return Sheet(list(self.rows.values()), self.elapsed_s, [], self.causes)
+        displaced = tuple(row for lives in self._displaced.values() for row in lives.values())
+        return Sheet(list(self.rows.values()), self.elapsed_s, list(self.history), self.causes, displaced)
 
     def merge(self, sheet: Sheet) -> None:
         rows = self.rows
@@ -122,10 +122,14 @@ class Ledger:
             if known is None or row.boot > known.boot or (row.boot == known.boot and row.tick > known.tick):
                 rows[row.peer] = row
                 if known is not None and row.life != known.life:
-                    self._note_outranked(known, row)
-                elif row.peer in self._outranked and self._is_at_work(row.peer):
-                    del self._outranked[row.peer]  # it has reported by now
-        if own := self.own_row():
+                    self._displace(known)
+                elif row.peer in self._displaced and self._has_reported(row.peer):
+                    del self._displaced[row.peer]
+            elif row.life != known.life:
+                self._displace(row)
+        for row in sheet.displaced:
+            self._displace(row)
+        if own := self._own_row():
             rows[own.peer] = own
         total = sum(row.evaluations for row in rows.values())
         self.others_evaluations = total - (rows[self._ctx.me].evaluations if self._ctx.me in rows else 0)
@@ -144,16 +148,18 @@ class Ledger:
         latest = {each.error: each for each in sorted((*self.causes, *causes), key=lambda each: each.time)}
         self.causes = tuple(sorted(latest.values(), key=lambda each: -each.time)[:CAUSES])
 
-    def _note_outranked(self, row: Row, by: Row) -> None:
-        """After a rollback of the whole ring, a backup can bring a higher boot id than that of a later life."""
-        kept = self._outranked.pop(row.peer, None)
-        last = kept.row if kept and kept.row.started > row.started else row
-        if last.started > by.started:
-            self._outranked[row.peer] = _Outranked(last, now())
+    def _displace(self, row: Row) -> None:
+        """Either of two lives may be the later, as a backup can bring any boot id. Only the peer's state can tell."""
+        lives = self._displaced.setdefault(row.peer, {})
+        if row.life not in lives or row.made > lives[row.life].made:
+            lives[row.life] = row
+            self._displaced_at[row.peer] = now()
+        if len(lives) > DISPLACED_LIVES:
+            del lives[next(iter(lives))]
 
-    def _is_at_work(self, peer: int) -> bool:
-        """A backup's roster shows its peers as up, too, but only until they are probed."""
-        return self._ctx.members.is_alive(peer) and now() - self._outranked[peer].since > PROBED_S
+    def _has_reported(self, peer: int) -> bool:
+        """Asked when its present life makes progress. A backup's roster shows it as up too, but not for long."""
+        return self._ctx.members.is_alive(peer) and now() - self._displaced_at[peer] > REPORTED_S
 
     def record_sample(self, evaluations: int, best_score: float | None) -> None:
         self._recent.append((now(), evaluations))

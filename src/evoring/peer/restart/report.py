@@ -1,10 +1,12 @@
 """Weighs what a restarted peer has found out, and words its report (P2).
 
 `resumed` is the only outcome that claims that nothing was lost, so it needs proof: the state came from an undamaged
-disk, and a majority, with one of the peers that it was being copied to, knows of nothing newer.
+disk, and a majority, with one of the peers that it was being copied to, knows of nothing newer. Nor does the
+evaluator's spool, which is all that is left of work that no disk would sync.
 """
 
 import datetime
+import functools
 from dataclasses import dataclass
 from typing import Literal
 
@@ -12,7 +14,7 @@ import msgspec
 
 from evoring.model.views import Outcome, RestartReport
 from evoring.peer.context import Context
-from evoring.peer.copies.manifest import Stamp
+from evoring.peer.copies.manifest import Horizon, Life, Losses, Stamp
 from evoring.peer.evolve.state import State
 from evoring.peer.restart.survey import Copy, Heard, Surveyed, latest
 from evoring.peer.ring import peerset
@@ -27,6 +29,7 @@ class Evidence:
         self.on_disk: list[Stamp] = []
         self.disk_was_damaged = False
         self.disk_is_behind = False
+        self.lacks_results = False  # the spool has some that the state could not take, or cannot be read
         self.copies: list[Copy] = []  # of earlier lives
         self.heard: list[Heard] = []
         self._ctx = ctx
@@ -48,6 +51,11 @@ class Evidence:
         """A hub may reach a peer that this one's young table does not show as up yet."""
         return now() - self._answered_at.get(peer, float("-inf")) < JUST_S
 
+    def heads(self) -> list[Stamp]:
+        """The versions that no other is ahead of. There are several if histories have forked."""
+        stamps = [*self.on_disk, *(copy.stamp for copy in self.copies)]
+        return [stamp for stamp in stamps if not any(other.is_ahead_of(stamp) for other in stamps)]
+
     def vouches_for(self, stamp: Stamp) -> bool:
         """Whether enough peers have answered that a newer version would have shown."""
         members = self._ctx.members
@@ -61,15 +69,17 @@ class Evidence:
         members = self._ctx.members
         if self._answered == peerset.everyone(members.size):
             return True
-        stamps = [*self.on_disk, *(copy.stamp for copy in self.copies)]
-        newest = max(stamps, key=lambda stamp: (stamp.lineage.current.boot, stamp.lineage.current.step), default=None)
-        if newest is None or not self.vouches_for(newest):
+        if not (heads := self.heads()) or not all(map(self.vouches_for, heads)):
             return False
-        for heard in self.heard:
-            just_lags = heard.version.life == newest.lineage.current.life and heard.time - newest.time <= COPY_LAG_S
-            if not (just_lags or newest.lineage.includes(heard.version)):
-                return False
-        return all(peerset.has(self._answered, peer) or not members.is_alive(peer) for peer in newest.holders)
+        if not all(any(_is_close_to(heard, stamp) for stamp in heads) for heard in self.heard):
+            return False
+        holders = (peer for stamp in heads for peer in stamp.holders)
+        return all(peerset.has(self._answered, peer) or not members.is_alive(peer) for peer in holders)
+
+
+def _is_close_to(heard: Heard, stamp: Stamp) -> bool:
+    just_lags = heard.version.life == stamp.lineage.current.life and heard.time - stamp.time <= COPY_LAG_S
+    return just_lags or stamp.accounts_for(heard.version)
 
 
 @dataclass(frozen=True)
@@ -88,13 +98,13 @@ class Reporter:
         self._state = state
         self._evidence = evidence
         self._newest: Absorbed | None = None
-        self._forks = -1
+        self._absorbed: list[Stamp] = []
         self._is_first_start = False
 
     def note_absorbed(self, stamp: Stamp, source: Literal["disk", "copy"], holder: int) -> None:
-        self._forks += 1
+        self._absorbed.append(stamp)
         known = self._newest.stamp if self._newest else None
-        if known is None or stamp.time > known.time or stamp.lineage.includes(known.lineage.current):
+        if known is None or stamp.time > known.time or stamp.is_ahead_of(known):
             self._newest = Absorbed(stamp, source, holder)
 
     def report_first_start(self, disk_was_damaged: bool) -> None:
@@ -106,6 +116,7 @@ class Reporter:
         """Log the report, if it says anything new."""
         lineage, newest = self._state.lineage, self._newest
         outcome, message = self._judge()
+        self._record_losses(outcome)
         report = RestartReport(
             outcome=outcome,
             state_time=newest.stamp.time if newest else None,
@@ -120,6 +131,21 @@ class Reporter:
             self.latest = report
             self._ctx.log("restart", **msgspec.structs.asdict(report), given_up=self.given_up)
 
+    def _missing(self) -> list[Life]:
+        """The lives that did work which the state lacks, unless an earlier start has said so."""
+        lives = (each.version for each in self._evidence.heard if each.version.evaluations)
+        lacking = (life for life in lives if not self._state.lineage.includes(life))
+        return [life for life in lacking if not any(stamp.accounts_for(life) for stamp in self._absorbed)]
+
+    def _record_losses(self, outcome: Outcome) -> None:
+        """The counts outlive this peer's disk, since its copies and every other peer's ledger have them too."""
+        told = [stamp.losses for stamp in self._absorbed] + [heard.losses for heard in self._evidence.heard]
+        state, before = self._state, functools.reduce(Losses.merge, told, Losses())
+        last = self._ctx.began if outcome in ("recovered", "lost") else before.last
+        state.losses = Losses(before.recovered + (outcome == "recovered"), before.lost + (outcome == "lost"), last)
+        reported = max((stamp.reported for stamp in self._absorbed), default=Horizon())
+        state.reported = functools.reduce(Horizon.moved_past, self._missing(), reported)
+
     def _judge(self) -> tuple[Outcome, str]:
         evidence, newest = self._evidence, self._newest
         times = [heard.time for heard in evidence.heard]
@@ -132,14 +158,17 @@ class Reporter:
                 " Its islands are refilled from the archive."
             )
         when = _clock(newest.stamp.time)
-        merged = f" {self._forks} other version(s) of its history were merged in." if self._forks else ""
+        forks = len(self._absorbed) - 1
+        merged = f" {forks} other version(s) of its history were merged in." if forks else ""
         if newest.source == "copy":
             disk = "damaged" if evidence.disk_was_damaged else "old" if evidence.on_disk else "empty"
             origin = f"This peer's disk was {disk}. Its islands come from a copy on peer {newest.holder}"
         elif evidence.disk_was_damaged or self.unreadable:
             origin = "This peer's disk was damaged. Its islands come from what could be read, and from copies"
-        elif evidence.disk_is_behind or not all(self._state.lineage.includes(each.version) for each in evidence.heard):
-            origin = "This peer's disk is old, and no newer copy was found. Its islands come from that disk"
+        elif evidence.disk_is_behind or evidence.lacks_results or self._missing():
+            origin = (
+                "This peer's disk lacks its last work, and no newer copy was found. Its islands come from that disk"
+            )
         elif not evidence.vouches_for(newest.stamp):
             origin = "Too few peers answer to confirm that this peer's disk is current. Its islands come from that disk"
         else:

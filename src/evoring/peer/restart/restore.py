@@ -9,18 +9,16 @@ import asyncio
 import contextlib
 import functools
 import itertools
-from collections.abc import Callable
 from typing import Literal
 
 from evoring.model.candidate import ID_BYTES
 from evoring.model.record import Record
 from evoring.peer.context import Context
-from evoring.peer.copies.manifest import Life, Manifest, Snapshot, Stamp
-from evoring.peer.copies.sender import Sender
-from evoring.peer.copies.transfer import GetManifest, Holding, pull_records
+from evoring.peer.copies.manifest import Life, Manifest, Snapshot
+from evoring.peer.copies.transfer import GetManifest, pull_records
 from evoring.peer.copies.vault import Vault
 from evoring.peer.evolve.state import State
-from evoring.peer.ports import Evaluated
+from evoring.peer.ports import DiskError, Evaluator
 from evoring.peer.restart.report import Evidence, Reporter
 from evoring.peer.restart.survey import Surveyor
 from evoring.peer.ring.detector import Detector
@@ -41,24 +39,21 @@ IDS_LOGGED = 32
 
 class Restart:
     def __init__(
-        self, ctx: Context, vault: Vault, surveyor: Surveyor, detector: Detector, state: State, sender: Sender
+        self, ctx: Context, vault: Vault, surveyor: Surveyor, detector: Detector, state: State, evaluator: Evaluator
     ) -> None:
         self.evidence = Evidence(ctx)
         self.reporter = Reporter(ctx, state, self.evidence)
-        self.on_absorbed: Callable[[], None] = lambda: None
         self._ctx = ctx
         self._vault = vault
         self._surveyor = surveyor
         self._detector = detector
         self._state = state
-        self._sender = sender
+        self._evaluator = evaluator
         self._absorbing = asyncio.Lock()
         self._answered: set[int] = set()  # likely holders
         self._torn: list[Snapshot] = []  # absorbed without some of their candidates
-        sender.before_first_copy = self._mend_from
-        ctx.rpc.serve(Holding, self._on_holding)
 
-    async def restore(self, salvaged: list[Evaluated], disk_was_damaged: bool) -> None:
+    async def restore(self, disk_was_damaged: bool) -> None:
         own = self._vault.of(self._ctx.me)
         self.evidence.on_disk = [manifest.head.stamp for manifest in own]
         self.evidence.disk_was_damaged = disk_was_damaged
@@ -71,8 +66,8 @@ class Restart:
         surveying.cancel()
         asking_nearby.cancel()
         for snapshot in await on_disk:
-            if not any(_is_ahead(copy.stamp, snapshot.manifest.version) for copy in self.evidence.copies):
-                await self._absorb_disk(snapshot, salvaged)
+            if snapshot.manifest.head.stamp in self.evidence.heads():
+                await self._absorb_disk(snapshot)
         began = now()
         while not await self._absorb_copies():
             has_state = own or self._state.lineage.earlier
@@ -82,7 +77,7 @@ class Restart:
             await self._survey(by_myself=now() > began + FETCH_PATIENCE_S / 2)
         for snapshot in await on_disk:
             if not self._state.lineage.includes(snapshot.manifest.version):
-                await self._absorb_disk(snapshot, salvaged)
+                await self._absorb_disk(snapshot)
         self._report()
 
     async def keep_asking(self) -> None:
@@ -110,6 +105,18 @@ class Restart:
         named = [peer for stamp in self.evidence.on_disk for peer in stamp.holders]
         nearest = itertools.islice(self._ctx.members.successors(self._ctx.me), LIKELY_HOLDERS)
         return [peer for peer in dict.fromkeys([*named, *nearest]) if peer not in self._answered]
+
+    async def take_from(self, holder: int, version: Life | None) -> bool:
+        """Whatever the holder has of unreadable candidates, and this version. Whether the state now covers it."""
+        if self.reporter.latest is None:
+            return False
+        await self._mend_from(holder)
+        if version is not None:
+            async with self._absorbing:
+                if not self._state.lineage.includes(version):
+                    await self._absorb_copy(holder, version)
+                    self._report()
+        return version is None or self._state.lineage.includes(version)
 
     def _report(self) -> None:
         self.evidence.disk_is_behind = self._detector.disk_is_behind
@@ -142,22 +149,25 @@ class Restart:
 
     async def _read_disk(self, manifests: list[Manifest]) -> list[Snapshot]:
         snapshots = []
-        for manifest in sorted(manifests, key=lambda manifest: -manifest.version.boot):
+        for manifest in manifests:
             records = await until_readable(functools.partial(self._vault.read, self._ctx.me, sorted(manifest.refs())))
             snapshots.append(Snapshot(manifest, {record.ref: record for record in records}))
         return snapshots
 
-    async def _absorb_disk(self, snapshot: Snapshot, salvaged: list[Evaluated]) -> None:
+    async def _absorb_disk(self, snapshot: Snapshot) -> None:
         if snapshot.manifest.refs() - snapshot.records.keys():
             self.evidence.disk_was_damaged = True
             await self._complete(snapshot, list(dict.fromkeys(copy.holder for copy in self.evidence.copies)))
         self._absorb(snapshot, "disk", self._ctx.me)
-        self._state.take_salvaged(snapshot.manifest, salvaged)
+        try:
+            self.evidence.lacks_results |= self._state.take_salvaged(snapshot.manifest, self._evaluator.salvage()) > 0
+        except DiskError:
+            self.evidence.lacks_results = True
 
     async def _absorb_copies(self) -> bool:
         """Newest first. Whether the state now covers every copy whose holder is still there."""
-        covered = True
-        for copy in sorted(self.evidence.copies, key=lambda copy: _age(copy.stamp.lineage.current), reverse=True):
+        covered, copies = True, self.evidence.copies
+        for copy in sorted(copies, key=lambda copy: sum(other.stamp.is_ahead_of(copy.stamp) for other in copies)):
             version = copy.stamp.lineage.current
             is_there = self._ctx.members.is_alive(copy.holder) or self.evidence.has_just_answered(copy.holder)
             if is_there and not self._state.lineage.includes(version):
@@ -202,7 +212,6 @@ class Restart:
         self._torn = [*(torn for torn in self._torn if not snapshot.manifest.covers(torn.manifest.version)), snapshot]
         self._count_unreadable()
         self.reporter.note_absorbed(snapshot.manifest.head.stamp, source, holder)
-        self.on_absorbed()
 
     async def _mend_from(self, holder: int) -> None:
         """A holder that was away at the start may have what was unreadable. Ask before its copy is replaced."""
@@ -219,24 +228,3 @@ class Restart:
         self._torn = [snapshot for snapshot, gap in gaps if gap]
         self.reporter.unreadable = sum(len(gap) for _, gap in gaps)
         self.reporter.given_up = sorted({ref[:ID_BYTES].hex() for _, gap in gaps for ref in gap})[:IDS_LOGGED]
-
-    async def _on_holding(self, request: Holding, sender: int) -> bool | None:
-        if self.reporter.latest is None:
-            return None
-        await self._mend_from(sender)
-        async with self._absorbing:
-            if not self._state.lineage.includes(request.version):
-                await self._absorb_copy(sender, request.version)
-                self._report()
-        saved = self._sender.committed
-        if saved is not None and saved.manifest.covers(request.version):
-            return True
-        return self._state.lineage.includes(request.version) and await self._sender.commit()
-
-
-def _is_ahead(stamp: Stamp, version: Life) -> bool:
-    return stamp.lineage.current != version and stamp.lineage.includes(version)
-
-
-def _age(version: Life) -> tuple[int, int]:
-    return version.boot, version.step

@@ -3,7 +3,7 @@
 from collections.abc import Callable
 
 from evoring.peer.context import Context
-from evoring.peer.copies.manifest import Life, Stamp
+from evoring.peer.copies.manifest import Life, Losses, Stamp
 from evoring.peer.copies.vault import Vault
 from evoring.peer.quorum.poll import Poller, Question, Tally
 from evoring.peer.ring import peerset
@@ -19,10 +19,11 @@ class Copy(Message, frozen=True):
 
 
 class Heard(Message, frozen=True):
-    """The newest saved version that a peer has told the ledger of."""
+    """What one life of a peer last told the ledger."""
 
-    version: Life
-    time: float
+    version: Life  # with the evaluations that it had made, saved or not
+    time: float  # of its last commit
+    losses: Losses
 
 
 class Findings(Message, frozen=True):
@@ -52,10 +53,8 @@ class SurveyForMe(Request[Surveyed], frozen=True):
 
 
 def latest(heard: list[Heard]) -> list[Heard]:
-    """The last by boot id and the last by time. A rollback of the whole ring can reorder the one, a clock the other."""
-    by_boot = sorted(heard, key=lambda each: (each.version.boot, each.version.step))
-    by_time = sorted(by_boot, key=lambda each: each.version.began)
-    return list(dict.fromkeys([*by_boot[-1:], *by_time[-1:]]))
+    """The last news of each life."""
+    return list({each.version.life: each for each in sorted(heard, key=lambda each: each.version.evaluations)}.values())
 
 
 class Surveyor:

@@ -1,0 +1,102 @@
+"""Work that is lost is said to be, once, and a best that can still be found does not fall."""
+
+import pytest
+from msgspec.structs import replace
+
+from evoring import Result
+from evoring.model.search import IslandSettings
+from evoring.proving.faults import ClockJump, FullDisk, Kill, Partition, PowerLoss, StalledDisk, Stop
+from evoring.proving.history import OK, Call
+from evoring.proving.scenario import Load, load
+from tests.peer.watched import calm, events, evolving, watch
+
+SMALL = IslandSettings(count=1, population=5)
+
+
+def outcomes(run, peer):
+    """The last report of each start."""
+    return list({each.pid: each.fields["outcome"] for each in events(run, "restart", peer)}.values())
+
+
+@pytest.mark.parametrize("fault", [FullDisk, StalledDisk])
+def test_work_that_no_disk_took_is_reported_once_and_recalled_for_good(fault):
+    faults = (
+        fault(at_s=3, for_s=30, victims="everyone"),
+        Kill(at_s=30, for_s=4, victims="everyone"),
+        Kill(at_s=45, for_s=1, victims=(0,)),
+        Kill(at_s=55, for_s=1, victims=(0,), disk="empty"),
+        PowerLoss(at_s=65, for_s=1, victims="everyone"),
+    )
+    losses = {}
+
+    def look(stage, machines):
+        if boot := evolving(machines).get(2):
+            losses.update({peer: row.losses.recovered for peer, row in boot.ledger.rows.items()})
+
+    run = watch(calm(peers=4, islands=SMALL, duration_s=75, faults=faults), look)
+    assert outcomes(run, 0)[:4] == ["new", "recovered", "resumed", "recovered"]
+    assert losses == {peer: outcomes(run, peer).count("recovered") for peer in range(4)}
+    assert len(events(run, "evaluation_paused")) == 4
+
+
+@pytest.mark.parametrize("fault", [FullDisk, StalledDisk])
+def test_one_bad_disk_holds_up_neither_its_peer_nor_the_finish(fault):
+    run = watch(calm(peers=4, islands=SMALL, duration_s=60, faults=(fault(at_s=3, victims=(1,)), Stop(at_s=25))))
+    assert not events(run, "evaluation_paused")
+    finished = events(run, "finished")
+    assert len(finished) == 4 and finished[-1].time < run.zero_s + 45
+
+
+def test_a_full_disk_does_not_keep_a_small_ring_from_voting_after_a_power_cut():
+    faults = FullDisk(at_s=3, victims=(1,)), PowerLoss(at_s=8, for_s=1, victims="everyone"), Stop(at_s=20)
+    run = watch(calm(peers=5, islands=SMALL, duration_s=60, faults=faults))
+    assert events(run, "finished")[0].time < run.zero_s + 40
+
+
+@pytest.mark.parametrize("seed", range(2, 4))
+def test_a_second_rollback_is_noticed_with_the_clock_set_back_and_every_witness_restarted(seed):
+    faults = (
+        Kill(at_s=3, repeat=2, every_s=3, for_s=0.5, victims=(0,)),
+        PowerLoss(at_s=12, for_s=0.5, victims="everyone", disk="old", old_by_s=11),
+        ClockJump(at_s=12.2, for_s=33, victims=(0,), by_s=-3600),
+        PowerLoss(at_s=45, for_s=2, victims=(3, 6, 9), disk="old", old_by_s=34),
+        PowerLoss(at_s=45, for_s=40, victims=(0,), disk="old", old_by_s=34),
+        PowerLoss(at_s=75, for_s=1, victims=tuple(range(1, 10))),
+    )
+    run = watch(calm(peers=10, islands=SMALL, duration_s=100, faults=faults, seed=seed))
+    assert outcomes(run, 0)[-1] == "recovered"
+
+
+class OnePeak:
+    """One evaluation, counted over the whole ring, is never matched."""
+
+    def __init__(self, peak):
+        self.order, self.peak = {}, peak
+
+    def random(self, rng):
+        return rng.getrandbits(48)
+
+    def breed(self, parents, rng):
+        return rng.getrandbits(48)
+
+    def evaluate(self, structure, parents):
+        number = self.order.setdefault(structure, len(self.order))
+        return Result(9.0 if number == self.peak else structure / 2**48)
+
+
+def test_the_best_is_not_missed_when_it_moves_off_the_last_good_disk_just_before_that_is_wiped():
+    scenario = load("old-disks-one-late")
+    moves = (
+        Partition(at_s=28, for_s=17, victims=(5, 9)),
+        Partition(at_s=28, for_s=37, victims=(9,), against=(0, 1, 2, 3, 4, 6, 7, 8)),
+        Partition(at_s=44, for_s=21, victims=(9,)),
+        Kill(at_s=44, for_s=2, victims=(5,), disk="empty"),
+    )
+    scenario = replace(scenario, duration_s=75, faults=(*scenario.faults, *moves), clients=Load(per_second=4, submit=0))
+    for peak in range(250, 260):  # until it is found on the larger side
+        run = watch(scenario, problem=OnePeak(peak))
+        reads = [call for call in run.history.all(Call) if call.operation == "best" and call.status == OK]
+        if any(call.candidates[0][1] == 9 for call in reads if call.end < run.zero_s + 15):
+            assert min(call.candidates[0][1] for call in reads if call.begin > run.zero_s + 17) == 9
+            return
+    pytest.fail("the peak was never read before the power cut")
