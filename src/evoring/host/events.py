@@ -19,7 +19,7 @@ BACKLOG_LINES = 10_000
 SYNC_EVERY_S = 5.0
 RETRY_S = 1.0
 WRITE_WAIT_S = 0.05
-CLOSE_TIMEOUT_S = 2.0
+HUNG_S = 3.0
 MILESTONES = frozenset({"boot", "restart", "done", "finished", "retired", "disk_rebuilt", "unsaved"})
 
 Witness = Callable[[str, Mapping[str, object]], None]
@@ -84,8 +84,10 @@ class EventFile:
         self._wake.set()
         if self._thread.ident is None:
             self._close_file()
-        else:
-            self._thread.join(CLOSE_TIMEOUT_S)
+        waiting = None
+        while self._thread.is_alive() and waiting != len(self._backlog):
+            waiting = len(self._backlog)
+            self._thread.join(HUNG_S)
 
     def _line(self, event: str, fields: Mapping[str, object]) -> bytes:
         head = {"time": self._wall_clock(), "event": event}
