@@ -332,7 +332,7 @@ def test_run_and_export_repeat_the_assumptions(save, tmp_path):
     for seed in range(3):
         save(table([], lambda s: [], seed), f"{seed}.csv")
     save('[problem.options]\ndata = "*.csv"\n[stop]\nevaluations = 3\n', "search.toml")
-    for command in ("run search.toml --peers 1 --dir ring", "export --dir ring"):
+    for command in ("run search.toml --peers 1 --dir ring", "run --dir ring", "export --dir ring"):
         assert "'0.csv' and 2 more: no column of times" in evoring(*command.split(), cwd=tmp_path).stderr
 
 

@@ -10,6 +10,7 @@ from msgspec.structs import replace
 from evoring.cli import words
 from evoring.cli.board import Board
 from evoring.cli.init import new_run
+from evoring.cli.reading import repeat_assumptions
 from evoring.cli.terminal import say, warn
 from evoring.client import Client, dashboard_link
 from evoring.host.footprint import describe
@@ -72,6 +73,8 @@ def run(
     with folder.claim(plan.peers):
         if search and search.problem != the_run.problem:  # in what may change, such as where the project lies
             write_run(replace(the_run, problem=search.problem), folder.run_file, update=True)
+        if resuming:
+            repeat_assumptions(folder.load_run().problem)
         ended = resuming and not folder.any_running() and FinishedRing.open(the_run, folder)
         say(f"{'Resuming the' if resuming else 'Starting a'} ring of {the_run.peers} in {dir}. Ctrl-C pauses it.")
         if not resuming:
