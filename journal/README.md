@@ -40,4 +40,5 @@ pitch search through crashes and passed every check. `evoring bench` prints its 
 | | [TLS and the link](tls-and-the-link.md), [HTTP under a flood](http-under-flood.md) | Trust from the run file; a budget of loop time |
 | Use | [Settings files](settings-files.md), [the launcher](launcher.md) | |
 | | [Clusters](clusters.md) | Every address is a seed; a dead node's folder is copied, and its lock never broken |
+| | [A peer's footprint](footprint.md) | One trial evaluation; refuse new peers only below the least |
 | Reviews | [Structure](structure.md), [the first hour](first-hour.md), [dependencies](dependencies.md) | What fresh eyes found |
