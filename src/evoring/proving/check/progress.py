@@ -5,6 +5,7 @@ from itertools import islice, pairwise
 from math import inf
 
 from evoring.proving.check.facts import QUIET_S, SETTLE_S, Facts
+from evoring.proving.check.overload import lasting_overload
 from evoring.proving.check.quorum import can_read, can_vote, has_earned, is_sure
 from evoring.proving.check.token import REPLACE_S
 from evoring.proving.check.verdict import Breach, Verdict, verdict
@@ -17,7 +18,7 @@ CATCH_UP_S = 3.0
 def check_progress(facts: Facts) -> Verdict:
     audit = facts.mark("audit")
     breaches = [*_failed_processes(facts), *_needless_replacement(facts), *_needless_rebuilds(facts)]
-    breaches += [*_needless_refusals(facts), *_ousted_by_a_full_disk(facts)]
+    breaches += [*_needless_refusals(facts), *_ousted_by_a_full_disk(facts), *lasting_overload(facts)]
     if audit < inf:
         breaches += [*_one_token(facts, audit), *_left_behind(facts, audit)]
         if can_vote(facts, audit):
