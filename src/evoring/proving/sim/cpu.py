@@ -57,7 +57,8 @@ class Thread:
     def __init__(self, cores: Cores, loop: Loop) -> None:
         self.is_awake = False
         self.used_s = 0.0
-        self.inputs: deque[list[Any]] = deque()
+        self.datagrams: deque[list[Any]] = deque()
+        self._connections: deque[list[Any]] = deque()  # streams and clients, which have buffers of their own
         self._timers: deque[list[Any]] = deque()
         self._owed_s = 0.0
         self._cores = cores
@@ -65,13 +66,19 @@ class Thread:
 
     @property
     def has_work(self) -> bool:
-        return bool(self._owed_s or self._timers or self.inputs) and not self._loop.dead
+        return bool(self._owed_s or self._timers or self.datagrams or self._connections) and not self._loop.dead
 
     def spend(self, seconds: float) -> None:
         self._owed_s += seconds
 
     def offer(self, event: list[Any]) -> None:
-        (self._timers if type(event) is Event else self.inputs).append(event)
+        match event:
+            case Event():
+                self._timers.append(event)
+            case [_, _, _, _, [bytes()], _]:
+                self.datagrams.append(event)
+            case _:
+                self._connections.append(event)
         self._cores.wake(self)
 
     def burn(self, seconds: float, then: Callable[..., object], *args: object) -> None:
@@ -84,15 +91,16 @@ class Thread:
         """How long it keeps the core."""
         loop = self._loop
         if loop.pauses:
-            loop.held += (*self._timers, *self.inputs)
-            self._timers.clear()
-            self.inputs.clear()
+            for queue in (self._timers, self.datagrams, self._connections):
+                loop.held += queue
+                queue.clear()
         elif not self._owed_s and not loop.dead:
             loop.clock.current = loop
             asyncio._set_running_loop(loop)
             loop.ready += self._timers
             self._timers.clear()
-            loop.ready += (self.inputs.popleft() for _ in range(min(len(self.inputs), INPUTS_PER_TURN)))
+            for queue in (self.datagrams, self._connections):
+                loop.ready += [queue.popleft() for _ in range(min(len(queue), INPUTS_PER_TURN))]
             callbacks = loop.drain()
             self._owed_s += WAKE_S + CALLBACK_S * callbacks
         spent_s = min(self._owed_s, SLICE_S)

@@ -55,7 +55,7 @@ class Scheduled(Protocol):
     """What a loop needs of `cpu.Thread`."""
 
     used_s: float
-    inputs: deque[list[Any]]
+    datagrams: deque[list[Any]]
 
     def offer(self, event: list[Any]) -> None: ...
 

@@ -84,7 +84,7 @@ class Socket:
     def _datagram(self, target: "Socket", payload: bytes) -> str:
         network = self._network
         at = network.clock.now + network.latency_s()
-        if len(target._loop.held or (target._loop.thread.inputs if target._loop.thread else ())) > RECEIVE_BUFFER:
+        if len(target._loop.held or (target._loop.thread.datagrams if target._loop.thread else ())) > RECEIVE_BUFFER:
             return "buffer full"
         for bad in network.conditions[self.peer]:
             if network.random() < bad.loss:
