@@ -14,7 +14,6 @@ from evoring.peer.waiting import first_successes
 
 HUBS_ASKED = 3
 SMALL_RING = 32
-TRIES = 4
 
 
 class Hub(enum.IntEnum):
@@ -30,11 +29,13 @@ def hub_of(ctx: Context, hub: Hub) -> int:
 
 
 async def ask_hub(ctx: Context, hub: Hub, request: Request[Reply], hedge_s: float, timeout_s: float) -> Reply | None:
-    peers = list(itertools.islice(_trusted(ctx, hub), HUBS_ASKED))
-    if ctx.me not in peers and ctx.members.size <= SMALL_RING and not ctx.health.is_overloaded:
+    health = ctx.health
+    peers = list(itertools.islice(_trusted(ctx, hub), HUBS_ASKED - health.is_overloaded))
+    if ctx.me not in peers and ctx.members.size <= SMALL_RING and not health.is_overloaded:
         peers[-1:] = [ctx.me]
-    calls = (ctx.rpc.call(peer, request, timeout_s / TRIES, TRIES) for peer in peers)
-    replies = await first_successes(calls, 1, hedge_s + 4 * ctx.health.slack_s)
+    tries = 1 if health.is_overloaded else health.tries(1)
+    calls = (ctx.rpc.call(peer, request, timeout_s / tries, tries) for peer in peers)
+    replies = await first_successes(calls, 1, hedge_s + 4 * health.slack_s)
     return replies[0] if replies else None
 
 
