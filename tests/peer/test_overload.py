@@ -1,0 +1,145 @@
+"""No timeout may multiply work. The scenarios `crowded-*` and `heavy-loss` show the whole ring; these, each rule."""
+
+import asyncio
+from random import Random
+
+from msgspec.structs import replace
+
+from evoring.model.errors import Unsure
+from evoring.peer.ring import rpc
+from evoring.peer.ring.health import MAX_SLACK_S, Health
+from evoring.peer.ring.members import Members, Presence
+from evoring.peer.waiting import SharedRounds, in_turn, now
+from evoring.proving.check.facts import Facts
+from evoring.proving.check.overload import lasting_overload
+from evoring.proving.faults import BadNetwork
+from evoring.proving.history import Evaluation
+from evoring.proving.scenario import load
+from evoring.proving.sim import simulate
+from tests.peer.test_waiting import run
+from tests.peer.watched import calm, events, watch
+
+
+class Slow(rpc.Request[bool], frozen=True):
+    pass
+
+
+class Quick(rpc.Request[bool], frozen=True):
+    pass
+
+
+class Wire:
+    """One end of a link between two peers."""
+
+    host = ""
+
+    def __init__(self, address, ends, delay_s):
+        self.address, self._ends, self._delay_s = address, ends, delay_s
+
+    def attach(self, receive, hung_up):
+        self._ends[self.address] = receive
+
+    def send(self, address, payload):
+        asyncio.get_running_loop().call_later(self._delay_s, self._ends[address], payload)
+
+
+def pair(delay_s):
+    """A caller, and the times at which its server began on a `Slow`."""
+    ends, rpcs, begun = {}, [], []
+    for me in (0, 1):
+        members = Members(2, me, str(me), "", Random(me), copies=3)
+        members.merge([Presence(1 - me, 1, 0, str(1 - me), "")])
+        rpcs.append(rpc.Rpc(Wire(str(me), ends, delay_s), members, Health(), asyncio.create_task, Random(me)))
+        rpcs[me].open(lambda address: None)
+    rpcs[1].serve(Slow, lambda request, sender: begun.append(now()) or asyncio.sleep(2, True))
+    rpcs[1].serve(Quick, lambda request, sender: True)
+    return rpcs[0], begun
+
+
+def test_a_reply_that_comes_too_late_lengthens_the_next_timeout():
+    async def main():
+        caller, _ = pair(delay_s=0.3)
+        first = await caller.call(1, Quick(), 0.1)
+        await asyncio.sleep(1)
+        return first, await caller.call(1, Quick(), 0.1)
+
+    assert run(main()) == (None, True)
+
+
+def test_a_retry_does_not_start_its_handler_again_and_a_slow_handler_is_no_slow_ring():
+    async def main():
+        caller, begun = pair(delay_s=0.001)
+        return await caller.call(1, Slow(), 0.3, tries=10), len(begun), caller._health.slack_s < 0.02
+
+    assert run(main()) == (True, 1, True)
+
+
+def test_a_flood_of_one_kind_of_request_keeps_no_other_out():
+    async def main():
+        caller, begun = pair(delay_s=0.001)
+        for _ in range(rpc.MAX_HANDLERS_WAITING + 10):
+            caller.call(1, Slow(), 5)
+        return await caller.call(1, Quick(), 0.1), len(begun)
+
+    assert run(main()) == (True, rpc.MAX_HANDLERS_WAITING)
+
+
+def test_one_slow_peer_one_dead_peer_and_one_pause_change_no_timeout_for_long():
+    async def main():
+        health = Health()
+        for peer in (1, 2, *[3] * 50):
+            health.note_answer(peer, 5.0 if peer == 3 else 0.001)
+            health.note_timeout(4)
+        assert health.slack_s < 0.01 and health.tries(5) == 5
+        health.note_lag(30.0)
+        assert health.slack_s == MAX_SLACK_S and not health.is_overloaded
+        health.note_lag(0.0)
+        assert health.slack_s < 0.01
+
+    run(main())
+
+
+def test_only_a_few_rounds_overlap_however_slow_they_are():
+    running, most = set(), []
+
+    async def work(wishes):
+        running.add(wishes[0])
+        most.append(len(running))
+        await asyncio.sleep(5)
+        running.remove(wishes[0])
+
+    async def main():
+        rounds = SharedRounds(asyncio.create_task, work, spacing_s=lambda: 0.05)
+        for caller in range(1000):
+            rounds.join(caller)
+            await asyncio.sleep(0.03)
+
+    run(main())
+    assert max(most) <= 15 and most[-1] <= 4  # by the spacing alone it would be 100
+
+
+def test_work_that_would_queue_for_long_is_refused():
+    async def read(turns):
+        async with in_turn(turns):
+            return await asyncio.sleep(0.9, "read")
+
+    async def main():
+        turns = asyncio.Semaphore(1)
+        return [*await asyncio.gather(*(read(turns) for _ in range(4)), return_exceptions=True), await read(turns)]
+
+    assert [type(each) for each in run(main())] == [str, str, str, Unsure, str]
+
+
+def test_heavy_loss_costs_few_evaluations_and_few_accusations():
+    scenario = calm(peers=12, duration_s=30, faults=(BadNetwork(at_s=0, loss=0.4),))
+    simulation = watch(replace(scenario, workload=replace(scenario.workload, cost_s=0.1)))
+    began = simulation.zero_s + 5
+    evaluations = [each for each in simulation.history.all(Evaluation) if began < each.end < began + 25]
+    assert len(evaluations) > 0.9 * 12 * 25 / 0.1
+    assert len([event for event in events(simulation, "peer_down") if event.time > began]) <= 3
+
+
+def test_the_checker_catches_timeouts_that_ignore_the_load(monkeypatch):
+    monkeypatch.setattr(Health, "slack_s", 0.0)
+    history = simulate(load("crowded-launch")).history
+    assert any("over 30 s after" in breach.message for breach in lasting_overload(Facts(history)))
