@@ -1,6 +1,7 @@
 """What clients can ask of a peer. HTTP and the simulator's clients both come through here."""
 
 import asyncio
+import contextlib
 import functools
 from collections import Counter
 from collections.abc import Awaitable, Callable, Coroutine
@@ -20,7 +21,7 @@ from evoring.peer.boot import Boot
 from evoring.peer.peer import Peer
 from evoring.peer.ports import WITHDRAWN, Failed
 from evoring.peer.quorum.facts import Start
-from evoring.peer.waiting import within
+from evoring.peer.waiting import in_turn, within
 
 P = ParamSpec("P")
 T = TypeVar("T")
@@ -49,6 +50,19 @@ def _in_the_boot(
     return wrapper
 
 
+def _sheddable(
+    method: Callable[Concatenate["PeerApi", P], Awaitable[T]],
+) -> Callable[Concatenate["PeerApi", P], Coroutine[Any, Any, T]]:
+    """An overloaded peer serves one read at a time, and refuses those that would wait long."""
+
+    @functools.wraps(method)
+    async def wrapper(api: "PeerApi", /, *args: P.args, **kwargs: P.kwargs) -> T:
+        async with in_turn(api.reads) if api.boot.ctx.health.is_overloaded else contextlib.nullcontext():
+            return await method(api, *args, **kwargs)
+
+    return wrapper
+
+
 async def _caught(request: Awaitable[T]) -> T | EvoringError:
     try:
         return await request
@@ -58,6 +72,7 @@ async def _caught(request: Awaitable[T]) -> T | EvoringError:
 
 class PeerApi:
     def __init__(self, peer: Peer) -> None:
+        self.reads = asyncio.Semaphore(1)
         self._peer = peer
         self._submits: dict[bytes, asyncio.Task[views.Acknowledged | EvoringError]] = {}
         self._clients: Counter[bytes] = Counter()  # that wait for each submit
@@ -87,6 +102,7 @@ class PeerApi:
     async def set_stop_rules(self, rules: StopRules) -> None:
         await self.boot.decisions.set_rules(rules)
 
+    @_sheddable
     @_in_the_boot
     async def best(self) -> views.Best:
         best = await self.boot.decisions.best()
@@ -94,6 +110,7 @@ class PeerApi:
             raise NotFound("the archive is empty")
         return views.Best(best.id.hex(), self._fitness(best.score), msgspec.json.decode(best.structure))
 
+    @_sheddable
     @_in_the_boot
     async def top(self, k: int) -> views.Top:
         if not 1 <= k <= limits.TOP_K:
@@ -114,11 +131,13 @@ class PeerApi:
         exact_to = self.boot.leaderboard.exact_to(top, (best.score, best.id))
         return views.Top([head, *self._listed(below[: k - 1])], unreachable, exact_to)
 
+    @_sheddable
     @_in_the_boot
     async def page(self, after: str | None) -> views.Page:
         entries, has_more, unreachable = await self.boot.listing.page(parse_id(after) if after else b"")
         return views.Page(self._listed(entries), unreachable, entries[-1].id.hex() if has_more else None)
 
+    @_sheddable
     @_in_the_boot
     async def full_page(self, after: str | None) -> views.FullPage:
         entries, has_more, unreachable = await self.boot.listing.page(parse_id(after) if after else b"")
@@ -129,12 +148,14 @@ class PeerApi:
             listed, unreachable, read[-1][0].id.hex() if has_more or len(read) < len(entries) else None
         )
 
+    @_sheddable
     @_in_the_boot
     async def get(self, id: str, local: bool = False) -> views.Entry:
         key, lookup = parse_id(id), self.boot.lookup
         found = await (lookup.find_here(key) if local else lookup.find(key))
         return views.Entry(*_fields(key, found.archived, found.summary), sorted(found.holders))
 
+    @_sheddable
     @_in_the_boot
     async def weights(self, id: str, local: bool = False) -> bytes:
         key, lookup = parse_id(id), self.boot.lookup

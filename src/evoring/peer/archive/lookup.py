@@ -136,7 +136,7 @@ class Lookup:
         segment = segment_of(id, members.size)
         absent = (peer for peer in members.order[segment:] + members.order[:segment] if not members.is_alive(peer))
         among_the_absent = self._ctx.spawn(self._describe(id, list(itertools.islice(absent, DIRECT_PEERS)), tries=2))
-        tally = await self._poller.poll(WhoHolds(id), lambda tally: bool(tally.answer.holders))
+        tally = await self._poller.search(WhoHolds(id), lambda tally: bool(tally.answer.holders))
         if holders := peerset.ids(peerset.unpack(tally.answer.holders)):
             if found := await self._describe(id, holders[:8], tries=8):
                 return found
@@ -153,7 +153,7 @@ class Lookup:
         raise NotFound(f"no reachable peer holds {id.hex()}", tuple(unreachable))
 
     async def find_nearby(self, id: bytes) -> Found | None:
-        return await self._describe(id, self._nearest(id), tries=1)
+        return await self._describe(id, self._nearest(id), self._ctx.health.tries(1))
 
     async def find_here(self, id: bytes) -> Found:
         for record in await self._shelf.get([id]):
@@ -180,7 +180,8 @@ class Lookup:
             records = await self._ctx.rpc.call(peer, Fetch(id), transfer_timeout_s(2_000_000))
             return records[0] if records and records[0].is_intact() else None
 
-        records = await first_successes((self._ctx.spawn(fetch_from(peer)) for peer in holders), 1, FETCH_HEDGE_S)
+        attempts = (self._ctx.spawn(fetch_from(peer)) for peer in holders)
+        records = await first_successes(attempts, 1, FETCH_HEDGE_S + self._ctx.health.slack_s)
         return records[0] if records else None
 
     async def fetch_found(self, id: bytes, found: Found) -> Record:
@@ -195,7 +196,7 @@ class Lookup:
         first = ranks[0][1]
         # The last holder of a segment also holds the next ones.
         attempts = (self._ctx.spawn(ask(peer)) for peer in reversed(self._nearest(first)))
-        if batches := await first_successes(attempts, 1, FETCH_HEDGE_S):
+        if batches := await first_successes(attempts, 1, FETCH_HEDGE_S + self._ctx.health.slack_s):
             return batches[0]
         try:
             return [(await self.find(first)).summary]
@@ -213,7 +214,7 @@ class Lookup:
         replied = Bell()
         for call in calls.values():
             call.add_done_callback(lambda _: replied.ring())
-        ends = now() + ASK_S * tries
+        ends = now() + (ASK_S + self._ctx.health.slack_s) * tries
         found: dict[int, Summary] = {}
         archived = False
         while calls and await replied.wait(ends - now()):
