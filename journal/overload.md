@@ -1,0 +1,64 @@
+# Overload that feeds itself
+
+## The problem
+
+On real processes, 0.2.0 did not come back from some brief triggers: a launch of 480 peers on 14 cores, a quarter of a ring
+returning at once, a one-way partition under many reads. The simulator passed all three, because work took no time in it.
+
+## A cost for work
+
+With `machines.cores` set, processes take turns on shared cores in slices of 4 ms, and pay for what they do (`sim/cpu.py`).
+The costs were first guesses. They were checked against drills of 48 peers at 0.8 s an evaluation, slept, and not changed:
+
+| CPU of a peer, ms a second | Real | Simulated |
+|---|---|---|
+| No clients (14 messages a second in both) | 5.2 | 5.0 |
+| 300 reads a second (58 messages in both) | 15.1 | 16.5 |
+
+Two points do not fix six constants. The model is good for finding feedback, not for predicting the load at which it begins.
+Its first version kept clients and datagrams in one queue, so a busy peer dropped heartbeats that a real socket would have kept.
+
+## What fed it
+
+Counting messages by kind showed a different loop in each case. All figures here are simulated.
+
+| Case | What filled the cores | Why |
+|---|---|---|
+| 140 peers launched on one core | Pings, then `PingFor`, then pulses; 254 tokens; nobody voting after 60 s | A reply that came after 0.35 s was thrown away. Each timeout began a check of 5 pings and 4 witnesses. An unanswered heartbeat widened fourfold with no pause. Every peer whose timer ran out made a token, and each token broadcast and polled. |
+| 40 peers, 200 reads a second, cut one way for 4 s | `WhoHolds`, `Describe`, ballots; 2% of reads answered from then on | A `get` that missed its 0.12 s polled the ring. So did every caller of a slow hub. Rounds began every 0.125 s and lasted 4 s. |
+| 19 of 64 return empty | All of the above, and `Offer` | All 19 said `lost` by the clock. Holders that were only slow got stand-ins. |
+| 40% loss, 48 peers | 480 false accusations in 40 s | Five pings in a row fail one time in nine. |
+
+## What was chosen
+
+**Timeouts follow measurements** (`ring/health.py`). A request carries its caller's clock and the reply echoes it, plus the time
+that the handler took. So a reply that is too late for its call still gives a round trip, and those are the ones that matter.
+Four times the larger of the median round trip and the loop's own lag is added to every timeout, when it expires.
+
+| Option | Why not |
+|---|---|
+| Multiply timeouts, as Lifeguard does | Not built. A factor that rescues a wait of 0.12 s stretches one of 6 s beyond P6. |
+| A round trip for each peer, as TCP keeps | Not built. A starved peer would earn ever longer timeouts, and stay an owner and a holder. The median over peers asks whether *everyone* is slow. |
+
+**Work that was O(N) for each of N peers is now done once or in part.** A peer that misses pulses asks a few peers before it
+on the ring, and makes a token only if none takes that on. It defers only to a peer that has seen as high a token, or a new
+one could be born already outranked. Callers of a slow hub ask the next two and, above 32 peers, never poll themselves. Tables are
+compared in 32 buckets. Shared rounds are spaced by half the age of the oldest that still runs. No token is made before the run starts.
+
+**Shedding** acts on a standing lag of 50 ms. **A restart** with nothing waits up to 60 s for likely holders that are believed
+alive, so the failure detector ends the wait and not the clock.
+
+## Which part matters
+
+Each was switched off in turn, with the rest in place.
+
+| | `crowded-launch` | `crowded-reads`, answered | 1,200 reads a second, far over capacity |
+|---|---|---|---|
+| All | starts | 98% | 44% answered; the run finishes |
+| No shedding | starts | 99% | 44% answered; it does not finish in time |
+| No slack | never starts | 17% | not run |
+| Neither | never starts | 17% | not run |
+
+I expected the structural changes and shedding to be the cure. They are not enough: without the slack the ring still collapses.
+Shedding earns its place only under a load that the ring could never bear. With the slack in the calls, but reads
+still on fixed deadlines and free to poll, a ring of 70 went on answering 1% of them: one unguarded fall-back keeps the loop alive.
