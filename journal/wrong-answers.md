@@ -38,8 +38,8 @@ The ledger kept the later life's row only if its clock was later too, and only i
 
 The mistake was to rank lives at all, which we did in [four ways](ordering-lives.md). A witness cannot know which of two lives is the later,
 and need not: the peer's own version vector says which lives its state holds. So a witness now keeps every row that another life displaces, on
-its disk, until the peer has been back at work for a minute. The peer checks each against its state. Covering is the only order left, and
-it also picks the copy to fetch.
+its disk, until the peer has been back at work for a minute. The peer checks each against its state. Covering is the only order left
+among versions, and it also picks the copy to fetch. The boot id still says which row status shows.
 
 We had rejected this, because the row of a life whose loss had been reported would make a later, intact restart say `recovered` again.
 The state now carries a watermark of the losses that it has reported. That watermark, like the one that prunes the vector, hides a life only if

@@ -5,8 +5,8 @@ from msgspec.structs import replace
 
 from evoring import Result
 from evoring.model.search import IslandSettings
-from evoring.proving.faults import ClockJump, FullDisk, Kill, Partition, PowerLoss, StalledDisk, Stop
-from evoring.proving.history import OK, Call
+from evoring.proving.faults import ClockJump, FullDisk, Kill, Partition, PowerLoss, StalledDisk, Stop, Twin
+from evoring.proving.history import OK, Call, Exit
 from evoring.proving.scenario import Load, load
 from tests.peer.watched import calm, events, evolving, watch
 
@@ -51,6 +51,13 @@ def test_a_full_disk_does_not_keep_a_small_ring_from_voting_after_a_power_cut():
     faults = FullDisk(at_s=3, victims=(1,)), PowerLoss(at_s=8, for_s=1, victims="everyone"), Stop(at_s=20)
     run = watch(calm(peers=5, islands=SMALL, duration_s=60, faults=faults))
     assert events(run, "finished")[0].time < run.zero_s + 40
+
+
+def test_a_process_that_gives_way_says_what_it_could_not_hand_over():
+    faults = FullDisk(at_s=3, for_s=20, victims=(1,)), Twin(at_s=6, victims=(1,))
+    run = watch(calm(peers=4, islands=SMALL, duration_s=30, faults=faults))
+    (message,) = [each.error for each in run.history.all(Exit) if each.error]
+    assert "could not hand over some of its entries" in message and "disk is full" in message
 
 
 @pytest.mark.parametrize("seed", range(2, 4))

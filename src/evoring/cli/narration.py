@@ -25,6 +25,7 @@ _LINES = {
 _RECURRING = {
     "evaluation_failed": "Warning: an evaluation failed (the event log has each failure): {error}",
     "disk_error": "Warning: the disk fails: {error}",
+    "evaluation_paused": "Warning: evaluation waits, since no disk in reach can save the results.",
     "refused": "Warning: {message}",
 }
 

@@ -143,7 +143,7 @@ def _conclude(client: Client, folder: RingFolder) -> None:
         log = folder.data(status.failure_causes[0].peer) / "events.jsonl"
         say(f"Failures   {causes}\n{'':<11}Tracebacks are in {log}")
     if losses := words.losses(client.ring().members):
-        warn(f"at the last start, {losses}")
+        warn(f"during the run, {losses}")
     try:
         best = client.get(client.best().id)
     except NotFound:
