@@ -62,7 +62,8 @@ def _additive(members: Array) -> Kernel:
 
     def kernel(points: Array) -> Array:
         new = (points - mean) / spread
-        curves = _matern(np.abs(new.T[:, :, None] - known.T[:, None, :])).sum(0)
+        # Axis by axis, as one large temporary array would cost more in page faults than in arithmetic.
+        curves = sum(_matern(np.abs(ours[:, None] - theirs)) for ours, theirs in zip(new.T, known.T, strict=True))
         return np.asarray(1 + (new @ known.T + new**2 @ known.T**2 + curves) / len(mean))
 
     return kernel
