@@ -96,6 +96,27 @@ def test_a_changed_search_is_refused_by_name_and_the_folder_is_unharmed():
     assert evoring.load("run") == first
 
 
+def test_a_noisy_function_is_refused_until_it_is_declared():
+    def loss(p):
+        return os.urandom(1)[0] + time.time() % 1
+
+    with pytest.raises(evoring.EvoringError, match="noisy=True"):
+        evoring.minimize(loss, SPACE, evaluations=100, workers=1)
+    assert evoring.minimize(loss, SPACE, evaluations=100, workers=1, noisy=True).evaluations >= 100
+    assert len(os.listdir("runs")) == 1
+
+
+def test_infeasible_structures_are_no_failures_and_metrics_may_be_text():
+    def loss(p):
+        if p["x"] < 0:
+            raise evoring.Infeasible("negative")
+        return evoring.Result(p["x"], metrics={"note": "fine"})
+
+    search = evoring.minimize(loss, SPACE, evaluations=100, workers=2)
+    assert search.failures == 0 and search.best.fitness >= 0
+    assert set(search.dataframe()["metrics.note"]) == {"fine"}
+
+
 def test_a_version_stands_for_the_function():
     first = evoring.minimize(lambda p: p["x"], SPACE, evaluations=20, workers=1, dir="run", version="1")
     assert evoring.minimize(lambda p: p["x"] + 0, SPACE, evaluations=20, dir="run", version="1") == first

@@ -46,6 +46,8 @@ class Options(TypedDict, total=False):
     threads: Count
     peers: Count
     timeout_s: Seconds
+    noisy: bool
+    tolerance: float
     version: str | None
     progress: bool
 
@@ -69,6 +71,8 @@ def minimize(function: Function, space: Space, **options: Unpack[Options]) -> "S
         How many peers share the workers. Default: 1.
     timeout_s
         An evaluation that takes longer fails. Default: 600.
+    noisy, tolerance
+        A function that scores one structure differently, by more than that share (1e-4), is refused unless `noisy`.
     version
         Stands for the function when a folder is resumed, instead of a hash of its code and data.
     progress
@@ -115,9 +119,10 @@ def _request(function: Function, space: Space, direction: Literal["minimize", "m
         raise InvalidInput(f"{direction} needs evaluations, duration_s or target_fitness, to know when to stop")
     version, peers = options.get("version"), options.get("peers", 1)
     identity = Encoding(space).description | (fingerprint(function) if version is None else {"version": version})
-    given = {name: value for name, value in options.items() if name in ("timeout_s", "threads")}
+    given = {name: value for name, value in options.items() if name in ProblemSettings.__struct_fields__}
     problem = convert({"factory": FACTORY, "direction": direction, **given}, ProblemSettings, direction)
-    digest = hashlib.sha256(msgspec.json.encode([identity, problem, peers], order="sorted")).hexdigest()
+    fixed = [identity, direction, problem.timeout_s, problem.threads, peers]
+    digest = hashlib.sha256(msgspec.json.encode(fixed, order="sorted")).hexdigest()
     name = re.sub(r"\W", "", getattr(function, "__name__", "function"))
     folder = Path(options.get("dir") or Path("runs", f"{name}-{digest[:8]}"))
     workers = options.get("workers") or min(allowed_cores() // problem.threads, rules.evaluations or sys.maxsize)

@@ -33,6 +33,7 @@ from evoring.results.finished import FinishedRing
 
 LOOK_S = 0.1
 CAUSES_SHOWN = 10
+_NOISY_ADVICE = "set `noisy = true` under [problem]", "pass `noisy=True` in the call"
 _OWN_FRAME = re.compile(rf'  File "{re.escape(str(Path(__file__).parents[1]))}/.*\n(    .*\n)*')
 
 
@@ -43,7 +44,7 @@ def main() -> None:
             threading.Thread(target=_stop_with_caller, daemon=True).start()
             _search(msgspec.json.decode(line, type=Request))
     except EvoringError as error:
-        _send(Refusal(type(error).__name__, str(error)))
+        _send(Refusal(type(error).__name__, str(error).replace(*_NOISY_ADVICE)))
     except KeyboardInterrupt:
         sys.exit(1)
 
@@ -98,6 +99,9 @@ def _resumed(folder: RingFolder, request: Request) -> Run:
             "To decide for yourself when the function has changed, give a version from the start"
         ) from None
     resume.refuse_changes(folder, run, replace(request.search, islands=run.islands), request.peers)
+    if run.problem != request.search.problem:  # in what may change, such as `noisy`
+        run = replace(run, problem=request.search.problem)
+        write_run(run, folder.run_file, update=True)
     return run
 
 
