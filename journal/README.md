@@ -41,4 +41,5 @@ pitch search through crashes and passed every check. `evoring bench` prints its 
 | Use | [Settings files](settings-files.md), [the launcher](launcher.md) | |
 | | [Clusters](clusters.md) | Every address is a seed; a dead node's folder is copied, and its lock never broken |
 | | [A peer's footprint](footprint.md) | One trial evaluation; refuse new peers only below the least |
+| | [The Python API](python-api.md), [its operators](operators.md) | Shipping a closure; a surrogate that needs no state |
 | Reviews | [Structure](structure.md), [the first hour](first-hour.md), [dependencies](dependencies.md) | What fresh eyes found |
