@@ -85,6 +85,8 @@ class TokenRing:
         self._passed_to: int | None = None
         self._heard_at = self._pulsed_at = self._visited_at = now()
         self._arrived = Bell()
+        self._all_done = False
+        register.listeners.append(self._on_facts)
         ctx.members.listeners.append(self._on_change)
         ctx.rpc.serve(Token, self._on_token)
         ctx.rpc.serve(Pulse, self._on_pulse)
@@ -177,6 +179,13 @@ class TokenRing:
             return
         self.seen, self.last_holder, self.last_seen = mark, holder, self._ctx.wall_clock()
         self._heard_at = now()
+
+    def _on_facts(self) -> None:
+        """A holder that learns of the last done report need not wait for its next pulse."""
+        facts, was_done = self._register.facts, self._all_done
+        self._all_done = not facts.awaited(self._ctx.run.peers)
+        if self._all_done and not was_done and self.held and not facts.finished:
+            self.on_pulse()
 
     def _on_change(self, peer: int) -> None:
         if peer == self._passed_to and self.held is None and _progress(self.seen) <= _progress(self._visited):
