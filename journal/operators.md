@@ -25,14 +25,14 @@ island to win, but 36 beat 12 (0.34 against 0.48), so an island is a sixth of a 
 
 ## What the ring had to change
 
-| 900 evaluations, 5 seeds, an island of 64, floored at -6 (`studies/optimize/operators.py`) | |
+| 900 evaluations, 5 seeds, an island of 96, floored at -6 (`studies/optimize/operators.py`) | |
 |---|---|
-| The whole island as parents, one child under way for each of 16 evaluators | -3.6 |
-| Two parents, with the same operators | 0.6 |
-| 4 under way for each | -1.9 |
-| 16 under way for each; the breeder would have queued 24 | 0.6 |
+| The whole island as parents, one child under way for each of 16 evaluators | -4.3 |
+| Two parents, with the same operators | 0.8 |
+| 4 under way for each | -2.1 |
+| 16 under way for each; the breeder would have queued 32 | 0.3 |
 
-Hence `islands.parents` and `islands.lookahead`. Stale parents cost as much as having no model, and far more than the wait for a claim.
+Hence `islands.parents` and `islands.lookahead`. Stale parents cost nearly as much as having no model, and far more than the wait for a claim.
 Carrying a covariance in the weights was the alternative; we did not build it, as it would learn only along one line of descent.
 
 ## Surprises

@@ -31,7 +31,8 @@ nothing from the launcher. One peer with many evaluators is the default: one isl
 ## Start and finish
 
 Of 1.6 s for 100 free evaluations, the search took 0.06. The rest was imports and three timers: the launcher's poll, the peer's delay before
-serving HTTP, and the token's next pulse, for which longer searches waited up to 1.5 s. Polls now begin at 20 ms, and a new folder serves at once.
+serving HTTP, and the token's next pulse, for which longer searches waited up to 1.5 s. Polls now begin at 20 ms, a new folder serves at once,
+and a token's holder that has every done report declares at once. In a ring of several peers it may still learn of the last only at its next pulse.
 
 On a busy 32-core machine `studies/optimize/overhead.py` gave 3.3 s for 3,000 free evaluations, 6.3 s in 200 dimensions, and about 2,000
 a second towards 200,000. There the peer's one core is the limit, and about a third of it goes on naming the parents of each child.
