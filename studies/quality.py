@@ -71,7 +71,7 @@ def _steps(problem: Problem, evaluated: Iterable[Candidate], kept: set[str]) -> 
 
 
 def _search(flights: int | None, arm: Arm, setting: Setting, seed: int) -> Outcome:
-    return search(Hills(seed) if flights is None else PitchProblem(seed=flights), arm, setting, seed)
+    return search(Hills(seed) if flights is None else PitchProblem(seed=flights, cost_s=0.05), arm, setting, seed)
 
 
 def _spread(values: Sequence[float]) -> str:

@@ -5,6 +5,7 @@ from msgspec.structs import replace
 
 from evoring.model.errors import EvoringError, InvalidInput
 from evoring.pitch.net import onnx_graph, portable
+from evoring.pitch.net.average import Average
 from evoring.pitch.net.design import Layer, Scale
 from evoring.pitch.net.inherit import inherit, initialise
 from evoring.pitch.net.network import Network
@@ -20,7 +21,7 @@ def rows(steps=9, dtype=np.float32):
 @pytest.mark.parametrize("name", DESIGNS)
 def test_every_gradient_matches_finite_differences(name):
     net, rng = network(name, np.float64), np.random.default_rng(2)
-    batch = rows(dtype=np.float64), rng.normal(0, 2, (9, 2)), rng.random((9, 2)) < 0.7
+    batch = net.features(rows(dtype=np.float64)), rng.normal(0, 5, (9, 2)), rng.random((9, 2)) < 0.7
     _, gradient = net.gradient(*batch)
     for index, weight in enumerate(net.flat.copy()):
         losses = []
@@ -90,3 +91,29 @@ def test_the_numpy_file_is_enough_to_predict(tmp_path):
         state = update * state + (1 - update) * np.tanh(drive[2] + reset * echo[2])
         changes.append(saved["readout"] @ [*features, *state, 1])
     np.testing.assert_allclose(changes, net.change(rows())[:, 0], atol=1e-5)
+
+
+def test_an_average_is_the_mean_of_its_members_in_every_form(tmp_path):
+    one, other = network("stacked"), network("lstm")
+    design = replace(other.design, inputs=("IAS", "AOA", "Pitch"), clip=1.5)
+    other = Network(design, other.scales, replace(other.task, change_spread=2.0), other.flat)
+    average = Average.decode(Average([one, other]).encode())
+    assert average.inputs == ("Roll", "Pitch", "IAS", "AOA")
+    raw = np.concatenate([rows(), -3 * rows()[..., :1]], axis=2)
+    expected = (0.7 * one.change(raw[..., :3]) + 2.0 * other.change(raw[..., [2, 3, 1]])) / 2
+    np.testing.assert_allclose(average.change(raw) * average.task.change_spread, expected, atol=2e-5)
+
+    portable.write_onnx(average, tmp_path / "net.onnx")
+    session = onnxruntime.InferenceSession(tmp_path / "net.onnx")
+    (predicted,) = session.run(["prediction"], {"rows": raw.transpose(1, 0, 2)})
+    np.testing.assert_allclose(predicted.T, raw[..., 1] + expected, atol=2e-5)
+
+    portable.write_numpy(average, tmp_path / "net.npz")
+    portable.write_numpy(other, tmp_path / "other.npz")
+    saved = np.load(tmp_path / "net.npz")
+    assert (saved["members"], tuple(saved["inputs"])) == (2, average.inputs)
+    for name, array in np.load(tmp_path / "other.npz").items():
+        assert np.array_equal(saved[f"1/{name}"], array)
+    for other_bytes in (b"", b"\x90", one.encode()):
+        with pytest.raises(InvalidInput, match="not the weights of an average"):
+            Average.decode(other_bytes)

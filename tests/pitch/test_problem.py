@@ -1,8 +1,11 @@
+import json
 import subprocess
 import sys
 import time
+from pathlib import Path
 from random import Random
 
+import msgspec
 import numpy as np
 import pytest
 
@@ -15,6 +18,7 @@ from evoring.pitch.forecast import forecast
 from evoring.pitch.genome import MAX_BRED_WEIGHTS, Breeder
 from evoring.pitch.net.network import Network
 from evoring.pitch.net.training import score
+from evoring.pitch.selection import choose_members, shortlist
 from tests.pitch.support import evaluated, search
 
 SMALL = {"inputs": ["Pitch", "Elevator", "IAS"], "lags": 2, "layers": [{"cell": "gru", "size": 8}]}
@@ -77,12 +81,65 @@ def test_inputs_are_charged_for_and_less_with_more_validation_flights():
 
 
 def test_cost_buys_training(problem):
-    design = Breeder(problem.data.channels, "Pitch").parse(SMALL)
-    assert Effort(2).steps(design, 100) > 30 * Effort(0.05).steps(design, 100) > 0
+    design = Breeder(problem.data.channels, "Pitch", 2).parse(SMALL)
+    assert Effort(2).plan(design, None, 100).steps > 30 * Effort(0.05).plan(design, None, 100).steps > 0
+    assert Effort(None).plan(design, 2, 100) == Effort(2).plan(design, None, 100)
+    assert Effort(0.1).plan(design, 1000, 100) == Effort(0.1).plan(design, None, 100)
+    assert Effort(None).plan(design, 1000, 100) == Effort(None).plan(design, 2, 100)
+
+
+@pytest.mark.parametrize(
+    ("cost_s", "efforts"), [(None, [0.02, 0.08, 0.32, 1.28, 2, 2]), (0.1, [0.02, 0.08, 0.1, 0.1, 0.1, 0.1])]
+)
+def test_each_generation_trains_longer_up_to_the_cost_and_then_some_children_found_lineages(cost_s, efforts):
+    problem, rng = PitchProblem(flights=3, cost_s=cost_s), Random(0)
+    line = [Candidate("0" * 32, problem.random(rng), 0.0)]
+    for _ in range(5):
+        line.append(Candidate("0" * 32, problem.breed(line[-1:], rng), 0.0))
+    assert [each.structure["effort_s"] for each in line] == efforts
+    assert {problem.breed(line[:1], rng)["founder"] for _ in range(50)} == {line[0].structure["seed"]}
+    children = [problem.breed(line[-1:], rng) for _ in range(200)]
+    fresh = [child for child in children if child["parent"] is None]
+    assert 30 < len({child["founder"] for child in fresh}) == len(fresh) < 90
+    assert {child["founder"] for child in children if child["parent"]} == {line[-1].structure["founder"]}
+
+
+@pytest.mark.parametrize("stored", json.loads(Path(__file__).with_name("from-0.2.0.json").read_text()))
+def test_a_candidate_of_0_2_0_keeps_its_fitness_and_its_children_their_cost(stored):
+    problem, old = PitchProblem(**stored["options"]), msgspec.convert(stored["candidate"], Candidate)
+    assert problem.identity == stored["identity"]
+    assert problem.rescore(old).fitness == pytest.approx(old.fitness, rel=1e-5)
+    children = [problem.breed([old], Random(seed)) for seed in range(30)]
+    assert {(child["parent"], child["effort_s"], child["clip"]) for child in children} == {(old.id, None, 4)}
+    assert problem.evaluate(children[0], [old]).metrics["validation_skill"] > 0
+
+
+def test_noise_and_decay_keep_a_long_training_from_learning_a_few_flights_by_heart():
+    problem = PitchProblem(flights=6, horizon=10)
+    long = {"inputs": problem.data.channels[:12], "lags": 1, "layers": [{"cell": "lstm", "size": 16}], "effort_s": 1}
+    bare = problem.evaluate(long | {"decay": 0, "dropout": 0}, []).fitness
+    assert problem.evaluate(long | {"decay": 0, "dropout": 0, "noise": 0.4}, []).fitness > bare + 0.2
+    assert problem.evaluate(long | {"decay": 2, "dropout": 0}, []).fitness > bare + 0.2
+
+
+def test_the_average_takes_networks_whose_errors_cancel_and_leaves_a_bad_one(problem):
+    good = evaluated(problem, SMALL)
+
+    def biased(bias):
+        network = Network.decode(good.weights)
+        network.weights["readout"][-1] += bias
+        return network
+
+    assert sorted(choose_members([biased(0.3), biased(0.31), biased(5), biased(-0.35)], problem.data)) == [0, 3]
+
+
+def test_the_shortlist_reaches_below_a_family_that_fills_the_top():
+    ranked = [Candidate(str(at), {"founder": 1 + at // 400}, -at) for at in range(1000)]
+    assert [int(each.id) for each in shortlist(ranked)] == [*range(96), 400, 800]
 
 
 def test_breeding_varies_every_part_and_stays_valid(problem):
-    rng, breeder = Random(0), Breeder(problem.data.channels, "Pitch")
+    rng, breeder = Random(0), Breeder(problem.data.channels, "Pitch", 2)
     lineage = [Candidate("0" * 32, problem.random(rng), 0.0)]
     for _ in range(1000):
         lineage.append(Candidate("0" * 32, problem.breed([lineage[-1], rng.choice(lineage)], rng), 0.0))
@@ -90,7 +147,7 @@ def test_breeding_varies_every_part_and_stays_valid(problem):
     assert max(genome.weight_count for genome in genomes) <= MAX_BRED_WEIGHTS
     assert {layer.cell for genome in genomes for layer in genome.layers} == {"elman", "gru", "lstm"}
     assert {len(genome.layers) for genome in genomes} == {1, 2, 3}
-    for part in ("inputs", "lags", "rate", "ridge", "dropout"):
+    for part in ("inputs", "lags", "rate", "ridge", "dropout", "decay", "noise"):
         assert len({getattr(genome, part) for genome in genomes}) > 2
 
 
@@ -135,9 +192,12 @@ def test_no_evaluation_reads_a_test_flight_and_no_training_a_validation_flight()
     for first, end in poisoned.data.layout.stretches["test"]:
         poisoned.data.rows[first:end] = np.nan
     assert search(poisoned, 4, population=2) == search(clean, 4, population=2)
+    networks = [Network.decode(each.weights) for each in search(clean, 6, population=6)]
+    assert choose_members(networks, poisoned.data) == choose_members(networks, clean.data)
     for first, end in poisoned.data.layout.stretches["validation"]:
         poisoned.data.rows[first:end] *= 2
-    assert poisoned.evaluate(SMALL, []).weights == clean.evaluate(SMALL, []).weights
+    for structure in (SMALL, SMALL | {"noise": 0.25}):
+        assert poisoned.evaluate(structure, []).weights == clean.evaluate(structure, []).weights
 
 
 @pytest.mark.parametrize("horizon", [1, 10])

@@ -189,7 +189,7 @@ def pitch(tmp_path_factory):
     """A folder with logs, the disk of a short search on them, and its export."""
     folder = tmp_path_factory.mktemp("pitch")
     write_logs(folder / "logs", 1, 3)
-    options = {"data": str(folder / "logs"), "test": ["flight-003.csv"]}
+    options = {"data": str(folder / "logs"), "test": ["flight-003.csv"], "cost_s": 0.1}
     with pytest.MonkeyPatch.context() as patch:
         patch.setenv("XDG_CACHE_HOME", str(folder / "cache"))
         problem = PitchProblem(**options)
@@ -199,22 +199,38 @@ def pitch(tmp_path_factory):
     return folder
 
 
-def test_predict_and_onnx_give_the_error_that_the_export_states(pitch, tmp_path):
-    log, entries = pitch / "logs" / "flight-003.csv", read_manifest(pitch / "export").candidates
-    assert [entry.reproduces for entry in entries] == [True, True]
-    evoring("predict", pitch / "export", log, "--out", tmp_path / "out.csv", "--plot", tmp_path / "out.png")
+@pytest.mark.parametrize("part", ["1", "average"])
+def test_predict_and_onnx_give_the_error_that_the_export_states(pitch, tmp_path, part):
+    log, manifest = pitch / "logs" / "flight-003.csv", read_manifest(pitch / "export")
+    assert [entry.reproduces for entry in manifest.candidates] == [True, True]
+    stated = manifest.candidates[0] if part == "1" else manifest.average
+    evoring("predict", pitch / "export" / part, log, "--out", tmp_path / "out.csv", "--plot", tmp_path / "out.png")
     rows = np.genfromtxt(tmp_path / "out.csv", delimiter=",", names=True)
     assert len(rows) == 900
     error = np.nanmean((rows["predicted"] - rows["actual"]) ** 2)
-    assert error == pytest.approx(entries[0].assessment["test_mse"], rel=1e-4)
+    assert error == pytest.approx(stated.assessment["test_mse"], rel=1e-4)
     assert (tmp_path / "out.png").read_bytes().startswith(b"\x89PNG")
 
     flight = np.genfromtxt(log, delimiter=",", names=True, deletechars="", replace_space=" ")
-    inputs = np.load(pitch / "export" / "1" / "network.npz")["inputs"]
+    inputs = np.load(pitch / "export" / part / "network.npz")["inputs"]
     window = np.stack([flight[name][:WINDOW] for name in inputs], axis=1).astype(np.float32)
-    session = onnxruntime.InferenceSession(pitch / "export" / "1" / "network.onnx")
+    session = onnxruntime.InferenceSession(pitch / "export" / part / "network.onnx")
     (predicted,) = session.run(["prediction"], {"rows": window[None]})
     np.testing.assert_allclose(predicted[0, WARM_UP:], rows["predicted"][WARM_UP:WINDOW], atol=1e-4)
+
+
+@pytest.mark.parametrize("verdict", [True, False, None])
+def test_predict_uses_the_average_only_if_validation_prefers_it(pitch, tmp_path, verdict):
+    log, export = pitch / "logs" / "flight-003.csv", shutil.copytree(pitch / "export", tmp_path / "export")
+    manifest = msgspec.json.decode((export / "export.json").read_bytes())
+    figures = manifest["average"]["metrics"]
+    assert manifest["average"]["is_better"] == (figures["validation_mse"] < figures["validation_mse_of_the_best"])
+    manifest["average"]["is_better"] = verdict
+    if verdict is None:  # as 0.2.0 wrote it
+        del manifest["average"]
+    (export / "export.json").write_bytes(msgspec.json.encode(manifest))
+    is_best = evoring("predict", export, log).stdout == evoring("predict", export, log, "--rank", 1).stdout
+    assert is_best == (not verdict)
 
 
 def test_predict_takes_a_candidates_folder_and_explains_other_mix_ups(pitch):
@@ -233,8 +249,9 @@ def test_predict_refuses_what_it_would_get_wrong(pitch, tmp_path):
     assert len(evoring("predict", export, log, "--allow-missing").stdout.splitlines()) == 31
     log.write_text("Time,Pitch\n" + "".join(f"{row / 10},{row % 5}\n" for row in range(30)))
     assert "0.1 s apart" in refusal("predict", export, log, "--allow-missing")
-    (export / "1" / "weights.bin").write_bytes((export / "2" / "weights.bin").read_bytes())
-    assert "damaged or was changed" in refusal("predict", export, log)
+    for part in ("1", "average"):
+        (export / part / "weights.bin").write_bytes((export / "2" / "weights.bin").read_bytes())
+        assert "damaged or was changed" in refusal("predict", export / part, log)
     assert "not the folder of an export" in refusal("predict", tmp_path, log)
 
 

@@ -17,6 +17,8 @@ from tests.ring.conftest import launch, new_ring  # noqa: F401
 from tests.ring.harness import ask, contents, evoring, write_search
 
 PITCH = """
+[problem.options]
+cost_s = 0.05
 [islands]
 count = 1
 population = 6

@@ -9,10 +9,9 @@ from cyclopts import Parameter, validators
 from evoring.cli.target import ANY, Json, RunFile, Target
 from evoring.cli.terminal import print_json, say, warn
 from evoring.model import limits
-from evoring.model.export import Exported
-from evoring.model.search import ProblemSettings
+from evoring.model.export import Averaged, Exported
 from evoring.results.collect import from_disks, from_ring
-from evoring.results.export import destination, write_export
+from evoring.results.export import destination, weights_needed, write_export
 
 Disks = Annotated[
     tuple[Path, ...],
@@ -40,19 +39,22 @@ def export(
     """
     run, out = target.load_run(run_file), destination(out)
     if disks := stopped_disks(target, run.peers, data):
-        collected = from_disks(run, disks, top)
+        collected = from_disks(run, disks, weights_needed(run, top))
     else:
         with target.connect(run_file, usual_wait_s=10.0) as client:
-            collected = from_ring(client, top, warn)
-    manifest = write_export(run, collected, out)
+            collected = from_ring(client, weights_needed(run, top), warn)
+    manifest = write_export(run, collected, top, out)
     if json:
         print_json({"path": str(out)} | msgspec.structs.asdict(manifest))
     else:
         say(f"Wrote {out}: the best {len(manifest.candidates)} of {manifest.archive_entries:,} archive entries.\n")
         say(_table(manifest.candidates))
-        if run.problem.factory == ProblemSettings().factory:
+        if manifest.average:
+            say(_about(manifest.average))
+        if run.problem.is_pitch:
+            used = "average" if manifest.average and manifest.average.is_better else "best"
             logs = "" if "data" in run.problem.options else "; `evoring data generate logs` writes some to try"
-            say(f"\n`evoring predict {out} LOG.csv` applies the best to a flight log{logs}.")
+            say(f"\n`evoring predict {out} LOG.csv` applies the {used} to a flight log{logs}.")
     notes = [*manifest.notes, *(note for entry in manifest.candidates for note in entry.notes)]
     for entry in manifest.candidates:
         if entry.rescored is not None and not entry.reproduces:
@@ -66,6 +68,12 @@ def stopped_disks(target: Target, peers: int, given: tuple[Path, ...]) -> list[P
     if not given and (folder := target.stopped_folder()):
         return [folder.data(peer) for peer in range(peers)]
     return list(given)
+
+
+def _about(average: Averaged) -> str:
+    figures = average.metrics | {name: average.assessment[name] for name in ("test_mse", "test_skill")}
+    lines = [f"  {name:<28} {value:.6g}" for name, value in figures.items()]
+    return "\n".join([f"\nThe average of {len(average.members)} networks:", *lines])
 
 
 def _table(entries: list[Exported]) -> str:

@@ -11,7 +11,7 @@ from evoring.cli.terminal import say, warn
 from evoring.host.evaluator.seeding import without_seeds
 from evoring.model.errors import EvoringError, InvalidInput, NotFound
 from evoring.model.extras import require_pitch_extra
-from evoring.model.search import ProblemSettings, Run
+from evoring.model.search import Run
 from evoring.results import figures
 from evoring.results.collect import from_disks, history_from_disks
 
@@ -35,7 +35,7 @@ def plot(
     """
     require_pitch_extra("matplotlib", "drawing a plot")
     run, best, weights = target.load_run(run_file), None, b""
-    is_pitch = run.problem.factory == ProblemSettings().factory
+    is_pitch = run.problem.is_pitch
     if log and not is_pitch:
         raise InvalidInput(f"--log is for the pitch problem, and this run's is {run.problem.factory}")
     if disks := stopped_disks(target, run.peers, data):

@@ -10,15 +10,15 @@ from evoring.cli import reading
 from evoring.cli.terminal import plain, warn
 from evoring.host.evaluator.child import ONE_THREAD
 from evoring.launch.folder import RingFolder
-from evoring.model.candidate import Candidate
 from evoring.model.errors import InvalidInput
-from evoring.model.export import MANIFEST, Manifest, read_candidate, read_manifest
+from evoring.model.export import AVERAGE, MANIFEST, Manifest, read_candidate, read_manifest, read_weights
 from evoring.model.extras import require_pitch_extra
 from evoring.results import figures
 
 if TYPE_CHECKING:
     from evoring.pitch.forecast import Forecast
     from evoring.pitch.logs.log import Log
+    from evoring.pitch.net.average import Model
 
 
 def predict(
@@ -40,7 +40,7 @@ def predict(
     Parameters
     ----------
     export
-        The folder that `evoring export` wrote, or one candidate's folder in it.
+        The folder that `evoring export` wrote, or the folder of a candidate or of the average in it.
     log
         A flight log. It is read as the search's logs were, unless flags say otherwise.
     out
@@ -48,22 +48,21 @@ def predict(
     plot
         Also draw them, into this .png, .svg or .pdf file.
     rank
-        Which of the export's networks. Default: the best.
+        Which of the export's networks. Default: the average if it did better in validation, else the best.
     allow_missing
         Take a channel that the log lacks as average.
     """
     os.environ.update(ONE_THREAD)  # before numpy loads
     require_pitch_extra("polars", "reading flight logs")
     from evoring.pitch.forecast import forecast_log
-    from evoring.pitch.net.network import Network
     from evoring.pitch.options import options_for_new_log
 
-    manifest, candidate = _chosen(export, log, rank)
-    network = Network.decode(candidate.weights)
+    _refuse_mix_ups(export, log)
+    manifest, model = _chosen(export, rank)
     options = options_for_new_log(
         manifest.problem.options, time=time, time_unit=time_unit, step_s=step_s, where=where, encoding=encoding
     )
-    forecast, flight = forecast_log(network, log, options, allow_missing)
+    forecast, flight = forecast_log(model, log, options, allow_missing)
     if out and out.exists() and out.samefile(log):
         raise InvalidInput(f"--out would replace the log {log} itself")
     if plot:
@@ -81,15 +80,24 @@ def predict(
         warn(f"mean squared error {errors.model:.4g}; persistence has {errors.persistence:.4g}")
 
 
-def _chosen(export: Path, log: Path, rank: int | None) -> tuple[Manifest, Candidate]:
-    _refuse_mix_ups(export, log)
-    if export.name.isdecimal() and (export.parent / MANIFEST).exists() and not (export / MANIFEST).exists():
-        export, rank = export.parent, int(export.name) if rank is None else rank
-    rank = 1 if rank is None else rank
+def _chosen(export: Path, rank: int | None) -> tuple[Manifest, "Model"]:
+    from evoring.pitch.net.average import Average
+    from evoring.pitch.net.network import Network
+
+    part = export.name if (export.parent / MANIFEST).exists() and not (export / MANIFEST).exists() else ""
+    if part.isdecimal() or part == AVERAGE:
+        export = export.parent
+    if rank is None and part.isdecimal():
+        rank = int(part)
     manifest = read_manifest(export)
+    if rank is None and manifest.average and (manifest.average.is_better or part == AVERAGE):
+        return manifest, Average.decode(read_weights(export / AVERAGE, manifest.average.weights_sha256))
+    if rank is None and part == AVERAGE:
+        raise InvalidInput(f"{export} holds no average")
+    rank = 1 if rank is None else rank
     if not 1 <= rank <= len(manifest.candidates):
         raise InvalidInput(f"{export} holds the ranks 1 to {len(manifest.candidates)}, not {rank}")
-    return manifest, read_candidate(export, manifest.candidates[rank - 1])
+    return manifest, Network.decode(read_candidate(export, manifest.candidates[rank - 1]).weights)
 
 
 def _refuse_mix_ups(export: Path, log: Path) -> None:

@@ -3,6 +3,7 @@
 export.json       the manifest
 archive.csv       every entry of the archive, best first
 1/, 2/, ...       the best candidates by rank: structure.json, weights.bin, and what the problem adds
+average/          for pitch, several networks as one model
 """
 
 import hashlib
@@ -18,6 +19,7 @@ from evoring.model.search import ProblemSettings
 FORMAT = 1
 MANIFEST = "export.json"
 WEIGHTS = "weights.bin"
+AVERAGE = "average"
 _TOLERANCE = 1e-5  # another BLAS kernel moves a float32 result in about its seventh digit
 
 
@@ -41,6 +43,14 @@ class Exported(msgspec.Struct):
         )
 
 
+class Averaged(msgspec.Struct):
+    members: list[str]  # their ids
+    weights_sha256: str
+    is_better: bool  # than the best candidate, in validation
+    metrics: dict[str, float]
+    assessment: dict[str, float]
+
+
 class Manifest(msgspec.Struct):
     """It holds no secret and no token."""
 
@@ -52,6 +62,7 @@ class Manifest(msgspec.Struct):
     notes: list[str]
     format: int = FORMAT
     exact_to: int | None = None  # this many of the candidates are the true best; older exports do not say
+    average: Averaged | None = None
 
 
 class _Version(msgspec.Struct):
@@ -60,10 +71,8 @@ class _Version(msgspec.Struct):
 
 def write_candidate(export: Path, rank: int, candidate: Candidate) -> Exported:
     folder = export / str(rank)
-    folder.mkdir()
+    digest = write_weights(folder, candidate.weights)
     (folder / "structure.json").write_bytes(_readable(candidate.structure))
-    (folder / WEIGHTS).write_bytes(candidate.weights)
-    digest = hashlib.sha256(candidate.weights).hexdigest()
     return Exported(
         rank,
         candidate.id,
@@ -77,11 +86,22 @@ def write_candidate(export: Path, rank: int, candidate: Candidate) -> Exported:
 
 
 def read_candidate(export: Path, entry: Exported) -> Candidate:
-    path = export / str(entry.rank) / WEIGHTS
-    weights = _read(path)
-    if hashlib.sha256(weights).hexdigest() != entry.weights_sha256:
-        raise InvalidInput(f"{path} is damaged or was changed: its checksum is not the one in {MANIFEST}")
+    weights = read_weights(export / str(entry.rank), entry.weights_sha256)
     return Candidate(entry.id, entry.structure, entry.fitness, weights, entry.metrics, entry.parents, entry.origin)
+
+
+def write_weights(folder: Path, weights: bytes) -> str:
+    """Into a new folder. Gives their checksum."""
+    folder.mkdir()
+    (folder / WEIGHTS).write_bytes(weights)
+    return hashlib.sha256(weights).hexdigest()
+
+
+def read_weights(folder: Path, sha256: str) -> bytes:
+    weights = _read(folder / WEIGHTS)
+    if hashlib.sha256(weights).hexdigest() != sha256:
+        raise InvalidInput(f"{folder / WEIGHTS} is damaged or was changed: its checksum is not the one in {MANIFEST}")
+    return weights
 
 
 def write_manifest(export: Path, manifest: Manifest) -> None:

@@ -32,6 +32,10 @@ class ProblemSettings(Section, frozen=True):
     )
 
     @property
+    def is_pitch(self) -> bool:
+        return self.factory == ProblemSettings().factory
+
+    @property
     def sign(self) -> float:
         """A fitness times this is a score, which is always better when higher."""
         return 1.0 if self.direction == "maximize" else -1.0

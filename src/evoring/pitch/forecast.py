@@ -1,4 +1,4 @@
-"""Applying a network to one flight."""
+"""Applying a network, or an average of several, to one flight."""
 
 from collections.abc import Sequence
 from pathlib import Path
@@ -8,8 +8,8 @@ import numpy as np
 
 from evoring.pitch.arrays import Floats
 from evoring.pitch.data.dataset import WINDOW, Dataset, Stretch, tile
+from evoring.pitch.net.average import Model
 from evoring.pitch.net.design import Task
-from evoring.pitch.net.network import Network
 from evoring.pitch.net.training import Errors
 from evoring.pitch.options import LogOptions
 
@@ -57,10 +57,10 @@ class Forecast(NamedTuple):
         axes.legend(loc="upper right")
 
 
-def forecast(network: Network, rows: Floats, stretches: Sequence[Stretch]) -> Forecast:
+def forecast(model: Model, rows: Floats, stretches: Sequence[Stretch]) -> Forecast:
     """`rows` is [row, input]. Windows lie where they do in scoring, with more for the rows whose future is unknown."""
-    task = network.task
-    present = rows[:, network.design.inputs.index(task.target)]
+    task = model.task
+    present = rows[:, model.inputs.index(task.target)]
     predicted, actual = np.full_like(present, np.nan), np.full_like(present, np.nan)
     padded = np.pad(rows, ((0, WINDOW), (0, 0)))  # a short stretch's window overruns it, to no effect on earlier rows
     time = np.arange(WINDOW)[:, None]
@@ -71,18 +71,18 @@ def forecast(network: Network, rows: Floats, stretches: Sequence[Stretch]) -> Fo
                 if len(part):
                     at = time + part[:, 0]
                     new = (time >= part[:, 1]) & (at < end)
-                    predicted[at[new]] = present[at[new]] + network.change(padded[at])[new] * task.change_spread
+                    predicted[at[new]] = present[at[new]] + model.change(padded[at])[new] * task.change_spread
     return Forecast(task, present, predicted, actual)
 
 
-def forecast_test_flight(network: Network, data: Dataset) -> Forecast:
+def forecast_test_flight(model: Model, data: Dataset) -> Forecast:
     first, end = max(data.layout.stretches["test"], key=lambda stretch: stretch[1] - stretch[0])
-    columns = [data.channels.index(name) for name in network.design.inputs]
-    return forecast(network, data.rows[first:end, columns], [(0, end - first)])
+    columns = [data.channels.index(name) for name in model.inputs]
+    return forecast(model, data.rows[first:end, columns], [(0, end - first)])
 
 
-def forecast_log(network: Network, path: Path, options: LogOptions, allow_missing: bool) -> tuple[Forecast, "Log"]:
+def forecast_log(model: Model, path: Path, options: LogOptions, allow_missing: bool) -> tuple[Forecast, "Log"]:
     from evoring.pitch.logs.inputs import read_inputs  # the parser is slow to import
 
-    log = read_inputs(path, network.task, network.design.inputs, options, allow_missing)
-    return forecast(network, log.table(network.design.inputs), log.stretches), log
+    log = read_inputs(path, model.task, model.inputs, options, allow_missing)
+    return forecast(model, log.table(model.inputs), log.stretches), log

@@ -10,16 +10,23 @@ from msgspec.structs import replace
 
 from evoring.model.candidate import Structure, canonical
 from evoring.model.errors import InvalidInput
-from evoring.pitch.net.cells import CELLS
+from evoring.pitch.net.cells import CELLS, CellName
 from evoring.pitch.net.design import MAX_INPUTS, MAX_LAGS, MAX_LAYERS, MAX_UNITS, Design, Layer
 from evoring.pitch.net.inherit import PROBE_BIASES
 from evoring.pitch.options import hint
 
 MAX_BRED_WEIGHTS = 8000  # a submitted structure may have more
-RATES = (0.0005, 0.001, 0.002, 0.004, 0.008, 0.016)
+RATES = (0.004, 0.008, 0.016)  # at a lower one, children differ so little that selection fits the validation flights
 RIDGES = (0.0003, 0.001, 0.003, 0.01, 0.03, 0.1, 0.3, 1.0, 3.0)
 DROPOUTS = (0.0, 0.1, 0.2, 0.4)
-_SIZES = (8, 12, 16, 20, 24, 32)
+DECAYS = (0.02, 0.1, 0.2, 0.4, 1.0, 2.0)
+NOISES = (0.0, 0.03, 0.1, 0.25, 0.4)
+FIRST_EFFORT_S = 0.02
+PROMOTION = 4  # a child may train this many times as long as its parent
+RESTARTS = 0.3  # of the children of fully trained parents
+_CLIP = 8.0
+_SIZES = (16, 24, 32, 32)
+_CELLS: tuple[CellName, ...] = ("lstm", "lstm", "lstm", "lstm", "gru", "elman")
 
 
 class Genome(Design, frozen=True):
@@ -30,23 +37,30 @@ class Genome(Design, frozen=True):
     dropout: Annotated[float, Meta(ge=0, lt=1)] = 0.1
     seed: Annotated[int, Meta(ge=0, le=2**53)] = 0
     parent: str | None = None
+    decay: Annotated[float, Meta(ge=0, le=5)] = 1.0
+    noise: Annotated[float, Meta(ge=0, le=2)] = 0.0
+    effort_s: Annotated[float, Meta(gt=0)] | None = None  # see Effort
+    founder: int | None = None  # the seed of the random structure whose weights it descends from
 
 
 class Breeder:
-    def __init__(self, channels: Sequence[str], target: str) -> None:
+    def __init__(self, channels: Sequence[str], target: str, most_effort_s: float) -> None:
+        self._most_effort_s = most_effort_s
         self._channels = channels
         self._target = target
         self._mutations: dict[Callable[[Genome, Random], Genome], float] = {
-            _train_on: 2,
+            _train_on: 1,
             self._add_inputs: 2,
             self._drop_inputs: 3,
             _change_lags: 1,
-            _resize_layer: 1.5,
+            _resize_layer: 1,
             _change_cell: 0.3,
-            _add_or_drop_layer: 0.5,
-            _change_rate: 1,
-            _change_ridge: 1,
-            _change_dropout: 0.5,
+            _add_or_drop_layer: 0.2,
+            _change_rate: 0.5,
+            _change_ridge: 0.3,
+            _change_dropout: 1,
+            _change_decay: 1,
+            _change_noise: 1,
         }
 
     def parse(self, structure: Structure) -> Genome:
@@ -62,16 +76,34 @@ class Breeder:
 
     def random(self, rng: Random) -> Genome:
         while True:
-            count = rng.randint(min(4, len(self._channels)), min(32, len(self._channels)))
-            layers = tuple(_random_layer(rng) for _ in range(rng.choice((1, 1, 1, 2))))
+            count = rng.randint(min(4, len(self._channels)), min(16, len(self._channels)))
+            layers = tuple(_random_layer(rng) for _ in range(rng.choice((1,) * 7 + (2,))))
             inputs = self._ordered(rng.sample(self._channels, count))
-            genome = Genome(inputs, rng.randint(1, 4), layers, rng.choice(RATES[3:]), rng.choice(RIDGES[2:]))
+            seed = rng.getrandbits(32)
+            genome = Genome(
+                inputs,
+                rng.randint(1, 3),
+                layers,
+                _CLIP,
+                ridge=rng.choice(RIDGES[2:]),
+                dropout=rng.choice(DROPOUTS[1:3]),
+                seed=seed,
+                decay=rng.choice(DECAYS[2:5]),
+                noise=rng.choice(NOISES[2:4]),
+                effort_s=FIRST_EFFORT_S,
+                founder=seed,
+            )
             if genome.weight_count <= MAX_BRED_WEIGHTS:
-                return replace(genome, dropout=rng.choice(DROPOUTS), seed=rng.getrandbits(32))
+                return genome
 
     def breed(self, parent_id: str, structure: Structure, mate: Structure, rng: Random) -> Genome:
-        """A variation of one parent, whose weights it will inherit. The mate lends only its choice of inputs."""
+        """A variation of one parent, whose weights it will inherit. The mate lends only its choice of inputs.
+
+        Being chosen as a parent is a promotion, as in successive halving: the child trains longer. Once that is
+        at its limit, some children keep the design and start from random weights, so that independent lineages go on.
+        """
         parent = _convert(structure)
+        effort_s = parent.effort_s and min(self._most_effort_s, PROMOTION * parent.effort_s)
         parent = replace(parent, inputs=self._ordered(parent.inputs))  # a seed may come from other flights
         while True:
             child = self._cross(parent, _convert(mate), rng) if rng.random() < 0.2 else parent
@@ -79,7 +111,10 @@ class Breeder:
                 child = mutate(child, rng)
             child = _with_room_for_probes(child, parent)
             if child.weight_count <= max(MAX_BRED_WEIGHTS, parent.weight_count):
-                return replace(child, parent=parent_id, seed=rng.getrandbits(32))
+                child = replace(child, parent=parent_id, seed=rng.getrandbits(32), effort_s=effort_s)
+                if parent.effort_s == self._most_effort_s and rng.random() < RESTARTS:
+                    return replace(child, parent=None, founder=child.seed, rate=RATES[1])
+                return child
 
     def _cross(self, genome: Genome, mate: Genome, rng: Random) -> Genome:
         swapped = {name for name in self._channels if rng.random() < 0.3}
@@ -113,7 +148,7 @@ def _a_few(names: Sequence[str], rng: Random) -> list[str]:
 
 
 def _random_layer(rng: Random) -> Layer:
-    return Layer(rng.choice(list(CELLS)), rng.choice(_SIZES))
+    return Layer(rng.choice(_CELLS), rng.choice(_SIZES))
 
 
 def _with_room_for_probes(child: Genome, parent: Genome) -> Genome:
@@ -163,6 +198,14 @@ def _change_ridge(genome: Genome, rng: Random) -> Genome:
 
 def _change_dropout(genome: Genome, rng: Random) -> Genome:
     return replace(genome, dropout=_neighbour(DROPOUTS, genome.dropout, rng))
+
+
+def _change_decay(genome: Genome, rng: Random) -> Genome:
+    return replace(genome, decay=_neighbour(DECAYS, genome.decay, rng))
+
+
+def _change_noise(genome: Genome, rng: Random) -> Genome:
+    return replace(genome, noise=_neighbour(NOISES, genome.noise, rng))
 
 
 def _neighbour(ladder: Sequence[float], value: float, rng: Random) -> float:

@@ -11,16 +11,19 @@ import numpy as np
 
 from evoring.model.candidate import Candidate, Result, Structure
 from evoring.model.errors import InvalidInput
+from evoring.model.export import Averaged, write_weights
 from evoring.pitch.baselines import ridge_regression
 from evoring.pitch.data import source
 from evoring.pitch.effort import Effort
 from evoring.pitch.genome import Breeder, Genome
+from evoring.pitch.net.average import Average, Model
 from evoring.pitch.net.inherit import inherit, initialise
 from evoring.pitch.net.network import Network
 from evoring.pitch.net.training import Errors, descend, normal_equations, score, solve_readout
 from evoring.pitch.options import parse_options
+from evoring.pitch.selection import MOST_WINDOWS, choose_members, shortlist
 
-VERSION = "2"  # changes whenever the same structure would get another fitness
+VERSION = "2"  # changes whenever the same weights would get another fitness
 _KEEP = 0.5
 
 
@@ -35,8 +38,8 @@ class PitchProblem:
         self.options = parse_options(options)
         self.data = source.load(self.options)
         self.identity = {"pitch problem": VERSION} | self.data.layout.identity
-        self._breeder = Breeder(self.data.channels, self.data.task.target)
         self._effort = Effort(self.options.cost_s)
+        self._breeder = Breeder(self.data.channels, self.data.task.target, self._effort.most_s)
         self._training = self.data.windows("training")
         self._validation = self.data.windows("validation", self._effort.validation_windows)
 
@@ -65,21 +68,33 @@ class PitchProblem:
         return self._result(network)
 
     def assess(self, candidate: Candidate) -> dict[str, float]:
-        errors = self.test_errors(candidate.weights)
-        baselines = {"test_persistence_mse": errors.persistence, "test_ridge_mse": self._ridge_errors.model}
-        return {"test_mse": errors.model, **baselines, "test_skill": errors.skill}
+        return self._assessment(Network.decode(candidate.weights))
 
     @staticmethod
     def export(candidate: Candidate, folder: Path) -> None:
-        from evoring.pitch.net.portable import write_numpy, write_onnx
+        _write(Network.decode(candidate.weights), folder)
 
-        network = Network.decode(candidate.weights)
-        write_numpy(network, folder / "network.npz")
-        write_onnx(network, folder / "network.onnx")
+    def export_average(self, ranked: Sequence[Candidate], folder: Path) -> Averaged:
+        """Of two candidates or more, best first. The validation flights choose its members, and judge it."""
+        listed = shortlist(ranked)
+        networks = [Network.decode(each.weights) for each in listed]
+        members = choose_members(networks, self.data)
+        average = Average([networks[at] for at in members])
+        validation = self.data.windows("validation", MOST_WINDOWS)
+        ours, best = (score(model, self.data, validation).model for model in (average, networks[0]))
+        metrics = {"validation_mse": ours, "validation_mse_of_the_best": best}
+        digest = write_weights(folder, average.encode())
+        _write(average, folder)
+        return Averaged([listed[at].id for at in members], digest, ours < best, metrics, self._assessment(average))
 
     def test_errors(self, weights: bytes) -> Errors:
         """How a candidate does on the test flights, which no evaluation reads. `.skill` compares with fitness."""
         return score(Network.decode(weights), self.data, self.data.windows("test"))
+
+    def _assessment(self, model: Model) -> dict[str, float]:
+        errors = score(model, self.data, self.data.windows("test"))
+        baselines = {"test_persistence_mse": errors.persistence, "test_ridge_mse": self._ridge_errors.model}
+        return {"test_mse": errors.model, **baselines, "test_skill": errors.skill}
 
     @cached_property
     def _ridge_errors(self) -> Errors:
@@ -91,11 +106,14 @@ class PitchProblem:
         initialise(network, rng)
         if parent:
             inherit(network, parent)
-        descend(network, self.data, self._effort.steps(genome, len(self._validation)), genome.rate, genome.dropout, rng)
+        steps, readout_windows = self._effort.plan(genome, genome.effort_s, len(self._validation))
+        descend(network, self.data, steps, genome, rng)
+        if not readout_windows:
+            return network
         # With few flights the readout is solved afresh on all of them, so that selection cannot shape it over the
         # generations. With many, each child sees a sample, and what its ancestors saw is worth keeping.
-        is_sampled = len(self._training) > 1.25 * self._effort.readout_windows
-        windows = self.data.random_windows(self._effort.readout_windows, rng) if is_sampled else self._training
+        is_sampled = len(self._training) > 1.25 * readout_windows
+        windows = self.data.random_windows(readout_windows, rng) if is_sampled else self._training
         keep = _KEEP if parent and is_sampled else 0.0
         solve_readout(network, normal_equations(network, self.data, windows), genome.ridge, keep)
         return network
@@ -110,6 +128,13 @@ class PitchProblem:
         }
         charge = self.options.input_charge * errors.standard_error * len(network.design.inputs)
         return Result(errors.skill - charge, network.encode(), metrics | {"weights": float(len(network.flat))})
+
+
+def _write(model: Model, folder: Path) -> None:
+    from evoring.pitch.net.portable import write_numpy, write_onnx
+
+    write_numpy(model, folder / "network.npz")
+    write_onnx(model, folder / "network.onnx")
 
 
 def _as_json(genome: Genome) -> Structure:

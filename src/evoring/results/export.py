@@ -11,6 +11,8 @@ from collections import Counter
 from collections.abc import Sequence
 from pathlib import Path
 
+import msgspec
+
 from evoring.host.evaluator.child import LOAD_TIMEOUT_S, ONE_THREAD
 from evoring.model.candidate import Candidate
 from evoring.model.errors import InvalidInput, NotFound
@@ -19,6 +21,7 @@ from evoring.model.search import Run
 from evoring.results.collect import Collected
 
 _METRIC_COLUMNS = 200
+_AVERAGE_AMONG = 1000
 _encode = json.JSONEncoder(sort_keys=True).encode
 
 
@@ -31,7 +34,12 @@ def destination(asked: Path | None) -> Path:
     return asked
 
 
-def write_export(run: Run, collected: Collected, out: Path) -> Manifest:
+def weights_needed(run: Run, top: int) -> int:
+    """How many of the best candidates to collect with their weights."""
+    return max(top, _AVERAGE_AMONG) if run.problem.is_pitch else top
+
+
+def write_export(run: Run, collected: Collected, top: int, out: Path) -> Manifest:
     if not collected.candidates:
         raise NotFound("; ".join(["the archive is empty, so there is nothing to export", *collected.notes]))
     out = out.resolve()
@@ -42,23 +50,25 @@ def write_export(run: Run, collected: Collected, out: Path) -> Manifest:
             draft.mkdir()
             _write_table(draft / "archive.csv", collected.candidates)
             weighted = collected.candidates[: collected.with_weights]
-            best = [write_candidate(draft, rank, each) for rank, each in enumerate(weighted, 1)]
+            best = [write_candidate(draft, rank, each) for rank, each in enumerate(weighted[:top], 1)]
+            to_average = Path(scratch, "candidates")
+            to_average.write_bytes(msgspec.msgpack.encode(weighted[:_AVERAGE_AMONG] if run.problem.is_pitch else []))
             entries, exact_to = len(collected.candidates), min(collected.exact_to, len(best))
             notes = collected.notes + [f"only the first {exact_to:,} are sure to be the true best"] * (
                 exact_to < len(best)
             )
             manifest = Manifest(run.run_id, run.problem, run.identity, entries, best, notes, exact_to=exact_to)
             write_manifest(draft, manifest)
-            manifest = _inspect(draft, LOAD_TIMEOUT_S + len(best) * run.problem.timeout_s)
+            manifest = _inspect(draft, to_average, LOAD_TIMEOUT_S + len(best) * run.problem.timeout_s)
             draft.rename(out)
     except OSError as error:
         raise InvalidInput(f"cannot write {out}: {error.strerror}") from None
     return manifest
 
 
-def _inspect(export: Path, timeout_s: float) -> Manifest:
+def _inspect(export: Path, to_average: Path, timeout_s: float) -> Manifest:
     """A fresh process has nothing but the files, as any later user of them. It adds its findings to the manifest."""
-    command = [sys.executable, "-P", "-m", "evoring.results.inspector", str(export)]
+    command = [sys.executable, "-P", "-m", "evoring.results.inspector", str(export), str(to_average)]
     try:
         status = subprocess.run(
             command, stdin=subprocess.DEVNULL, stdout=2, env={**os.environ, **ONE_THREAD}, timeout=min(timeout_s, 1e6)

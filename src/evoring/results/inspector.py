@@ -14,6 +14,7 @@ from copy import deepcopy
 from pathlib import Path
 from typing import Any
 
+import msgspec
 from msgspec.structs import replace
 
 from evoring.host.evaluator.probe import check_identity
@@ -21,12 +22,12 @@ from evoring.host.evaluator.problem import describe, identity_of, load
 from evoring.host.evaluator.seeding import without_seeds
 from evoring.model.candidate import Candidate, canonical
 from evoring.model.errors import InvalidInput
-from evoring.model.export import Manifest, read_candidate, read_manifest, write_manifest
+from evoring.model.export import AVERAGE, Manifest, read_candidate, read_manifest, write_manifest
 
 _SAVE_EVERY_S = 0.5
 
 
-def inspect(export: Path) -> None:
+def inspect(export: Path, to_average: list[Candidate]) -> None:
     manifest = read_manifest(export)
     problem = writer = None
     with _noting(manifest.notes, "not scored again"):
@@ -48,6 +49,10 @@ def inspect(export: Path) -> None:
         if time.monotonic() - saved > _SAVE_EVERY_S:  # in case the problem's code kills this process
             write_manifest(export, manifest)
             saved = time.monotonic()
+    if problem and len(to_average) > 1:
+        write_manifest(export, manifest)
+        with _noting(manifest.notes, "no average was made"):
+            manifest.average = problem.export_average(to_average, export / AVERAGE)
     write_manifest(export, manifest)
 
 
@@ -80,4 +85,5 @@ def _noting(notes: list[str], consequence: str) -> Iterator[None]:
 
 
 if __name__ == "__main__":
-    inspect(Path(sys.argv.pop()))  # user modules may parse arguments on import
+    candidates = msgspec.msgpack.decode(Path(sys.argv.pop()).read_bytes(), type=list[Candidate])
+    inspect(Path(sys.argv.pop()), candidates)  # popped, as user modules may parse arguments on import

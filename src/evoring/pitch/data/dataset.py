@@ -5,6 +5,7 @@ stretch. A network starts each window with no memory, so its first rows only war
 """
 
 from collections.abc import Iterator, Sequence
+from functools import cached_property
 from typing import Literal, TypeAlias
 
 import msgspec
@@ -17,6 +18,7 @@ from evoring.pitch.net.network import Network
 WINDOW = 64
 WARM_UP = 12
 _WINDOWS_AT_ONCE = 32  # small enough for the processor's cache
+_ROWS_AT_ONCE = 1024
 
 Split: TypeAlias = Literal["training", "validation", "test"]
 SPLITS: tuple[Split, ...] = ("training", "validation", "test")
@@ -62,9 +64,22 @@ class Dataset:
         stretch = np.searchsorted(self._offsets, picks, side="right") - 1
         return np.stack([self._firsts[stretch] + picks - self._offsets[stretch], np.full(count, WARM_UP)], axis=1)
 
-    def batch(self, windows: Ints, inputs: Sequence[str]) -> tuple[Floats, Floats, Mask]:
+    def spread_between_flights(self, inputs: Sequence[str]) -> Floats:
+        """How much each input's mean differs between training stretches."""
+        return self._spread_of_means[[self._column[name] for name in inputs]]
+
+    @cached_property
+    def _spread_of_means(self) -> Floats:
+        stretches, means = self.layout.stretches["training"], _Moments()
+        for first, end in stretches[:: 1 + len(stretches) // 32]:  # a sample, so that few pages are touched
+            one = _Moments()
+            one.add(self.rows[first : end : 1 + (end - first) // 64].astype(np.float64))
+            means.add(np.where(one.count, one.mean, np.nan)[None])
+        return means.spread.astype(np.float32)
+
+    def batch(self, windows: Ints, inputs: Sequence[str], length: int = WINDOW) -> tuple[Floats, Floats, Mask]:
         """The raw inputs [time, window, input], the target's scaled change, and which rows are scored."""
-        time = np.arange(WINDOW)[:, None]
+        time = np.arange(length)[:, None]
         at = time + windows[:, 0]
         target = self.rows[:, self._column[self.task.target]]
         change = (target[at + self.task.horizon] - target[at]) / self.task.change_spread
@@ -90,10 +105,12 @@ def measure(rows: Floats, stretches: Sequence[Stretch], target: int, horizon: in
     """Each column's scale and the spread of the target's change."""
     levels, steps, changes = _Moments(), _Moments(), _Moments()
     for first, end in stretches:
-        values = rows[first:end].astype(np.float64)
-        levels.add(values)
-        steps.add(np.diff(values, axis=0))
-        changes.add(values[horizon:, [target]] - values[:-horizon, [target]])
+        for start in range(first, end, _ROWS_AT_ONCE):
+            values = rows[start : min(start + _ROWS_AT_ONCE + 1, end)].astype(np.float64)
+            levels.add(values[:_ROWS_AT_ONCE])
+            steps.add(np.diff(values, axis=0))
+        values = rows[first:end, [target]].astype(np.float64)
+        changes.add(values[horizon:] - values[:-horizon])
     columns = zip(levels.mean, levels.spread, steps.size, strict=True)
     scales = [Scale(float(mean), float(spread) or 1.0, float(step) or 1.0) for mean, spread, step in columns]
     return scales, float(changes.size[0]) or 1.0
@@ -106,9 +123,14 @@ class _Moments:
         self._sums: Floats = np.zeros((3, 1))
 
     def add(self, values: Floats) -> None:
-        known = ~np.isnan(values)
-        values = np.where(known, values, 0)
-        self._sums = self._sums + np.stack([known.sum(axis=0), values.sum(axis=0), (values**2).sum(axis=0)])
+        missing, counts = np.isnan(values), np.full(values.shape[1], len(values))
+        if missing.any():
+            values, counts = np.where(missing, 0, values), counts - missing.sum(axis=0)
+        self._sums = self._sums + np.stack([counts, values.sum(axis=0), np.einsum("ij,ij->j", values, values)])
+
+    @property
+    def count(self) -> Floats:
+        return np.asarray(self._sums[0])
 
     @property
     def mean(self) -> Floats:

@@ -14,7 +14,6 @@ MAX_LAGS = 8
 MAX_LAYERS = 3
 MAX_UNITS = 128
 MAX_INPUTS = 128
-CLIP = 4.0  # in standard deviations; a heading that wraps round or a sensor's spike must not swamp the rest
 
 
 class Layer(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
@@ -28,6 +27,8 @@ class Design(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
     inputs: Annotated[tuple[str, ...], Meta(min_length=1, max_length=MAX_INPUTS)]
     lags: Annotated[int, Meta(ge=0, le=MAX_LAGS)]
     layers: Annotated[tuple[Layer, ...], Meta(max_length=MAX_LAYERS)]
+    # In standard deviations. A heading that wraps round or a sensor's spike must not swamp the rest.
+    clip: Annotated[float, Meta(ge=1, le=100)] = 4.0
 
     @property
     def widths(self) -> list[int]:
@@ -70,18 +71,18 @@ def same_rate(step_s: float | None, other_s: float | None) -> bool:
     return not (step_s and other_s) or 0.8 < step_s / other_s < 1.25
 
 
-def features(rows: Floats, scales: Floats, lags: int) -> Floats:
+def features(rows: Floats, scales: Floats, lags: int, clip: float) -> Floats:
     """From raw [time, batch, input] to [time, batch, (1 + lags) * input]. Missing values count as unremarkable."""
     mean, spread, step_spread = scales.T
     steps, batch, inputs = rows.shape
     result = np.zeros((steps, batch, 1 + lags, inputs), rows.dtype)
-    result[:, :, 0] = _tamed((rows - mean) / spread)
-    differences = _tamed((rows[1:] - rows[:-1]) / step_spread)
+    result[:, :, 0] = _tamed((rows - mean) / spread, clip)
+    differences = _tamed((rows[1:] - rows[:-1]) / step_spread, clip)
     for lag in range(1, min(1 + lags, steps)):
         result[lag:, :, lag] = differences[: steps - lag]
     return result.reshape(steps, batch, -1)
 
 
-def _tamed(values: Floats) -> Floats:
+def _tamed(values: Floats, clip: float) -> Floats:
     values[np.isnan(values)] = 0
-    return np.clip(values, -CLIP, CLIP, out=values)
+    return np.clip(values, -clip, clip, out=values)

@@ -15,7 +15,7 @@ from evoring.pitch.arrays import Floats, Mask
 from evoring.pitch.net.cells import CELLS, Backward
 from evoring.pitch.net.design import Design, Scale, Task, features
 
-HUBER = 1.5
+HUBER = 4.0
 
 
 class _Encoded(msgspec.Struct, frozen=True):
@@ -28,7 +28,8 @@ class _Encoded(msgspec.Struct, frozen=True):
 
 class Network:
     def __init__(self, design: Design, scales: list[Scale], task: Task, flat: Floats | None = None) -> None:
-        self.design = Design(design.inputs, design.lags, design.layers)
+        self.design = Design(design.inputs, design.lags, design.layers, design.clip)
+        self.inputs = design.inputs
         self.scales = scales
         self.task = task
         self.flat = np.zeros(design.weight_count, np.float32) if flat is None else flat
@@ -57,21 +58,24 @@ class Network:
             raise InvalidInput("these weights do not fit the network's design")
         return cls(found.design, found.scales, found.task, np.frombuffer(found.weights, "<f4").astype(np.float32))
 
+    def features(self, rows: Floats) -> Floats:
+        return features(rows, self.scaling, self.design.lags, self.design.clip)
+
     def signals(self, rows: Floats) -> list[Floats]:
         """What the readout sees of raw [time, batch, input]: the features, then each layer's output."""
-        return self._forward(rows)[0]
+        return self._forward(self.features(rows))[0]
 
     def change(self, rows: Floats) -> Floats:
         """The predicted change of the target, [time, batch], in units of the task's `change_spread`."""
         return self._read_out(self.signals(rows))
 
-    def gradient(self, rows: Floats, wanted: Floats, scored: Mask) -> tuple[float, Floats]:
-        """The mean loss of `change` over the scored rows, and its gradient.
+    def gradient(self, seen: Floats, wanted: Floats, scored: Mask) -> tuple[float, Floats]:
+        """The mean loss of `change` over the scored rows of these features, and its gradient.
 
         The loss is the squared error up to HUBER and linear beyond: a few jolts hold most of a real flight's
         squared error, and a network must not learn them by heart.
         """
-        signals, traces = self._forward(rows)
+        signals, traces = self._forward(seen)
         error = (self._read_out(signals) - wanted) * scored
         count = int(scored.sum())
         bounded = np.clip(error, -HUBER, HUBER)
@@ -94,8 +98,8 @@ class Network:
                 from_above = _flat(self.weights[f"input_{index}"]).T @ d_drive
         return float((bounded * (2 * error - bounded)).sum() / count), flat
 
-    def _forward(self, rows: Floats) -> tuple[list[Floats], list[tuple[Floats, Backward]]]:
-        signals, traces = [features(rows, self.scaling, self.design.lags)], []
+    def _forward(self, seen: Floats) -> tuple[list[Floats], list[tuple[Floats, Backward]]]:
+        signals, traces = [seen], []
         for index, layer in enumerate(self.design.layers):
             drive = _flat(self.weights[f"input_{index}"]) @ signals[-1].transpose(0, 2, 1)
             drive += self.weights[f"bias_{index}"].reshape(-1, 1)

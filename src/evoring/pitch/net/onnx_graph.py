@@ -1,4 +1,4 @@
-"""A network as one ONNX graph, from raw sensor rows to the predicted target."""
+"""A network, or an average of several, as one ONNX graph, from raw sensor rows to the predicted target."""
 
 from collections.abc import Mapping
 from typing import Any
@@ -7,7 +7,7 @@ import numpy as np
 import onnx
 from onnx import TensorProto, helper, numpy_helper
 
-from evoring.pitch.net.design import CLIP
+from evoring.pitch.net.average import Average, Model
 from evoring.pitch.net.network import Network
 
 _OPSET = helper.make_opsetid("", 17)
@@ -36,10 +36,32 @@ class _Graph:
         return self.constants[-1].name
 
 
-def to_onnx(network: Network, metadata: Mapping[str, str]) -> bytes:
-    graph, design = _Graph(), network.design
-    signals = [_features(graph, graph.add("Transpose", "rows", perm=[1, 0, 2]), network)]
-    for index, layer in enumerate(design.layers):
+def to_onnx(model: Model, metadata: Mapping[str, str]) -> bytes:
+    graph, average = _Graph(), model if isinstance(model, Average) else Average([model])
+    by_time = graph.add("Transpose", "rows", perm=[1, 0, 2])
+    changes = [
+        _change(graph, graph.add("Gather", by_time, average.columns(member), axis=2), member)
+        for member in average.members
+    ]
+    graph.add("Transpose", graph.add("Mean", *changes), perm=[1, 0], output="change")
+    present = graph.add("Gather", "rows", model.inputs.index(model.task.target), axis=2)
+    graph.add("Add", present, "change", output="prediction")
+
+    rows = helper.make_tensor_value_info("rows", TensorProto.FLOAT, ["batch", "time", len(model.inputs)])
+    outputs = [
+        helper.make_tensor_value_info(name, TensorProto.FLOAT, ["batch", "time"]) for name in ("prediction", "change")
+    ]
+    whole = helper.make_graph(graph.nodes, "pitch", [rows], outputs, graph.constants)
+    proto = helper.make_model_gen_version(whole, opset_imports=[_OPSET], producer_name="evoring")
+    helper.set_model_props(proto, dict(metadata))
+    onnx.checker.check_model(proto, full_check=True)
+    return bytes(proto.SerializeToString())
+
+
+def _change(graph: _Graph, rows: str, network: Network) -> str:
+    """As `Network.change`, in the target's units."""
+    signals = [_features(graph, rows, network)]
+    for index, layer in enumerate(network.design.layers):
         weights, recurrent, bias = (network.weights[f"{name}_{index}"] for name in ("input", "recurrent", "bias"))
         operator, attributes = _OPERATORS[layer.cell]
         states = graph.add(
@@ -53,31 +75,19 @@ def to_onnx(network: Network, metadata: Mapping[str, str]) -> bytes:
         )
         signals.append(graph.add("Squeeze", states, [1]))
     readout = network.weights["readout"] * network.task.change_spread
-    seen = graph.add("Transpose", graph.add("Concat", *signals, axis=2), perm=[1, 0, 2])
-    graph.add("Add", graph.add("MatMul", seen, readout[:-1]), readout[-1], output="change")
-    present = graph.add("Gather", "rows", design.inputs.index(network.task.target), axis=2)
-    graph.add("Add", present, "change", output="prediction")
-
-    rows = helper.make_tensor_value_info("rows", TensorProto.FLOAT, ["batch", "time", len(design.inputs)])
-    outputs = [
-        helper.make_tensor_value_info(name, TensorProto.FLOAT, ["batch", "time"]) for name in ("prediction", "change")
-    ]
-    whole = helper.make_graph(graph.nodes, "pitch", [rows], outputs, graph.constants)
-    model = helper.make_model_gen_version(whole, opset_imports=[_OPSET], producer_name="evoring")
-    helper.set_model_props(model, dict(metadata))
-    onnx.checker.check_model(model, full_check=True)
-    return bytes(model.SerializeToString())
+    return graph.add("Add", graph.add("MatMul", graph.add("Concat", *signals, axis=2), readout[:-1]), readout[-1])
 
 
 def _features(graph: _Graph, rows: str, network: Network) -> str:
     """As `design.features`."""
 
     def tamed(values: str) -> str:
-        return graph.add("Clip", graph.add("Where", graph.add("IsNaN", values), 0.0, values), -CLIP, CLIP)
+        return graph.add("Clip", graph.add("Where", graph.add("IsNaN", values), 0.0, values), -clip, clip)
 
     def delayed(values: str, filler: float) -> str:
         return graph.add("Slice", graph.add("Pad", values, [1, 0, 0, 0, 0, 0], filler), [0], [-1], [0])
 
+    clip = network.design.clip
     mean, spread, step_spread = network.scaling.T
     parts = [tamed(graph.add("Div", graph.add("Sub", rows, mean), spread))]
     if network.design.lags:
