@@ -200,6 +200,7 @@ Choices:
 | "Only 2 ranks exact, where 3 fit" | With room for two entries a segment, the floor's rounding decides | One entry of slack a segment |
 | A leader was missing from an exact list | Two holders had been rolled back and the third was down. Nobody in reach could know | Absent holders make it owed only if none has lost its disk |
 | An archived entry had one copy | All its holders were lost. The copy was a displaced leader on a fourth disk | Copies are owed to what is listed; P1 and P8 judge what is not |
+| A leader was over 5 s late | Its copies had been lost, and it had just been sent again. The first date was joined to the second holders | Only acknowledgements over 5 s old name the holders |
 | "No evaluation for 12 s" | 29 evaluators shared one core | The history records how far sharing may stretch an evaluation |
 
 What the wider scenarios found in the new peer code:
@@ -209,3 +210,4 @@ What the wider scenarios found in the new peer code:
 | P8 | `exact_to` counted entries above the acknowledged best, which the list leaves out. 9 of 250 seeds |
 | storage | Displaced leaders went only when the next entry came, so the first burst left disks at up to 9 times their budget. 9 of 250 seeds |
 | P2 | Every read between two writes cost a sync. With 3 s syncs the disk's queue never drained, and a peer's own state waited 25 s |
+| P8 | The floor rose on an entry above the acknowledged best, so for a moment a calm ring called one rank too few exact. 2 of 700 seeds |

@@ -107,7 +107,7 @@ class _Small:
                 latency_s=rng.choice((0.0001, 0.0005, 0.005, 0.02)),
                 jitter_s=rng.choice((0.0001, 0.001, 0.01)),
                 sync_s=rng.choice((0.0005, 0.004, 0.004, 0.03)),
-                launch_s=rng.choice((0.05, 0.5, 1.0)),
+                launch_s=rng.choice((0.05, 0.5, 1.0)) / (20 if cores else 1),  # on shared cores it is CPU time
                 cores=cores,
                 burnt=burnt,
             ),

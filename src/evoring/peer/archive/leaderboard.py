@@ -180,10 +180,10 @@ class Leaderboard:
     def _raise_floor(self) -> None:
         facts, ranking = self._register.facts, self._ranking()
         above = ranking[: _count_from(facts.floor.rank, ranking)]
-        copied = [entry for entry in above if len(entry.holders) >= self._register.copies]
+        shown = (entry for entry in above if entry[:2] <= facts.best_rank)  # a list begins at the best
+        copied = [entry for entry in shown if len(entry.holders) >= self._register.copies]
         leaders = copied[: self._count_that_fit(copied)]
-        is_worth_it = len(copied) > len(leaders) * (1 + RAISE_BY)
-        if is_worth_it and leaders[-1][:2] <= facts.best_rank:  # or the best could be displaced before it is replaced
+        if len(copied) > len(leaders) * (1 + RAISE_BY):
             self._register.learn(Facts(floor=Floor(leaders[-1].score, leaders[-1].id, len(leaders))))
         self._entries = {entry.id: entry for entry in ranking[: max(len(above), self._polled.depth)]}
 

@@ -106,16 +106,13 @@ class _Truth:
         if not facts.is_connected(call.peer, *span):
             return False
         copied = [each for each in self._copied.get(result.id, ()) if each.fitness * facts.sign >= facts.score(result)]
-        if copied := [each for each in copied if each.time <= call.end]:
-            holders = self._holders(copied, call)
-            if not holders:
-                return False
-            is_intact = set(copied[0].holders) <= set(holders)
+        if timely := [each for each in copied if each.time <= as_of]:
+            holders = self._holders(timely, call)
+            is_intact = set(timely[0].holders) <= set(holders)
             was_never_split = not any(facts.conditions.on_links(result.end, call.end))
-            if copied[0].time <= as_of and (
-                (is_intact and was_never_split) or self._is_any_in_reach(holders, call, *span)
-            ):
-                return True
+            return (is_intact and was_never_split) or self._is_any_in_reach(holders, call, *span)
+        if (lately := [each for each in copied if each.time <= call.end]) and not self._holders(lately, call):
+            return False
         finder = facts.machines.running(result.peer, *span)
         return (
             finder is not None
