@@ -145,6 +145,11 @@ def calling_every_leader_archived(patch):
     patch(PeerApi, "_listed", lambda *arguments: [replace(each, archived=True) for each in listed(*arguments)])
 
 
+@bug("P2", "stalled-then-power-cut", "with nothing saved")
+def evaluating_while_nothing_is_saved(patch):
+    patch(Sender, "keeps_up", True)
+
+
 @bug("P2", "full-then-terminated", "exited with 0")
 def exiting_as_if_all_were_saved(patch):
     patch(Sender, "has_unsaved_results", False)
@@ -249,6 +254,16 @@ def not_waiting_for_peers_that_are_down(patch):
 @bug("P5", "calm", "never finished")
 def never_finishing(patch):
     patch(Ending, "on_pulse", lambda ending: ending._register.settle(thorough=True))
+
+
+@bug("P5", "full-disk-at-the-finish", "but had not")
+def waiting_for_room_on_its_own_disk(patch):
+    is_ready = Ending._is_ready_to_be_done
+
+    async def only_with_room(ending):
+        return not ending._ctx.store.trouble and await is_ready(ending)
+
+    patch(Ending, "_is_ready_to_be_done", only_with_room)
 
 
 @bug("P6", "token-lost", "had no token")

@@ -161,12 +161,7 @@ EXPECTED = {
 }
 
 
-# The peer does not pass these yet. Whoever mends it takes the name out.
-FAILING = []
-NOT_YET = pytest.mark.xfail(strict=True, raises=AssertionError)
-
-
-@pytest.mark.parametrize("name", [pytest.param(name, marks=[NOT_YET] * (name in FAILING)) for name in NAMED])
+@pytest.mark.parametrize("name", NAMED)
 def test_named_scenario(name):
     run = passing(load(name))
     for expectation in EXPECTED.get(name, ()):
@@ -182,9 +177,7 @@ def test_random_scenario(seed):
     passing(generate(seed, 1, 12))
 
 
-@pytest.mark.parametrize(
-    "file", [pytest.param(f, id=f.stem, marks=[NOT_YET] * (f.stem in FAILING)) for f in REGRESSIONS]
-)
+@pytest.mark.parametrize("file", REGRESSIONS, ids=lambda file: file.stem)
 def test_scenario_that_once_failed(file):
     passing(load(file))
 
