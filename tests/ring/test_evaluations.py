@@ -1,6 +1,8 @@
 """What only real processes can show: their random streams, and evaluators that hang or crash."""
 
 import shutil
+import socket
+from contextlib import ExitStack
 
 from evoring.peer.ring.placement import ring_order
 from tests.ring.harness import until, write_search
@@ -56,3 +58,19 @@ def test_a_peer_stays_in_the_ring_while_its_evaluator_spins_or_segfaults(tmp_pat
         until(lambda count=failures: len(ring.events(0, "evaluation_failed")) == count, f"the {fault} to fail")
         ring.await_evaluations(0, 3)
     assert not [event for peer in ring.ids for event in ring.events(peer, "peer_down")]
+
+
+def test_submits_whose_clients_have_gone_are_not_evaluated(tmp_path, new_ring):
+    ring = new_ring(write_search(tmp_path, problem="options = {sleep_s = 0.5}"), 1)
+    ring.start()
+    host, port = ring.http[0].split(":")
+    with ExitStack() as connections:
+        for number in range(40):  # 20 s of work
+            body = b'{"structure": {"x": %d}}' % (100 + number)
+            head = f"POST /v1/candidates HTTP/1.1\r\nHost: {host}\r\nAuthorization: Bearer {ring.run.api_token}\r\n"
+            connection = connections.enter_context(socket.create_connection((host, int(port))))
+            connection.sendall(f"{head}Content-Length: {len(body)}\r\n\r\n".encode() + body)
+        until(lambda: any(event["fitness"] < -90 for event in ring.events(0, "archived")), "a submit to be evaluated")
+    ring.anyone.stop()
+    ring.await_finish()
+    assert sum(event["fitness"] < -90 for event in ring.events(0, "archived")) < 15
