@@ -259,6 +259,35 @@ async def test_a_new_worker_never_runs_a_changed_problem(tmp_path, monkeypatch, 
         assert error in refused.error
 
 
+READER = """
+import ctypes
+from evoring import Result
+
+class Reader:
+    random = breed = print
+
+    def evaluate(self, structure, parents):
+        with open("calls.log", "a") as log:
+            print(ctypes.CDLL(None).open("native.bin".encode(), 0), file=log)
+        return Result(0)
+"""
+
+
+@pytest.mark.parametrize(("touched", "is_change"), [("calls.log", False), ("native.bin", True), ("reader.py", True)])
+@on_uvloop
+async def test_inputs_are_what_the_problem_reads_and_not_what_it_writes(tmp_path, touched, is_change):
+    (tmp_path / "reader.py").write_text(READER)
+    (tmp_path / "native.bin").touch()
+    inputs = []
+    for _ in range(2):
+        await asyncio.sleep(0.02)
+        process = WorkerProcess(ProblemSettings(factory="reader:Reader", directory=str(tmp_path)), {})
+        with contextlib.closing(WorkerPool([process], process.wait_until_loaded(), tmp_path / "spool")) as pool:
+            inputs += [output.inputs for output in await evaluate(pool, "")]
+        (tmp_path / touched).write_text((tmp_path / touched).read_text() + "# more\n")
+    assert (inputs[0] != inputs[1]) == is_change
+
+
 @on_uvloop
 async def test_workers_run_side_by_side(tmp_path):
     with a_pool(tmp_path, workers=2) as pool:

@@ -11,7 +11,7 @@ from evoring.proving.history import Evaluation
 from evoring.proving.sim.evaluator import Evaluator, Logged
 from evoring.proving.sim.machine import Machine
 from evoring.proving.workload import Shape
-from tests.peer.watched import calm, events, watch
+from tests.peer.watched import calm, events, evolving, watch
 
 
 class Inherits:
@@ -27,7 +27,7 @@ class Inherits:
         return Result((structure + (parents[0].weights[0] / 255 if parents else 0)) / 2, bytes([int(structure * 255)]))
 
 
-def run_with(monkeypatch, error, peers=5, faults=(), cost_s=0.1):
+def run_with(monkeypatch, error, peers=5, faults=(), cost_s=0.1, look=None):
     """`error(peer, time, fitness)` is added to each fitness."""
     evaluate = Logged.evaluate
 
@@ -39,7 +39,7 @@ def run_with(monkeypatch, error, peers=5, faults=(), cost_s=0.1):
     monkeypatch.setattr(Machine, "ended", lambda self, process, error: self._end(process, "exited", str(error)))
     islands = IslandSettings(count=1, population=10)
     scenario = calm(peers, islands, workload=Shape(cost_s=cost_s), duration_s=20, finish_within_s=5, faults=faults)
-    run = watch(scenario, problem=Inherits(), must_pass=False)
+    run = watch(scenario, look, problem=Inherits(), must_pass=False)
     return run, {event.peer for event in events(run, "fitness_differs")}
 
 
@@ -57,8 +57,14 @@ def test_peers_that_differ_from_the_very_start_are_outvoted(monkeypatch, peers, 
 
 
 def test_a_machine_that_goes_wrong_with_no_sign_sets_no_record(monkeypatch):
-    run, stopped = run_with(monkeypatch, lambda peer, time, _: 100 * (peer == 2 and time > 10))
+    seen = {}
+
+    def look(stage, machines):
+        seen.update({id: boot.ledger.causes for id, boot in evolving(machines).items()})
+
+    run, stopped = run_with(monkeypatch, lambda peer, time, _: 100 * (peer == 2 and time > 10), look=look)
     assert stopped == {2}
+    assert [cause.peer for cause in seen[0] if "fitness function differs" in cause.error] == [2]
     assert max(event.fields["fitness"] for event in contributed(run)) < 1
 
 

@@ -116,7 +116,7 @@ class Boot:
 
         self.migration = Migration(ctx, state, self.shelf, self.writer, self.leaderboard, look)
         self.failures = Failures(ctx, wake, has_ever_worked, self.ledger.note_failure)
-        verifier = Verifier(ctx, evaluator, state, register, lambda: self.breeder.has_room())
+        verifier = Verifier(ctx, evaluator, state, register, lambda: self.breeder.has_room(), self.ledger.note_failure)
         parts = self.sender, self.migration, self.failures, verifier
         self.breeder: Breeder = Breeder(ctx, evaluator, state, *parts, wake, lambda: self.ending.allowance(), look)
         quota = Quota(ctx, self.ledger, self.claims)

@@ -1,13 +1,15 @@
 """Notes what a problem's results can depend on, so that a peer knows when to check them against the run's.
 
 A *fingerprint* is 8 bytes: 4 name an input, and 4 its state. The first stands for the machine, the environment and
-every file that was read while the problem loaded. The others are for files that it first read later. What native code
-opens is not seen. A change only ever leads to a check, so a needless one costs an evaluation or two.
+every file that was read while the problem loaded. The others are for files that it first read later, and for
+those that its source or its options name, since what native code opens is not seen. A change only ever leads to a
+check, so a needless one costs an evaluation or two.
 """
 
 import hashlib
 import importlib.util
 import os
+import re
 import sys
 from contextlib import suppress
 from pathlib import Path
@@ -21,6 +23,7 @@ _VOLATILE = (  # differ from one launch to the next
     "OLDPWD", "PWD", "SHLVL", "INVOCATION_ID", "JOURNAL_STREAM", "SYSTEMD_", "_",
 )  # fmt: skip
 _PYTHON = tuple(os.path.join(prefix, "") for prefix in (sys.prefix, sys.base_prefix))
+_FILE_NAME = re.compile(rb"""["']([\w./-]*[./][\w./-]+)["']""")
 _SYSTEM = ("/proc/", "/sys/", "/dev/")
 
 
@@ -37,18 +40,18 @@ class Inputs:
 
     def loaded(self, settings: ProblemSettings) -> bytes:
         """Gives the first fingerprint."""
-        files = self._take()
+        written, files = self._written, self._take()
         package = sys.modules[settings.factory.partition(":")[0].partition(".")[0]]
         home = tuple(getattr(package, "__path__", [package.__file__ or ""]))
-        own = [
-            path for path in files if path.endswith(".py") and (path.startswith(home) or not path.startswith(_PYTHON))
-        ]
-        self.code = _digest(
-            sorted(_digest(Path(path).read_bytes(), 8) for path in own if os.path.exists(path)), 6
-        ).hex()
+        own = [path for path in files if path.startswith(home) or not path.startswith(_PYTHON)]
+        sources = [Path(path).read_bytes() for path in own if path.endswith(".py") and os.path.exists(path)]
+        self.code = _digest(sorted(_digest(source, 8) for source in sources), 6).hex()
         state = (os.uname(), sys.version, self._environment, settings.threads, self.code, sorted(files.items()))
         self._fingerprints[SETUP] = SETUP + _digest(state)
         self._take()
+        for name in _FILE_NAME.findall(b"".join([ascii(settings.options).encode(), *sources])):
+            if os.path.isfile(name) and (path := os.path.abspath(name.decode())) not in written | files.keys():
+                self._audit("open", (path, None, os.O_RDONLY))
         return self._fingerprints[SETUP]
 
     def fingerprints(self, since_ns: int) -> tuple[bytes, ...]:

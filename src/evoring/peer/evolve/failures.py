@@ -112,7 +112,7 @@ class Failures:
 
     async def _make_due(self, evaluation_works: Callable[[], Awaitable[bool]]) -> None:
         """No retry is spent on an outage that still lasts."""
-        pause_s = RETRY_AFTER_S[min(retries for _, retries in self.to_retry.values())]
+        pause_s = RETRY_AFTER_S[min((retries for _, retries in self.to_retry.values()), default=0)]
         await asyncio.sleep(pause_s)
         while not await evaluation_works():
             await asyncio.sleep(pause_s := min(2 * pause_s, LONGEST_REST_S))

@@ -25,6 +25,7 @@ ROUNDS = 3
 TIED_ROUNDS = 30
 ROUND_S = 0.5
 TRIES = 8
+LAST_WORDS_S = 2.0
 WIDE_MARGIN = 3.0  # times the usual distance of a result from the best
 ANY_RECORD_AFTER = 2000  # evaluations since the last check
 ANY_RESULT_AFTER = 20_000
@@ -47,7 +48,13 @@ class Reevaluate(Request[Vote], frozen=True):
 
 class Verifier:
     def __init__(
-        self, ctx: Context, evaluator: Evaluator, state: State, register: Register, has_room: Callable[[], bool]
+        self,
+        ctx: Context,
+        evaluator: Evaluator,
+        state: State,
+        register: Register,
+        has_room: Callable[[], bool],
+        publish: Callable[[str], None],
     ) -> None:
         self.jobs: dict[int, tuple[Reference, asyncio.Future[Evaluated | Failed]]] = {}  # until they are counted
         self._ctx = ctx
@@ -56,6 +63,7 @@ class Verifier:
         self._baseline = state.baseline
         self._register = register
         self._has_room = has_room
+        self._publish = publish
         self._asked: dict[int, tuple[bytes, asyncio.Task[Vote]]] = {}  # by peer
         self._agreed: dict[int, tuple[bytes, ...]] = {}  # peers whose result this one reproduced, and with what inputs
         self._superseded: set[tuple[bytes, ...]] = set()
@@ -122,7 +130,8 @@ class Verifier:
         members = self._state.islands.records.values()
         if self._usual_gap is None and self._baseline.references and len(members) + self._unchecked >= 8:
             self._usual_gap = max((abs(self._lead(each)) for each in members), default=0.0)
-        margin = 0.0 if self._unchecked >= ANY_RECORD_AFTER else WIDE_MARGIN * (self._usual_gap or math.inf)
+        usual = math.inf if self._usual_gap is None else self._usual_gap
+        margin = 0.0 if self._unchecked >= ANY_RECORD_AFTER else WIDE_MARGIN * usual
         return self._unchecked >= ANY_RESULT_AFTER or self._lead(result.record) > margin
 
     def _old_references(self) -> list[Reference]:
@@ -151,7 +160,7 @@ class Verifier:
                     break
             if isinstance(output, Failed) or not output.agrees:
                 found = f"fails ({output.error})" if isinstance(output, Failed) else f"gives {output.record.fitness!r}"
-                raise self._refusal(reference[0], f"in this run, but evaluating it again here {found}")
+                raise await self._refusal(reference[0], f"in this run, but evaluating it again here {found}")
             inputs = output.inputs
         return inputs
 
@@ -173,23 +182,25 @@ class Verifier:
                 if ayes >= majority or (not nays and (ayes > 2 or any(each.verified for each in votes.values()))):
                     return True
                 if len(nays) >= majority:
-                    raise self._outvoted(reference[0], nays)
+                    raise await self._outvoted(reference[0], nays)
             ayes, nays = _tally(votes)
             is_tied = is_first and ayes == len(nays) and len(votes) + 1 < min(ctx.members.size, VOTERS)
             if not is_tied and (round + 1 >= ROUNDS or all(peer in votes for peer in voters)):
                 break
             await asyncio.sleep(ROUND_S)
         if len(nays) > ayes or (len(nays) == ayes and is_first):
-            raise self._outvoted(reference[0], nays)
+            raise await self._outvoted(reference[0], nays)
         return ayes > max(1, len(nays))
 
-    def _outvoted(self, record: Record, nays: dict[int, Vote]) -> PeerStopped:
+    async def _outvoted(self, record: Record, nays: dict[int, Vote]) -> PeerStopped:
         others = " and ".join(f"{vote.fitness!r} on peer {peer}" for peer, vote in nays.items())
-        return self._refusal(record, f"here, but {others}")
+        return await self._refusal(record, f"here, but {others}")
 
-    def _refusal(self, record: Record, finding: str) -> PeerStopped:
-        message = f"this peer's fitness function differs from the run's: {record.id.hex()} scored {record.fitness!r}"
+    async def _refusal(self, record: Record, finding: str) -> PeerStopped:
+        message = f"the peer's fitness function differs from the run's: {record.id.hex()} scored {record.fitness!r}"
         self._ctx.log("fitness_differs", id=record.id.hex(), message=f"{message} {finding}")
+        self._publish(f"{message} {finding}")
+        await asyncio.sleep(LAST_WORDS_S + self._ctx.members.size / 100)  # a lap of the token, which tells the ring why
         return PeerStopped(f"{message} {finding}. {ADVICE}")
 
     async def _on_reevaluate(self, request: Reevaluate, sender: int) -> Vote | None:
