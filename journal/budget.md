@@ -20,11 +20,11 @@ share up, or the run could never end.
 
 ## Numbers
 
-Real processes, slept cost, one run each on a busy machine. Calls are counted by the fitness function, and include the checks of the fitness.
+Real processes, slept cost, one run each on a busy machine (`python -m studies.budget`). Calls are counted by the fitness function, and include the checks of the fitness.
 
 | Peers × evaluators | Cost | Budget | Calls | Took | With no idling |
 |---|---|---|---|---|---|
-| 3 × 1 | 5 ms | 100 | 100 | 0.2 s | 0.2 s |
+| 3 × 1 | 5 ms | 100 | 100 | 0.3 s | 0.2 s |
 | 3 × 8 | 0.2 s | 100 | 100 | 1.2 s | 0.8 s |
 | 6 × 1 | 5 ms | 5,000 | 5,000 | 5.3 s | 4.2 s |
 | 4 × 4 | 1 s | 50 | 50 | 5.1 s | 3.1 s |

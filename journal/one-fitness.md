@@ -28,11 +28,11 @@ two evaluations, and no evaluator idles during a slow check.
   unchanged peer with an empty disk pays nothing.
 - A peer with none sends its first result to its successors, other machines first. Being a voter counts as a vote for the voter too,
   and one verified voter is enough. On real processes that cost 3 evaluations with 3 peers, and 8 with 6.
-- A record by a wide margin goes to the same vote. So does any record once 2,000 evaluations have passed unchecked, which late in a
-  long run is nearly every record, for at most 0.05% of repeats.
+- A record by a wide margin goes to the same vote. So does any record after the ring has made 1,000 evaluations without one.
+  At 600 peers that is nearly every record, and it cannot cost more than 0.1% of repeats.
 
 The tolerance is 1e-4. The pitch problem, with OpenBLAS held to its Nehalem and Sandy Bridge kernels and numpy's AVX2 off, moved 24 results by
-at most 5e-8 of their fitness. Longer training may amplify that, so two results also agree if `rescore` confirms each.
+at most 5e-8 of their fitness (`python -m studies.rounding`). Longer training may amplify that, so two results also agree if `rescore` confirms each.
 
 ## What failed
 
@@ -40,11 +40,13 @@ at most 5e-8 of their fitness. Longer training may amplify that, so two results 
   islands lack. A check is now an ordinary result.
 - A voter that disagreed doubted itself by dropping its fingerprints, and so abstained for the next asker. Two wrong peers of five then
   won a vote. Doubt is now a flag of its own.
+- With slow evaluations the first results were held for three of them, as each check queued behind a second child. Until a peer is
+  verified it now leaves one evaluator without a queue, which makes it two.
 - A file that is newer than the evaluation that read it was taken for that evaluation's output. An edit within 10 ms of the start got one wrong
   result through, seen on a busy machine. A file that is known as an input now always counts.
 
 ## What is left
 
-A machine that goes wrong while it runs, with no file changed, is found by its first wide record or within 20,000 evaluations. Its scores count
+A machine that goes wrong while it runs, with no file changed, is found by its first rare or wide record or within 5,000 evaluations. Its scores count
 until then. Of two peers that differ from the start, neither can be believed, and both stop. The majority at the start defines the
 run's fitness, not the code that `init` saw.

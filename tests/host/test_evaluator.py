@@ -256,7 +256,7 @@ async def test_a_new_worker_never_runs_a_changed_problem(tmp_path, monkeypatch, 
     with a_pool(tmp_path, version_file=str(version)) as pool:
         getattr(version, change)("2")
         _, refused = await evaluate(pool, "os._exit(1)", PID)
-        assert error in refused.error
+        assert error in refused.error and not refused.began
 
 
 READER = """

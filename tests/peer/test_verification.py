@@ -75,6 +75,14 @@ def test_one_wild_result_is_no_record(monkeypatch):
     assert max(event.fields["fitness"] for event in contributed(run)) < 1
 
 
+def test_a_narrow_record_is_confirmed_once_records_are_rare(monkeypatch):
+    run, stopped = run_with(
+        monkeypatch, lambda peer, time, f: 0.5 if peer == 1 and time > 18 else min(0, 0.6 - f), cost_s=0.02
+    )
+    assert stopped == {1}
+    assert max(event.fields["fitness"] for event in contributed(run)) < 0.61
+
+
 def test_rounding_stops_nobody(monkeypatch):
     run, stopped = run_with(monkeypatch, lambda peer, _, fitness: fitness * peer * 1e-6)
     assert stopped == set() and events(run, "finished")
@@ -92,6 +100,15 @@ def test_a_peer_that_has_not_changed_is_checked_only_once(monkeypatch, disk):
     assert len(events(run, "fitness_verified", 1)) == 1
     first = [each.id for each in run.history.all(Evaluation) if each.end < run.zero_s + 3]
     assert len(first) - len(set(first)) <= 2 * 5
+
+
+def test_slow_evaluations_are_verified_after_two_and_no_evaluator_idles(monkeypatch):
+    run, _ = run_with(monkeypatch, lambda *_: 0, cost_s=4)
+    assert (
+        max(event.time for event in events(run, "fitness_verified")) < run.zero_s + 2 * 4 + 1 - run.scenario.warm_up_s
+    )
+    busy_s = sum(each.work_s for each in run.history.all(Evaluation) if each.end < run.zero_s + 18)
+    assert busy_s == 5 * 4 * ((run.scenario.warm_up_s + 18) // 4)
 
 
 @pytest.mark.parametrize("offset", [0, -0.01])

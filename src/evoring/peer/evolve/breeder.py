@@ -167,7 +167,10 @@ class Breeder:
         ):
             self._claim(state.inherited.pop(0))
         allowance = self._allowance()
-        allowance -= min(CHECKS, allowance - 1) if self._verifier.is_due and allowance > 0 else len(self._verifier.jobs)
+        if self._verifier.is_due and allowance > 0:  # one evaluator has no queue, so that the first check comes soon
+            allowance = max(1, min(allowance - CHECKS, 2 * self.slots - 1))
+        else:
+            allowance -= len(self._verifier.jobs)
         rests = self._is_paused or self._is_held_back()
         room = 0 if rests else min(self._ahead(self._cost_s), allowance, self.failures.room)
         if room > 0 and self._repeats.stuck and not self._evaluating:

@@ -1,6 +1,6 @@
 """Keeps a peer whose fitness function is not the run's from contributing.
 
-A result is *in doubt* if its evaluator's inputs are new to this peer, if it is a record by a wide margin, and now and
+A result is *in doubt* if its evaluator's inputs are new to this peer, if it is a rare or a wide record, and now and
 then for no reason. It waits, with all later ones, while evaluation goes on. Inputs that have changed must reproduce the
 peer's own earlier results, which needs nobody else. A first result or a record is evaluated again by other peers, on
 other machines if there are any, and most of them must agree. A peer that fails either test stops.
@@ -27,8 +27,8 @@ ROUND_S = 0.5
 TRIES = 8
 LAST_WORDS_S = 2.0
 WIDE_MARGIN = 3.0  # times the usual distance of a result from the best
-ANY_RECORD_AFTER = 2000  # evaluations since the last check
-ANY_RESULT_AFTER = 20_000
+ANY_RECORD_AFTER = 1000  # evaluations of the whole ring without one
+ANY_RESULT_AFTER = 5000  # of this peer, without a check
 ADVICE = (
     "The results in doubt are not used. Restore the problem's code and data, or mend this machine. If the fitness is "
     "meant to vary, set `noisy = true` under [problem]; if it only rounds differently, raise `tolerance` there"
@@ -68,6 +68,7 @@ class Verifier:
         self._agreed: dict[int, tuple[bytes, ...]] = {}  # peers whose result this one reproduced, and with what inputs
         self._superseded: set[tuple[bytes, ...]] = set()
         self._unchecked = 0
+        self._best = -math.inf, 0  # its score, and for how many of this peer's results it has stood
         self._usual_gap: float | None = None
         ctx.rpc.serve(Reevaluate, self._on_reevaluate)
 
@@ -83,6 +84,8 @@ class Verifier:
             self._baseline.accept(result.inputs)
             self._baseline.note((result.record, *parents))
             self._unchecked += 1
+            best = self._best_score()
+            self._best = best, self._best[1] + 1 if best == self._best[0] else 0
             if self._usual_gap is not None:
                 self._usual_gap += (abs(self._lead(result.record)) - self._usual_gap) / 16
 
@@ -119,10 +122,13 @@ class Verifier:
     def _trusts(self, result: Evaluated) -> bool:
         return not self._baseline.in_doubt and self._baseline.covers(result.inputs)
 
+    def _best_score(self) -> float:
+        best = self._register.facts.best
+        own = (each[0].fitness * self._ctx.sign for each in self._baseline.references)
+        return max([*own, best.score if best else -math.inf])
+
     def _lead(self, record: Record) -> float:
-        sign, best = self._ctx.sign, self._register.facts.best
-        own = (each[0].fitness * sign for each in self._baseline.references)
-        return record.fitness * sign - max([*own, best.score if best else -math.inf])
+        return record.fitness * self._ctx.sign - self._best_score()
 
     def _stands_out(self, result: Evaluated) -> bool:
         if result.agrees is not None:  # it is a second evaluation already
@@ -131,7 +137,7 @@ class Verifier:
         if self._usual_gap is None and self._baseline.references and len(members) + self._unchecked >= 8:
             self._usual_gap = max((abs(self._lead(each)) for each in members), default=0.0)
         usual = math.inf if self._usual_gap is None else self._usual_gap
-        margin = 0.0 if self._unchecked >= ANY_RECORD_AFTER else WIDE_MARGIN * usual
+        margin = 0.0 if self._best[1] * len(self._ctx.members.alive()) >= ANY_RECORD_AFTER else WIDE_MARGIN * usual
         return self._unchecked >= ANY_RESULT_AFTER or self._lead(result.record) > margin
 
     def _old_references(self) -> list[Reference]:
@@ -174,6 +180,8 @@ class Verifier:
             for peer in voters:
                 if peer not in votes and (vote := await ctx.rpc.call(peer, Reevaluate(reference), timeout_s, TRIES)):
                     votes[peer] = vote
+                    if is_first and vote.agrees and not vote.verified and majority > 2:
+                        await asyncio.sleep(result.seconds / 8)  # for its own vote on another's, which ends about now
                 if is_first:
                     votes |= {
                         each: Vote(0.0, True) for each, used in self._agreed.items() if used[0] == result.inputs[0]

@@ -43,7 +43,7 @@ class Row(Message, frozen=True, gc=False):
     infeasible: int = 0
     forgets_ids: bool = False
     reserved: int = 0  # this and `rate` are its `Quota`
-    rate: float = 0.0
+    rate: int = 0
     made: int = 0  # evaluations of this life, saved or not
     losses: Losses = Losses()
     waits: bool = False  # for its state to be saved

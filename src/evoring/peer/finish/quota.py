@@ -21,7 +21,7 @@ LAPS_AHEAD = 10
 class Quota:
     def __init__(self, ctx: Context, ledger: Ledger, claims: Claims) -> None:
         self.reserved = 0  # the count of evaluations that this peer may reach
-        self.rate = 0.0  # evaluations a second; 0 while it finds nothing to evaluate
+        self.rate = 0  # evaluations an hour; 0 while it finds nothing to evaluate
         self.spent = 0  # the budget, once nothing is left of it
         self._ctx = ctx
         self._ledger = ledger
@@ -45,15 +45,15 @@ class Quota:
         """A peer's last claim is often newer than its row, which matters most once it has gone down."""
         return sum(self._made_by(peer) for peer in range(self._ctx.members.size) if peer != self._ctx.me)
 
-    def renew(self, budget: int, made: int, begun: int, rate: float) -> None:
+    def renew(self, budget: int, made: int, begun: int, per_second: float) -> None:
         """Call only while holding the token."""
-        members, rows = self._ctx.members, self._ledger.rows
+        members, rows, rate = self._ctx.members, self._ledger.rows, math.ceil(3600 * per_second)
         if begun or made != self._made or self._limit <= made:
             self._made, self._active_at = made, now()
         left = free = budget - made - self.made_by_others()
         self.spent = budget if left <= 0 else 0
         if now() - self._active_at > IDLE_S:
-            self.reserved, self.rate, self._limit = made, 0.0, made + self._spare(budget)
+            self.reserved, self.rate, self._limit = made, 0, made + self._spare(budget)
             return
         all_rates = rate
         for peer in members.alive():
@@ -62,7 +62,9 @@ class Quota:
             elif peer != members.me and row and row.boot == members.boot_of(peer):
                 free, all_rates = free - max(0, row.reserved - self._made_by(peer)), all_rates + row.rate
         share = left * rate / all_rates
-        share = min(share, max(share / 2, rate * LAPS_AHEAD * lap_s(members.size)))  # the rest is for peers that return
+        share = min(
+            share, max(share / 2, per_second * LAPS_AHEAD * lap_s(members.size))
+        )  # the rest is for peers that return
         self.reserved = self._limit = made + max(begun, min(math.ceil(share), free))
         self.rate = rate
 
