@@ -19,7 +19,9 @@ pitch search through crashes and passed every check. `evoring bench` prints its 
 | | [The leaderboard](leaderboard.md) | Two classes in one store; a floor that a hub raises |
 | | [Congestion](congestion.md) | A window of bytes on archive entries |
 | | [Token termination](token-termination.md) | Durable done reports, gathered by the token's holder |
-| Trade-offs | [Claims](claims.md) | The owner alone, not two of three |
+| | [One fitness](one-fitness.md) | Results in doubt wait for a second evaluation |
+| | [The budget](budget.md) | Reservations that only the token's holder changes |
+| Trade-offs | [Claims](claims.md) | The owner alone, with no hand-over, and its ids on disk |
 | | [The third copy](third-copy.md) | Wait for a holder, unless the other two are neighbours |
 | | [The delta interval](delta-interval.md) | 2 s |
 | Speed | [The beat](the-beat.md) | Wake-ups are the cost, so all peers work on one beat |

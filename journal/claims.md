@@ -8,6 +8,8 @@ each, all peers summed. A claim is the only call that every child makes.
 
 ## One call a claim
 
+This is 0.2.0's design. [The hand-over has since gone](#a-whole-run-and-no-hand-over).
+
 The obvious protocol has two messages: "may I?" and, later, "I have the result". Ours has only the first.
 
 - The breeder numbers its claims. Its row in the token's ledger carries one number, below which every claim has been refused
@@ -62,3 +64,32 @@ PYTHONPATH=vote/src python -m studies.tradeoffs claims-600 --seeds 2 --jobs 2 --
 ```
 
 Both sides were measured on top of `a393bd2`.
+
+## A whole run, and no hand-over
+
+A peer remembered 131,072 ids, and three weeks bring it 2 million. A finite space of 200,000 was evaluated again for ever. Each restart
+also moved up to five whole tables, and beyond 20,000 grants the oldest became "known" with no result.
+
+| Where to keep 2 million ids, and two neighbours' | Why not, or why |
+|---|---|
+| In memory, 6 bytes each | 36 MB, and an aged peer took 119 of its 120 MB. |
+| A Bloom filter | A false positive drops a child, and none may be dropped. |
+| A row of SQLite for each | Telling what a replica missed needs a scan, or a second index by time. |
+| **A string for each bucket, oldest first; the last 200,000 ids in memory** | Chosen. What a replica missed is a tail, and two counts give its length. |
+
+Buckets are the id's first two bytes, so they do not depend on the ring's size. A claim reads the disk only once its bucket has overflowed.
+
+With tails to exchange, the hand-over had little left to do, and it is gone: whoever is asked answers, and tells the other two replicas. A peer
+that has just started sends claims on for as long as it takes to catch up, 3 s at most. Grants beyond the limit are forgotten, which costs a repeat.
+
+| Simulated | Measure | Hand-over | None |
+|---|---|---|---|
+| `kestrel`, 40 peers, 3 seeds | Evaluated twice, of 42,700 | 4 | 4 |
+| `kestrel-fast`, 16 peers, 3 seeds | Evaluated twice, of 261,700 | 8 | 15 (0.006%) |
+| Both | Goodput | 99.64 to 99.87% | 99.63 to 99.87% |
+
+The right column includes the [checks of the fitness](one-fitness.md), as they then were. Nothing was dropped on either side. The two are "Verify each
+peer's fitness, keep the budget, and remember a whole run" and its parent.
+
+One real peer ran the space of 200,000 out with 23 repeats. In one drill each of `kestrel-aged` with 5 peers and no faults (slept), holding
+6 million ids took a peer from 89 to 95 MB of memory and from 287 to 334 MB of disk. Small rings are the worst case for memory, since each peer has most of the buckets.

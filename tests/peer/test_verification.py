@@ -95,9 +95,11 @@ def test_a_noisy_fitness_that_is_not_declared_stops_every_peer(monkeypatch, peer
 
 
 @pytest.mark.parametrize("disk", ["intact", "empty"])
-def test_a_peer_that_has_not_changed_is_checked_only_once(monkeypatch, disk):
+def test_a_peer_that_has_not_changed_is_not_checked_at_a_restart(monkeypatch, disk):
     run, _ = run_with(monkeypatch, lambda *_: 0, faults=(Kill(at_s=10, victims=(1,), for_s=1, disk=disk),))
-    assert len(events(run, "fitness_verified", 1)) == 1
+    restarted = events(run, "restart", 1)[1].time
+    assert not [event for event in events(run, "fitness_verified", 1) if restarted <= event.time < restarted + 5]
+    assert sum(each.peer == 1 and restarted < each.end < restarted + 5 for each in run.history.all(Evaluation)) > 40
     first = [each.id for each in run.history.all(Evaluation) if each.end < run.zero_s + 3]
     assert len(first) - len(set(first)) <= 2 * 5
 
