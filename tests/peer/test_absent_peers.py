@@ -55,17 +55,19 @@ def test_retired_peers_that_return_do_not_make_a_majority_for_the_best():
 
 
 def test_a_peer_that_missed_an_extension_neither_ends_the_run_nor_stays_done():
-    scenario = calm(stop=StopRules(duration_s=25), duration_s=60, faults=(Partition(at_s=2, for_s=35, victims=(3,)),))
+    cut_off = Partition(at_s=2, for_s=35, victims=(3, 4, 5))  # three, so that they can copy their results and be done
+    scenario = calm(peers=7, stop=StopRules(duration_s=25), duration_s=60, faults=(cut_off,))
     extend = (10, 0, "set_stop_rules", StopRules(duration_s=1e6))
     run, _ = operate(replace(scenario, settle_s=5), extend, must_pass=False)
-    (breach,) = (breach for verdict in run.report.verdicts for breach in verdict.breaches)
-    assert breach.peers == (3,) and "after it was done" in breach.message  # the checker takes done for final
+    breaches = [breach for verdict in run.report.verdicts for breach in verdict.breaches]
+    assert sorted(breach.peers for breach in breaches) == [(3,), (4,), (5,)]
+    assert all("after it was done" in breach.message for breach in breaches)  # the checker takes done for final
     assert [event.fields["reason"] for event in events(run, "done", peer=3)] == [
         "the run has lasted its 25 s",
         "an operator asked for the stop",
     ]
     assert events(run, "finished")[0].time > run.zero_s + 60
-    assert {each.peer for each in run.history.all(Evaluation) if each.begin > run.zero_s + 45} == set(range(6))
+    assert {each.peer for each in run.history.all(Evaluation) if each.begin > run.zero_s + 45} == set(range(7))
 
 
 def test_after_most_peers_restart_the_finish_waits_even_for_a_peer_that_is_done():
