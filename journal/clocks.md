@@ -57,7 +57,7 @@ left out if its mean step over 64 rows passed 1.6 times the usual. One real Garm
 
 ## Speed
 
-The new checks cost about a quarter of the time on a wide log, and 1,000 logs were already the worst case. With 800 MB in
+The new checks slowed one core on real Garmin logs from 76-79 to 51-60 MB/s, and 1,000 logs were already the worst case. With 800 MB in
 1,000 files, on a busy 32-core machine, one run each of `data check`:
 
 | | Wall | CPU |
@@ -66,7 +66,11 @@ The new checks cost about a quarter of the time on a wide log, and 1,000 logs we
 | Eight processes | 5.5 s | 23 s |
 
 The guess had been that threads would do, as polars releases the interpreter's lock. But a log of 1 MB is hundreds of small calls.
-On ten logs processes lost, 1.4 s to 0.8 s, so there is one for each 16 MB. [docs/flights.md](../docs/flights.md) has today's figures.
+On ten logs processes lost, 1.4 s to 0.8 s, so there is one for each 16 MB.
+
+Against 0.2.0 on an idle machine, three alternating runs each: checking 1,000 logs went from 25-30 s to 7.9-8.8 s, a first start on
+them from 22-28 s to 7.0-8.0 s, and predicting one log of 350 MB from 11-13 s to 5.0-5.6 s. Short logs did not change.
+[docs/flights.md](../docs/flights.md) has today's figures.
 
 ## The extra
 
