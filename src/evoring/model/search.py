@@ -57,6 +57,10 @@ class ArchiveSettings(Section, frozen=True):
     disk_mb: Annotated[float, Meta(gt=0, le=1e9)] = 200.0  # a peer's share; spare copies may take as much again
 
 
+class MemberSettings(Section, frozen=True, omit_defaults=True):
+    retire_after_s: Annotated[float, Meta(ge=0, le=1e12)] = 0.0  # a standing order for peers that are down; 0: none
+
+
 class StopRules(Section, frozen=True, omit_defaults=True):
     evaluations: Count | None = None
     evaluations_per_peer: Count | None = None
@@ -68,18 +72,37 @@ class Search(Section, frozen=True):
     problem: ProblemSettings = field(default_factory=ProblemSettings)
     islands: IslandSettings = field(default_factory=IslandSettings)
     archive: ArchiveSettings = field(default_factory=ArchiveSettings)
+    members: MemberSettings = field(default_factory=MemberSettings)
     stop: StopRules = field(default_factory=StopRules)
 
 
 class Run(Search, frozen=True, kw_only=True):
-    """A search bound to one roster. A client's copy has no `secret`."""
+    """A search bound to one ring. A client's copy has no `secret`."""
 
     format: int = RUN_FORMAT
     run_id: str
-    peers: Annotated[int, Meta(ge=1, le=limits.PEERS)]
+    peers: Annotated[int, Meta(ge=0, le=limits.PEERS)] = 0  # with ids from 0; others get theirs when they join
     api_token: str
     secret: str = ""
     certificate: str = ""  # PEM; what clients trust when a peer serves TLS
     identity: dict[str, str] = {}  # the problem's, when the run was created
     candidate_bytes: int = 0  # these two are from a trial evaluation when the run was created; 0: not known
     evaluator_bytes: int = 0
+
+
+CONFIGURABLE = (
+    *(f"islands.{name}" for name in IslandSettings.__struct_fields__),
+    "archive.size",
+    "archive.disk_mb",
+    "problem.timeout_s",
+    "members.retire_after_s",
+)
+
+
+def configured(run: Run, settings: dict[str, Any]) -> Run:
+    """With settings replaced, each by its dotted name. Raises msgspec.ValidationError."""
+    fields = msgspec.to_builtins(run)
+    for name, value in settings.items():
+        section, key = name.split(".")
+        fields[section][key] = value
+    return msgspec.convert(fields, Run)

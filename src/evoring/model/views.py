@@ -1,6 +1,6 @@
 """What a peer tells its clients. Each struct is the JSON of one HTTP answer or event."""
 
-from typing import Literal
+from typing import Any, Literal
 
 import msgspec
 
@@ -76,7 +76,7 @@ class RestartReport(View, frozen=True):
 
 
 class ThisPeer(View, frozen=True):
-    id: int
+    id: int | None  # None until it has joined
     boot: int
     voting: bool
     holds_token: bool
@@ -104,6 +104,10 @@ class TokenSighting(View, frozen=True):
 ObstacleKind = Literal[
     "not_started",
     "no_majority",
+    "thin_margin",
+    "other_ring",
+    "forked",
+    "leaving",
     "unheard",
     "down",
     "few_copies",
@@ -136,12 +140,12 @@ class Cause(View, frozen=True):
 
 class Status(View, frozen=True):
     state: Literal["waiting", "running", "finished"]
-    peer: int  # who answered
+    peer: int | None  # who answered; None until it has an id
     peers: int
     up: int
     down: list[int]
     not_done: list[int]
-    retired: list[int]
+    retired: list[int]  # the latest; they are members no longer
     evaluations: int
     failures: int
     evaluations_per_minute: float
@@ -159,6 +163,12 @@ class Status(View, frozen=True):
     obstacles: list[Obstacle]
     infeasible: int = 0  # evaluations, which are not among the failures
     failure_causes: tuple[Cause, ...] = ()  # the latest few, newest first
+    epoch: int = 0
+    members: tuple[int, ...] = ()
+    margin: int = 0  # how many more can fail before the majority is gone
+    joining: tuple[int, ...] = ()  # members that do not vote yet
+    leaving: tuple[int, ...] = ()
+    settings: dict[str, Any] = {}  # those that `configure` has changed
 
     @property
     def absent(self) -> list[int]:
@@ -181,6 +191,7 @@ class Member(View, frozen=True):
     times_recovered: int = 0  # how many of its starts, in the whole run, have had that outcome
     times_lost: int = 0
     last_loss: float | None = None  # Unix time of the last such start
+    role: Literal["joining", "active", "draining"] = "active"
 
 
 class Sample(View, frozen=True):

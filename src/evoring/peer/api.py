@@ -18,9 +18,11 @@ from evoring.peer import status
 from evoring.peer.archive.listing import LOWEST, Entry
 from evoring.peer.archive.lookup import Summary
 from evoring.peer.boot import Boot
+from evoring.peer.change.operator import RulesPatch
 from evoring.peer.peer import Peer
 from evoring.peer.ports import WITHDRAWN, Failed
-from evoring.peer.quorum.facts import Start
+from evoring.peer.ring import peerset
+from evoring.peer.ring.rpc import ANYONE
 from evoring.peer.waiting import in_turn, within
 
 P = ParamSpec("P")
@@ -85,27 +87,49 @@ class PeerApi:
             raise Unsure(f"this peer has not read its disk yet: {boot.ctx.store.trouble or 'it is starting'}")
         return boot
 
-    @_in_the_boot
-    async def start(self) -> None:
-        await self.boot.opening.start()
-        self.boot.token.make_first()
+    @property
+    def member(self) -> Boot:
+        if self.boot.ctx.me == ANYONE or not self.boot.ctx.config.members:
+            raise Unsure("this peer has not joined a started ring yet")
+        return self.boot
+
+    async def start(self, min_peers: int | None = None) -> None:
+        if min_peers is not None and not 1 <= min_peers <= limits.PEERS:
+            raise InvalidInput(f"min_peers must be from 1 to {limits.PEERS}")
+        await self._start(min_peers)
 
     @_in_the_boot
     async def stop(self) -> None:
-        await self.boot.decisions.stop()
+        await self.member.operator.stop()
 
     @_in_the_boot
-    async def retire(self, peer: int) -> None:
-        await self.boot.decisions.retire(peer)
+    async def retire(self, *peers: int) -> None:
+        await self.member.operator.retire(list(peers))
 
     @_in_the_boot
-    async def set_stop_rules(self, rules: StopRules) -> None:
-        await self.boot.decisions.set_rules(rules)
+    async def drain(self, *peers: int) -> None:
+        """Answered once they have begun to leave."""
+        await self.member.operator.drain(list(peers))
+
+    async def set_stop_rules(self, rules: StopRules, confirmed: bool = False) -> None:
+        await self.change_stop_rules(msgspec.structs.asdict(rules), confirmed)
+
+    @_in_the_boot
+    async def change_stop_rules(self, patch: RulesPatch, confirmed: bool = False) -> None:
+        await self.member.operator.change_rules(patch, confirmed)
+
+    @_in_the_boot
+    async def resume(self, patch: RulesPatch) -> None:
+        await self.member.operator.resume(patch)
+
+    @_in_the_boot
+    async def configure(self, settings: dict[str, Any]) -> None:
+        await self.member.operator.configure(settings)
 
     @_sheddable
     @_in_the_boot
     async def best(self) -> views.Best:
-        best = await self.boot.decisions.best()
+        best = await self.member.best.best()
         if best is None:
             raise NotFound("the archive is empty")
         return views.Best(best.id.hex(), self._fitness(best.score), msgspec.json.decode(best.structure))
@@ -116,13 +140,13 @@ class PeerApi:
         if not 1 <= k <= limits.TOP_K:
             raise InvalidInput(f"k must be from 1 to {limits.TOP_K}")
         # The head is the register's best (P4). Entries above it are on some disk but do not have their copies yet.
-        reading = self.boot.ctx.spawn(_caught(self.boot.decisions.best()))
-        top = await self.boot.leaderboard.top(k + 1)
+        reading = self.boot.ctx.spawn(_caught(self.member.best.best()))
+        top = await self.member.leaderboard.top(k + 1)
         if isinstance(best := await reading, EvoringError):
             raise best
         if top.best and (best is None or top.best > best):
-            best = await self.boot.decisions.best()
-        unreachable = self.boot.listing.unreachable(top.answered)
+            best = await self.member.best.best()
+        unreachable = self.boot.listing.unreachable(peerset.unpack(top.silent))
         if best is None:
             return views.Top([], unreachable, 0 if top.entries else self.boot.leaderboard.exact_to(top, LOWEST))
         archived = any(entry.archived for entry in top.entries if entry.id == best.id)
@@ -134,13 +158,13 @@ class PeerApi:
     @_sheddable
     @_in_the_boot
     async def page(self, after: str | None) -> views.Page:
-        entries, has_more, unreachable = await self.boot.listing.page(parse_id(after) if after else b"")
+        entries, has_more, unreachable = await self.member.listing.page(parse_id(after) if after else b"")
         return views.Page(self._listed(entries), unreachable, entries[-1].id.hex() if has_more else None)
 
     @_sheddable
     @_in_the_boot
     async def full_page(self, after: str | None) -> views.FullPage:
-        entries, has_more, unreachable = await self.boot.listing.page(parse_id(after) if after else b"")
+        entries, has_more, unreachable = await self.member.listing.page(parse_id(after) if after else b"")
         summaries = await self.boot.lookup.summaries([entry[:2] for entry in entries])
         read = list(zip(entries, summaries, strict=False))
         listed = [views.Described(*_fields(entry.id, entry.archived, summary)) for entry, summary in read if summary]
@@ -151,14 +175,14 @@ class PeerApi:
     @_sheddable
     @_in_the_boot
     async def get(self, id: str, local: bool = False) -> views.Entry:
-        key, lookup = parse_id(id), self.boot.lookup
+        key, lookup = parse_id(id), self.member.lookup
         found = await (lookup.find_here(key) if local else lookup.find(key))
         return views.Entry(*_fields(key, found.archived, found.summary), sorted(found.holders))
 
     @_sheddable
     @_in_the_boot
     async def weights(self, id: str, local: bool = False) -> bytes:
-        key, lookup = parse_id(id), self.boot.lookup
+        key, lookup = parse_id(id), self.member.lookup
         record = await lookup.fetch_found(key, await (lookup.find_here(key) if local else lookup.find(key)))
         return record.open().weights
 
@@ -201,6 +225,13 @@ class PeerApi:
         members = (islands.members(island) for island in range(islands.count))
         return views.Islands([[views.Ranked(each.id.hex(), each.fitness) for each in island] for island in members])
 
+    @_in_the_boot
+    async def _start(self, min_peers: int | None) -> None:
+        boot = self.boot
+        await boot.operator.start(min_peers)
+        if boot.ctx.config.is_started and boot.ctx.me in boot.ctx.config.by_id:
+            boot.token.make_first()
+
     async def _submit(self, id: bytes, structure: bytes) -> views.Acknowledged:
         boot = self.boot
         if not boot.writer.has_enough_peers():
@@ -230,13 +261,16 @@ class PeerApi:
         """If no majority can be reached the submit is answered all the same: the entry is safe."""
         shown = self.boot.token.best_score
         if shown is None or record.fitness * self.boot.ctx.sign > shown:
-            await _caught(self.boot.decisions.best())
+            await _caught(self.member.best.best())
 
     def _refuse_if_stopping(self) -> None:
+        ctx = self.member.ctx
         if reason := self.boot.ending.reason():
             raise Conflict(f"this peer takes no more submits: {reason}")
-        if self.boot.register.facts.start < Start.RUNNING:
+        if not ctx.config.is_started:
             raise Unsure("the run has not been started, as far as this peer knows")
+        if not ctx.members.stays(ctx.me):
+            raise Unsure("this peer is leaving the ring")
         if not self.boot.evolving:
             raise Unsure("this peer is still restoring its islands")
 

@@ -1,10 +1,9 @@
-"""Assembles the parts of one boot, and takes them through a start and a shutdown."""
+"""Assembles the parts of one boot. All the wiring is here."""
 
-import asyncio
+import math
 from collections.abc import Sequence
 
 from evoring.model.search import Run
-from evoring.peer.archive.champion import keep_the_best
 from evoring.peer.archive.leaderboard import Leaderboard
 from evoring.peer.archive.listing import Listing
 from evoring.peer.archive.lookup import Lookup
@@ -13,6 +12,10 @@ from evoring.peer.archive.promotion import Promoter
 from evoring.peer.archive.repair import Repair
 from evoring.peer.archive.shelf import Shelf
 from evoring.peer.archive.writes import Writer
+from evoring.peer.change.admission import Admission
+from evoring.peer.change.lobby import Lobby
+from evoring.peer.change.operator import Operator
+from evoring.peer.change.tenure import Tenure
 from evoring.peer.context import Context
 from evoring.peer.copies.holder import Holder
 from evoring.peer.copies.sender import Sender
@@ -29,36 +32,30 @@ from evoring.peer.finish.ledger import Ledger
 from evoring.peer.finish.quota import Quota
 from evoring.peer.finish.token import TokenRing
 from evoring.peer.ports import Evaluator, Ports
+from evoring.peer.quorum.best import BestReader
 from evoring.peer.quorum.catchup import CatchUp
-from evoring.peer.quorum.decisions import Decisions
-from evoring.peer.quorum.facts import Facts, Start
-from evoring.peer.quorum.opening import Opening
 from evoring.peer.quorum.poll import Poller
+from evoring.peer.quorum.reconfigure import Reconfigurer
 from evoring.peer.quorum.register import Register
 from evoring.peer.restart.restore import Restart
 from evoring.peer.restart.survey import Surveyor
 from evoring.peer.ring.detector import Detector
 from evoring.peer.ring.news import NewsDesk
-from evoring.peer.storage.store import until_readable
-from evoring.peer.waiting import Bell, within
-
-JOIN_S = 1.0
-FACTS_S = 0.5
-DRAIN_S = 1.0
-FLUSH_S = 3.0
+from evoring.peer.waiting import Bell, now
 
 
 class Boot:
     def __init__(self, run: Run, me: int, ports: Ports, seeds: Sequence[str]) -> None:
+        """A few parts need one that is made after them, and look it up when they call it."""
         ctx = self.ctx = Context(run, me, ports)
         self.news = NewsDesk(ctx)
         self.detector = Detector(ctx, self.news, seeds)
 
         poller = Poller(ctx)
-        self.register = Register(ctx, poller, self.news)
+        self.register = Register(ctx, poller, self.news, lambda: self._is_busy())
         self.catch_up = CatchUp(ctx, self.register, self.detector)
-        self.decisions = Decisions(ctx, self.register, self.detector)
-        self.opening = Opening(ctx, self.register, self.catch_up)
+        self.best = BestReader(ctx, self.register)
+        self.reconfigurer = Reconfigurer(ctx, self.register)
 
         self.shelf = Shelf(ctx, self.register)
         self.outbox = Outbox(ctx, self.register)
@@ -72,20 +69,19 @@ class Boot:
         self.promoter = Promoter(
             ctx, self.shelf, self.register, self.writer, self.repair, lambda: self.ledger.elapsed_s
         )
-        self.token = TokenRing(ctx, self.ledger, self.register)
+        self.token = TokenRing(ctx, self.ledger, self.register, self._on_pulse)
 
         self.state = State(ctx, self.outbox)
         self.vault = Vault(ctx)
         surveyor = Surveyor(ctx, self.vault, poller, self.ledger.heard_of)
         self.restart = Restart(ctx, self.vault, surveyor, self.detector, self.state, ports.evaluator)
         self.sender = Sender(ctx, self.vault, self.state.snapshot, self.restart.take_from)
-        self.holder = Holder(ctx, self.vault, self.sender)
+        self.holder = Holder(ctx, self.vault, self.sender, self.state.adopt)
 
         self.claims = Claims(ctx, self.ledger.settled_claims)
         self.ledger.listeners.append(self.claims.settle)
         self._wire_the_search(ports.evaluator)
-        self.register.is_busy = lambda: self.ending.is_busy() or self.promoter.is_busy
-        self.token.on_pulse = lambda: ctx.spawn(self.ending.on_pulse())
+        self._wire_the_changes(seeds, ports.seat)
         self.bookkeeper = Bookkeeper(
             ctx,
             self.ledger,
@@ -103,6 +99,7 @@ class Boot:
         self.loaded = False
         self.serving = False
         self.evolving = False
+        self.evaluates_until = math.inf  # if it is leaving
 
     def _wire_the_search(self, evaluator: Evaluator) -> None:
         """The ending looks at the breeder, and the breeder asks the ending, so some links are looked up late."""
@@ -114,6 +111,7 @@ class Boot:
         def has_ever_worked() -> bool:
             return bool(register.facts.best or state.islands.records or state.infeasible)
 
+        ctx.members.listeners.append(lambda peer: wake.ring() if peer == ctx.me else None)
         self.migration = Migration(ctx, state, self.shelf, self.writer, self.leaderboard, look)
         self.failures = Failures(ctx, wake, has_ever_worked, self.ledger.note_failure)
         verifier = Verifier(ctx, evaluator, state, register, lambda: self.breeder.has_room(), self.ledger.note_failure)
@@ -121,65 +119,29 @@ class Boot:
         self.breeder: Breeder = Breeder(ctx, evaluator, state, *parts, wake, lambda: self.ending.allowance(), look)
         quota = Quota(ctx, self.ledger, self.claims)
         self.ending: Ending = Ending(
-            ctx, register, self.ledger, state, self.breeder, self.migration, self.sender, quota
+            ctx, register, self.ledger, state, self.breeder, self.migration, self.sender, quota, self.reconfigurer
         )
 
-    async def start(self, finished: asyncio.Event, disk_was_damaged: bool) -> None:
-        """Nothing is answered before the disk has been read, so an answer of "I hold nothing" is true."""
-        ctx = self.ctx
-        await until_readable(ctx.store.open)
-        for part in (self.detector, self.register, self.shelf, self.vault, self.ledger, self.claims, self.failures):
-            await until_readable(part.load)
-        ctx.log("boot", life=ctx.life, boot=ctx.members.mine.boot)
-        ctx.rpc.open(self.detector.hung_up)
-        self.loaded = self.serving = True
-        for work in (self.detector.run(), self.news.run(), self.catch_up.run(), self.ending.await_finish(finished)):
-            ctx.spawn(work)
-        ctx.spawn(self._start_search(disk_was_damaged))
-        await within(JOIN_S, self.detector.joined.wait())
-        for work in (self.repair.run(), self.holder.run(), self.token.run(), self.shelf.scrub()):
-            ctx.spawn(work)
-        ctx.spawn(self.promoter.run())
-        ctx.spawn(self.lookup.mend())
-        ctx.spawn(keep_the_best(ctx, self.register, self.lookup, self.shelf))
-        await self.opening.running.wait()
-        await self.claims.run()
+    def _wire_the_changes(self, seeds: Sequence[str], seat: str) -> None:
+        ctx, register, reconfigurer = self.ctx, self.register, self.reconfigurer
+        admission = self.admission = Admission(ctx, register, reconfigurer, self.ledger.evaluations_of)
+        self.lobby = Lobby(ctx, register, admission, self.detector, seeds, seat)
+        self.tenure = Tenure(ctx, register, admission, self.repair, self._hand_over, lambda: self.state.evaluations)
+        self.operator = Operator(
+            ctx, register, reconfigurer, admission, self.lobby, self.detector, self.ending.rule_met
+        )
 
-    async def wind_down(self) -> None:
-        """Save everything, here and on the holders. An evaluation that takes long is left to the next boot."""
-        if self.evolving:
-            await within(DRAIN_S, self._drain())
-            await within(FLUSH_S, self.sender.flush())
-        if self.serving:
-            await within(DRAIN_S, self._save_the_rest())
+    def _is_busy(self) -> bool:
+        return self.ending.is_busy() or self.promoter.is_busy or self.holder.has_orphans
 
-    async def _drain(self) -> None:
+    def _on_pulse(self) -> None:
+        self.ctx.spawn(self.ending.on_pulse())
+        self.ctx.spawn(self.admission.on_pulse())
+
+    def _hand_over(self) -> bool:
+        """Stops the search. Whether peers that stay have confirmed all that this one holds."""
+        if not self.evolving:
+            return False
         self.breeder.pause()
-        while self.breeder.is_evaluating or self.state.outbox:
-            await asyncio.sleep(0.05)
-
-    async def _save_the_rest(self) -> None:
-        await asyncio.gather(
-            self.register.sync(), self.bookkeeper.close(), self.claims.save(), self.failures.save(), self.news.save()
-        )
-
-    async def _start_search(self, disk_was_damaged: bool) -> None:
-        ctx, reporter = self.ctx, self.restart.reporter
-        if self.vault.of(ctx.me):
-            self.register.learn(Facts(start=Start.RUNNING))
-        is_first_start = await self.opening.is_first_start()
-        if is_first_start:
-            reporter.report_first_start(disk_was_damaged)
-        await self.opening.running.wait()
-        ctx.log("started")
-        self.ledger.set_running(not self.register.facts.finished)
-        if not is_first_start:
-            await self.restart.restore(disk_was_damaged)
-            ctx.spawn(self.restart.keep_asking())
-            await within(FACTS_S, self.catch_up.has_voted.wait())  # an old disk may not know that this peer is done
-        self.evolving = True
-        if reporter.latest and reporter.latest.outcome == "lost":
-            ctx.spawn(self.migration.refill())
-        for work in (self.sender.run(), self.migration.run(), self.breeder.run(), self.bookkeeper.run()):
-            ctx.spawn(work)
-        await self.ending.run()
+        is_working = bool(self.outbox) or (self.breeder.is_evaluating and now() < self.evaluates_until)
+        return not is_working and all(part.has_handed_over() for part in (self.sender, self.holder, self.repair))

@@ -6,6 +6,7 @@ from typing import Any, TypeVar
 
 from evoring.model.search import Run
 from evoring.peer.ports import BEAT_S, Ports, until_beat
+from evoring.peer.ring.config import Config
 from evoring.peer.ring.health import Health
 from evoring.peer.ring.members import Members
 from evoring.peer.ring.rpc import Rpc
@@ -16,7 +17,8 @@ T = TypeVar("T")
 
 class Context:
     def __init__(self, run: Run, me: int, ports: Ports) -> None:
-        self.run = run
+        self.run_file = run
+        self.run = run  # with the agreed settings
         self.me = me
         self.sign = run.problem.sign
         self.rng = ports.rng
@@ -27,9 +29,14 @@ class Context:
         self.tasks = asyncio.TaskGroup()
         self.store = Store(ports.disk, ports.log)
         network = ports.network
-        self.members = Members(run.peers, me, network.address, network.host, ports.rng, max(run.archive.copies, 2))
+        config = Config.of_roster(run.peers)
+        self.members = Members(config, me, network.address, network.host, ports.rng, max(run.archive.copies, 2))
         self.health = Health()
         self.rpc = Rpc(network, self.members, self.health, self.spawn, ports.rng)
+
+    @property
+    def config(self) -> Config:
+        return self.members.config
 
     def beat_in(self, about_s: float, beat_s: float = BEAT_S) -> float:
         return until_beat(self.wall_clock(), about_s, beat_s)

@@ -1,4 +1,4 @@
-"""One peer, from its start to its end. It is a single boot, unless a fault of its disk makes it start afresh."""
+"""One peer, from its start to its end. It is a single boot, unless a fault of its disk or a new id begins another."""
 
 import asyncio
 from collections.abc import Sequence
@@ -6,6 +6,7 @@ from collections.abc import Sequence
 from evoring.model.errors import Unsure
 from evoring.model.search import Run
 from evoring.peer.boot import Boot
+from evoring.peer.lifecycle import Lifecycle
 from evoring.peer.ports import DiskDamaged, DiskError, PeerStopped, Ports
 from evoring.peer.ring.rpc import ANYONE
 from evoring.peer.storage.salvage import salvage
@@ -25,39 +26,47 @@ class _BootOver(Exception):
 
 
 class Peer:
-    def __init__(self, run: Run, id: int, ports: Ports, join: Sequence[str]) -> None:
+    def __init__(self, run: Run, id: int | None, ports: Ports, join: Sequence[str]) -> None:
         self.finished = asyncio.Event()
-        self.boot = Boot(run, id, ports, join)
+        self.has_left = False
+        self.boot = Boot(run, ANYONE if id is None else id, ports, join)
         self._ports = ports
         self._join = join
+        self._leave_within_s = 0.0
         self._shut_down = asyncio.Event()
 
-    def shut_down(self) -> None:
+    def shut_down(self, leave_within_s: float = 0.0) -> None:
+        """Given the time, and a ring to stay behind, the peer first hands everything over and leaves the ring."""
+        self._leave_within_s = leave_within_s
         self._shut_down.set()
 
     async def run(self) -> None:
-        """Returns after `shut_down`. Raises PeerStopped."""
-        rebuilt = False
+        """Returns after `shut_down`, or when it has left the ring. Raises PeerStopped."""
+        rebuilt, admitted = False, None
         while True:
-            await self._run_boot(rebuilt)
-            ctx = self.boot.ctx
-            if not self._shut_down.is_set():
+            lifecycle = Lifecycle(self.boot, admitted, rebuilt)
+            await self._run_boot(lifecycle)
+            ctx, admitted = self.boot.ctx, lifecycle.next
+            self.has_left = lifecycle.is_over.is_set() and admitted is None
+            if not (self._shut_down.is_set() or self.has_left):
                 addresses = [row.address for row in ctx.members.table()]
-                self.boot = Boot(ctx.run, ctx.me, self._ports, [*self._join, *addresses[:16]])
+                id = admitted.id if admitted else ctx.me
+                self.boot = Boot(ctx.run_file, id, self._ports, [*self._join, *addresses[:16]])
                 self._ports.evaluator.withdraw()
-                if rebuilt := ctx.store.damaged.is_set():
+                if ctx.store.damaged.is_set():
                     await self._rebuild()
-            if self._shut_down.is_set():
+                rebuilt = ctx.store.damaged.is_set() or (rebuilt and admitted is not None and admitted.nonce < 0)
+            if self._shut_down.is_set() or self.has_left:
                 return
 
-    async def _run_boot(self, rebuilt: bool) -> None:
+    async def _run_boot(self, lifecycle: Lifecycle) -> None:
         boot, ctx = self.boot, self.boot.ctx
         stopped: list[BaseException] = []
         try:
             async with ctx.tasks:
                 try:
-                    ctx.spawn(boot.start(self.finished, rebuilt))
-                    await self._until_the_end(boot)
+                    ctx.spawn(lifecycle.start(self.finished))
+                    await self._until_the_end(boot, lifecycle)
                 finally:
                     boot.serving = False
                     ctx.rpc.close()
@@ -69,13 +78,15 @@ class Peer:
         if stopped:
             raise stopped[0]
 
-    async def _until_the_end(self, boot: Boot) -> None:
+    async def _until_the_end(self, boot: Boot, lifecycle: Lifecycle) -> None:
         ctx = boot.ctx
-        endings = (self._shut_down, ctx.store.damaged, boot.detector.twin_found)
+        endings = (self._shut_down, ctx.store.damaged, boot.detector.twin_found, lifecycle.is_over)
         await asyncio.wait([ctx.spawn(event.wait()) for event in endings], return_when=asyncio.FIRST_COMPLETED)
         if ctx.store.damaged.is_set():
             return
-        await boot.wind_down()
+        if self._leave_within_s and not lifecycle.is_over.is_set():
+            await lifecycle.leave(self._leave_within_s)
+        await lifecycle.wind_down()
         sender = boot.sender
         await within(LAST_TRY_S, sender.until(lambda: not sender.has_unsaved_results))
         if (twin := boot.detector.twin) is not None:

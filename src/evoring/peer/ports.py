@@ -172,3 +172,4 @@ class Ports:
     rng: Random  # differs in every boot
     wall_clock: Callable[[], float]
     log: EventLog
+    seat: str = ""  # names this machine and data folder, and outlasts the folder's contents

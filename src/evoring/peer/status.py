@@ -1,25 +1,28 @@
 """Describes this peer, and the ring as this peer knows it, for people. It asks nobody."""
 
 from collections.abc import Iterator
+from typing import Literal
 
 from evoring.model import views
 from evoring.peer.boot import Boot
 from evoring.peer.finish.ending import EXHAUSTED
 from evoring.peer.finish.ledger import OUTCOMES
-from evoring.peer.quorum.facts import Start
 from evoring.peer.quorum.register import BRING_BACK
 from evoring.peer.ring import peerset
+from evoring.peer.ring.rpc import ANYONE
 
 TOKEN_OVERDUE_S = 20.0
+THIN_MARGIN = 0.1  # of the voters
+STATES: tuple[Literal["waiting", "running", "finished"], ...] = ("waiting", "running", "finished")
 RESTART = "Start their ids on any machine, with `evoring launch --ids`."
 
 
 def of_peer(boot: Boot) -> views.ThisPeer:
     ctx = boot.ctx
     return views.ThisPeer(
-        id=ctx.me,
+        id=None if ctx.me == ANYONE else ctx.me,
         boot=ctx.members.mine.boot,
-        voting=boot.serving and boot.register.voting,
+        voting=boot.serving and boot.register.sure and peerset.has(ctx.config.voters, ctx.me),
         holds_token=boot.token.held is not None,
         evaluations=boot.state.evaluations,
         failures=boot.state.failures,
@@ -38,19 +41,19 @@ def of_peer(boot: Boot) -> views.ThisPeer:
 
 def of_ring(boot: Boot, best: views.Ranked | None, best_refused: bool) -> views.Status:
     ctx, facts, token = boot.ctx, boot.register.facts, boot.token
-    members, rows = ctx.members, boot.ledger.sheet().rows
+    members, config, rows = ctx.members, ctx.config, boot.ledger.sheet().rows
     floor = facts.floor.score * ctx.sign + 0.0 if facts.floor.leaders else None
     return views.Status(
-        state="finished" if facts.finished else "running" if facts.start == Start.RUNNING else "waiting",
-        peer=ctx.me,
-        peers=members.size,
-        up=len(members.alive()),
-        down=[peer for peer in range(members.size) if not members.is_alive(peer)],
-        not_done=peerset.ids(facts.awaited(members.size)),
-        retired=peerset.ids(peerset.unpack(facts.retired)),
+        state=STATES[config.phase],
+        peer=None if ctx.me == ANYONE else ctx.me,
+        peers=len(config.members) or boot.lobby.waiting,
+        up=boot.lobby.waiting if _is_applicant(boot) else (members.up & config.everyone).bit_count(),
+        down=[] if _is_applicant(boot) else peerset.ids(config.everyone & ~members.up),
+        not_done=peerset.ids(boot.register.awaited),
+        retired=sorted({*config.retired, *peerset.ids(peerset.unpack(facts.retired))}),
         evaluations=boot.bookkeeper.evaluations,
         failures=sum(row.failures for row in rows),
-        evaluations_per_minute=0.0 if facts.finished else boot.ledger.evaluations_per_minute,
+        evaluations_per_minute=0.0 if boot.register.finished else boot.ledger.evaluations_per_minute,
         elapsed_s=boot.ledger.elapsed_s,
         remaining_s=_remaining_s(boot),
         direction=ctx.run.problem.direction,
@@ -65,6 +68,12 @@ def of_ring(boot: Boot, best: views.Ranked | None, best_refused: bool) -> views.
         infeasible=sum(row.infeasible for row in rows),
         failure_causes=boot.ledger.causes,
         obstacles=list(_obstacles(boot, best_refused)),
+        epoch=config.epoch,
+        members=tuple(peerset.ids(config.everyone)),
+        margin=members.margin,
+        joining=tuple(peerset.ids(config.staying & ~config.voters)),
+        leaving=tuple(peerset.ids(config.everyone & ~config.staying)),
+        settings=config.settings,
     )
 
 
@@ -74,7 +83,7 @@ def of_members(boot: Boot) -> views.Ring:
     done, retired = peerset.unpack(facts.done), peerset.unpack(facts.retired)
 
     def member(peer: int) -> views.Member:
-        presence, row = members.rows[peer], rows.get(peer)
+        presence, row = members.rows.get(peer), rows.get(peer)
         return views.Member(
             id=peer,
             address=presence.address if presence else None,
@@ -88,13 +97,18 @@ def of_members(boot: Boot) -> views.Ring:
             times_recovered=row.losses.recovered if row else 0,
             times_lost=row.losses.lost if row else 0,
             last_loss=(row.losses.last or None) if row else None,
+            role="draining" if not members.stays(peer) else "active" if members.config.by_id[peer].voter else "joining",
         )
 
     history = [
         views.Sample(each.elapsed_s, each.evaluations, None if each.best_score is None else each.best_score * sign)
         for each in boot.ledger.history
     ]
-    return views.Ring([member(peer) for peer in members.order], history)
+    return views.Ring([member(peer) for peer in members.config.by_id], history)
+
+
+def _is_applicant(boot: Boot) -> bool:
+    return boot.ctx.me == ANYONE or not boot.ctx.config.members
 
 
 def _stop_reason(boot: Boot) -> str | None:
@@ -103,14 +117,14 @@ def _stop_reason(boot: Boot) -> str | None:
         return facts.stop_reason
     if facts.exhausted:
         return EXHAUSTED
-    return None if facts.awaited(boot.ctx.run.peers) else "every peer has made its evaluations"
+    return None if boot.register.awaited or not boot.ctx.config.is_started else "every peer has made its evaluations"
 
 
 def _remaining_s(boot: Boot) -> float | None:
     rules, ledger, facts = boot.ending.rules, boot.ledger, boot.register.facts
-    if facts.finished or facts.stop_reason:
+    if boot.register.finished or facts.stop_reason:
         return 0.0
-    totals = [rules.evaluations, rules.evaluations_per_peer and rules.evaluations_per_peer * boot.ctx.run.peers]
+    totals = [rules.evaluations, rules.evaluations_per_peer and rules.evaluations_per_peer * boot.ctx.members.size]
     rate = ledger.evaluations_per_minute / 60
     estimates = [(total - boot.bookkeeper.evaluations) / rate for total in totals if total and rate]
     if rules.duration_s:
@@ -119,21 +133,30 @@ def _remaining_s(boot: Boot) -> float | None:
 
 
 def _obstacles(boot: Boot, best_refused: bool) -> Iterator[views.Obstacle]:
-    members, facts = boot.ctx.members, boot.register.facts
-    size, up = members.size, len(members.alive())
-    down = [peer for peer in peerset.ids(facts.unretired(size)) if not members.is_alive(peer)]
+    members, facts, config = boot.ctx.members, boot.register.facts, boot.ctx.config
+    yield from _obstacles_to_membership(boot)
+    if _is_applicant(boot) or not config.is_started:
+        remedy = "Once the peers are up, run `evoring start`. If the run had started before, find its disks first."
+        yield views.Obstacle("not_started", "The run is waiting to be started, as far as this peer knows.", [], remedy)
+    if _is_applicant(boot):
+        return
+    up, down = len(members.alive()), peerset.ids(boot.register.unretired & ~members.up)
     unnamed: list[int] = []
-    if up < members.majority:
-        message = f"This peer reaches {up} of {size} peers. Reading the best and finishing need {members.majority}."
+    if members.margin < 0:
+        needed = up - members.margin
+        message = f"This peer reaches {up} of {members.size} peers. Reading the best and finishing need {needed}."
         yield views.Obstacle("no_majority", message, down, f"Mend the network, or ask another peer. {RESTART}")
     elif (best_refused or not boot.register.sure) and (absent := boot.register.absent()):
-        waits = "No best is read, and the run cannot finish," if facts.start else "The run cannot start"
+        waits = "No best is read, and the run cannot finish," if config.is_started else "The run cannot start"
         yield views.Obstacle("unheard", f"{waits} until the absent peers have answered.", absent, BRING_BACK)
     else:
         unnamed = down
-    if facts.start < Start.RUNNING:
-        remedy = "Once every peer is up, run `evoring start`. If the run had started before, find its disks first."
-        yield views.Obstacle("not_started", "The run is waiting to be started.", [], remedy)
+        if down and members.margin <= THIN_MARGIN * config.voters.bit_count():
+            message = f"The majority is gone if {members.margin + 1} more fail, and nobody can be retired after that."
+            yield views.Obstacle(
+                "thin_margin", message, [], "Bring peers back, retire those that are gone, or add some."
+            )
+    if not config.is_started:
         return
     full = [row.peer for row in boot.ledger.rows.values() if row.disk_fails and members.is_alive(row.peer)]
     if full:
@@ -157,14 +180,28 @@ def _obstacles(boot: Boot, best_refused: bool) -> Iterator[views.Obstacle]:
     if 0 < facts.floor.leaders < (size := boot.ctx.run.archive.size):
         message = f"The disks have room for the best {facts.floor.leaders:,} only, of an `archive.size` of {size:,}."
         yield views.Obstacle("no_room", message, [], "Allow a larger `archive.disk_mb`, or keep smaller weights.")
-    if not facts.finished:
+    if not boot.register.finished:
         yield from _obstacles_to_finishing(boot, down, unnamed)
+
+
+def _obstacles_to_membership(boot: Boot) -> Iterator[views.Obstacle]:
+    ctx = boot.ctx
+    if address := ctx.rpc.other_ring:
+        message = (
+            f"The peer at {address} belongs to a ring that was started apart from this one, from the same run file."
+        )
+        yield views.Obstacle("other_ring", message, [], "Export one, stop it, and start its machines on empty folders.")
+    if boot.register.forked:
+        message = "Most disks were rolled back, and changes that were made since have been replaced by others."
+        yield views.Obstacle("forked", message, [], "Check the members, the stop rules and the settings.")
+    if leaving := peerset.ids(ctx.config.everyone & ~ctx.config.staying):
+        yield views.Obstacle("leaving", "Peers are handing their work over.", leaving, "Wait. They exit by themselves.")
 
 
 def _obstacles_to_finishing(boot: Boot, down: list[int], unnamed: list[int]) -> Iterator[views.Obstacle]:
     """`unnamed` are the peers that are down and that no other obstacle names."""
     facts = boot.register.facts
-    awaited = peerset.ids(facts.awaited(boot.ctx.run.peers))
+    awaited = peerset.ids(boot.register.awaited)
     if boot.token.silence_s > TOKEN_OVERDUE_S:
         message = f"No token has been seen for {boot.token.silence_s:.0f} s."
         yield views.Obstacle("no_token", message, [], "It is replaced by itself; check this peer's network and load.")

@@ -8,7 +8,8 @@ from random import Random
 from evoring.model.candidate import Result, Structure, canonical, structure_id
 from evoring.model.record import Record, seal
 from evoring.peer.evolve import claims, known
-from evoring.peer.ring.placement import LOOK_AHEAD, hosts_first, positions, ring_order, segment_of
+from evoring.peer.ring.config import Config
+from evoring.peer.ring.placement import LOOK_AHEAD, hosts_first, positions, ring_order
 from evoring.peer.storage import archive, meta, schema
 from evoring.proving.scenario import RingSettings, Scenario
 from evoring.proving.workload import weights_of
@@ -59,9 +60,10 @@ def _structure(number: int) -> Structure:
 
 @functools.lru_cache(maxsize=1)
 def _numbers_by_segment(total: int, peers: int) -> list[list[int]]:
+    roster = Config.of_roster(peers)
     numbers: list[list[int]] = [[] for _ in range(peers)]
     for number in range(total):
-        numbers[segment_of(structure_id(_structure(number)), peers)].append(number)
+        numbers[roster.spans[roster.span_of(structure_id(_structure(number)))]].append(number)
     return numbers
 
 

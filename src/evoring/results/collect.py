@@ -19,12 +19,13 @@ from evoring.host.folder import DATABASE
 from evoring.model.candidate import Candidate
 from evoring.model.errors import InvalidInput, NotFound, Unsure
 from evoring.model.record import Record
-from evoring.model.search import Run
+from evoring.model.search import Run, configured
 from evoring.model.views import Described, Listed, Sample, Top
 from evoring.peer.copies.manifest import Head
 from evoring.peer.finish import ledger
-from evoring.peer.quorum import register
+from evoring.peer.quorum import stored
 from evoring.peer.quorum.facts import Facts, Floor
+from evoring.peer.ring.config import Config
 from evoring.peer.storage import archive, blobs, format1, meta
 from evoring.peer.storage.archive import Retention
 from evoring.peer.storage.salvage import salvage
@@ -77,18 +78,18 @@ def from_disks(run: Run, folders: Sequence[Path], top: int) -> Collected:
     databases = _databases(run, folders)
     listed = top_of_disks(run, databases, notes)
     kept = {bytes.fromhex(each.id) for each in listed.candidates}
-    floor = _floor(databases).rank
+    floor, config = _agreed(run, databases)
     for database in databases:
         for record in itertools.chain(_records(database, notes), _outboxes(database)):
             known, score = found.get(record.id), record.fitness * run.problem.sign
-            is_kept = record.id in kept or (score, record.id) >= floor
+            is_kept = record.id in kept or (score, record.id) >= floor.rank
             if is_kept and (known is None or score > known.fitness * run.problem.sign):
                 found[record.id] = replace(record.candidate(), weights=b"")
                 best[record.id] = record
                 if len(best) > 2 * top:
                     best = _best(best, top, run)
-    if len(databases) < run.peers:
-        notes.append(f"the disks of {len(databases)} of {run.peers} peers were read; what only others hold is missing")
+    if len(databases) < (peers := len(config.members)):
+        notes.append(f"the disks of {len(databases)} of {peers} peers were read; what only others hold is missing")
     found |= {id: each.candidate() for id, each in _best(best, top, run).items()}
     ranked = _ranked(list(found.values()), run)
     return Collected(ranked, list(dict.fromkeys(notes)), listed.exact_to, min(top, len(ranked)))
@@ -96,7 +97,8 @@ def from_disks(run: Run, folders: Sequence[Path], top: int) -> Collected:
 
 def top_of_disks(run: Run, databases: Sequence[Path], notes: list[str]) -> Top:
     """All entries but the displaced. Unless a disk is damaged, no weights are read."""
-    sign, floor = run.problem.sign, _floor(databases)
+    floor, config = _agreed(run, databases)
+    run, sign, peers = configured(run, config.settings), run.problem.sign, len(config.members)
     scores: dict[bytes, float] = {}
     retentions: dict[bytes, Retention] = {}
     for database in databases:
@@ -109,15 +111,15 @@ def top_of_disks(run: Run, databases: Sequence[Path], notes: list[str]) -> Top:
         for score, id in ranks
         if (score, id) >= floor.rank or retentions[id] > Retention.LEADER
     ]
-    unread = run.peers - len(databases) + len(set(notes))
+    unread = max(0, peers - len(databases)) + len(set(notes))
     exact_to = min(run.archive.size, sum(rank >= floor.rank for rank in ranks) if floor.leaders else math.inf)
-    return Top(listed, unread, int(exact_to) if unread < min(run.archive.copies, run.peers) else 0)
+    return Top(listed, unread, int(exact_to) if unread < min(run.archive.copies, peers) else 0)
 
 
-def facts_of(database: Path) -> Facts:
+def agreed_on(run: Run, database: Path) -> tuple[Facts, Config | None]:
     with suppress(OSError, sqlite3.Error), untouched(database) as connection:
-        return meta.get(connection, register.KEY, Facts) or Facts()
-    return Facts()
+        return stored.read(connection, run.peers)
+    return Facts(), None
 
 
 def history_from_disks(run: Run, folders: Sequence[Path]) -> list[Sample]:
@@ -136,8 +138,10 @@ def _candidate(entry: Described) -> Candidate:
     return Candidate(entry.id, entry.structure, entry.fitness, b"", entry.metrics, tuple(entry.parents), entry.origin)
 
 
-def _floor(databases: Sequence[Path]) -> Floor:
-    return max(facts_of(database).floor for database in databases)
+def _agreed(run: Run, databases: Sequence[Path]) -> tuple[Floor, Config]:
+    states = [agreed_on(run, database) for database in databases]
+    configs = (config or Config.of_roster(run.peers) for _, config in states)
+    return max(facts.floor for facts, _ in states), max(configs, key=lambda config: config.version)
 
 
 def labels(database: Path, notes: list[str]) -> list[archive.Label]:

@@ -14,10 +14,11 @@ from evoring.model.candidate import Candidate, parse_id
 from evoring.model.errors import InvalidInput, NotFound
 from evoring.model.record import Record
 from evoring.model.search import Run
-from evoring.peer.quorum.facts import Champion, Facts
+from evoring.peer.quorum.facts import Champion
+from evoring.peer.ring.config import Phase
 from evoring.peer.storage import archive
 from evoring.peer.storage.archive import Retention
-from evoring.results.collect import facts_of, top_of_disks, untouched
+from evoring.results.collect import agreed_on, top_of_disks, untouched
 
 
 class FinishedRing:
@@ -32,8 +33,10 @@ class FinishedRing:
         folders = [folder.data(peer) for peer in range(run.peers)]
         champions = set()
         for data in folders:
-            facts = facts_of(data / DATABASE) if any(data.glob(f"evoring-v*.run-{run.run_id}")) else Facts()
-            if not (facts.finished and facts.best):
+            if not any(data.glob(f"evoring-v*.run-{run.run_id}")):
+                return None
+            facts, config = agreed_on(run, data / DATABASE)
+            if not (config and config.phase == Phase.FINISHED and len(config.members) <= len(folders) and facts.best):
                 return None
             champions.add(facts.best)
         return cls(run, folders, champions.pop()) if len(champions) == 1 else None

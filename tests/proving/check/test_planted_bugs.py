@@ -5,6 +5,8 @@ import contextlib
 import functools
 
 import pytest
+from evoring.peer.quorum.decisions import Decisions
+from evoring.peer.quorum.opening import Opening
 from msgspec.structs import replace
 
 from evoring.model.search import ArchiveSettings, IslandSettings, Search
@@ -22,9 +24,7 @@ from evoring.peer.finish.ending import Ending
 from evoring.peer.finish.token import TokenRing
 from evoring.peer.peer import Peer
 from evoring.peer.quorum import catchup
-from evoring.peer.quorum.decisions import Decisions
 from evoring.peer.quorum.facts import Facts
-from evoring.peer.quorum.opening import Opening
 from evoring.peer.quorum.register import Ballot, Register, Settled, Votes
 from evoring.peer.restart.report import Reporter
 from evoring.peer.restart.restore import Restart

@@ -10,6 +10,7 @@ import math
 
 from evoring.model import limits
 from evoring.model.search import ArchiveSettings
+from evoring.peer.context import Context
 
 LEAST_CHARGE_BYTES = 4096  # so that the budget also bounds the index of tiny candidates
 LEADERS_SHARE = 0.9
@@ -52,3 +53,7 @@ class Budget:
         """Ids are hashes, so a segment's count is about Poisson. This is seldom passed in any of them."""
         mean, surprise = entries / self._peers, math.log(self._peers) + 2
         return min(entries, math.ceil(mean + math.sqrt(2 * mean * surprise) + surprise / 3))
+
+
+def budget_of(ctx: Context) -> Budget:
+    return Budget(ctx.run.archive, len(ctx.config.spans))

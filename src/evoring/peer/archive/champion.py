@@ -19,7 +19,7 @@ async def keep_the_best(ctx: Context, register: Register, lookup: Lookup, shelf:
     kept = lookup.best_record = await until_readable(lambda: ctx.store.get(KEY, Record))
     while True:
         # Spread out, so that in a large ring records in quick succession cost one fetch and no holder is swamped.
-        await asyncio.sleep(ctx.beat_in(ctx.rng.uniform(1.0, 2.0 + ctx.run.peers / 20)))
+        await asyncio.sleep(ctx.beat_in(ctx.rng.uniform(1.0, 2.0 + ctx.members.size / 20)))
         best = register.facts.best
         if best is None:
             continue
@@ -28,5 +28,11 @@ async def keep_the_best(ctx: Context, register: Register, lookup: Lookup, shelf:
                 fetched = await lookup.fetch(best.id, ctx.members.others(1))
                 kept = lookup.best_record = fetched or await lookup.fetch_found(best.id, await lookup.find(best.id))
                 await ctx.store.put(KEY, kept, patience_s=2.0)
-        if kept and kept.id == best.id and ctx.members.owner_of(kept.id) == ctx.me and shelf.score(kept.id) is None:
+        if (
+            kept
+            and kept.id == best.id
+            and ctx.members.owner_of(kept.id) == ctx.me
+            and ctx.members.stays(ctx.me)
+            and shelf.score(kept.id) is None
+        ):
             await shelf.put([kept], {kept.id: Retention.LEADER})  # repair takes it from here

@@ -15,15 +15,15 @@ from collections.abc import Iterable
 from typing import NamedTuple
 
 from evoring.model.errors import Unsure
-from evoring.peer.archive.budget import Budget
+from evoring.peer.archive.budget import Budget, budget_of
 from evoring.peer.archive.listing import LOWEST, Entry, Listing, merged
 from evoring.peer.archive.shelf import Rank
 from evoring.peer.context import Context
 from evoring.peer.quorum.facts import Champion, Facts, Floor
 from evoring.peer.quorum.register import Register
 from evoring.peer.ring import peerset
+from evoring.peer.ring.config import Span
 from evoring.peer.ring.hubs import Hub, ask_hub, hub_of
-from evoring.peer.ring.placement import segment_of
 from evoring.peer.ring.rpc import Message, Request
 from evoring.peer.waiting import OVERLOADED, SharedRounds, now
 
@@ -38,14 +38,14 @@ NOMINATE_S = 0.3
 
 class Top(Message, frozen=True):
     entries: list[Entry]
-    answered: int
+    silent: bytes
     exact_to: int  # of all entries, also those above the best and beyond `archive.size`
     best: Champion | None
 
 
 class ReadTop(Request[Top], frozen=True):
     count: int
-    finished: bool
+    finished_in: int  # the epoch, if the run is finished: no earlier poll will do
 
 
 class Nominate(Request[Floor], frozen=True):
@@ -56,8 +56,8 @@ class Polled(NamedTuple):
     began: float = -math.inf
     depth: int = 0
     least: Rank = LOWEST
-    finished: bool = False
-    answered: int = 0
+    epoch: int = 0
+    silent: int = -1
     known: int = 0  # the peers whose entries are in the ranking, from this poll or from those before
     overdue: Rank = LOWEST
 
@@ -79,7 +79,7 @@ class Leaderboard:
 
     @property
     def _budget(self) -> Budget:
-        return Budget(self._ctx.run.archive, self._ctx.run.peers)
+        return budget_of(self._ctx)
 
     @property
     def _full_depth(self) -> int:
@@ -93,9 +93,9 @@ class Leaderboard:
 
     async def top(self, count: int) -> Top:
         """The best entries on any disk, acknowledged or not."""
-        request = ReadTop(count, self._register.facts.finished)
+        request = ReadTop(count, self._ctx.config.epoch if self._register.finished else 0)
         top = await ask_hub(self._ctx, Hub.TOP, request, hedge_s=1.0, timeout_s=5.0)
-        if top is None or top.answered < self._ctx.members.majority:
+        if top is None or not self._ctx.members.is_majority(~peerset.unpack(top.silent)):
             if self._ctx.health.is_overloaded:
                 raise Unsure(OVERLOADED)
             top = await self._on_read_top(request, self._ctx.me)
@@ -123,10 +123,9 @@ class Leaderboard:
         self._entries.update(merged([*known, *entries]))
 
     async def _on_read_top(self, request: ReadTop, sender: int) -> Top:
-        self._register.learn(Facts(finished=request.finished))
         count, facts = request.count, self._register.facts
         depth = max(count, min(self._full_depth, USUAL_DEPTH))
-        if not self._is_fresh(request.finished) or depth > self._polled.depth:
+        if not self._is_fresh(request.finished_in) or depth > self._polled.depth:
             await self._polls.join((depth, facts.floor.rank))
         # Archived entries below the floor are many, so a poll for them says where the list ended last time.
         for use_memory in (True, False):
@@ -136,13 +135,13 @@ class Leaderboard:
                 await self._polls.join((depth, last if use_memory else LOWEST))
         ranking, facts = self._ranking(), self._register.facts
         unacknowledged = sum(entry[:2] > facts.best_rank for entry in ranking)
-        answered = self._polled.answered.bit_count()
-        return Top(ranking[: count + unacknowledged], answered, self._exact_to(ranking, unacknowledged), facts.best)
+        silent = peerset.pack(self._polled.silent & self._ctx.config.everyone)
+        return Top(ranking[: count + unacknowledged], silent, self._exact_to(ranking, unacknowledged), facts.best)
 
-    def _is_fresh(self, finished: bool) -> bool:
+    def _is_fresh(self, epoch: int) -> bool:
         polled = self._polled
-        has_majority = polled.answered.bit_count() >= self._ctx.members.majority
-        return now() - polled.began < FRESH_S and has_majority and finished <= polled.finished
+        has_majority = self._ctx.members.is_majority(~polled.silent)
+        return now() - polled.began < FRESH_S and has_majority and epoch <= polled.epoch
 
     def _ranking(self) -> list[Entry]:
         floor = self._register.facts.floor.rank
@@ -150,22 +149,20 @@ class Leaderboard:
 
     async def _poll(self, wishes: list[tuple[int, Rank]]) -> None:
         depth, least = max(depth for depth, _ in wishes), min(least for _, least in wishes)
-        began, facts, before = now(), self._register.facts, self._ranking()
+        began, epoch, before = now(), self._ctx.config.epoch, self._ranking()
         nominated: list[Entry] = []
         self._nominated = nominated
         tally = await self._listing.top(depth, least)
         if began < self._polled.began:
             return  # a later poll has overtaken this one
-        found, silent = tally.answer.entries, ~tally.answered & facts.unretired(self._ctx.run.peers)
+        found, silent = tally.answer.entries, tally.silent & self._register.unretired
         reached = found[-1][:2] if len(found) == depth else least
         # An entry whose holders are away is still among the best, though it cannot be read just now.
         remembered = (each for each in before if each < reached or peerset.of(each.holders) & silent)
         self._entries = merged(remembered) | merged(found)
         self._take_in([*nominated, *self._nominated])
         known = self._polled.known if began - self._polled.began < REMEMBER_S else 0
-        self._polled = Polled(
-            began, depth, least, facts.finished, tally.answered, known | tally.answered, tally.answer.overdue
-        )
+        self._polled = Polled(began, depth, least, epoch, tally.silent, known | tally.answered, tally.answer.overdue)
         if depth >= self._full_depth:
             self._polled_in_full_at = began
         self._raise_floor()
@@ -188,9 +185,9 @@ class Leaderboard:
         self._entries = {entry.id: entry for entry in ranking[: max(len(above), self._polled.depth)]}
 
     def _count_that_fit(self, ranking: list[Entry]) -> int:
-        budget, used_bytes = self._budget, Counter[int]()
+        budget, used_bytes = self._budget, Counter[Span]()
         for count, entry in enumerate(ranking[: budget.leaders]):
-            segment = segment_of(entry.id, self._ctx.run.peers)
+            segment = self._ctx.config.span_of(entry.id)
             used_bytes[segment] += entry.size_bytes
             if count and used_bytes[segment] > budget.leader_bytes:
                 return count
@@ -210,7 +207,7 @@ class Leaderboard:
     def _may_lack_a_segment(self) -> bool:
         """Whether enough peers to hold all copies of an entry are close together, and this hub has never heard them."""
         members, copies = self._ctx.members, self._register.copies
-        unknown = peerset.ids(self._register.facts.unretired(members.size) & ~self._polled.known)
+        unknown = peerset.ids(self._register.unretired & self._polled.silent & ~self._polled.known)
         places = sorted(members.positions[peer] for peer in unknown)
         round_the_ring = places + [place + members.size for place in places]
         spans = (last - first for first, last in zip(places, round_the_ring[copies - 1 :], strict=False))

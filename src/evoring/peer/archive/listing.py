@@ -16,7 +16,6 @@ from evoring.peer.context import Context
 from evoring.peer.quorum.facts import Facts, Floor
 from evoring.peer.quorum.poll import Poller, Question, Tally
 from evoring.peer.quorum.register import Register
-from evoring.peer.ring.placement import segment_of
 from evoring.peer.ring.rpc import Message
 from evoring.peer.storage.archive import Retention
 
@@ -94,23 +93,22 @@ class Listing:
 
     async def page(self, after: bytes) -> tuple[list[Entry], bool, int]:
         """The next entries by id, whether there may be more, and how many peers did not answer."""
-        peers = self._ctx.run.peers
+        peers = len(self._ctx.config.spans)
         fullest = max((len(segment.entries) for segment in self._shelf.segments.values()), default=0)
         span = LAST_KEY * PAGE_ENTRIES // ((fullest + 1) * peers)
         unreachable = 0
         while True:
             last = min(LAST_KEY, int.from_bytes(after) + span)
             tally = await self._poller.poll(AskPage(after, last.to_bytes(ID_BYTES)))
-            unreachable = max(unreachable, self.unreachable(tally.answered.bit_count()))
+            unreachable = max(unreachable, self.unreachable(tally.silent))
             if tally.answer or last == LAST_KEY:
                 return tally.answer, last < LAST_KEY or len(tally.answer) == PAGE_ENTRIES, unreachable
             span *= 4
 
-    def unreachable(self, answered: int) -> int:
-        members = self._ctx.members
-        if answered < members.majority:
-            raise Unsure(f"only {answered} of {members.size} peers answered, so a listing would miss too much")
-        return members.size - answered
+    def unreachable(self, silent: int) -> int:
+        if not self._ctx.members.is_majority(~silent):
+            raise Unsure(f"{silent.bit_count()} peers did not answer, so a listing would miss too much")
+        return silent.bit_count()
 
     def _entries(self, labels: Iterable[Label]) -> list[Entry]:
         me = (self._ctx.me,)
@@ -124,8 +122,8 @@ class Listing:
         return Ranking(self._entries(labels), self._outbox.best_overdue(), news)
 
     def _on_ask_page(self, question: AskPage, sender: int) -> list[Entry]:
-        peers = self._ctx.run.peers
-        first, last = segment_of(question.after.ljust(ID_BYTES, b"\0"), peers), segment_of(question.last, peers)
-        segments = (segment for index, segment in self._shelf.segments.items() if first <= index <= last)
+        first, last = (int.from_bytes(id[:8].ljust(8, b"\0")) for id in (question.after, question.last))
+        held = self._shelf.segments.items()
+        segments = (each for (start, end), each in held if end <= start or (start <= last and first < end))
         labels = (label for segment in segments for label in segment.entries.values())
         return question.combine([self._entries(each for each in labels if question.after < each.id <= question.last)])

@@ -10,14 +10,13 @@ import msgspec
 from evoring.model.candidate import Metrics, Origin
 from evoring.model.errors import NoRoom, NotFound, Unsure
 from evoring.model.record import Record
-from evoring.peer.archive.budget import Budget
+from evoring.peer.archive.budget import budget_of
 from evoring.peer.archive.repair import Repair
 from evoring.peer.archive.shelf import Label, Rank, Shelf
 from evoring.peer.context import Context
 from evoring.peer.quorum.poll import DIRECT_PEERS, Poller, Question
 from evoring.peer.quorum.register import Register
 from evoring.peer.ring import peerset
-from evoring.peer.ring.placement import segment_of
 from evoring.peer.ring.rpc import Message, Request, transfer_timeout_s
 from evoring.peer.storage.archive import Retention
 from evoring.peer.waiting import Bell, first_successes, now
@@ -133,7 +132,7 @@ class Lookup:
             return found
         members = self._ctx.members
         # The poll leaves out peers that are believed down, and that belief may be wrong or out of date.
-        segment = segment_of(id, members.size)
+        segment = members.position_of(id)
         absent = (peer for peer in members.order[segment:] + members.order[:segment] if not members.is_alive(peer))
         among_the_absent = self._ctx.spawn(self._describe(id, list(itertools.islice(absent, DIRECT_PEERS)), tries=2))
         tally = await self._poller.search(WhoHolds(id), lambda tally: bool(tally.answer.holders))
@@ -143,14 +142,13 @@ class Lookup:
             raise Unsure(f"the peers that hold {id.hex()} stopped answering")
         if found := await among_the_absent:
             return found
-        if tally.answered.bit_count() < members.majority:
-            raise Unsure(f"only {tally.answered.bit_count()} of {members.size} peers answered; the others may hold it")
-        usual = [members.order[(segment + step) % members.size] for step in range(self._register.copies)]
-        everyone_answered = tally.answered == peerset.everyone(members.size)
-        if not everyone_answered and not peerset.of(usual) & peerset.unpack(tally.answer.caught_up):
+        if not members.is_majority(~tally.silent):
+            raise Unsure(f"{tally.silent.bit_count()} of {members.size} peers did not answer, and may hold it")
+        segment = members.position_of(id)
+        usual = list(filter(members.stays, members.order[segment:] + members.order[:segment]))[: self._register.copies]
+        if tally.silent and not peerset.of(usual) & peerset.unpack(tally.answer.caught_up):
             raise Unsure(f"peers {usual}, which would hold it, are down or still catching up")
-        unreachable = peerset.ids(peerset.everyone(members.size) & ~tally.answered)
-        raise NotFound(f"no reachable peer holds {id.hex()}", tuple(unreachable))
+        raise NotFound(f"no reachable peer holds {id.hex()}", tuple(peerset.ids(tally.silent)))
 
     async def find_nearby(self, id: bytes) -> Found | None:
         return await self._describe(id, self._nearest(id), self._ctx.health.tries(1))
@@ -206,7 +204,7 @@ class Lookup:
             raise Unsure(f"the peers that hold {first.hex()} stopped answering") from None
 
     def _nearest(self, id: bytes) -> list[int]:
-        holders = self._ctx.members.holders(segment_of(id, self._ctx.run.peers))
+        holders = self._ctx.members.holders(self._ctx.members.position_of(id))
         return list(itertools.islice(holders, self._register.copies))
 
     async def _describe(self, id: bytes, peers: list[int], tries: int) -> Found | None:
@@ -241,7 +239,7 @@ class Lookup:
     def _on_has_room(self, request: HasRoom, sender: int) -> bool:
         segment = self._shelf.segment_of(request.id)
         size_bytes = self._shelf.largest_bytes
-        budget = Budget(self._ctx.run.archive, self._ctx.run.peers)
+        budget = budget_of(self._ctx)
         return segment.pinned_bytes + size_bytes <= budget.for_submits(size_bytes)
 
     def _on_describe(self, request: Describe, sender: int) -> Described | Awaitable[Described]:
@@ -270,7 +268,7 @@ class Lookup:
     def _on_who_holds(self, question: WhoHolds, sender: int) -> Sightings:
         me = peerset.pack(1 << self._ctx.me)
         holds = self._shelf.score(question.id) is not None or (self.best_record and self.best_record.id == question.id)
-        caught_up = self._repair.is_caught_up(segment_of(question.id, self._ctx.run.peers))
+        caught_up = self._repair.is_caught_up(self._ctx.config.span_of(question.id))
         return Sightings(me if holds else b"", me if caught_up else b"")
 
     async def _fetch_again(self, label: Label) -> None:

@@ -12,7 +12,7 @@ import math
 from collections.abc import Iterable
 
 from evoring.model.record import Record
-from evoring.peer.archive.budget import Budget
+from evoring.peer.archive.budget import budget_of
 from evoring.peer.archive.shelf import Rank
 from evoring.peer.context import Context
 from evoring.peer.quorum.facts import Floor
@@ -66,7 +66,7 @@ class Outbox:
     def prune(self) -> bool:
         """Whether anything was dropped."""
         ranks = [self.rank(record) for id, record in self.records.items() if id not in self.submitted]
-        floor, room = self._register.facts.floor.rank, Budget(self._ctx.run.archive, self._ctx.run.peers).leaders
+        floor, room = self._register.facts.floor.rank, budget_of(self._ctx).leaders
         if len(ranks) > room:
             floor = max(floor, heapq.nsmallest(len(ranks) - room + 1, ranks)[-1])
         dropped = [id for score, id in ranks if (score, id) < floor]

@@ -8,12 +8,13 @@ import asyncio
 import math
 from collections.abc import Callable
 
-from evoring.peer.archive.budget import Budget
+from evoring.peer.archive.budget import budget_of
 from evoring.peer.archive.repair import Repair
 from evoring.peer.archive.shelf import Label, Segment, Shelf
 from evoring.peer.archive.writes import Writer
 from evoring.peer.context import Context
 from evoring.peer.quorum.register import Register
+from evoring.peer.ring.config import Span
 from evoring.peer.storage.archive import Retention
 from evoring.peer.waiting import Bell, now
 
@@ -48,34 +49,34 @@ class Promoter:
         """Whether the finish should wait. Not for long: no leader is displaced after it, and promotion goes on."""
         if not 0 <= now() - self._ending_since < HOLD_UP_THE_FINISH_S or self._ctx.store.trouble:
             return False
-        held = (index for index, segment in self._shelf.segments.items() if segment.unarchived)
-        return any(self._ctx.me in self._repair.targets(index) for index in held)
+        held = (span for span, segment in self._shelf.segments.items() if segment.unarchived)
+        return any(self._ctx.me in self._repair.targets(span) for span in held)
 
     async def run(self) -> None:
         while True:
             await self._bell.wait(self._ctx.beat_in(LOOK_EVERY_S))
-            due = {index: labels for index in self._shelf.segments if (labels := self._due(index))}
-            promoted = await asyncio.gather(*(self._promote(index, labels) for index, labels in due.items()))
+            due = {span: labels for span in self._shelf.segments if (labels := self._due(span))}
+            promoted = await asyncio.gather(*(self._promote(span, labels) for span, labels in due.items()))
             if any(promoted) and self._ending_since < math.inf:
                 self._bell.ring()
 
     def _on_facts(self) -> None:
-        if self._register.facts.awaited(self._ctx.run.peers):
+        if self._register.awaited:
             self._ending_since = math.inf
         elif self._ending_since == math.inf:
             self._ending_since = now()
             self._bell.ring()
 
-    def _due(self, index: int) -> list[Label]:
-        segment = self._shelf.segments[index]
-        if not segment.unarchived or self._ctx.me not in (targets := self._repair.targets(index)):
+    def _due(self, span: Span) -> list[Label]:
+        segment = self._shelf.segments[span]
+        if not segment.unarchived or self._ctx.me not in (targets := self._repair.targets(span)):
             return []
         turn = targets.index(self._ctx.me)
         if now() - self._ending_since >= turn * STEP_IN_S:
             return self._within(segment, math.inf)
         # A peer that is still being repaired would take its own gaps for room.
-        if turn == 0 and self._repair.is_caught_up(index):
-            budget = Budget(self._ctx.run.archive, self._ctx.run.peers)
+        if turn == 0 and self._repair.is_caught_up(span):
+            budget = budget_of(self._ctx)
             return self._within(segment, budget.for_promotions(self._shelf.largest_bytes, self._elapsed_s()))
         return []
 
@@ -90,8 +91,8 @@ class Promoter:
                 due.append(label)
         return due
 
-    async def _promote(self, index: int, labels: list[Label]) -> bool:
-        holders = await self._writer.promote([label.id for label in labels], self._repair.targets(index))
+    async def _promote(self, span: Span, labels: list[Label]) -> bool:
+        holders = await self._writer.promote([label.id for label in labels], self._repair.targets(span))
         for label in labels:
             if label.id in holders:
                 fitness = label.score * self._ctx.sign + 0.0

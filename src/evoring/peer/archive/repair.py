@@ -18,6 +18,7 @@ from evoring.peer.archive.shelf import BUCKETS, Label, Rank, Segment, Shelf, buc
 from evoring.peer.archive.writes import Keep, Writer
 from evoring.peer.context import Context
 from evoring.peer.quorum.register import Register
+from evoring.peer.ring.config import Span
 from evoring.peer.ring.placement import with_stand_ins
 from evoring.peer.ring.rpc import ANYONE, Request, transfer_timeout_s
 from evoring.peer.storage.archive import Retention
@@ -39,13 +40,13 @@ class Offer(Request[int], frozen=True):
     """Answered with how many of the sender's entries the receiver still lacks, or CANNOT_STORE."""
 
     traffic = "repair"
-    segment: int
+    segment: Span
     digests: list[int]
 
 
 class ListSegment(Request[list[Label]], frozen=True):
     traffic = "repair"
-    segment: int
+    segment: Span
     buckets: list[int]
 
 
@@ -57,6 +58,7 @@ class Pull(Request[list[Record]], frozen=True):
 
 
 CANNOT_STORE = -1
+OTHER_CONFIG = -2
 
 
 @dataclass(frozen=True)
@@ -73,13 +75,16 @@ class Repair:
         self._shelf = shelf
         self._register = register
         self._writer = writer
-        self._confirmed: dict[tuple[int, int], Confirmation] = {}  # by segment and peer
-        self._offering: set[tuple[int, int]] = set()
-        self._refusing: dict[int, set[int]] = {}  # by segment: peers whose disks are full, or too slow to answer
-        self._behind: dict[int, bool] = {}
+        self._confirmed: dict[tuple[Span, int], Confirmation] = {}  # by segment and peer
+        self._offering: set[tuple[Span, int]] = set()
+        self._refusing: dict[Span, set[int]] = {}  # by segment: peers whose disks are full, or too slow to answer
+        self._behind: dict[Span, bool] = {}
         self._ring_due = now() + RING_START_S
         self._offers_due = now() + 2 * LOOK_EVERY_S
+        self._config = ctx.config
+        self._held: list[Span] = []
         self._bell = Bell()
+        register.listeners.append(self._on_facts)
         ctx.members.listeners.append(lambda peer: self._bell.ring())
         ctx.rpc.serve(Offer, self._on_offer)
         ctx.rpc.serve(ListSegment, self._on_list)
@@ -87,25 +92,33 @@ class Repair:
 
     def missing_copies(self) -> int:
         missing = 0
-        for index, segment in self._shelf.segments.items():
-            others = [peer for peer in self.targets(index) if peer != self._ctx.me]
-            if sum(self._confirmation(index, peer) is not None for peer in others) + 1 < self._register.copies:
+        for span, segment in self._shelf.segments.items():
+            others = [peer for peer in self.targets(span) if peer != self._ctx.me]
+            if sum(self._confirmation(span, peer) is not None for peer in others) + 1 < self._register.copies:
                 missing += len(segment.entries)
         return missing
 
-    def is_caught_up(self, index: int) -> bool:
+    def is_caught_up(self, span: Span) -> bool:
         """Whether this boot has had time to be offered the segment, and lacks nothing that it was offered."""
-        return self._register.voting and now() >= self._offers_due and not self._behind.get(index)
+        return self._register.sure and now() >= self._offers_due and not self._behind.get(span)
+
+    def has_handed_over(self) -> bool:
+        """Whether all that is here is confirmed on enough other peers."""
+        for span, segment in self._shelf.segments.items():
+            confirmations = (self._confirmation(span, peer) for peer in self.targets(span) if peer != self._ctx.me)
+            if sum(each.digests == segment.digests for each in confirmations if each) < self._register.copies:
+                return False
+        return not self._shelf.arriving
 
     async def run(self) -> None:
         self._ctx.spawn(self._make_room())
         while True:
-            wanted = {(index, peer): None for index in self._shelf.segments for peer in self.targets(index)}
+            wanted = {(span, peer): None for span in self._shelf.segments for peer in self.targets(span)}
             self._confirmed = {key: value for key, value in self._confirmed.items() if key in wanted}
-            for index, peer in wanted:
-                if peer != self._ctx.me and (index, peer) not in self._offering and self._is_due(index, peer):
-                    self._offering.add((index, peer))
-                    self._ctx.spawn(self._keep_supplied(index, peer))
+            for span, peer in wanted:
+                if peer != self._ctx.me and (span, peer) not in self._offering and self._is_due(span, peer):
+                    self._offering.add((span, peer))
+                    self._ctx.spawn(self._keep_supplied(span, peer))
             if self._register.copies == 1 and self._shelf.ranking:
                 await self._offer_best(self._shelf.ranking[-1][:2])
             if await self._bell.wait(self._ctx.beat_in(LOOK_EVERY_S)):
@@ -128,54 +141,69 @@ class Repair:
             return True
         return False
 
-    def targets(self, index: int) -> list[int]:
-        return with_stand_ins(self._ctx.members.holders(index), self._register.copies, self._refusing.get(index, ()))
+    def targets(self, span: Span) -> list[int]:
+        """None for a segment that a later config has cut differently."""
+        position = self._ctx.config.spans.get(span)
+        holders = iter(()) if position is None else self._ctx.members.holders(position)
+        return with_stand_ins(holders, self._register.copies, self._refusing.get(span, ()))
 
-    def _confirmation(self, index: int, peer: int) -> Confirmation | None:
-        confirmed = self._confirmed.get((index, peer))
+    def _on_facts(self) -> None:
+        if self._config is not self._ctx.config:
+            self._config = config = self._ctx.config
+            self._refusing = {span: peers for span, peers in self._refusing.items() if span in config.spans}
+            self._behind = {span: behind for span, behind in self._behind.items() if span in config.spans}
+            if (held := self._ctx.members.spans_held(self._register.copies)) != self._held:
+                self._held, self._offers_due = held, now() + 2 * LOOK_EVERY_S
+            self._bell.ring()
+
+    def _confirmation(self, span: Span, peer: int) -> Confirmation | None:
+        confirmed = self._confirmed.get((span, peer))
         return confirmed if confirmed and confirmed.boot == self._ctx.members.boot_of(peer) else None
 
-    def _is_due(self, index: int, peer: int) -> bool:
-        confirmed = self._confirmation(index, peer)
+    def _is_due(self, span: Span, peer: int) -> bool:
+        confirmed = self._confirmation(span, peer)
         if confirmed is None:
-            return not self._is_premature(index, peer)
+            return not self._is_premature(span, peer)
         if self._ctx.health.is_overloaded:
             return False  # what is new since then came with all its copies
-        changed = confirmed.digests != self._shelf.segments[index].digests
-        return now() - confirmed.time >= (NEW_ENTRIES_S if changed else AUDIT_S)
+        changed = confirmed.digests != self._shelf.segments[span].digests
+        new_entries_s = NEW_ENTRIES_S if self._ctx.members.stays(self._ctx.me) else 0.0
+        return now() - confirmed.time >= (new_entries_s if changed else AUDIT_S)
 
-    def _is_premature(self, index: int, peer: int) -> bool:
+    def _is_premature(self, span: Span, peer: int) -> bool:
         """When a whole ring starts, the first peers up would copy their archives to each other for nothing."""
         members = self._ctx.members
-        is_stand_in = members.distance(index, peer) >= self._register.copies
+        is_stand_in = members.distance(members.config.spans[span], peer) >= self._register.copies
         return is_stand_in and now() < self._ring_due and len(members.alive()) < 0.75 * members.size
 
-    async def _keep_supplied(self, index: int, peer: int) -> None:
-        is_new_holder = self._confirmation(index, peer) is None
-        if await self._supply(index, peer):
-            if is_new_holder and (segment := self._shelf.segments.get(index)):
-                self._ctx.log("supplied", segment=index, holder=peer, entries=len(segment.entries))
-            confirmations = [c for other in self.targets(index) if (c := self._confirmation(index, other))]
+    async def _keep_supplied(self, span: Span, peer: int) -> None:
+        is_new_holder = self._confirmation(span, peer) is None
+        if await self._supply(span, peer):
+            if is_new_holder and (segment := self._shelf.segments.get(span)):
+                self._ctx.log(
+                    "supplied", segment=self._ctx.config.spans[span], holder=peer, entries=len(segment.entries)
+                )
+            confirmations = [c for other in self.targets(span) if (c := self._confirmation(span, other))]
             if len(confirmations) + 1 >= self._register.copies:
                 await self._offer_best(min((each.best for each in confirmations), default=None))
         else:
             await asyncio.sleep(RETRY_S)
             self._bell.ring()
-        self._offering.discard((index, peer))
+        self._offering.discard((span, peer))
 
-    async def _supply(self, index: int, peer: int) -> bool:
+    async def _supply(self, span: Span, peer: int) -> bool:
         """Whether the peer now has all that was in the segment at the call."""
-        if (segment := self._shelf.segments.get(index)) is None:
+        if (segment := self._shelf.segments.get(span)) is None:
             return False
         best = max(segment.entries.values())[:2]
         confirmation = Confirmation(self._ctx.members.boot_of(peer), list(segment.digests), best, now())
-        offer = Offer(index, confirmation.digests)
+        offer = Offer(span, confirmation.digests)
         lacking = await self._ctx.rpc.call(peer, offer, PULL_TURN_S / 2, self._ctx.health.tries(4))
         if lacking == 0:
-            self._confirmed[index, peer] = confirmation
-            self._refusing.get(index, set()).discard(peer)
+            self._confirmed[span, peer] = confirmation
+            self._refusing.get(span, set()).discard(peer)
         elif lacking in (CANNOT_STORE, None) and self._ctx.members.is_alive(peer):
-            self._refusing.setdefault(index, set()).add(peer)
+            self._refusing.setdefault(span, set()).add(peer)
         return lacking == 0
 
     async def _offer_best(self, rank: Rank | None) -> None:
@@ -189,18 +217,21 @@ class Repair:
         members = self._ctx.members
         while True:
             await asyncio.sleep(NEW_ENTRIES_S)
-            for index in list(self._shelf.segments):
+            for span in list(self._shelf.segments):
                 if self._shelf.size_bytes <= SPARE_BUDGETS * self._ctx.run.archive.disk_mb * 1e6:
                     break
-                targets = self.targets(index)
-                farthest = max((members.distance(index, peer) for peer in targets), default=0)
-                is_spare = farthest < members.distance(index, self._ctx.me)
-                if is_spare and len(targets) == self._register.copies and index in self._shelf.segments:
-                    labels = list(self._shelf.segments[index].entries.values())
-                    if all(await asyncio.gather(*(self._ctx.spawn(self._supply(index, peer)) for peer in targets))):
+                if not (targets := self.targets(span)):
+                    continue
+                farthest = max((members.distance(members.config.spans[span], peer) for peer in targets), default=0)
+                is_spare = farthest < members.distance(members.config.spans[span], self._ctx.me)
+                if is_spare and len(targets) == self._register.copies and span in self._shelf.segments:
+                    labels = list(self._shelf.segments[span].entries.values())
+                    if all(await asyncio.gather(*(self._ctx.spawn(self._supply(span, peer)) for peer in targets))):
                         await self._shelf.drop(labels)
 
     async def _on_offer(self, offer: Offer, sender: int) -> int | None:
+        if offer.segment not in self._ctx.config.spans or not self._ctx.members.stays(self._ctx.me):
+            return OTHER_CONFIG
         mine = self._shelf.segments.get(offer.segment) or Segment()
         buckets = [bucket for bucket in range(BUCKETS) if mine.digests[bucket] != offer.digests[bucket]]
         self._behind[offer.segment] = bool(buckets)
@@ -237,7 +268,9 @@ class Repair:
     def _is_wanted(self, label: Label) -> bool:
         return self._shelf.lacks(label.score, label.id) and not self._shelf.is_displaced(label)
 
-    def _on_list(self, request: ListSegment, sender: int) -> list[Label]:
+    def _on_list(self, request: ListSegment, sender: int) -> list[Label] | None:
+        if request.segment not in self._ctx.config.spans:
+            return None
         segment = self._shelf.segments.get(request.segment) or Segment()
         return [label for label in segment.entries.values() if bucket_of(label.id) in request.buckets]
 

@@ -19,7 +19,7 @@ from evoring.peer.archive.budget import charge
 from evoring.peer.context import Context
 from evoring.peer.quorum.facts import Floor
 from evoring.peer.quorum.register import Register
-from evoring.peer.ring.placement import segment_of
+from evoring.peer.ring.config import Span
 from evoring.peer.storage import archive, schema
 from evoring.peer.storage.archive import Retention
 from evoring.peer.storage.store import until_readable
@@ -73,7 +73,7 @@ class Segment:
 
 class Shelf:
     def __init__(self, ctx: Context, register: Register) -> None:
-        self.segments: dict[int, Segment] = {}
+        self.segments: dict[Span, Segment] = {}
         self.ranking: list[Label] = []  # of all segments, worst first
         self.size_bytes = 0  # with the displaced, and those being written
         self.largest_bytes = charge(0)  # of any entry in this boot
@@ -85,7 +85,8 @@ class Shelf:
         self._labels: dict[bytes, Label] = {}
         self._displaced: dict[bytes, Label] = {}  # the longest displaced first
         self._floor = Floor().rank
-        register.listeners.append(self._follow_the_floor)
+        self._config = ctx.config
+        register.listeners += [self._follow_the_config, self._follow_the_floor]
 
     def label(self, id: bytes) -> Label | None:
         return self._labels.get(id)
@@ -95,7 +96,7 @@ class Shelf:
         return label.score if label else None
 
     def segment_of(self, id: bytes) -> Segment:
-        return self.segments.get(segment_of(id, self._ctx.run.peers)) or Segment()
+        return self.segments.get(self._config.span_of(id)) or Segment()
 
     def first_that_fit(self, ids: Sequence[bytes], room_bytes: int) -> list[bytes]:
         """At least one, if any is here."""
@@ -220,6 +221,18 @@ class Shelf:
                 over_bytes -= label.size_bytes
         return evicted
 
+    def _follow_the_config(self) -> None:
+        if self._config is not self._ctx.config:
+            self._config = self._ctx.config
+            for span in [span for span in self.segments if span not in self._config.spans]:
+                for label in self.segments.pop(span).entries.values():
+                    self._segment_for(label.id).add(label)
+            self._make_room()
+
+    def _segment_for(self, id: bytes) -> Segment:
+        span = self._config.span_of(id)
+        return self.segments.get(span) or self.segments.setdefault(span, Segment())
+
     def _follow_the_floor(self) -> None:
         before, self._floor = self._floor, self._register.facts.floor.rank
         start, end = (bisect.bisect_left(self.ranking, rank) for rank in (before, self._floor))
@@ -245,16 +258,15 @@ class Shelf:
         if self.is_displaced(label):
             self._displaced[label.id] = label
         else:
-            index = segment_of(label.id, self._ctx.run.peers)
-            (self.segments.get(index) or self.segments.setdefault(index, Segment())).add(label)
+            self._segment_for(label.id).add(label)
             bisect.insort(self.ranking, label)
 
     def _forget(self, label: Label) -> None:
         del self._labels[label.id]
         self.size_bytes -= label.size_bytes
         if self._displaced.pop(label.id, None) is None:
-            index = segment_of(label.id, self._ctx.run.peers)
-            self.segments[index].remove(label)
+            span = self._config.span_of(label.id)
+            self.segments[span].remove(label)
             del self.ranking[bisect.bisect_left(self.ranking, label)]
-            if not self.segments[index].entries:
-                del self.segments[index]
+            if not self.segments[span].entries:
+                del self.segments[span]

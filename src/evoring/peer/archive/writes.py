@@ -16,7 +16,6 @@ from evoring.peer.archive.shelf import Shelf
 from evoring.peer.context import Context
 from evoring.peer.quorum.facts import Champion, Facts
 from evoring.peer.quorum.register import Register
-from evoring.peer.ring.placement import segment_of
 from evoring.peer.ring.rpc import Request, transfer_timeout_s
 from evoring.peer.storage.archive import Retention
 from evoring.peer.waiting import first_successes
@@ -66,11 +65,11 @@ class Writer:
         ctx.rpc.serve(Promote, lambda request, _: shelf.promote(request.ids, request.retention))
 
     def has_enough_peers(self) -> bool:
-        return len(self._ctx.members.alive()) >= self._register.copies
+        return (self._ctx.members.up & self._ctx.config.staying).bit_count() >= self._register.copies
 
     def nearest(self, id: bytes, spare: int = 0) -> Iterator[int]:
         """The live peers that should hold an entry, and some more after them."""
-        holders = self._ctx.members.holders(segment_of(id, self._ctx.run.peers))
+        holders = self._ctx.members.holders(self._ctx.members.position_of(id))
         yield from itertools.islice(holders, self._register.copies + spare)
 
     async def write(self, record: Record, submitted: bool) -> list[int] | None:
@@ -106,7 +105,8 @@ class Writer:
         self, ids: list[bytes], peers: Sequence[int], retention: Retention, timeout_s: float = PROMOTE_S
     ) -> dict[bytes, list[int]]:
         calls = {peer: self._ctx.rpc.call(peer, Promote(ids, retention), timeout_s / 2, tries=2) for peer in peers}
-        await asyncio.wait(calls.values())
+        if calls:
+            await asyncio.wait(calls.values())
         holders: dict[bytes, list[int]] = {}
         for peer in sorted(calls):
             for id in calls[peer].result() or ():
@@ -133,9 +133,11 @@ class Writer:
     async def _keep(self, request: Keep, sender: int) -> bool:
         record = request.record
         is_new = self._shelf.score(record.id) is None
+        if not self._ctx.members.stays(self._ctx.me):
+            return False
         if not await self._shelf.put([record], {record.id: request.retention}, request.patience_s):
             return False
-        if is_new and self._register.facts.finished:
+        if is_new and self._register.finished:
             self._ctx.log("late_result", id=record.id.hex())
         if is_new and self._ctx.members.owner_of(record.id) == self._ctx.me:
             self.on_migrant(record)

@@ -3,16 +3,20 @@
 While a peer is down, its holders keep three copies alive among themselves. When it is up, a holder shows it every
 version that is not from its present life and keeps that version until the peer has absorbed it, so a fork is never
 lost unseen. After that a former stand-in keeps its copy as a cache for the next outage.
+
+The state of a peer that has left the ring is adopted by each peer that holds it, and then discarded.
 """
 
 import asyncio
+import contextlib
 import functools
 import itertools
-from collections.abc import Awaitable, Container
+from collections import Counter
+from collections.abc import Awaitable, Callable, Container
 
 from evoring.model.record import Record
 from evoring.peer.context import Context
-from evoring.peer.copies.manifest import Life, Manifest
+from evoring.peer.copies.manifest import Life, Manifest, Snapshot
 from evoring.peer.copies.sender import COPIES, Sender
 from evoring.peer.copies.transfer import (
     PULL_BYTES,
@@ -27,6 +31,7 @@ from evoring.peer.copies.transfer import (
 from evoring.peer.copies.vault import Vault
 from evoring.peer.ring.placement import with_stand_ins
 from evoring.peer.ring.rpc import transfer_timeout_s
+from evoring.peer.storage.store import Unreadable
 from evoring.peer.waiting import now
 
 LOOK_EVERY_S = 1.0
@@ -37,7 +42,9 @@ SYNC_PATIENCE_S = 0.3
 
 
 class Holder:
-    def __init__(self, ctx: Context, vault: Vault, sender: Sender) -> None:
+    def __init__(self, ctx: Context, vault: Vault, sender: Sender, adopt: Callable[[Snapshot], None]) -> None:
+        self._adopt = adopt
+        self._adopted: set[tuple[int, Life]] = set()
         self._ctx = ctx
         self._vault = vault
         self._sender = sender
@@ -52,12 +59,29 @@ class Holder:
         ctx.rpc.serve(GetManifest, self._on_get_manifest)
         ctx.rpc.serve(GetRecords, self._on_get_records)
 
+    @property
+    def has_orphans(self) -> bool:
+        """Their outboxes may hold results that belong on the leaderboard."""
+        former = filter(self._ctx.config.is_former, self._vault.manifests)
+        return any((owner, each.version) not in self._adopted for owner in former for each in self._vault.of(owner))
+
+    def has_handed_over(self) -> bool:
+        """Whether each copy here is also on enough peers that stay."""
+        for owner in self._vault.manifests.keys() & self._ctx.config.by_id.keys() - {self._ctx.me}:
+            enough = min(COPIES, (self._ctx.config.staying & ~(1 << owner)).bit_count())
+            passed = Counter(version for _, _, version in self._passed_on.get(owner, ()))
+            unabsorbed = (each.version for each in self._vault.of(owner) if (owner, each.version) not in self._absorbed)
+            if any(passed[version] < enough for version in unabsorbed):
+                return False
+        return not self.has_orphans and not self._changing
+
     async def run(self) -> None:
         self._ctx.spawn(self._clear_unfinished())
         while True:
             await asyncio.sleep(self._ctx.beat_in(LOOK_EVERY_S))
             for owner, manifests in self._vault.manifests.items():
                 is_live_copy = len(manifests) == 1 and now() - self._updated.get(owner, -STALE_S) < STALE_S
+                is_live_copy &= owner in self._ctx.config.by_id and self._ctx.members.stays(self._ctx.me)
                 if owner != self._ctx.me and owner not in self._tending and not is_live_copy:
                     self._tending.add(owner)
                     self._ctx.spawn(self._tend(owner))
@@ -77,12 +101,30 @@ class Holder:
             self._changing.discard(owner)
 
     async def _tend(self, owner: int) -> None:
-        if self._ctx.members.is_alive(owner):
+        members = self._ctx.members
+        if members.config.is_former(owner):
+            await self._take_over(owner)
+        elif members.is_alive(owner) and members.stays(self._ctx.me):
             self._passed_on.pop(owner, None)
             await self._show(owner)
-        else:
+        elif owner in members.config.by_id:
             await self._pass_on(owner)
         self._tending.discard(owner)
+
+    async def _take_over(self, owner: int) -> None:
+        if self._sender.is_running:
+            with contextlib.suppress(Unreadable):
+                for manifest in self._vault.of(owner):
+                    if (owner, manifest.version) not in self._adopted:
+                        records = await self._vault.read(owner, sorted(manifest.refs()))
+                        self._adopt(Snapshot(manifest, {record.ref: record for record in records}))
+                        self._adopted.add((owner, manifest.version))
+                        self._sender.changed()
+                        self._ctx.log("adopted", peer=owner, candidates=len(records))
+                await self._sender.until(lambda: not self._sender.has_unsaved_results)
+                await self._discard(owner, [version for of, version in self._adopted if of == owner])
+                held = {(owner, each.version) for each in self._vault.of(owner)}
+                self._adopted = {key for key in self._adopted if key[0] != owner or key in held}
 
     async def _pass_on(self, owner: int) -> None:
         members = self._ctx.members
@@ -128,14 +170,14 @@ class Holder:
     def _on_delta(self, delta: Delta, owner: int) -> Stored | Awaitable[Stored]:
         version = delta.head.stamp.lineage.current
         base = self._vault.manifests.get(owner, {}).get(version.life)
-        if base is not None and base.version.step >= version.step:
+        if base is not None and base.version.step >= version.step and self._ctx.members.stays(self._ctx.me):
             return Stored.YES
         if base is None or base.version.step != delta.base:
             return Stored.SEND_WHOLE
         return self._store(owner, base.changed(delta.head, delta.slots), delta.records, owner)
 
     async def _store(self, owner: int, manifest: Manifest, records: list[Record], source: int) -> Stored:
-        if owner in self._changing or owner == self._ctx.me:
+        if owner in self._changing or owner == self._ctx.me or not self._ctx.members.stays(self._ctx.me):
             return Stored.NOT_YET
         if any(held.covers(manifest.version) for held in self._vault.of(owner)):
             return Stored.YES

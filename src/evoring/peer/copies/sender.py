@@ -53,6 +53,7 @@ class Sender:
         take_from: Callable[[int, Life | None], Awaitable[bool]],
     ) -> None:
         """`take_from(holder, version)` merges what a holder has before its copy is replaced."""
+        self.is_running = False
         self.settled_claims = 0  # as in the newest version that is safe on another peer
         self._ctx = ctx
         self._vault = vault
@@ -65,7 +66,7 @@ class Sender:
         self._committing: asyncio.Future[bool] | None = None
         self._dirty = Bell()
         self._commit_waiters: list[asyncio.Future[bool]] = []
-        self._confirmed: dict[int, tuple[Manifest, float]] = {}
+        self._confirmed: dict[int, tuple[Manifest, float, int]] = {}  # with its time and its batches
         self._sending: dict[int, tuple[Snapshot, asyncio.Task[None]]] = {}
         self._refusing: set[int] = set()
         self._overdue: set[int] = set()  # a delta may still be on its way to them, so they pull what they lack
@@ -105,7 +106,13 @@ class Sender:
         return self._commit_waiters[-1]
 
     def fresh_copies(self) -> int:
-        return sum(now() - when < LAGGING_S for _, when in self._confirmed.values())
+        return sum(now() - when < LAGGING_S for _, when, _ in self._confirmed.values())
+
+    def has_handed_over(self) -> bool:
+        """Whether enough peers that stay have every result."""
+        holders = [peer for peer, (_, _, batches) in self._confirmed.items() if batches == self._batches]
+        enough = min(COPIES, self._ctx.config.staying.bit_count())
+        return sum(map(self._ctx.members.stays, holders)) >= enough
 
     def records_for(self, holder: int) -> dict[bytes, Record]:
         """The candidates of the version that this holder is being sent."""
@@ -113,6 +120,7 @@ class Sender:
         return snapshot.records if snapshot else {}
 
     async def run(self) -> None:
+        self.is_running = True
         self._ctx.spawn(self._commit_for_ever())
         while True:
             next_round = now() + self._ctx.beat_in(DELTA_EVERY_S)
@@ -141,7 +149,7 @@ class Sender:
             if saved:
                 self._committed = taken
                 self._note_saved(taken)
-                if self._ctx.run.peers == 1:
+                if self._ctx.members.size == 1:
                     self.settled_claims = snapshot.settled_claims
             self._committing = None
             for waiter in waiters:
@@ -167,11 +175,12 @@ class Sender:
     def _awaited(self) -> int:
         """How many holders are down and may yet return before a new copy would pay."""
         wait_s = min(self._state_bytes / WAIT_BYTES_PER_S, LONGEST_WAIT_S)
-        self._away = {peer: since for peer, since in self._away.items() if now() - since < wait_s}
-        return len(self._away)
+        stays = self._ctx.members.stays
+        self._away = {peer: since for peer, since in self._away.items() if now() - since < wait_s and stays(peer)}
+        return len(self._away) if stays(self._ctx.me) else 0
 
     def _on_change(self, peer: int) -> None:
-        if self._ctx.members.is_alive(peer):
+        if self._ctx.members.is_alive(peer) or not self._ctx.members.stays(peer):
             self._away.pop(peer, None)
         elif peer in self._confirmed:
             self._away.setdefault(peer, now())
@@ -220,7 +229,7 @@ class Sender:
             size = sum(len(record.body) for record in snapshot.records.values())
             stored = await rpc.call(holder, Whole(self._ctx.me, snapshot.manifest), transfer_timeout_s(size // 20))
         if stored == Stored.YES:
-            self._confirmed[holder] = (snapshot.manifest, began)
+            self._confirmed[holder] = (snapshot.manifest, began, taken.batches)
             self._note_saved(taken)
             self.settled_claims = max(self.settled_claims, snapshot.settled_claims)
             self._refusing.discard(holder)

@@ -24,7 +24,6 @@ from evoring.peer.evolve.repeats import Repeats
 from evoring.peer.evolve.state import Child, State
 from evoring.peer.evolve.verifier import Verifier
 from evoring.peer.ports import WITHDRAWN, Bred, Breed, Evaluate, Evaluated, Evaluator, Failed, Job
-from evoring.peer.ring.placement import segment_of
 from evoring.peer.waiting import Bell, now, resolve, within
 
 AHEAD_S = 1.5
@@ -311,7 +310,7 @@ class Breeder:
         """A claim that nobody answers counts as granted: better a repeat than an idle evaluator."""
         members, began = self._ctx.members, now()
         while True:
-            for peer in replicas(self._ctx, segment_of(claim.id, members.size)):
+            for peer in replicas(self._ctx, members.position_of(claim.id)):
                 verdict = await self._ctx.rpc.call(peer, claim, CLAIM_S)
                 if verdict is not None and verdict != Verdict.ASK_ANOTHER:
                     return verdict

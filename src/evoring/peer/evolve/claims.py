@@ -18,7 +18,7 @@ from evoring.model.errors import Unsure
 from evoring.peer.context import Context
 from evoring.peer.evolve.idset import IdSet
 from evoring.peer.evolve.known import BUCKETS, KnownIds, Tails, bucket_of
-from evoring.peer.ring.placement import segment_of
+from evoring.peer.ring.config import KEYS, Span
 from evoring.peer.ring.rpc import Message, Request
 from evoring.peer.waiting import Bell, now, within
 
@@ -76,7 +76,7 @@ class Claims:
         self._inherited = IdSet(4096)
         self._grants: dict[bytes, Grant] = {}
         self._unsent: dict[bytes, Grant] = {}
-        self._synced: set[int] = set()  # peers that have been in touch since the last exchange
+        self._synced: set[tuple[Span, int]] = set()  # with peers that have been in touch since
         self._answers_from = float("inf")
         self._bell = Bell()
         ctx.members.listeners.append(self._on_change)
@@ -138,7 +138,7 @@ class Claims:
     def _pass_on(self) -> None:
         by_segment: dict[int, list[tuple[bytes, Grant]]] = {}
         for id, grant in self._unsent.items():
-            by_segment.setdefault(segment_of(id, self._ctx.members.size), []).append((id, grant))
+            by_segment.setdefault(self._ctx.members.position_of(id), []).append((id, grant))
         self._unsent = {}
         for segment, grants in by_segment.items():
             for start in range(0, len(grants), GRANTS_PER_DATAGRAM):
@@ -155,28 +155,38 @@ class Claims:
     def _on_change(self, peer: int) -> None:
         if peer == self._ctx.me:  # it was taken for dead, so others have answered in its place
             self._synced.clear()
-        self._synced.discard(peer)
+        self._synced = {pair for pair in self._synced if pair[1] != peer}
         self._bell.ring()
 
     async def _keep_in_sync(self) -> None:
         """Only where this peer is a usual replica, so that standing in for a minute moves no table."""
         members, me = self._ctx.members, self._ctx.me
         while True:
-            segments = [(members.positions[me] - step) % members.size for step in range(min(REPLICAS, members.size))]
-            pairs = [(segment, peer) for segment in segments for peer in replicas(self._ctx, segment) if peer != me]
-            pairs = [pair for pair in pairs if pair[1] not in self._synced]
-            self._synced.update(peer for _, peer in pairs)
-            for segment, peer in pairs:
-                if segment != segments[0]:
+            spans, positions = members.spans_held(REPLICAS), members.config.spans
+            pairs = [(span, peer) for span in spans for peer in self._sources(positions[span]) if peer != me]
+            unsynced, self._synced = [pair for pair in pairs if pair not in self._synced], set(pairs)
+            for span, peer in unsynced:
+                if span != spans[0]:
                     self._answers_from = 0.0
-                if not await self._sync(peer, segment):
-                    self._synced.discard(peer)
+                if not await self._sync(peer, span):
+                    self._synced.discard((span, peer))
             self._answers_from = 0.0
             await self._bell.wait(SAVE_EVERY_S)
 
-    async def _sync(self, peer: int, segment: int) -> bool:
-        size = self._ctx.members.size
-        first, end = segment * BUCKETS // size, -(-(segment + 1) * BUCKETS // size)
+    def _sources(self, position: int) -> list[int]:
+        """The replicas, and those among them that are leaving."""
+        return list(
+            dict.fromkeys(
+                [*replicas(self._ctx, position), *itertools.islice(self._ctx.members.clockwise(position), REPLICAS)]
+            )
+        )
+
+    async def _sync(self, peer: int, span: Span) -> bool:
+        first, end = span[0] * BUCKETS // KEYS, -(-span[1] * BUCKETS // KEYS)
+        ranges = [(first, end)] if span[0] < span[1] else [(first, BUCKETS), (0, end)]
+        return all([await self._sync_buckets(peer, *each) for each in ranges])
+
+    async def _sync_buckets(self, peer: int, first: int, end: int) -> bool:
         while first < end:
             counts = [self.known.counts.get(bucket, 0) for bucket in range(first, min(first + PAGE_BUCKETS, end))]
             if (missed := await self._ctx.rpc.call(peer, SyncClaims(first, counts), SYNC_S)) is None:
@@ -204,4 +214,4 @@ class Claims:
 
 def replicas(ctx: Context, segment: int) -> list[int]:
     """The owner first."""
-    return list(itertools.islice(ctx.members.clockwise(segment), REPLICAS))
+    return list(itertools.islice(ctx.members.staying(segment), REPLICAS))

@@ -102,8 +102,13 @@ class State:
         self.infeasible = max(self.infeasible, head.infeasible)
         self.baseline.absorb(head, records)
         self._next_number = max(self._next_number, head.last_job + self._job_offset)
+        self.adopt(snapshot)
+
+    def adopt(self, snapshot: Snapshot) -> None:
+        """Take in the members, the results and the waiting children of any peer's state."""
+        records = snapshot.records
         self.absorb_members(snapshot)
-        for waiting in head.waiting:
+        for waiting in snapshot.manifest.head.waiting:
             is_new = waiting.id not in self.children and waiting.id not in self.islands
             if is_new and all(ref in records for ref in waiting.parents):
                 renumbered = msgspec.structs.replace(waiting, number=self.new_number())

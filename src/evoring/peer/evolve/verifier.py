@@ -172,7 +172,7 @@ class Verifier:
 
     async def _wins_vote(self, reference: Reference, result: Evaluated, is_first: bool) -> bool:
         """False if too few could vote. Raises PeerStopped if it is lost."""
-        ctx, majority = self._ctx, min(self._ctx.members.majority, VOTERS // 2 + 1)
+        ctx, majority = self._ctx, min(self._ctx.members.size, VOTERS) // 2 + 1
         timeout_s = max(ROUND_S, result.seconds) + sum(len(each.body) for each in reference) / 1e6
         votes: dict[int, Vote] = {}
         for round in range(TIED_ROUNDS):

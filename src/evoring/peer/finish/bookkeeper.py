@@ -62,14 +62,14 @@ class Bookkeeper:
         for turn in itertools.count(1):
             await asyncio.sleep(self._ctx.beat_in(SAMPLE_EVERY_S))
             last = ledger.history[-1] if ledger.history else None
-            if not (self._register.facts.finished and last and last.best_score == self._token.best_score):
+            if not (self._register.finished and last and last.best_score == self._token.best_score):
                 ledger.record_sample(self.evaluations, self._token.best_score)
             if turn % SAMPLES_PER_SAVE == 0 or (turn < SAMPLES_PER_SAVE and turn % 2 == 0):
                 self._ctx.spawn(ledger.save(patience_s=SAMPLE_EVERY_S))
 
     async def close(self) -> None:
         facts = self._register.facts
-        if facts.finished and facts.best:
+        if self._register.finished and facts.best:
             self._ledger.record_sample(self.evaluations, facts.best.score)
         await self._ledger.save()
 

@@ -2,13 +2,17 @@
 
 A peer is done when a stop rule is met, nothing is in flight, its outbox is empty and its state is saved, here or on a
 holder. Only a change of the rules that it had missed wakes it again. Migrants never do, so acknowledgements do the job
-of Safra's message counts. When every peer is done or retired, the token's holder holds a fresh ballot, and declares
-only if it carries among sure peers and nobody has results left.
+of Safra's message counts. When every peer is done or retired, the token's holder proposes a config in which the run is
+finished, if nobody has results left. So a join and the finish cannot both win.
 """
 
 import asyncio
+import contextlib
 import math
 
+from msgspec.structs import replace
+
+from evoring.model.errors import Unsure
 from evoring.model.search import StopRules
 from evoring.peer.context import Context
 from evoring.peer.copies.sender import Sender
@@ -18,9 +22,11 @@ from evoring.peer.evolve.state import State
 from evoring.peer.finish.ledger import Ledger
 from evoring.peer.finish.quota import Quota
 from evoring.peer.finish.token import lap_s
-from evoring.peer.quorum.facts import Facts, Start
-from evoring.peer.quorum.register import Register
+from evoring.peer.quorum.facts import Facts
+from evoring.peer.quorum.reconfigure import Reconfigurer
+from evoring.peer.quorum.register import Register, Settled
 from evoring.peer.ring import peerset
+from evoring.peer.ring.config import Config, Phase
 from evoring.peer.waiting import Bell, now, within
 
 LOOK_EVERY_S = 1.0
@@ -41,6 +47,7 @@ class Ending:
         migration: Migration,
         sender: Sender,
         quota: Quota,
+        reconfigurer: Reconfigurer,
     ) -> None:
         self._ctx = ctx
         self._register = register
@@ -52,7 +59,7 @@ class Ending:
         self.quota = quota
         self._all_stuck_since = math.inf
         self._announced: str | None = None
-        self._declared = False
+        self._reconfigurer = reconfigurer
         self._bell = Bell()
         self._finished = Bell()
         register.listeners += [self.look, self._finished.ring]
@@ -60,7 +67,7 @@ class Ending:
 
     @property
     def rules(self) -> StopRules:
-        return self._register.facts.stop_rules(self._ctx.run.stop)
+        return self._ctx.run.stop
 
     @property
     def done(self) -> bool:
@@ -71,11 +78,18 @@ class Ending:
         facts, limit = self._register.facts, self.rules.evaluations_per_peer
         if facts.stop_reason:
             return facts.stop_reason
-        if not peerset.has(facts.awaited(self._ctx.run.peers), self._ctx.me):
+        if not peerset.has(self._register.awaited, self._ctx.me):
             return "this peer is done or retired"
         if limit is not None and self._state.evaluations >= limit:
             return f"this peer has made its {limit:,} evaluations"
         return EXHAUSTED if facts.exhausted and self._breeder.is_stuck else None
+
+    def rule_met(self, rules: StopRules) -> str | None:
+        """Why these rules would end the run now."""
+        counts = (self._ledger.evaluations_of(peer) for peer in self._ctx.config.by_id)
+        if rules.evaluations_per_peer and min(counts) >= rules.evaluations_per_peer:
+            return f"every peer has made {rules.evaluations_per_peer:,} evaluations"
+        return self._ring_wide_reason(rules)
 
     def look(self) -> None:
         self._apply_ring_wide_rules()
@@ -90,35 +104,43 @@ class Ending:
             await self._wind_down()
             self._migration.takes_migrants = False
             self._ctx.log("done", reason=self.reason())
-            register.learn(Facts(rules=register.facts.rules, done=peerset.pack(1 << self._ctx.me)))
+            register.learn(Facts(term=register.facts.term, done=peerset.pack(1 << self._ctx.me)))
             await within(FLUSH_S, register.sync())
-            while self.done or register.facts.finished:
+            while self.done or register.finished:
                 await self._bell.wait(3600)
 
     async def on_pulse(self) -> None:
         """Spreads the facts, gathers done reports, and finishes the run if it can."""
-        register, peers = self._register, self._ctx.run.peers
+        register = self._register
         await register.settle(thorough=True)
-        if register.facts.finished or register.facts.awaited(peers):
-            return
         for pause_s in PROMOTION_PAUSES_S:  # the peers have just learned that it is time to archive the leaders
-            if (settled := await register.settle(thorough=True, sure=True)) is None or not settled.busy:
-                break
+            if (
+                register.finished
+                or register.awaited
+                or not (settled := await register.settle(thorough=True, sure=True))
+            ):
+                return
+            if _finished(settled) is not settled.config and not self._reconfigurer.is_under_way:
+                with contextlib.suppress(Unsure):
+                    await self._reconfigurer.change(_finished)
             await asyncio.sleep(pause_s)
-        if settled and not settled.busy and not register.facts.finished and not register.facts.awaited(peers):
-            self._declared = True
-            self._ctx.log("finished", declared=True)
-            register.learn(Facts(finished=True))
-            await register.settle(thorough=True)
 
-    async def await_finish(self, finished: asyncio.Event) -> None:
-        while not self._register.facts.finished:
-            await self._finished.wait(3600)
-        self._ledger.set_running(False)
-        if not self._declared:
-            self._ctx.log("finished", declared=False)
-        await within(FLUSH_S, self._register.sync())  # if no disk has it, a restarted ring finishes again
-        finished.set()
+    async def follow_the_phase(self, finished: asyncio.Event) -> None:
+        register = self._register
+        while True:
+            while not register.finished:
+                await self._finished.wait(3600)
+            self._ledger.set_running(False)
+            self._ctx.log("finished", declared=self._reconfigurer.last_decided == self._ctx.config.version)
+            period = self._ctx.config.period
+            await within(FLUSH_S, register.sync())  # if no disk has it, a restarted ring finishes again
+            finished.set()
+            while register.finished and self._ctx.config.period == period:
+                await self._finished.wait(3600)
+            finished.clear()
+            self._ledger.set_running(True)
+            self._ctx.log("continued")
+            self._bell.ring()
 
     async def _wind_down(self) -> None:
         """Waits for a reason to stop, and then until this peer is ready to be done."""
@@ -150,7 +172,7 @@ class Ending:
         return bool(self._state.outbox) or self._breeder.in_flight
 
     def allowance(self) -> float:
-        if self.reason():
+        if self.reason() or not self._ctx.members.stays(self._ctx.me):
             return 0
         rules, made = self.rules, self._state.evaluations
         own = (rules.evaluations_per_peer or math.inf) - made
@@ -169,22 +191,26 @@ class Ending:
 
     def _apply_ring_wide_rules(self) -> None:
         facts = self._register.facts
-        if facts.start == Start.RUNNING and not facts.stop_reason and (reason := self._ring_wide_reason()):
-            self._register.learn(Facts(rules=facts.rules, rule_met=reason))
+        if (
+            self._ctx.config.phase == Phase.RUNNING
+            and not facts.stop_reason
+            and (reason := self._ring_wide_reason(self.rules))
+        ):
+            self._register.learn(Facts(term=facts.term, rule_met=reason))
 
     def _note_exhaustion(self) -> None:
         """Rows are up to a lap old, so they have to agree for longer than that."""
-        peers = self._ctx.run.peers
-        awaited = peerset.ids(self._register.facts.awaited(peers)) if self._breeder.is_stuck else []
+        peers = self._ctx.members.size
+        awaited = peerset.ids(self._register.awaited) if self._breeder.is_stuck else []
         if not awaited or not all(map(self._ledger.is_stuck, awaited)):
             self._all_stuck_since = math.inf
         elif now() - self._all_stuck_since > 2 * lap_s(peers):
-            self._register.learn(Facts(exhausted=True))
+            self._register.learn(Facts(period=self._register.facts.period, exhausted=True))
         else:
             self._all_stuck_since = min(self._all_stuck_since, now())
 
-    def _ring_wide_reason(self) -> str | None:
-        rules, best = self.rules, self._register.facts.best
+    def _ring_wide_reason(self, rules: StopRules) -> str | None:
+        best = self._register.facts.best
         if rules.target_fitness is not None and best and best.score >= rules.target_fitness * self._ctx.sign:
             return f"the target fitness of {rules.target_fitness:g} was reached"
         made = max(self._ledger.others_evaluations + self._state.evaluations, self.quota.spent)
@@ -193,3 +219,9 @@ class Ending:
         if rules.duration_s and self._ledger.elapsed_s >= rules.duration_s:
             return f"the run has lasted its {rules.duration_s:,g} s"
         return None
+
+
+def _finished(settled: Settled) -> Config:
+    config = settled.config
+    is_over = config.phase == Phase.RUNNING and not settled.facts.awaited(config) and not settled.votes.busy
+    return replace(config, phase=Phase.FINISHED) if is_over else config

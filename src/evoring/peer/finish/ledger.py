@@ -100,6 +100,9 @@ class Ledger:
         rows = (self.rows.get(peer), *self._displaced.get(peer, {}).values())
         return [Heard(Life(r.life, r.boot, r.step, r.made, r.started), r.time, r.losses) for r in rows if r]
 
+    def evaluations_of(self, peer: int) -> int:
+        return self.rows[peer].evaluations if peer in self.rows else 0
+
     def is_stuck(self, peer: int) -> bool:
         return peer in self.rows and self.rows[peer].stuck
 
@@ -131,7 +134,11 @@ class Ledger:
             self._displace(row)
         if own := self._own_row():
             rows[own.peer] = own
-        total = sum(row.evaluations for row in rows.values())
+        config = self._ctx.config
+        for peer in filter(config.is_former, rows.keys() - config.by_id.keys()):
+            del rows[peer]
+        self._displaced = {peer: lives for peer, lives in self._displaced.items() if peer in rows}
+        total = config.former_evaluations + sum(row.evaluations for row in rows.values())
         self.others_evaluations = total - (rows[self._ctx.me].evaluations if self._ctx.me in rows else 0)
         self._elapsed_s += max(0.0, sheet.elapsed_s - self.elapsed_s)
         if sheet.causes != self.causes:

@@ -43,7 +43,8 @@ class Quota:
 
     def made_by_others(self) -> int:
         """A peer's last claim is often newer than its row, which matters most once it has gone down."""
-        return sum(self._made_by(peer) for peer in range(self._ctx.members.size) if peer != self._ctx.me)
+        config = self._ctx.config
+        return config.former_evaluations + sum(self._made_by(peer) for peer in config.by_id if peer != self._ctx.me)
 
     def renew(self, budget: int, made: int, begun: int, per_second: float) -> None:
         """Call only while holding the token."""

@@ -71,8 +71,8 @@ def lap_s(peers: int) -> float:
 
 
 class TokenRing:
-    def __init__(self, ctx: Context, ledger: Ledger, register: Register) -> None:
-        self.on_pulse: Callable[[], object] = lambda: None  # the holder's duty
+    def __init__(self, ctx: Context, ledger: Ledger, register: Register, on_pulse: Callable[[], None]) -> None:
+        self.on_pulse = on_pulse  # the holder's duty
         self.seen = Mark((0, 0, 0), 0, 0, 0)  # the newest sign of the highest token
         self.last_holder: int | None = None
         self.last_seen: float | None = None  # wall clock
@@ -183,8 +183,8 @@ class TokenRing:
     def _on_facts(self) -> None:
         """A holder that learns of the last done report need not wait for its next pulse."""
         facts, was_done = self._register.facts, self._all_done
-        self._all_done = not facts.awaited(self._ctx.run.peers)
-        if self._all_done and not was_done and self.held and not facts.finished:
+        self._all_done = not facts.awaited(self._ctx.config)
+        if self._all_done and not was_done and self.held and not self._register.finished:
             self.on_pulse()
 
     def _on_change(self, peer: int) -> None:
@@ -196,7 +196,7 @@ class TokenRing:
         while True:
             await asyncio.sleep(max(PULSE_S, SILENCE_S - self.silence_s))
             heard_at = self._heard_at
-            if self.silence_s >= SILENCE_S - 1e-3 and self._register.facts.start:
+            if self.silence_s >= SILENCE_S - 1e-3 and self._ctx.config.is_started:
                 # Also lets a peer that was paused read the pulses that are waiting for it.
                 await asyncio.sleep(DEFER_HEDGE_S + self._ctx.health.slack_s)
                 if self._heard_at == heard_at and not await self._defer() and self._heard_at == heard_at:
@@ -213,7 +213,7 @@ class TokenRing:
         return bool(await within(DEFER_WITHIN_S, first_successes(map(ctx.spawn, map(ask, peers)), 1, DEFER_HEDGE_S)))
 
     def _on_defer(self, request: Defer, sender: int) -> bool:
-        return bool(self._register.facts.start) and self.seen.identity >= request.identity
+        return self._ctx.config.is_started and self.seen.identity >= request.identity
 
     def make_first(self) -> None:
         """For the peer that starts the run, so that the ledger need not wait for a timer."""

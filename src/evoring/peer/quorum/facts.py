@@ -1,26 +1,18 @@
 """The facts of a run. They only grow, so two sets of facts merge in any order.
 
 A peer that has missed a change of the stop rules may conclude from the old ones that the run should stop, or that it is
-done. So such conclusions count only beside the rules that they were drawn from.
+done. So such conclusions count only in the *term* in which they were drawn, and a stop only until the run is continued.
 """
 
-import enum
 import hashlib
 import math
 
 import msgspec
 
-from evoring.model.search import StopRules
-from evoring.peer.ring import peerset, placement
+from evoring.peer.quorum.agreement import Agreement
+from evoring.peer.ring import peerset
+from evoring.peer.ring.config import Config, Phase
 from evoring.peer.ring.rpc import Message
-
-
-class Start(enum.IntEnum):
-    """Nobody evolves before a majority has synced PROPOSED, so a peer that reads WAITING has no work to lose."""
-
-    WAITING = 0
-    PROPOSED = 1
-    RUNNING = 2
 
 
 class Champion(Message, frozen=True, order=True):
@@ -43,23 +35,17 @@ class Floor(Message, frozen=True, order=True):
         return self.score, self.id
 
 
-class Rules(Message, frozen=True):
-    version: int
-    tie_break: int
-    rules: StopRules
-
-
 class Facts(Message, frozen=True):
-    start: Start = Start.WAITING
+    agreement: Agreement = Agreement()
     best: Champion | None = None
-    rules: Rules | None = None  # replaces those of the run file
-    rule_met: str = ""  # under `rules`
-    done: bytes = b""  # under `rules`
-    stop_asked: bool = False
-    retired: bytes = b""
-    exhausted: bool = False  # no peer could find a new structure
-    finished: bool = False
     floor: Floor = Floor()
+    retired: bytes = b""  # members that an operator has given up on, until a config has removed them
+    term: int = 0
+    rule_met: str = ""
+    done: bytes = b""
+    period: int = 0
+    stop_asked: bool = False
+    exhausted: bool = False  # no peer could find a new structure
 
     @property
     def best_rank(self) -> tuple[float, bytes]:
@@ -69,25 +55,23 @@ class Facts(Message, frozen=True):
     def stop_reason(self) -> str:
         return self.rule_met or ("an operator asked for the stop" if self.stop_asked else "")
 
-    def stop_rules(self, of_the_run_file: StopRules) -> StopRules:
-        return self.rules.rules if self.rules else of_the_run_file
-
     def merge(self, other: "Facts") -> "Facts":
         if other == self:
             return self
-        rules = max(filter(None, (self.rules, other.rules)), key=lambda r: (r.version, r.tie_break), default=None)
-        current = [facts for facts in (self, other) if facts.rules == rules]
+        term, period = max(self.term, other.term), max(self.period, other.period)
+        in_term = [facts for facts in (self, other) if facts.term == term]
+        in_period = [facts for facts in (self, other) if facts.period == period]
         return Facts(
-            max(self.start, other.start),
+            self.agreement.merge(other.agreement),
             max(filter(None, (self.best, other.best)), default=None),
-            rules,
-            max(facts.rule_met for facts in current),
-            peerset.union(facts.done for facts in current),
-            self.stop_asked or other.stop_asked,
-            peerset.union((self.retired, other.retired)),
-            self.exhausted or other.exhausted,
-            self.finished or other.finished,
             max(self.floor, other.floor),
+            peerset.union((self.retired, other.retired)),
+            term,
+            max(facts.rule_met for facts in in_term),
+            peerset.union(facts.done for facts in in_term),
+            period,
+            any(facts.stop_asked for facts in in_period),
+            any(facts.exhausted for facts in in_period),
         )
 
     def covers(self, other: "Facts") -> bool:
@@ -96,14 +80,7 @@ class Facts(Message, frozen=True):
     def digest(self) -> bytes:
         return hashlib.blake2b(msgspec.msgpack.encode(self), digest_size=12).digest()
 
-    def awaited(self, peers: int) -> int:
-        """The peers that are neither done nor retired."""
-        return 0 if self.finished else self.unretired(peers) & ~peerset.unpack(self.done)
-
-    def keepers(self, peers: int) -> int:
-        """The peers that keep the best. A retired one is not waited for after a restart, so it never counts."""
-        unretired = self.unretired(peers)
-        return unretired if unretired.bit_count() >= placement.majority(peers) else peerset.everyone(peers)
-
-    def unretired(self, peers: int) -> int:
-        return peerset.everyone(peers) & ~peerset.unpack(self.retired)
+    def awaited(self, config: Config) -> int:
+        """The members that are neither done nor retired."""
+        is_over = config.phase == Phase.FINISHED
+        return 0 if is_over else config.everyone & ~peerset.unpack(self.retired) & ~peerset.unpack(self.done)

@@ -51,6 +51,7 @@ class Relay(Request[Relayed], frozen=True):
 class Tally(Generic[Answer]):
     answered: int
     answer: Answer
+    silent: int = 0  # the members that did not answer; all of them, if the asker may not know who they are
 
 
 class Poller:
@@ -70,7 +71,7 @@ class Poller:
         If `thrifty`, the first wave asks only a majority and a margin.
         """
         members = self._ctx.members
-        tally = Tally(0, question.combine([]))
+        tally, everyone = Tally(0, question.combine([])), members.config.everyone
         arrived: list[tuple[int, Answer]] = []
         bell = Bell()
 
@@ -81,12 +82,13 @@ class Poller:
         for wave, usual_s in enumerate(WAVES_S):
             patience_s = usual_s + 2 * self._ctx.health.slack_s
             missing = [peer for peer in members.alive() if not tally.answered >> peer & 1]
-            if not missing or (wave >= WAVES_FOR_STRAGGLERS and tally.answered.bit_count() >= members.majority):
+            if not missing or (wave >= WAVES_FOR_STRAGGLERS and members.is_majority(tally.answered)):
                 break
             if thrifty and wave == 0:
                 first = self._ctx.rng.randrange(len(missing))
-                trusted = [peer for peer in missing[first:] + missing[:first] if peer not in members.suspects]
-                missing = trusted[: members.majority + 1 + members.size // 10]
+                voters = members.config.voters & ~peerset.of(members.suspects)
+                trusted = [peer for peer in missing[first:] + missing[:first] if voters >> peer & 1]
+                missing = trusted[: members.config.voters.bit_count() * 6 // 10 + 2]
             awaited = peerset.of(missing)
             self._ask(question, missing, patience_s, count)
             ends = now() + 1.5 * patience_s
@@ -97,6 +99,8 @@ class Poller:
                 arrived.clear()
                 if enough(tally):
                     return tally
+        is_behind = self._ctx.rpc.ahead[0] > members.config.version
+        tally.silent = (everyone | members.config.everyone) & (-1 if is_behind else ~tally.answered)
         return tally
 
     async def search(self, question: Question[Answer], enough: Callable[[Tally[Answer]], bool]) -> Tally[Answer]:

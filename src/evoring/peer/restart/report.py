@@ -18,6 +18,7 @@ from evoring.peer.copies.manifest import Horizon, Life, Losses, Stamp
 from evoring.peer.evolve.state import State
 from evoring.peer.restart.survey import Copy, Heard, Surveyed, latest
 from evoring.peer.ring import peerset
+from evoring.peer.ring.rpc import ANYONE
 from evoring.peer.waiting import now
 
 COPY_LAG_S = 5.0
@@ -33,7 +34,7 @@ class Evidence:
         self.copies: list[Copy] = []  # of earlier lives
         self.heard: list[Heard] = []
         self._ctx = ctx
-        self._answered = 1 << ctx.me
+        self._answered = peerset.of([ctx.me] if ctx.me != ANYONE else [])
         self._answered_at: dict[int, float] = {}
         self._holders = 0  # who has shown a copy, of whatever life
 
@@ -59,15 +60,15 @@ class Evidence:
     def vouches_for(self, stamp: Stamp) -> bool:
         """Whether enough peers have answered that a newer version would have shown."""
         members = self._ctx.members
-        if self._answered == peerset.everyone(members.size):
+        if not members.config.everyone & ~self._answered:
             return True
         has_witness = not stamp.holders or bool(peerset.of(stamp.holders) & self._holders)
-        return self._answered.bit_count() >= members.majority and has_witness
+        return members.is_majority(self._answered) and has_witness
 
     def is_conclusive(self) -> bool:
         """Whether waiting longer is unlikely to turn up anything newer."""
         members = self._ctx.members
-        if self._answered == peerset.everyone(members.size):
+        if not members.config.everyone & ~self._answered:
             return True
         if not (heads := self.heads()) or not all(map(self.vouches_for, heads)):
             return False

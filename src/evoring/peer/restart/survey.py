@@ -63,7 +63,7 @@ class Surveyor:
         self._vault = vault
         self._poller = poller
         self._heard_of = heard_of
-        self._rounds = SharedRounds(ctx.spawn, self._poll, lambda: 0.05 + ctx.run.peers / 3000 + ctx.health.slack_s)
+        self._rounds = SharedRounds(ctx.spawn, self._poll, lambda: 0.05 + ctx.members.size / 3000 + ctx.health.slack_s)
         ctx.rpc.serve(FindCopies, self._on_find)
         ctx.rpc.serve(SurveyForMe, self._on_survey)
 
@@ -71,7 +71,7 @@ class Surveyor:
         """`by_myself` is for a second try: the hub may not reach a holder that this peer does."""
         if by_myself and not self._ctx.health.is_overloaded:
             return await self._on_survey(SurveyForMe(), self._ctx.me)
-        return await ask_hub(self._ctx, Hub.COPIES, SurveyForMe(), 0.8 + self._ctx.run.peers / 600, timeout_s=5.0)
+        return await ask_hub(self._ctx, Hub.COPIES, SurveyForMe(), 0.8 + self._ctx.members.size / 600, timeout_s=5.0)
 
     async def ask_directly(self, peer: int) -> Surveyed | None:
         me = self._ctx.me

@@ -69,11 +69,11 @@ class Detector:
         ctx.rpc.serve(DiskWorks, lambda request, _: ctx.store.trouble is None)
         ctx.rpc.serve(PingFor, lambda request, _: self._reaches(request.row, tries=1))
 
-    async def load(self) -> None:
+    async def load(self, is_newcomer: bool) -> None:
         self._boot_on_disk = await self._news.load()
-        self._renumber(self._boot_on_disk)
+        self._renumber(-1 if is_newcomer else self._boot_on_disk)
         await self._news.save()
-        if self._members.size == 1:
+        if self._members.is_majority(1 << self._ctx.me):
             self.joined.set()
 
     def hung_up(self, address: str) -> None:
@@ -82,7 +82,7 @@ class Detector:
                 self._doubt(row.peer, pings=1)
 
     async def anyone_reaches(self, peer: int) -> bool:
-        row = self._members.rows[peer]
+        row = self._members.rows.get(peer)
         return peer == self._ctx.me or (row is not None and await self._is_live(row))
 
     async def run(self) -> None:
@@ -109,7 +109,7 @@ class Detector:
         """Absent peers are probed for ever, so that splits heal. A random peer's digest shows missed news."""
         rng, members = self._ctx.rng, self._members
         for turn in itertools.count():
-            lonely = not self.joined.is_set() or len(members.alive()) < members.majority
+            lonely = not self.joined.is_set() or members.margin < 0
             if lonely or turn % 3 == 0:
                 self._greet_seeds(everyone=not self.joined.is_set())
             here, gap = members.positions[self._ctx.me], members.positions[members.next_alive()]
@@ -118,7 +118,7 @@ class Detector:
             if members.silent:
                 self._probe(rng.choice(list(members.silent)))
             for _ in range(3 if lonely else turn % 2):
-                self._probe(rng.randrange(members.size))
+                self._probe(rng.choice(members.order))
             wait_s = HEARTBEAT_S / 4 if lonely and turn < 40 else HEARTBEAT_S
             await asyncio.sleep(self._ctx.beat_in(wait_s + self._ctx.health.slack_s))
 
@@ -136,14 +136,14 @@ class Detector:
             await self._greet(peer, tries=2)
             self._probing.discard(peer)
 
-        if peer != self._ctx.me and peer not in self._probing and self._members.rows[peer]:
+        if peer != self._ctx.me and peer not in self._probing and self._members.rows.get(peer):
             self._probing.add(peer)
             self._ctx.spawn(probe())
 
     async def _greet(self, peer: int, address: str | None = None, tries: int = 1) -> bool:
         """Ping a peer, and act on what the reply shows."""
         members = self._members
-        ping = Ping(members.mine, None if peer == ANYONE else members.rows[peer])
+        ping = Ping(members.mine, None if peer == ANYONE else members.rows.get(peer))
         # A peer that is not believed alive is given longer: it may be on a slow link.
         timeout_s = PING_S if address is None and members.is_alive(peer) else 3 * PING_S
         pong = await self._ctx.rpc.call(peer, ping, timeout_s, tries, address)
@@ -175,12 +175,12 @@ class Detector:
         self._syncing = False
 
     def _on_ping(self, ping: Ping, sender: int) -> Pong:
-        yours = self._members.rows[sender]
+        yours = self._members.rows.get(sender)
         self._members.merge([ping.mine, ping.yours] if ping.yours else [ping.mine])
         return Pong(self._members.mine, yours, self._members.digest)
 
     def _doubt(self, peer: int, pings: int = PINGS_BEFORE_SILENT) -> None:
-        row = self._members.rows[peer]
+        row = self._members.rows.get(peer)
         if self._ctx.health.is_overloaded and len(self._members.suspects) >= CHECKS_WHEN_OVERLOADED:
             return
         if row and peer != self._ctx.me and self._members.is_alive(peer) and peer not in self._members.suspects:
@@ -193,7 +193,7 @@ class Detector:
             testimony = await self._ask_witnesses(row)
             in_haste = pings < PINGS_BEFORE_SILENT
             is_up = health.has_answered(row.peer, began) or (in_haste and True in testimony)
-            if members.rows[row.peer] == row and not is_up:
+            if members.rows.get(row.peer) == row and not is_up:
                 members.set_silent(row.peer, True)
                 if False in testimony and True not in testimony:
                     members.merge([row.accused()])

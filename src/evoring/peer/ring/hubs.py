@@ -22,6 +22,7 @@ class Hub(enum.IntEnum):
     NEWS = 2
     CATCH_UP = 3
     COPIES = 4
+    MEMBERS = 5
 
 
 def hub_of(ctx: Context, hub: Hub) -> int:
@@ -41,4 +42,4 @@ async def ask_hub(ctx: Context, hub: Hub, request: Request[Reply], hedge_s: floa
 
 def _trusted(ctx: Context, hub: Hub) -> Iterator[int]:
     members = ctx.members
-    return (peer for peer in members.clockwise(hub * members.size // len(Hub)) if peer not in members.suspects)
+    return (peer for peer in members.staying(hub * members.size // len(Hub)) if peer not in members.suspects)

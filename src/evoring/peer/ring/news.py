@@ -87,7 +87,7 @@ class NewsDesk:
                 self._ctx.spawn(self.save(patience_s=2.0))
 
     def _broadcast(self) -> None:
-        rows = [row for peer in self._unsent if (row := self._members.rows[peer])]
+        rows = [row for peer in self._unsent if (row := self._members.rows.get(peer))]
         self._unsent = {}
         # The accused are told too, so that they can refute.
         audience = [*self._members.alive(), *(row.peer for row in rows if not row.up)]
@@ -108,5 +108,5 @@ class NewsDesk:
         accused = [row for row in rows if not row.up and self._members.is_alive(row.peer)]
         self._members.merge(rows)
         for row in accused:
-            if self._members.rows[row.peer] == row:
+            if self._members.rows.get(row.peer) == row:
                 self._ctx.rpc.tell([row.peer], News([row]))

@@ -1,8 +1,4 @@
-"""Where peers and keys sit on the ring. It depends on the size of the roster alone.
-
-The key space is cut into one equal segment for each position. A segment's usual owner is the peer at that
-position; while it is down, the next live peer clockwise stands in.
-"""
+"""Which peers hold a segment of the key space: its usual owner and the next ones, or live peers that stand in."""
 
 import functools
 import itertools
@@ -26,10 +22,6 @@ def positions(peers: int) -> list[int]:
 def ring_order(peers: int) -> list[int]:
     """The peers, clockwise."""
     return sorted(range(peers), key=positions(peers).__getitem__)
-
-
-def segment_of(id: bytes, peers: int) -> int:
-    return int.from_bytes(id[:8]) * peers >> 64
 
 
 def hosts_first(peers: list[int], host_of: Callable[[int], Hashable]) -> list[int]:
@@ -68,8 +60,3 @@ def with_stand_ins(peers: Iterator[int], count: int, refusing: Container[int]) -
         if sum(each not in refusing for each in chosen) == count or len(chosen) == count + STAND_INS:
             break
     return chosen
-
-
-def majority(peers: int) -> int:
-    """Of the whole roster, so an exact half is too few."""
-    return peers // 2 + 1

@@ -3,13 +3,16 @@
 Each part declares its requests beside the code that serves them; a request's class name is its name on the
 wire. Every handler must be safe to run twice. A call that gets no answer gives None: that is a result, not an error.
 Every timeout is lengthened by the slack (see `health`).
+
+Every message names its sender's config. One from a later config is the cue to fetch that. One from another ring, which
+was founded apart with the same run file, is dropped.
 """
 
 import asyncio
 import functools
 import typing
 from collections import Counter
-from collections.abc import Awaitable, Callable, Iterable
+from collections.abc import Awaitable, Callable, Container, Iterable
 from random import Random
 from typing import Any, ClassVar, Generic, Literal, TypeVar
 
@@ -17,9 +20,10 @@ import msgspec
 
 from evoring.model.errors import Unsure
 from evoring.peer.ports import DATAGRAM_PAYLOAD_BYTES, Network
+from evoring.peer.ring.config import Version
 from evoring.peer.ring.health import Health
 from evoring.peer.ring.members import Members
-from evoring.peer.waiting import Spawn, now, resolve
+from evoring.peer.waiting import Bell, Spawn, now, resolve
 
 Reply = TypeVar("Reply")
 Traffic = Literal["deltas", "repair", "archive", "control"]
@@ -45,6 +49,8 @@ class Envelope(Message, frozen=True):
     sender: int
     receiver: int  # an address may have passed to another peer
     reply_to: str
+    ring: int
+    version: Version
     sent_ms: int  # by the caller's clock; a reply adds the time that its handler took
     body: msgspec.Raw
 
@@ -88,6 +94,10 @@ class Rpc:
         self.sent_bytes: dict[str, int] = dict.fromkeys(typing.get_args(Traffic), 0)
         self.sent_messages = 0
         self.on_sign_of_life: Callable[[int], None] = lambda peer: None  # from a peer believed down
+        self.ahead: tuple[Version, str] = ((0, 0), "")  # the latest config heard of, and an address that has it
+        self.is_behind = Bell()
+        self.other_ring: str | None = None  # an address in it
+        self._ring: int | None = None
         self._network = network
         self._members = members
         self._health = health
@@ -105,7 +115,8 @@ class Rpc:
         self.kinds[kind.__name__] = kind
         self._handlers[kind] = handler
 
-    def open(self, hung_up: Callable[[str], None]) -> None:
+    def open(self, hung_up: Callable[[str], None], only: Container[type[Request[Any]]] | None = None) -> None:
+        self.kinds = {name: kind for name, kind in self.kinds.items() if only is None or kind in only}
         self._open = True
         self._network.attach(self._receive, lambda address: hung_up(address) if self._open else None)
 
@@ -128,7 +139,7 @@ class Rpc:
             if peer == self._members.me:
                 self._handle(request, peer, 0, functools.partial(resolve, future))
                 return future
-            if (row := self._members.rows[peer]) is None:
+            if (row := self._members.rows.get(peer)) is None:
                 future.set_result(None)
                 return future
             address = row.address
@@ -148,7 +159,7 @@ class Rpc:
         """Send once to each of the other peers, wanting no reply."""
         payload = self._wrap(type(request).__name__, 0, ANYONE, 0, request)
         for peer in peers:
-            if peer != self._members.me and (row := self._members.rows[peer]):
+            if peer != self._members.me and (row := self._members.rows.get(peer)):
                 self._send(row.address, payload, request.traffic)
 
     def _try(self, number: int) -> None:
@@ -188,7 +199,8 @@ class Rpc:
 
     def _wrap(self, kind: str, call: int, receiver: int, sent_ms: int, body: object) -> bytes:
         reply_to = self._network.address if kind and call else ""
-        return _encode((kind, call, self._members.me, receiver, reply_to, sent_ms, body))
+        config = self._members.config
+        return _encode((kind, call, self._members.me, receiver, reply_to, config.ring, config.version, sent_ms, body))
 
     def _send(self, address: str, payload: bytes, traffic: Traffic) -> None:
         self.sent_bytes[traffic] += len(payload)
@@ -199,7 +211,7 @@ class Rpc:
         if not self._open:
             return
         envelope = _decode_envelope(payload)
-        if envelope.receiver not in (ANYONE, self._members.me):
+        if envelope.receiver not in (ANYONE, self._members.me) or not self._is_of_this_ring(envelope):
             return
         if not envelope.kind:
             # A reply that comes too late for its call tells the most about the load.
@@ -212,6 +224,22 @@ class Rpc:
             self._handle(request_decoder(kind)(envelope.body), envelope.sender, envelope.call, reply)
         if not self._members.is_alive(envelope.sender):
             self.on_sign_of_life(envelope.sender)
+
+    def _is_of_this_ring(self, envelope: Envelope) -> bool:
+        """A peer that knows of no started ring keeps to the first that it hears, so that it joins no two."""
+        config = self._members.config
+        if envelope.version == config.version or not envelope.version[0]:
+            return True
+        call, row = self._calls.get(envelope.call), self._members.rows.get(envelope.sender)
+        address = envelope.reply_to or (call.address if call else row.address if row else None)
+        if config.epoch or self._ring is None:
+            self._ring = config.ring if config.epoch else envelope.ring
+        if envelope.ring != self._ring:
+            self.other_ring = address or self.other_ring
+        elif envelope.version > config.version and envelope.version >= self.ahead[0] and address:
+            self.ahead = envelope.version, address
+            self.is_behind.ring()
+        return envelope.ring == self._ring
 
     def _reply(self, to: Envelope, received: float, traffic: Traffic, reply: object) -> None:
         if to.call and reply is not None and self._open:

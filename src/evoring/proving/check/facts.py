@@ -8,7 +8,7 @@ from math import inf
 from operator import attrgetter
 
 from evoring.model.errors import InvalidInput
-from evoring.peer.ring.placement import ring_order, segment_of
+from evoring.peer.ring.placement import ring_order
 from evoring.proving.check.conditions import HARMLESS, Conditions
 from evoring.proving.check.machines import Machines
 from evoring.proving.check.verdict import Breach
@@ -158,7 +158,7 @@ class Facts:
         return sorted(lost.union(peer for peer, time in self.retired.items() if time <= until))
 
     def segment(self, id: str) -> int:
-        return segment_of(bytes.fromhex(id), self.peers)
+        return int(id[:16], 16) * self.peers >> 64
 
     def clockwise(self, position: int) -> Iterator[int]:
         return (self.order[(position + step) % self.peers] for step in range(self.peers))

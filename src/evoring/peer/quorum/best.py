@@ -1,15 +1,11 @@
-"""What clients ask of the register: the best, and the operator's decisions. Each is durable once answered."""
+"""Reads the best from the register (P4). A hub does so once for all who are waiting."""
 
 import asyncio
 
-from evoring.model.errors import Conflict, InvalidInput
-from evoring.model.search import StopRules
 from evoring.peer.context import Context
 from evoring.peer.ports import BEAT_S
-from evoring.peer.quorum.facts import Champion, Facts, Rules, Start
+from evoring.peer.quorum.facts import Champion, Facts
 from evoring.peer.quorum.register import Register, Settled
-from evoring.peer.ring import peerset
-from evoring.peer.ring.detector import Detector
 from evoring.peer.ring.hubs import Hub, ask_hub
 from evoring.peer.ring.rpc import Message, Request
 from evoring.peer.waiting import SharedRounds, now
@@ -29,11 +25,10 @@ class ReadBest(Request[Reading], frozen=True):
     offer: Champion | None
 
 
-class Decisions:
-    def __init__(self, ctx: Context, register: Register, detector: Detector) -> None:
+class BestReader:
+    def __init__(self, ctx: Context, register: Register) -> None:
         self._ctx = ctx
         self._register = register
-        self._detector = detector
         self._reads = SharedRounds(ctx.spawn, self._read, lambda: ctx.beat_in(0.0, READ_SPACING_S))
         self._forwarded = SharedRounds(ctx.spawn, self._forward, lambda: FORWARD_SPACING_S)
         self._presence_changed_at = float("-inf")
@@ -49,41 +44,11 @@ class Decisions:
             await asyncio.sleep(READ_SPACING_S)
         return reading.best
 
-    async def stop(self) -> None:
-        register = self._register
-        if (await register.decide()).start < Start.RUNNING:
-            raise Conflict("the run has not been started") if register.sure else register.no_majority()
-        await register.decide(Facts(stop_asked=True))
-
-    async def set_rules(self, rules: StopRules) -> None:
-        """Peers that are done by now stay done."""
-        await self._register.ballot(thorough=True)
-        facts = await self._register.decide()
-        if facts.stop_reason or not facts.awaited(self._ctx.run.peers):
-            raise Conflict(f"the run has already ended: {facts.stop_reason or 'every peer is done'}")
-        if rules == facts.stop_rules(self._ctx.run.stop):
-            return
-        version = facts.rules.version + 1 if facts.rules else 1
-        await self._register.decide(Facts(rules=Rules(version, self._ctx.rng.getrandbits(62), rules), done=facts.done))
-
-    async def retire(self, peer: int) -> None:
-        members = self._ctx.members
-        if not 0 <= peer < members.size:
-            raise InvalidInput(f"there is no peer {peer}; this ring has peers 0 to {members.size - 1}")
-        if not peerset.has(self._register.facts.unretired(members.size), peer):
-            await self._register.decide()
-            return
-        if await self._detector.anyone_reaches(peer):
-            raise Conflict(f"peer {peer} is up; only a peer that is down can be retired")
-        await self._register.decide()
-        self._ctx.log("retired", peer=peer)
-        await self._register.decide(Facts(retired=peerset.pack(1 << peer)))
-
     def _on_change(self, peer: int) -> None:
         self._presence_changed_at = now()
 
     async def _forward(self, wishes: list[None]) -> Reading | None:
-        if len(self._ctx.members.alive()) < self._ctx.members.majority:
+        if self._ctx.members.margin < 0:
             return None
         reading = await ask_hub(self._ctx, Hub.BEST, ReadBest(self._register.facts.best), READ_HEDGE_S, timeout_s=4.0)
         if reading is not None and not reading.sure and not self._ctx.health.is_overloaded:

@@ -1,0 +1,1 @@
+"""How the config changes: the start, joining, leaving, and what operators ask for."""

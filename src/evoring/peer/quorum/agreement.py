@@ -1,0 +1,65 @@
+"""How the next config is agreed: single-decree Paxos, once for each epoch. This is the whole state machine.
+
+The acceptors' state is two maxima, so it is one of the run's facts. It is synced, gossiped and recovered after a
+restart like the rest, and an acceptor has no logic of its own. A proposer writes a state to a quorum, reads back what
+that quorum had (`Register.settle`), and asks `advance` what to write next:
+
+1. *carried*, if the epoch is new. Until then a quorum is a majority of the previous voters and of the present ones, so
+   that round has brought every fact across, and has told the previous voters that their epoch is over;
+2. its promise;
+3. its proposal: the config that was last accepted, or its own if there is none;
+4. the next epoch, if nobody has promised more meanwhile.
+
+An acceptor may take in a proposal after it has promised more. That is harmless, for the proposer reads the higher
+promise in the same answer and gives up.
+"""
+
+from collections.abc import Callable
+
+import msgspec
+from msgspec.structs import replace
+
+from evoring.peer.ring import peerset
+from evoring.peer.ring.config import Config, Version
+
+Number = tuple[int, int]  # a count, and a random part: a proposer's disk may roll back, so no counter is unique
+
+
+class Proposal(msgspec.Struct, array_like=True, frozen=True):
+    number: Number
+    config: Config
+
+
+class Agreement(msgspec.Struct, array_like=True, frozen=True):
+    version: Version = (0, 0)  # of the latest config that is known to be decided
+    carried: bool = True
+    promised: Number = (0, 0)
+    accepted: Proposal | None = None
+
+    @classmethod
+    def on(cls, config: Config) -> "Agreement":
+        return cls(config.version, carried=peerset.unpack(config.previous_voters) in (0, config.voters))
+
+    @property
+    def is_at_rest(self) -> bool:
+        return self.carried and self.accepted is None
+
+    def merge(self, other: "Agreement") -> "Agreement":
+        if self.version != other.version:
+            return self if self.version > other.version else other
+        accepted = max(filter(None, (self.accepted, other.accepted)), key=lambda each: each.number, default=None)
+        return Agreement(self.version, self.carried or other.carried, max(self.promised, other.promised), accepted)
+
+    def advance(self, number: Number, propose: Callable[[], Config]) -> "Agreement | None":
+        """What the proposer with this number writes next, given that this state is settled. None if it is outbid."""
+        if not self.carried:
+            return replace(self, carried=True)
+        if self.promised != number:
+            return replace(self, promised=number) if self.promised < number else None
+        if self.accepted is None or self.accepted.number != number:
+            return replace(self, accepted=Proposal(number, self.accepted.config if self.accepted else propose()))
+        return Agreement.on(self.accepted.config)
+
+    def electorates(self, config: Config) -> tuple[int, ...]:
+        """A quorum is a majority of each of these sets."""
+        return (config.voters,) if self.carried else (config.voters, peerset.unpack(config.previous_voters))

@@ -1,0 +1,53 @@
+"""The facts and the config on disk. Format 1 had no config, and kept the phase and the stop rules among its facts."""
+
+import sqlite3
+
+from msgspec.structs import replace
+
+from evoring.model.search import StopRules
+from evoring.peer.quorum.agreement import Agreement
+from evoring.peer.quorum.facts import Champion, Facts
+from evoring.peer.ring.config import Config, Phase
+from evoring.peer.storage import meta
+
+FACTS = "register"
+CONFIG = "config"
+FORMAT_1 = "facts"
+
+_Facts1 = tuple[int, Champion | None, tuple[int, int, StopRules] | None, str, bytes, bool, bytes, bool, bool]
+
+
+def first_running(peers: int) -> Config:
+    """The same wherever it is made, so a roster that is started twice has one history."""
+    roster = Config.of_roster(peers)
+    return replace(roster, phase=Phase.RUNNING).succeeding(roster)
+
+
+def write(connection: sqlite3.Connection, facts: Facts, config: Config | None) -> bool:
+    meta.put(connection, FACTS, facts)
+    meta.delete(connection, FORMAT_1)
+    if config is not None:
+        meta.put(connection, CONFIG, config)
+    return True
+
+
+def read(connection: sqlite3.Connection, peers: int) -> tuple[Facts, Config | None]:
+    """One of the two may have been lost to damage."""
+    if (old := meta.get(connection, FORMAT_1, _Facts1)) is not None:
+        return _upgraded(old, peers)
+    facts, config = meta.get(connection, FACTS, Facts) or Facts(), meta.get(connection, CONFIG, Config)
+    if facts.agreement.version != (config.version if config else (0, 0)):
+        facts = replace(facts, agreement=Agreement.on(config) if config else Agreement())
+    return facts, config
+
+
+def _upgraded(old: _Facts1, peers: int) -> tuple[Facts, Config | None]:
+    """Each change of the rules, and the finish, counts as an epoch, so a peer that missed one has an earlier config."""
+    start, best, rules, rule_met, done, stop_asked, retired, exhausted, finished = old
+    term, _, stop = rules or (0, 0, None)
+    config = first_running(peers) if start else Config.of_roster(peers)
+    if term or finished:
+        phase = Phase.FINISHED if finished else config.phase
+        config = replace(config, epoch=config.epoch + term + finished, ancestors=(), phase=phase, term=term, stop=stop)
+    facts = Facts(Agreement.on(config), best, retired=retired, term=term, rule_met=rule_met, done=done)
+    return replace(facts, stop_asked=stop_asked, exhausted=exhausted), config
