@@ -107,6 +107,8 @@ class Lifecycle:
             for part in (boot.shelf, boot.vault, boot.ledger, boot.claims, boot.failures):
                 await until_readable(part.load)
             ctx.log("boot", life=ctx.life, boot=ctx.members.mine.boot, peer=ctx.me)
+        else:
+            ctx.log("applying", life=ctx.life)
         if boot.vault.manifests and not ctx.config.epoch and ctx.me in ctx.config.by_id:
             self._recall_the_start()
         return True

@@ -210,6 +210,7 @@ class Lobby:
             if self.waiting < least_peers:
                 return f"{self.waiting} of the {least_peers} peers that the start waits for are there"
             config = self._first_config([self._me, *(applicant for applicant, _ in self._applicants.values())])
+            ctx.log("decided", config=config)
             register.learn(Facts(Agreement.on(config)), config)
         return "" if await register.sync() else f"the first config cannot be saved: {ctx.store.trouble}"
 

@@ -58,8 +58,9 @@ class Reconfigurer:
                         return config
                     mine = _viable(wanted.succeeding(config), settled)
                 if following := state.advance(number, lambda mine=mine: mine):  # type: ignore[misc]
-                    if following.version != state.version:
+                    if state.accepted and following.version != state.version:
                         self.last_decided = following.version
+                        self._ctx.log("decided", config=state.accepted.config)
                     register.learn(Facts(following), state.accepted.config if state.accepted else None)
                 else:
                     await asyncio.sleep((back_off_s + 2 * self._ctx.health.slack_s) * (1 + self._ctx.rng.random()))

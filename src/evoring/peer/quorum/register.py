@@ -174,6 +174,8 @@ class Register:
             self._note_epoch(config)
         if config is not ctx.config or merged.agreement.carried != before.carried:
             ctx.members.follow(config, merged.agreement.electorates(config))
+            joint = not merged.agreement.carried
+            ctx.log("epoch", epoch=config.epoch, digest=config.version[1], members=len(config.members), joint=joint)
         if merged.agreement != before:
             self.agreement_changed_at = now()
         self.facts = self._trimmed(merged)
@@ -283,7 +285,6 @@ class Register:
             self.forked = True
             ctx.log("forked", epoch=ctx.config.epoch, replaced_by=config.epoch)
         ctx.run = replace(configured(ctx.run_file, config.settings), stop=config.stop or ctx.run_file.stop)
-        ctx.log("epoch", epoch=config.epoch, members=len(config.members))
 
     def _trimmed(self, facts: Facts) -> Facts:
         retired = peerset.unpack(facts.retired) & self._ctx.members.counted
