@@ -21,9 +21,10 @@ FUNCTION_LINES = 70
 # Lowest first. A part may import only those before it.
 PACKAGES = ["model", "peer", "web", "client", "host", "launch", "results", "pitch", "proving", "cli", "optimize"]
 PEER_PARTS = [
-    "ports", "waiting", "storage", "ring.peerset", "ring.placement", "ring.members", "ring.health", "ring.rpc",
-    "context", "ring", "quorum", "archive", "copies", "evolve", "restart", "finish",
-    "boot", "status", "peer", "api",
+    "ports", "waiting", "storage", "ring.peerset", "ring.placement", "ring.config", "ring.members",
+    "ring.health", "ring.rpc",
+    "context", "ring", "quorum", "archive", "copies", "evolve", "restart", "finish", "change",
+    "boot", "lifecycle", "status", "peer", "api",
 ]  # fmt: skip
 
 # All that protocol code may use. The running loop is its clock, and the rest of the world comes through its ports.

@@ -48,7 +48,7 @@ def test_a_ring_that_was_wiped_but_for_an_absent_peer_cannot_be_started_again():
 
 
 def test_retired_peers_that_return_do_not_make_a_majority_for_the_best():
-    faults = (Kill(at_s=1, for_s=10, victims=(0, 1)), Partition(at_s=20, for_s=15, victims=(3, 4)))
+    faults = (Kill(at_s=1, for_s=21, victims=(0, 1)), Partition(at_s=20, for_s=15, victims=(3, 4)))
     steps = (6, 2, "retire", 0), (7, 2, "retire", 1), (17, 2, "best", None), (29, 2, "best", None)
     _, (*_, whole, split) = operate(calm(peers=5, duration_s=40, faults=faults), *steps)
     assert whole.fitness and isinstance(split, Unsure)

@@ -8,29 +8,37 @@ from hypothesis import example, given, settings
 from hypothesis import strategies as st
 
 from evoring.model.record import REF_BYTES
-from evoring.model.search import StopRules
 from evoring.peer.copies.manifest import EMPTY_SLOT, LIVES_KEPT, Head, Life, Lineage, Manifest, Stamp
 from evoring.peer.copies.vault import Vault
 from evoring.peer.evolve import known
 from evoring.peer.evolve.idset import BUCKET_BYTES, MARK_BYTES, IdSet
 from evoring.peer.evolve.known import KnownIds
-from evoring.peer.quorum.facts import Champion, Facts, Rules, Start
+from evoring.peer.quorum.agreement import Agreement, Proposal
+from evoring.peer.quorum.facts import Champion, Facts, Floor
 from evoring.peer.ring import peerset
+from evoring.peer.ring.config import Config
 
 untimed = settings(deadline=None)
 small = st.integers(0, 2)  # so that ties are common
 peersets = st.integers(0, 2**12).map(peerset.pack)
 facts = st.builds(
     Facts,
-    start=st.sampled_from(Start),
+    agreement=st.builds(
+        Agreement,
+        st.tuples(small, small),
+        st.booleans(),
+        st.tuples(small, small),
+        st.none() | st.builds(lambda count: Proposal((count, 0), Config.of_roster(count)), small),
+    ),
     best=st.none() | st.builds(lambda score, n: Champion(score, an_id(n), b"%d" % n), st.floats(-1, 1), small),
-    rules=st.none() | st.builds(lambda v, tie: Rules(v, tie, StopRules(evaluations=1 + 3 * v + tie)), small, small),
+    floor=st.builds(Floor, st.floats(-1, 1), st.just(b"id"), small),
+    term=small,
+    period=small,
     rule_met=st.sampled_from(["", "lasted", "reached"]),
     stop_asked=st.booleans(),
     done=peersets,
     retired=peersets,
     exhausted=st.booleans(),
-    finished=st.booleans(),
 )
 
 
@@ -41,7 +49,7 @@ def an_id(number):
 @untimed
 @given(facts, facts, facts)
 def test_facts_are_a_semilattice(a, b, c):
-    assert a.merge(a) == a.merge(Facts()) == a
+    assert a.merge(a) == a.merge(Facts(Agreement(carried=False))) == a
     assert a.merge(b) == b.merge(a)
     assert a.merge(b).merge(c) == a.merge(b.merge(c))
     assert a.merge(b).covers(a) and a.merge(b).covers(b)
@@ -49,23 +57,25 @@ def test_facts_are_a_semilattice(a, b, c):
 
 
 @untimed
-@example(Facts(rules=Rules(1, 0, StopRules()), rule_met="lasted", done=b"\x01"), Facts(rules=Rules(1, 1, StopRules())))
+@example(Facts(rule_met="lasted", done=b"\x01"), Facts(term=1))
 @given(facts, facts)
 def test_no_fact_is_ever_unsaid_but_what_followed_from_older_rules(a, b):
-    merged = a.merge(b)
-    assert merged.start == max(a.start, b.start)
-    assert merged.finished == (a.finished or b.finished) and merged.exhausted == (a.exhausted or b.exhausted)
-    assert merged.stop_asked == (a.stop_asked or b.stop_asked)
-    if a.rules == b.rules:
-        assert bool(merged.stop_reason) == bool(a.stop_reason or b.stop_reason)
-        assert merged.awaited(12) == a.awaited(12) & b.awaited(12)
+    merged, roster = a.merge(b), Config.of_roster(12)
+    assert merged.agreement.version == max(a.agreement.version, b.agreement.version)
+    assert (merged.term, merged.period) == (max(a.term, b.term), max(a.period, b.period))
+    in_period = [each for each in (a, b) if each.period == merged.period]
+    assert merged.exhausted == any(each.exhausted for each in in_period)
+    assert merged.stop_asked == any(each.stop_asked for each in in_period)
+    if a.term == b.term:
+        assert bool(merged.rule_met) == bool(a.rule_met or b.rule_met)
+        assert merged.awaited(roster) == a.awaited(roster) & b.awaited(roster)
     else:
-        newer = a if merged.rules == a.rules else b
+        newer = a if merged.term == a.term else b
         assert (merged.rule_met, merged.done) == (newer.rule_met, newer.done)
-    assert merged.unretired(12) == a.unretired(12) & b.unretired(12)
+    assert merged.retired == peerset.union((a.retired, b.retired))
     for each in (a, b):
         assert each.best is None or merged.best.score >= each.best.score
-        assert each.rules is None or merged.rules.version >= each.rules.version
+        assert merged.floor >= each.floor
 
 
 @untimed

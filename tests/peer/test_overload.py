@@ -7,6 +7,7 @@ from msgspec.structs import replace
 
 from evoring.model.errors import Unsure
 from evoring.peer.ring import rpc
+from evoring.peer.ring.config import Config
 from evoring.peer.ring.health import MAX_SLACK_S, Health
 from evoring.peer.ring.members import Members, Presence
 from evoring.peer.waiting import SharedRounds, in_turn, now
@@ -47,7 +48,7 @@ def pair(delay_s):
     """A caller, and the times at which its server began on a `Slow`."""
     ends, rpcs, begun = {}, [], []
     for me in (0, 1):
-        members = Members(2, me, str(me), "", Random(me), copies=3)
+        members = Members(Config.of_roster(2), me, str(me), "", Random(me), copies=3)
         members.merge([Presence(1 - me, 1, 0, str(1 - me), "")])
         rpcs.append(rpc.Rpc(Wire(str(me), ends, delay_s), members, Health(), asyncio.create_task, Random(me)))
         rpcs[me].open(lambda address: None)

@@ -1,4 +1,4 @@
-"""Where keys and copies go, and who must answer before a restarted ring votes."""
+"""Where keys and copies go."""
 
 import asyncio
 from collections import Counter
@@ -9,9 +9,8 @@ import pytest
 from hypothesis import given, settings
 from hypothesis import strategies as st
 
-from evoring.peer.quorum.catchup import is_nearly_everyone
-from evoring.peer.quorum.facts import Facts, Start
 from evoring.peer.ring import peerset, placement
+from evoring.peer.ring.config import Config
 from evoring.peer.ring.members import Members, Presence
 
 untimed = settings(deadline=None)
@@ -19,12 +18,14 @@ untimed = settings(deadline=None)
 
 @pytest.mark.parametrize("peers", [*range(1, 13), 600, 2000])
 def test_every_peer_has_one_position_and_an_equal_share_of_the_keys(peers):
-    order = placement.ring_order(peers)
+    order, roster = placement.ring_order(peers), Config.of_roster(peers)
     assert [placement.positions(peers)[peer] for peer in order] == list(range(peers))
     for segment in range(peers):
         first, end = (-(-each * 2**64 // peers) for each in (segment, segment + 1))
-        assert {placement.segment_of(key.to_bytes(8) + bytes(8), peers) for key in (first, end - 1)} == {segment}
-    assert 2 * placement.majority(peers) > peers >= 2 * (placement.majority(peers) - 1)
+        assert {roster.spans[roster.span_of(key.to_bytes(8) + bytes(8))] for key in (first, end - 1)} == {segment}
+    assert list(roster.by_id) == order
+    assert peerset.is_majority(peerset.of(range(peers // 2 + 1)), [roster.voters])
+    assert not peerset.is_majority(peerset.of(range(peers // 2)), [roster.voters])
 
 
 def test_placement_is_part_of_the_format():
@@ -49,7 +50,7 @@ def view(size, rows):
     """Peer 0's, after it has heard these rows."""
 
     async def hear():
-        members = Members(size, 0, "address", "host 0", Random(0), copies=3)
+        members = Members(Config.of_roster(size), 0, "address", "host 0", Random(0), copies=3)
         members.renumber(0)
         members.merge(rows)
         return members
@@ -81,7 +82,7 @@ def test_a_successor_list_names_every_live_peer_once_and_prefers_new_hosts_among
     members = view(*told)
     for position, peer in enumerate(members.order):
         order = members.order[position:] + members.order[:position]
-        live = [each for each in order if members.rows[each] and members.rows[each].up]
+        live = [each for each in order if each in members.rows and members.rows[each].up]
         holders, nearest = list(members.holders(position)), {}
         for each in live[:5]:
             nearest.setdefault(members.rows[each].host, each)
@@ -119,23 +120,3 @@ def test_copies_are_spread_even_if_the_peers_of_a_host_sit_side_by_side(runs):
 def test_sets_of_peers_cross_the_wire_and_count_nobody_twice(sets):
     union = peerset.unpack(peerset.union(peerset.pack(peerset.of(each)) for each in sets))
     assert peerset.ids(union) == sorted(set().union(*sets))
-
-
-@pytest.mark.parametrize(
-    ("peers", "missing", "retired", "enough"),
-    [
-        (1, 0, 0, True),
-        (9, 0, 0, True),
-        (9, 1, 0, False),  # a tenth rounds down
-        (10, 1, 0, True),
-        (600, 60, 0, True),
-        (600, 61, 0, False),
-        (12, 0, 3, True),  # the retired are not waited for,
-        (12, 1, 3, False),  # nor do they count towards the tenth,
-        (12, 0, 6, False),  # but they do not shrink the majority
-    ],
-)
-def test_who_must_answer_when_nobody_votes(peers, missing, retired, enough):
-    facts = Facts(start=Start.RUNNING, retired=peerset.pack(peerset.of(range(peers - retired, peers))))
-    agreed = peerset.of(range(peers - retired - missing))
-    assert is_nearly_everyone(agreed, facts, peers, placement.majority(peers)) == enough

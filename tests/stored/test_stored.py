@@ -16,8 +16,7 @@ from evoring.peer.archive import champion
 from evoring.peer.copies.manifest import Head
 from evoring.peer.evolve import claims
 from evoring.peer.finish import ledger
-from evoring.peer.quorum import register
-from evoring.peer.quorum.facts import Facts
+from evoring.peer.quorum import stored
 from evoring.peer.ring import news
 from evoring.peer.ring.members import Presence
 from evoring.peer.storage import meta, schema
@@ -29,7 +28,7 @@ META_TYPES = {
     champion.KEY: Record,
     claims.KEY: dict[int, bytes],
     ledger.KEY: ledger.Sheet,
-    register.KEY: Facts,
+    stored.FORMAT_1: stored.Facts1,
     news.KEY: list[Presence],
     "head": Head,
     "slots": bytes,
@@ -62,22 +61,22 @@ def test_every_named_value_still_decodes(folder):
 def test_no_stored_field_has_moved_or_gone(folder):
     """Messages are not stored, and peers of another wire version refuse each other."""
     now, then = layouts(), json.loads((folder / "layouts.json").read_bytes())
-    stored = {name for kind in [*META_TYPES.values(), Body] for name in structs_in(msgspec.inspect.type_info(kind))}
-    then = {name: fields for name, fields in then.items() if name in stored}
-    assert {"Facts", "Horizon", "Record", "Body", "Presence"} <= then.keys()
+    kept = {name for kind in [*META_TYPES.values(), Body] for name in structs_in(msgspec.inspect.type_info(kind))}
+    then = {name: fields for name, fields in then.items() if name in kept}
+    assert {"Champion", "Horizon", "Record", "Body", "Presence"} <= then.keys()
     then = {name: [field for field in fields if (name, field) not in MIGRATED_AWAY] for name, fields in then.items()}
     assert {name: now[name][: len(fields)] for name, fields in then.items()} == then
 
 
 def test_the_migrated_ledger_holds_what_it_did(folder):
     with untouched(folder / "data" / DATABASE) as connection:
-        (stored,) = connection.execute("SELECT value FROM main.meta WHERE key = 'ledger'").fetchone()
+        (value,) = connection.execute("SELECT value FROM main.meta WHERE key = 'ledger'").fetchone()
         viewed = meta.get(connection, ledger.KEY, ledger.Sheet)
     with closing(sqlite3.connect(folder / "data" / DATABASE)) as connection:
         schema.create(connection)
         assert meta.get(connection, ledger.KEY, ledger.Sheet) == viewed
     names = json.loads((folder / "layouts.json").read_bytes())
-    sheet = dict(zip(names["Sheet"], msgspec.msgpack.decode(stored), strict=True))
+    sheet = dict(zip(names["Sheet"], msgspec.msgpack.decode(value), strict=True))
     row = dict(zip(names["Row"], sheet["rows"][0], strict=True))
     assert (viewed.elapsed_s, len(viewed.history)) == (sheet["elapsed_s"], len(sheet["history"]))
     assert [name for name in row if getattr(viewed.rows[0], name, None) != row[name]] == ["fill_percent"]
@@ -86,8 +85,8 @@ def test_the_migrated_ledger_holds_what_it_did(folder):
 def test_the_disks_of_a_stopped_ring_export_all_their_entries_as_they_are(folder):
     before = (folder / "data" / DATABASE).read_bytes()
     collected = from_disks(load_run(folder / "run.toml"), [folder / "data"], 3)
-    stored = json.loads((folder / "answers.json").read_bytes())["archive"]
-    assert sorted((each.id, each.fitness) for each in collected.candidates) == sorted((e[0], e[1]) for e in stored)
+    entries = json.loads((folder / "answers.json").read_bytes())["archive"]
+    assert sorted((each.id, each.fitness) for each in collected.candidates) == sorted((e[0], e[1]) for e in entries)
     assert (folder / "data" / DATABASE).read_bytes() == before
 
 

@@ -14,7 +14,7 @@ FACTS = "register"
 CONFIG = "config"
 FORMAT_1 = "facts"
 
-_Facts1 = tuple[int, Champion | None, tuple[int, int, StopRules] | None, str, bytes, bool, bytes, bool, bool]
+Facts1 = tuple[int, Champion | None, tuple[int, int, StopRules] | None, str, bytes, bool, bytes, bool, bool]
 
 
 def first_running(peers: int) -> Config:
@@ -33,7 +33,7 @@ def write(connection: sqlite3.Connection, facts: Facts, config: Config | None) -
 
 def read(connection: sqlite3.Connection, peers: int) -> tuple[Facts, Config | None]:
     """One of the two may have been lost to damage."""
-    if (old := meta.get(connection, FORMAT_1, _Facts1)) is not None:
+    if (old := meta.get(connection, FORMAT_1, Facts1)) is not None:
         return _upgraded(old, peers)
     facts, config = meta.get(connection, FACTS, Facts) or Facts(), meta.get(connection, CONFIG, Config)
     if facts.agreement.version != (config.version if config else (0, 0)):
@@ -41,7 +41,7 @@ def read(connection: sqlite3.Connection, peers: int) -> tuple[Facts, Config | No
     return facts, config
 
 
-def _upgraded(old: _Facts1, peers: int) -> tuple[Facts, Config | None]:
+def _upgraded(old: Facts1, peers: int) -> tuple[Facts, Config | None]:
     """Each change of the rules, and the finish, counts as an epoch, so a peer that missed one has an earlier config."""
     start, best, rules, rule_met, done, stop_asked, retired, exhausted, finished = old
     term, _, stop = rules or (0, 0, None)

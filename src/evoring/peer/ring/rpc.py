@@ -214,10 +214,13 @@ class Rpc:
         if envelope.receiver not in (ANYONE, self._members.me) or not self._is_of_this_ring(envelope):
             return
         if not envelope.kind:
-            # A reply that comes too late for its call tells the most about the load.
-            if self._first_call < envelope.call <= self._last_call and len(payload) <= DATAGRAM_PAYLOAD_BYTES:
+            # A reply that comes too late for its call tells the most about the load. One from an address that the
+            # table does not have says nothing of the one that it has.
+            call, row = self._calls.get(envelope.call), self._members.rows.get(envelope.sender)
+            is_mine = self._first_call < envelope.call <= self._last_call and len(payload) <= DATAGRAM_PAYLOAD_BYTES
+            if is_mine and row and (call is None or call.address == row.address):
                 self._health.note_answer(envelope.sender, now() - envelope.sent_ms / 1000)
-            if (call := self._calls.get(envelope.call)) is not None:
+            if call is not None:
                 self._end(envelope.call, reply_decoder(call.kind)(envelope.body))
         elif (kind := self.kinds.get(envelope.kind)) is not None and envelope.call not in self._in_hand:
             reply = functools.partial(self._reply, envelope, now(), kind.traffic)
