@@ -88,7 +88,7 @@ def test_a_successor_list_names_every_live_peer_once_and_prefers_new_hosts_among
             nearest.setdefault(members.rows[each].host, each)
         assert holders[: len(nearest)] == list(nearest.values())
         assert sorted(holders) == sorted(live)
-        assert members.owner(position) == live[0]
+        assert next(members.staying(position)) == live[0]
         assert list(members.successors(peer)) == [each for each in holders if each != peer]
 
 
