@@ -5,6 +5,7 @@ from msgspec.structs import replace
 
 from evoring import Result
 from evoring.model.search import IslandSettings
+from evoring.peer.storage.store import Unreadable
 from evoring.proving.faults import ClockJump, FullDisk, Kill, Partition, PowerLoss, StalledDisk, Stop, Twin
 from evoring.proving.history import OK, Call, Exit
 from evoring.proving.scenario import Load, load
@@ -107,3 +108,26 @@ def test_the_best_is_not_missed_when_it_moves_off_the_last_good_disk_just_before
             assert min(call.candidates[0][1] for call in reads if call.begin > run.zero_s + 17) == 9
             return
     pytest.fail("the peak was never read before the power cut")
+
+
+@pytest.mark.parametrize("is_terminated", [True, False])
+def test_unsaved_results_are_not_forgotten_when_a_failed_read_ends_the_boot(is_terminated):
+    ended = []
+
+    async def read():
+        raise Unreadable("disk I/O error")
+
+    def look(stage, machines):
+        if not ended and (boot := evolving(machines).get(0)) and boot.breeder.waits_for_a_save:
+            ended.append(process := machines[0].processes[0])
+            process.medium.spool.clear()
+            stage.clock.post(stage.now(), process.loop, lambda: boot.ctx.spawn(read()))
+            if is_terminated:
+                machines[0].terminate()
+
+    faults = FullDisk(at_s=3, for_s=20, victims=(0,)), Kill(at_s=35, for_s=1, victims=(0,))
+    run = watch(calm(peers=1, islands=SMALL, duration_s=40, faults=faults), look, must_pass=False)
+    if is_terminated:
+        assert "could not save" in run.history.all(Exit)[0].error
+    else:
+        assert events(run, "restart")[1].fields["outcome"] == "recovered"

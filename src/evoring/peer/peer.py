@@ -37,18 +37,25 @@ class Peer:
 
     async def run(self) -> None:
         """Returns after `shut_down`. Raises PeerStopped."""
-        rebuilt = False
-        while True:
+        rebuilt = has_lost_results = False
+        while not self._shut_down.is_set():
             await self._run_boot(rebuilt)
-            ctx = self.boot.ctx
+            ctx, has_reported = self.boot.ctx, self.boot.restart.reporter.latest is not None
+            has_lost_results = self.boot.sender.has_unsaved_results or (has_lost_results and not has_reported)
             if not self._shut_down.is_set():
                 addresses = [row.address for row in ctx.members.table()]
                 self.boot = Boot(ctx.run, ctx.me, self._ports, [*self._join, *addresses[:16]])
+                self.boot.restart.evidence.lacks_results = has_lost_results
                 self._ports.evaluator.withdraw()
                 if rebuilt := ctx.store.damaged.is_set():
                     await self._rebuild()
-            if self._shut_down.is_set():
-                return
+            if self._shut_down.is_set() and has_lost_results:
+                message = (
+                    f"peer {ctx.me} could not save its latest results, on its own disk or on another peer's, and they "
+                    f"are lost: {ctx.store.trouble or 'its disk does not respond'}"
+                )
+                ctx.log("unsaved", message=message)
+                raise Unsaved(message)
 
     async def _run_boot(self, rebuilt: bool) -> None:
         boot, ctx = self.boot, self.boot.ctx
@@ -80,13 +87,6 @@ class Peer:
         await within(LAST_TRY_S, sender.until(lambda: not sender.has_unsaved_results))
         if (twin := boot.detector.twin) is not None:
             raise PeerStopped(await self._hand_over(boot, twin.address))
-        if sender.has_unsaved_results:
-            message = (
-                f"peer {ctx.me} could not save its latest results, on its own disk or on another peer's, and they are "
-                f"lost: {ctx.store.trouble or 'its disk does not respond'}"
-            )
-            ctx.log("unsaved", message=message)
-            raise Unsaved(message)
 
     async def _hand_over(self, boot: Boot, address: str) -> str:
         """Leaves the id to the process at this address, and says how that went."""

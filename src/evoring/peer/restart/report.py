@@ -29,7 +29,7 @@ class Evidence:
         self.on_disk: list[Stamp] = []
         self.disk_was_damaged = False
         self.disk_is_behind = False
-        self.lacks_results = False  # the spool has some that the state could not take, or cannot be read
+        self.lacks_results = False  # by the spool, which may also be unreadable, or by this process's last boot
         self.copies: list[Copy] = []  # of earlier lives
         self.heard: list[Heard] = []
         self._ctx = ctx
