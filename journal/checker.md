@@ -201,6 +201,7 @@ Choices:
 | A leader was missing from an exact list | Two holders had been rolled back and the third was down. Nobody in reach could know | Absent holders make it owed only if none has lost its disk |
 | An archived entry had one copy | All its holders were lost. The copy was a displaced leader on a fourth disk | Copies are owed to what is listed; P1 and P8 judge what is not |
 | A leader was over 5 s late | Its copies had been lost, and it had just been sent again. The first date was joined to the second holders | Only acknowledgements over 5 s old name the holders |
+| A side of one had no token for 25 s | The cut was one-way, and under heavy loss the others went on sending it pulses. No token was lost | Such a side is owed none while links are poor |
 | "No evaluation for 12 s" | 29 evaluators shared one core | The history records how far sharing may stretch an evaluation |
 
 What the wider scenarios found in the new peer code:

@@ -5,7 +5,7 @@ import contextlib
 import functools
 
 import pytest
-from msgspec.structs import replace
+from msgspec.structs import asdict, replace
 
 from evoring.model.search import ArchiveSettings, IslandSettings, Search
 from evoring.peer.api import PeerApi
@@ -32,7 +32,7 @@ from evoring.peer.ring import peerset, placement
 from evoring.peer.ring.detector import Detector
 from evoring.peer.ring.members import Members
 from evoring.peer.storage.store import Store, Unreadable
-from evoring.proving.faults import Choice, Kill, Leave, Partition, PowerLoss
+from evoring.proving.faults import Choice, Kill, Leave, Partition, Pause, PowerLoss
 from evoring.proving.scenario import Load, Machines, RingSettings, load
 from evoring.proving.sim import simulate
 from evoring.proving.workload import Shape
@@ -73,9 +73,13 @@ DAMAGED_DISKS = {
     "workload": Shape(cost_s=2.0, weights_bytes=6000),
     "faults": (Kill(at_s=15, for_s=1, repeat=6, every_s=20, victims=(2,), disk="damaged"),),
 }
+# The four that are cut off stand still, or a record of their own might hide the fall.
+ONE_LATE = asdict(load("old-disks-one-late"))
+ONE_LATE["faults"] += (Pause(at_s=2, for_s=14, victims=(6, 7, 8, 9)),)
 SCENARIOS = {
     "damaged-disks": DAMAGED_DISKS,
     "one-gone": ONE_GONE,
+    "one-late": ONE_LATE,
     "two-machines": {"ring": RingSettings(peers=12, hosts=(9, 3))},
     "racing-reads": RACING_READS,
     "wiped-voter": WIPED_VOTER,
@@ -227,7 +231,7 @@ def voting_before_catching_up(patch):
     patch(Register, "_vote", vote_at_once)
 
 
-@bug("P4", "old-disks-one-late", "although earlier")
+@bug("P4", "one-late", "although earlier")
 def reading_the_best_from_voters_that_are_not_sure(patch):
     patch(Votes, "voters", lambda votes, sure: peerset.unpack(votes.voted))
 

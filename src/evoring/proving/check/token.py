@@ -65,11 +65,21 @@ def _waited_out(facts: Facts, silence: Silence, limit_s: float) -> Breach | None
         if process.peer not in silence.side or end - begin <= limit_s:
             continue
         recoveries = (c.end + 0.001 for c in facts.conditions.all if begin < c.end < end - limit_s)
-        if any(facts.conditions.well(process.peer, time, time + limit_s) for time in (begin, *recoveries)):
+        spans = ((time, time + limit_s) for time in (begin, *recoveries))
+        if any(
+            facts.conditions.well(process.peer, *span) and not _may_hear_one(facts, silence, *span) for span in spans
+        ):
             where = "the ring" if len(silence.side) == facts.peers else f"its side of {len(silence.side)}"
             message = f"was well, yet {where} had no token from {facts.when(begin)} to {facts.when(end)}"
             return facts.breach(begin + limit_s, process.peer, message)
     return None
+
+
+def _may_hear_one(facts: Facts, silence: Silence, begin: float, end: float) -> bool:
+    """Pulses cross a one-way cut until their senders give this side up, which poor links delay. No token is lost."""
+    faults = [each.fault for each in facts.conditions.on_links(begin, end)]
+    is_heard = any(fault.one_way and silence.side <= set(fault.sides[0]) for fault in faults)
+    return is_heard and any(fault.kind == "network" for fault in faults)
 
 
 def replacement_times_s(facts: Facts) -> list[float]:
