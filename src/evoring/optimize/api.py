@@ -5,6 +5,7 @@ import os
 import re
 import subprocess
 import sys
+import tempfile
 from collections.abc import Callable, Iterator
 from contextlib import contextmanager, suppress
 from pathlib import Path
@@ -93,7 +94,7 @@ def _optimize(
     request = _request(function, space, direction, options)
     bar = ProgressBar(request.search.stop.evaluations, options.get("progress", True))
     try:
-        with open(os.memfd_create("evoring-function"), "wb") as file, _launcher(file) as launcher:
+        with tempfile.TemporaryFile() as file, _launcher(file) as launcher:
             shipping.pack(function, space, request.identity, file)
             assert launcher.stdin
             launcher.stdin.write(msgspec.json.encode(request) + b"\n")
