@@ -101,7 +101,7 @@ def test_the_best_is_not_missed_when_it_moves_off_the_last_good_disk_just_before
         Kill(at_s=44, for_s=2, victims=(5,), disk="empty"),
     )
     scenario = replace(scenario, duration_s=75, faults=(*scenario.faults, *moves), clients=Load(per_second=4, submit=0))
-    for peak in range(250, 260):  # until it is found on the larger side
+    for peak in range(180, 190):  # until it is found on the larger side
         run = watch(scenario, problem=OnePeak(peak))
         reads = [call for call in run.history.all(Call) if call.operation == "best" and call.status == OK]
         if any(call.candidates[0][1] == 9 for call in reads if call.end < run.zero_s + 15):
