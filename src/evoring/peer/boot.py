@@ -68,7 +68,7 @@ class Boot:
         self.listing = Listing(ctx, self.shelf, self.outbox, self.register, poller)
         self.leaderboard = Leaderboard(ctx, self.register, self.listing)
 
-        self.ledger: Ledger = Ledger(ctx, lambda: self.bookkeeper.own_row())
+        self.ledger: Ledger = Ledger(ctx, lambda: self.bookkeeper.own_row(), self._on_ledger_merged)
         self.promoter = Promoter(
             ctx, self.shelf, self.register, self.writer, self.repair, lambda: self.ledger.elapsed_s
         )
@@ -82,7 +82,6 @@ class Boot:
         self.holder = Holder(ctx, self.vault, self.sender)
 
         self.claims = Claims(ctx, self.ledger.settled_claims)
-        self.ledger.listeners.append(self.claims.settle)
         self._wire_the_search(ports.evaluator)
         self.register.is_busy = lambda: self.ending.is_busy() or self.promoter.is_busy
         self.token.on_pulse = lambda: ctx.spawn(self.ending.on_pulse())
@@ -123,6 +122,10 @@ class Boot:
         self.ending: Ending = Ending(
             ctx, register, self.ledger, state, self.breeder, self.migration, self.sender, quota
         )
+
+    def _on_ledger_merged(self) -> None:
+        self.claims.settle()
+        self.ending.look()
 
     async def start(self, finished: asyncio.Event, disk_was_damaged: bool) -> None:
         """Nothing is answered before the disk has been read, so an answer of "I hold nothing" is true."""

@@ -56,7 +56,6 @@ class Ending:
         self._bell = Bell()
         self._finished = Bell()
         register.listeners += [self.look, self._finished.ring]
-        ledger.listeners.append(self.look)
 
     @property
     def rules(self) -> StopRules:

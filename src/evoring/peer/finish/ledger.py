@@ -66,16 +66,16 @@ class Sheet(Message, frozen=True):
 
 
 class Ledger:
-    def __init__(self, ctx: Context, own_row: Callable[[], Row | None]) -> None:
+    def __init__(self, ctx: Context, own_row: Callable[[], Row | None], on_merged: Callable[[], None]) -> None:
         self.rows: dict[int, Row] = {}
         self.history: list[Sample] = []
-        self.listeners: list[Callable[[], None]] = []
         self.others_evaluations = 0
         self.causes: tuple[Cause, ...] = ()  # of the latest failures, newest first
         self._displaced: dict[int, dict[int, Row]] = {}  # by peer and life
         self._displaced_at: dict[int, float] = {}
         self._ctx = ctx
         self._own_row = own_row
+        self._on_merged = on_merged
         self._elapsed_s = 0.0
         self._running_since: float | None = None
         self._recent: deque[tuple[float, int]] = deque()
@@ -138,8 +138,7 @@ class Ledger:
             self._merge_causes(sheet.causes)
         if sheet.history:
             self._merge_history(sheet.history)
-        for listener in self.listeners:
-            listener()
+        self._on_merged()
 
     def note_failure(self, error: str) -> None:
         self._merge_causes((Cause(error[:CAUSE_CHARACTERS], self._ctx.me, self._ctx.wall_clock()),))
