@@ -14,6 +14,7 @@ MAX_LAGS = 8
 MAX_LAYERS = 3
 MAX_UNITS = 128
 MAX_INPUTS = 128
+LEVEL_GAIN = 4.0
 
 
 class Layer(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
@@ -34,6 +35,14 @@ class Design(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
     def widths(self) -> list[int]:
         """Of the features, then of each layer."""
         return [len(self.inputs) * (1 + self.lags), *(layer.size for layer in self.layers)]
+
+    @property
+    def gains(self) -> Floats:
+        """Training treats each feature as if it were this much larger.
+
+        A level's spread comes from the whole flight, ground included, and what matters is a small part of that.
+        """
+        return np.repeat(np.array([LEVEL_GAIN, *[1] * self.lags], np.float32), len(self.inputs))
 
     @property
     def shapes(self) -> dict[str, tuple[int, ...]]:

@@ -21,6 +21,8 @@ def initialise(network: Network, rng: np.random.Generator) -> None:
         for name, gain in (("input", 0.7), ("recurrent", 0.5)):
             weights = network.weights[f"{name}_{index}"]
             weights[:] = rng.standard_normal(weights.shape, np.float32) * gain / np.sqrt(weights.shape[-1])
+        if index == 0:
+            network.weights["input_0"] *= network.design.gains
         if layer.cell == "lstm":
             network.weights[f"bias_{index}"][2] = 1  # the forget gate starts open
 

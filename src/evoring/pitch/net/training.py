@@ -56,6 +56,10 @@ def descend(network: Network, data: Dataset, steps: int, recipe: Recipe, rng: np
     network.named(step_sizes)["readout"][:] *= 0.2  # it starts near its optimum, and moves the output directly
     for index in range(len(network.design.layers)):
         network.named(decays)[f"bias_{index}"][:] = 0
+    gains = network.design.gains
+    for name in {"input_0", "readout"} & network.weights.keys():
+        network.named(step_sizes)[name][..., : len(gains)] *= gains
+        network.named(decays)[name][..., : len(gains)] /= gains
     for step, batch in zip(range(1, steps + 1), _batches(network, data, recipe, rng), strict=False):
         _, gradient = network.gradient(*batch)
         gradient /= max(1.0, float(np.linalg.norm(gradient)))
@@ -66,7 +70,7 @@ def descend(network: Network, data: Dataset, steps: int, recipe: Recipe, rng: np
         network.flat -= step_sizes * left * (direction + decays * network.flat)
         if network.design.layers:
             weights = network.weights["input_0"]
-            sizes = np.sqrt(np.square(weights).mean(axis=(0, 1))) + 1e-9
+            sizes = np.sqrt(np.square(weights).mean(axis=(0, 1))) / gains + 1e-9
             weights *= np.maximum(0, 1 - LASSO * recipe.decay * recipe.rate * left / sizes)
 
 
@@ -82,6 +86,7 @@ def _batches(
     count = len(inputs)
     droppable = np.array([name != network.task.target for name in inputs])
     shift = SHIFT * noise * droppable * data.spread_between_flights(inputs) / network.scaling[:, 1]
+    white = noise / _BYTE_SPREAD / network.design.gains
     while True:
         windows = data.random_windows(BATCH, rng)
         windows[:, 1] = BATCH_WARM_UP
@@ -95,7 +100,7 @@ def _batches(
         kept = ~droppable | (rng.random((BATCH, count)) >= recipe.dropout)
         seen *= np.tile(kept, 1 + network.design.lags).astype(np.float32)
         if noise:
-            seen += np.frombuffer(rng.bytes(seen.size), np.int8).reshape(seen.shape) * np.float32(noise / _BYTE_SPREAD)
+            seen += np.frombuffer(rng.bytes(seen.size), np.int8).reshape(seen.shape) * white
         yield seen, wanted, scored
 
 
