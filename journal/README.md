@@ -37,6 +37,7 @@ pitch search through crashes and passed every check. `evoring bench` prints its 
 | | [The drill](drill.md), [the workload](workload.md) | Faults without privileges; a load that does not fade |
 | Search | [Migration](migration.md) | Selection, draws and sheltered islands |
 | | [The pitch model](pitch-model.md), [overfitting](overfitting.md) | Operators, and a charge for each input |
+| | [Pitch's training](pitch-training.md) | Effort grows with each generation; an average whose errors cancel |
 | | [Reading logs](csv-library.md), [clocks](clocks.md) | polars; a name nominates a clock, and its values decide |
 | Trust | [The wire envelope](wire-envelope.md) | A key for each process, and no handshake |
 | | [TLS and the link](tls-and-the-link.md), [HTTP under a flood](http-under-flood.md) | Trust from the run file; a budget of loop time |
