@@ -37,4 +37,7 @@ A peer that crashes has made evaluations that its row does not show, and the oth
 but then nobody is done until it returns. So each claim carries the breeder's count, and its owner keeps the last. At first that count was used only
 while the peer was down. A peer that was back but had no new row yet fell between the two, and a simulated ring under churn made 5,053 of 5,000.
 
+With 120 simulated peers and a budget of 100, nobody had room to vote on a first result, so each peer evaluated its own again: 200 calls. That
+check finds only noise, and is now skipped when the budget has no room for it.
+
 The two sides of a partition each take the other for down, and so may each spend what is left.

@@ -17,7 +17,7 @@ class Plain(HugeStructures):
 
 
 def spend(budget, peers, cost_s, duration_s, faults=()):
-    """The evaluations that were made, and the time from the start to the last."""
+    """The evaluations that were made, and the time that they took."""
     islands, shape = IslandSettings(count=1, population=10), Shape(cost_s=cost_s)
     scenario = calm(
         peers, islands, stop=StopRules(evaluations=budget), workload=shape, duration_s=duration_s, faults=faults
@@ -27,7 +27,7 @@ def spend(budget, peers, cost_s, duration_s, faults=()):
         f"the ring has made its {budget:,} evaluations"
     }
     made = run.history.all(Evaluation)
-    return len(made), max(each.end for each in made) - run.zero_s
+    return len(made), max(each.end for each in made) - min(each.begin for each in made)
 
 
 @pytest.mark.parametrize(
@@ -36,7 +36,7 @@ def spend(budget, peers, cost_s, duration_s, faults=()):
 def test_a_calm_ring_makes_its_budget_without_idling(budget, peers, cost_s):
     busy_s = budget * cost_s / peers
     made, took_s = spend(budget, peers, cost_s, busy_s + 20)
-    assert budget <= made <= budget + peers
+    assert budget <= made <= budget + min(peers, budget // 20)
     assert took_s < 1.05 * busy_s + 2 * cost_s + 3
 
 
@@ -50,7 +50,7 @@ def test_fast_peers_take_over_the_share_of_slow_ones(monkeypatch):
 def test_the_share_of_a_peer_that_is_down_goes_to_the_others():
     made, took_s = spend(3000, 4, 0.02, 50, (Kill(at_s=3, victims=(2,), for_s=40),))
     assert 3000 <= made <= 3030
-    assert took_s < (3000 - 150) * 0.02 / 3 + 4
+    assert took_s < (3000 - 400) * 0.02 / 3 + 3  # it had made 400
 
 
 def test_crashes_neither_spoil_the_count_nor_keep_the_run_from_ending():

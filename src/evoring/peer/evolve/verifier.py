@@ -100,7 +100,8 @@ class Verifier:
         baseline.in_doubt = True
         inputs = await self._reproduce(references, result.inputs) if is_local else result.inputs
         if needs_vote and not await self._wins_vote(reference, result, is_first=not references) and not is_local:
-            inputs = await self._reproduce(references or [reference], result.inputs)
+            own = [reference] if self._has_room() else []  # shows only noise, so it is not worth exceeding a budget
+            inputs = await self._reproduce(references or own, result.inputs)
         baseline.in_doubt, self._unchecked = False, 0
         baseline.accept(inputs)
         self._ctx.log("fitness_verified", id=result.record.id.hex())
