@@ -1,6 +1,7 @@
 import asyncio
 import json
 import os
+import shutil
 import subprocess
 import sys
 from pathlib import Path
@@ -8,6 +9,7 @@ from pathlib import Path
 import pytest
 from msgspec.structs import replace
 
+import evoring
 from evoring import Result
 from evoring.model.search import StopRules
 from evoring.peer.peer import Peer
@@ -30,6 +32,16 @@ def test_a_seed_replays_exactly_in_other_processes():
     for hash_seed, jobs in (("1", 1), ("2", 2)):
         output = command("--random", 4, "--peers", "3-6", "--json", "--jobs", jobs, PYTHONHASHSEED=hash_seed).stdout
         assert {run["seed"]: run["fingerprint"] for run in map(json.loads, output.splitlines())} == here
+
+
+def test_a_seed_replays_exactly_wherever_the_code_is_installed(tmp_path):
+    """A failed evaluation's traceback is part of the history."""
+    shutil.copytree(Path(evoring.__file__).parent, tmp_path / "evoring")
+    file = tmp_path / "failing.toml"
+    file.write_text("duration_s = 2\nsettle_s = 1\nring.peers = 1\nworkload.failure_share = 0.3")
+    here = simulate(load(file))
+    assert any(event.fields.get("traceback") for event in here.history.all(history.Event))
+    assert json.loads(command(file, "--json", PYTHONPATH=str(tmp_path)).stdout)["fingerprint"] == here.fingerprint
 
 
 def test_damage_replays_exactly():

@@ -174,6 +174,9 @@ class Loop(asyncio.AbstractEventLoop):
                 self._failed(error)
         self.dead = True
         outer, running = self.clock.current, asyncio._get_running_loop()
+        killer = asyncio.current_task(running) if running else None
+        if killer:  # from Python 3.14 on, a thread has one current task, whatever the loop
+            asyncio._leave_task(killer.get_loop(), killer)
         self.clock.current = self
         asyncio._set_running_loop(self)
         for _ in range(TEARDOWN_ROUNDS):
@@ -182,6 +185,8 @@ class Loop(asyncio.AbstractEventLoop):
             self.drain()
         self.clock.current = outer
         asyncio._set_running_loop(running)
+        if killer:
+            asyncio._enter_task(killer.get_loop(), killer)
         self._tasks, self.held = [], []
 
     def _sweep(self) -> None:
