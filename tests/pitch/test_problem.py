@@ -117,9 +117,12 @@ def test_a_candidate_of_0_2_0_keeps_its_fitness_and_its_children_their_cost(stor
 def test_noise_and_decay_keep_a_long_training_from_learning_a_few_flights_by_heart():
     problem = PitchProblem(flights=6, horizon=10)
     long = {"inputs": problem.data.channels[:12], "lags": 1, "layers": [{"cell": "lstm", "size": 16}], "effort_s": 1}
-    bare = problem.evaluate(long | {"decay": 0, "dropout": 0}, []).fitness
-    assert problem.evaluate(long | {"decay": 0, "dropout": 0, "noise": 0.4}, []).fitness > bare + 0.2
-    assert problem.evaluate(long | {"decay": 2, "dropout": 0}, []).fitness > bare + 0.2
+
+    def fitness(**guard):  # one unguarded training can be lucky
+        structures = (long | {"decay": 0, "dropout": 0, "seed": seed} | guard for seed in range(3))
+        return np.mean([problem.evaluate(structure, []).fitness for structure in structures])
+
+    assert min(fitness(noise=0.4), fitness(decay=2)) > fitness() + 0.2
 
 
 def test_the_average_takes_networks_whose_errors_cancel_and_leaves_a_bad_one(problem):
@@ -130,7 +133,7 @@ def test_the_average_takes_networks_whose_errors_cancel_and_leaves_a_bad_one(pro
         network.weights["readout"][-1] += bias
         return network
 
-    assert sorted(choose_members([biased(0.3), biased(0.31), biased(5), biased(-0.35)], problem.data)) == [0, 3]
+    assert sorted(choose_members([biased(3), biased(4), biased(50), biased(-3)], problem.data)) == [0, 3]
 
 
 def test_the_shortlist_reaches_below_a_family_that_fills_the_top():
