@@ -65,7 +65,7 @@ class Boot:
         self.listing = Listing(ctx, self.shelf, self.outbox, self.register, poller)
         self.leaderboard = Leaderboard(ctx, self.register, self.listing)
 
-        self.ledger: Ledger = Ledger(ctx, lambda: self.bookkeeper.own_row())
+        self.ledger: Ledger = Ledger(ctx, lambda: self.bookkeeper.own_row(), self._on_ledger_merged)
         self.promoter = Promoter(
             ctx, self.shelf, self.register, self.writer, self.repair, lambda: self.ledger.elapsed_s
         )
@@ -79,7 +79,6 @@ class Boot:
         self.holder = Holder(ctx, self.vault, self.sender, self.state.adopt)
 
         self.claims = Claims(ctx, self.ledger.settled_claims)
-        self.ledger.listeners.append(self.claims.settle)
         self._wire_the_search(ports.evaluator)
         self._wire_the_changes(seeds, ports.seat)
         self.bookkeeper = Bookkeeper(
@@ -130,6 +129,10 @@ class Boot:
         self.operator = Operator(
             ctx, register, reconfigurer, admission, self.lobby, self.detector, self.ending.rule_met
         )
+
+    def _on_ledger_merged(self) -> None:
+        self.claims.settle()
+        self.ending.look()
 
     def _is_busy(self) -> bool:
         return self.ending.is_busy() or self.promoter.is_busy or self.holder.has_orphans

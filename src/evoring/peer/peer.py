@@ -42,22 +42,31 @@ class Peer:
 
     async def run(self) -> None:
         """Returns after `shut_down`, or when it has left the ring. Raises PeerStopped."""
-        rebuilt, admitted = False, None
-        while True:
+        rebuilt = has_lost_results = False
+        admitted = None
+        while not (self._shut_down.is_set() or self.has_left):
             lifecycle = Lifecycle(self.boot, admitted, rebuilt)
             await self._run_boot(lifecycle)
             ctx, admitted = self.boot.ctx, lifecycle.next
+            has_reported = self.boot.restart.reporter.latest is not None
+            has_lost_results = self.boot.sender.has_unsaved_results or (has_lost_results and not has_reported)
             self.has_left = lifecycle.is_over.is_set() and admitted is None
             if not (self._shut_down.is_set() or self.has_left):
                 addresses = [row.address for row in ctx.members.table()]
                 id = admitted.id if admitted else ctx.me
                 self.boot = Boot(ctx.run_file, id, self._ports, [*self._join, *addresses[:16]])
+                self.boot.restart.evidence.lacks_results = has_lost_results
                 self._ports.evaluator.withdraw()
                 if ctx.store.damaged.is_set():
                     await self._rebuild()
                 rebuilt = ctx.store.damaged.is_set() or (rebuilt and admitted is not None and admitted.nonce < 0)
-            if self._shut_down.is_set() or self.has_left:
-                return
+            if self._shut_down.is_set() and has_lost_results:
+                message = (
+                    f"peer {ctx.me} could not save its latest results, on its own disk or on another peer's, and they "
+                    f"are lost: {ctx.store.trouble or 'its disk does not respond'}"
+                )
+                ctx.log("unsaved", message=message)
+                raise Unsaved(message)
 
     async def _run_boot(self, lifecycle: Lifecycle) -> None:
         boot, ctx = self.boot, self.boot.ctx
@@ -91,13 +100,6 @@ class Peer:
         await within(LAST_TRY_S, sender.until(lambda: not sender.has_unsaved_results))
         if (twin := boot.detector.twin) is not None:
             raise PeerStopped(await self._hand_over(boot, twin.address))
-        if sender.has_unsaved_results:
-            message = (
-                f"peer {ctx.me} could not save its latest results, on its own disk or on another peer's, and they are "
-                f"lost: {ctx.store.trouble or 'its disk does not respond'}"
-            )
-            ctx.log("unsaved", message=message)
-            raise Unsaved(message)
 
     async def _hand_over(self, boot: Boot, address: str) -> str:
         """Leaves the id to the process at this address, and says how that went."""
