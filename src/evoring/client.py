@@ -2,9 +2,9 @@
 
 import os
 import time
-from collections.abc import Iterator, Sequence
+from collections.abc import Iterator, Mapping, Sequence
 from pathlib import Path
-from typing import Self, TypeVar
+from typing import Any, Self, TypeVar
 
 import msgspec
 
@@ -64,18 +64,36 @@ class Client:
         """The peer that answered last, and will be asked first."""
         return self._links[self._current].endpoint.address
 
-    def start(self) -> None:
-        self._call(Request("POST", "/v1/start"))
+    def start(self, min_peers: int | None = None) -> None:
+        """With `min_peers`, the run begins with the peers that are there, once there are that many."""
+        self._call(_change("POST", "/v1/start", {"min_peers": min_peers}))
 
     def stop(self) -> None:
         self._call(Request("POST", "/v1/stop"))
 
-    def retire(self, peer: int) -> None:
-        self._call(Request("POST", f"/v1/peers/{peer:d}/retire"))
+    def retire(self, peer: int, *others: int) -> None:
+        """Give up on peers that are down."""
+        self._call(_change("POST", "/v1/retire", {"peers": [peer, *others]}))
 
-    def set_stop_rules(self, rules: StopRules) -> None:
-        """Replace all the stop rules."""
-        self._call(Request("PUT", "/v1/stop-rules", msgspec.json.encode(rules)))
+    def drain(self, peer: int, *others: int) -> None:
+        """Returns once the peers have begun to leave. They have left when `status().members` lacks them."""
+        self._call(_change("POST", "/v1/drain", {"peers": [peer, *others]}))
+
+    def set_stop_rules(self, rules: StopRules, *, confirm: bool = False) -> None:
+        """Replace all the stop rules. Rules that would end the run at once need `confirm`."""
+        self._call(_change("PUT", f"/v1/stop-rules?confirm={confirm:d}", rules))
+
+    def change_stop_rules(self, changes: Mapping[str, float | None], *, confirm: bool = False) -> StopRules:
+        """Change only the rules that are named; None removes one. Gives all the rules that then apply."""
+        return _decode(self._call(_change("PATCH", f"/v1/stop-rules?confirm={confirm:d}", dict(changes))), StopRules)
+
+    def continue_run(self, changes: Mapping[str, float | None] | None = None) -> StopRules:
+        """Take up a finished run again, with its stop rules changed as by `change_stop_rules`."""
+        return _decode(self._call(_change("POST", "/v1/continue", dict(changes or {}))), StopRules)
+
+    def configure(self, settings: Mapping[str, Any]) -> dict[str, Any]:
+        """Change settings by their dotted names. Gives all that have been changed in this run."""
+        return _decode(self._call(_change("PATCH", "/v1/settings", dict(settings))), dict[str, Any])
 
     def best(self) -> views.Best:
         return self._read("/v1/best", views.Best)
@@ -183,6 +201,11 @@ class Client:
 class _Refusal(msgspec.Struct):
     message: str
     unreachable: tuple[int, ...] = ()
+
+
+def _change(method: str, path: str, body: object) -> Request:
+    canonical(msgspec.to_builtins(body))  # JSON would turn an infinite limit into null, which removes the rule
+    return Request(method, path, msgspec.json.encode(body))
 
 
 def _page_path(after: str | None) -> str:

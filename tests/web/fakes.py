@@ -75,17 +75,29 @@ class FakeApi:
             raise NotFound("no such candidate", (4, 5))
         return self.entries[id]
 
-    async def start(self):
-        await self._note("start")
+    async def start(self, min_peers=None):
+        await self._note("start", min_peers)
 
     async def stop(self):
         await self._note("stop")
 
-    async def retire(self, peer):
-        await self._note("retire", peer)
+    async def retire(self, *peers):
+        await self._note("retire", *peers)
 
-    async def set_stop_rules(self, rules):
-        await self._note("set_stop_rules", rules)
+    async def drain(self, *peers):
+        await self._note("drain", *peers)
+
+    async def set_stop_rules(self, rules, confirmed=False):
+        await self._note("set_stop_rules", rules, confirmed)
+
+    async def change_stop_rules(self, patch, confirmed=False):
+        await self._note("change_stop_rules", patch, confirmed)
+
+    async def resume(self, patch):
+        await self._note("resume", patch)
+
+    async def configure(self, settings):
+        await self._note("configure", settings)
 
     async def best(self):
         await self._note("best")
@@ -148,6 +160,9 @@ class FakeApi:
             token=views.TokenSighting(2, 91_000, self.peers // 3, time.time() - 1),
             best=self._ranked()[0] if read_best and self.entries else None,
             obstacles=self.obstacles,
+            epoch=4,
+            members=tuple(range(self.peers)),
+            margin=(self.peers - 1) // 2 - len(self.down),
         )
 
     async def this_peer(self):

@@ -16,8 +16,9 @@ from tests.web.fakes import FakeApi, read_answer
 ID = "00" * 16
 READS = ["/", "/metrics", "/v1/best", "/v1/top", "/v1/candidates", f"/v1/candidates/{ID}", "/v1/status", "/v1/ring"]
 READS += [f"/v1/candidates/{ID}/weights", "/v1/peer", "/v1/peer/islands", "/nothing"]
-WRITES = [("POST", f"/v1/{path}") for path in ("start", "stop", "candidates", "peers/1/retire")]
-WRITES += [("PUT", "/v1/stop-rules")]
+WRITES = [("POST", f"/v1/{path}") for path in ("start", "stop", "candidates", "peers/1/retire", "peers/1/drain")]
+WRITES += [("POST", f"/v1/{path}") for path in ("continue", "drain", "retire")]
+WRITES += [("PUT", "/v1/stop-rules"), ("PATCH", "/v1/stop-rules"), ("PATCH", "/v1/settings")]
 
 
 @pytest.mark.parametrize(
@@ -88,7 +89,10 @@ def test_a_bug_is_logged_and_not_shown(served, caplog):
         ("GET", "/v1/candidates/%ff", None, 400, "hex digits"),
         ("GET", "/v1/best/more", None, 404, "/v1/best/more"),
         ("GET", "/v1/stop", None, 405, "POST"),
-        ("POST", "/v1/peers/600/retire", None, 400, "from 0 to 599"),
+        ("POST", "/v1/peers/-1/retire", None, 400, "whole number"),
+        ("POST", "/v1/drain", '{"peers": []}', 400, "peers"),
+        ("POST", "/v1/start", '{"min_peer": 3}', 400, "`min_peer`"),
+        ("PATCH", "/v1/stop-rules?confirm=maybe", "{}", 400, "true or false"),
         ("POST", "/v1/candidates", "", 400, "JSON"),
         ("POST", "/v1/candidates", "{}", 400, "structure"),
         ("POST", "/v1/candidates", '{"structure": NaN}', 400, "JSON"),

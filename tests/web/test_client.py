@@ -61,7 +61,22 @@ def test_commands_reach_the_peer(served, client):
     client.set_stop_rules(rules)
     client.retire(7)
     client.stop()
-    assert served.api.calls == [("start",), ("set_stop_rules", rules), ("retire", 7), ("stop",)]
+    assert served.api.calls == [("start", None), ("set_stop_rules", rules, False), ("retire", 7), ("stop",)]
+    served.api.calls.clear()
+    client.start(min_peers=3)
+    client.drain(700, 2)
+    client.change_stop_rules({"evaluations": None}, confirm=True)
+    client.continue_run()
+    client.configure({"islands.count": 2})
+    with pytest.raises(InvalidInput):
+        client.change_stop_rules({"duration_s": float("inf")})
+    assert [call for call in served.api.calls if call[0] != "status"] == [
+        ("start", 3),
+        ("drain", 700, 2),
+        ("change_stop_rules", {"evaluations": None}, True),
+        ("resume", {}),
+        ("configure", {"islands.count": 2}),
+    ]
 
 
 @pytest.mark.parametrize("kind", [InvalidInput, NotFound, Conflict, EvaluationFailed, Unsure])

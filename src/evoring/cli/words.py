@@ -10,7 +10,7 @@ from evoring.model.search import StopRules
 from evoring.model.views import Member, Obstacle, Ranked, Status
 
 IDS_SHOWN = 200  # characters
-ROUTINE = ("not_started", "not_done", "down", "forgetting")  # obstacles that do not by themselves harm a run
+ROUTINE = ("not_started", "not_done", "down", "forgetting", "leaving")  # these do not by themselves harm a run
 UNSURE = ("no_majority", "unheard")
 
 
@@ -36,8 +36,8 @@ def advice(obstacle: Obstacle) -> str:
 
 def pressing(status: Status) -> list[Obstacle]:
     """What somebody should act on. Peers that are down are routine until the finish waits for them."""
-    harmful = [each for each in status.obstacles if each.kind not in ROUTINE]
-    return harmful or [each for each in status.obstacles if each.kind == "down" and status.stop_reason]
+    awaited = "down" if status.stop_reason else None
+    return [each for each in status.obstacles if each.kind not in ROUTINE or each.kind == awaited]
 
 
 def headline(status: Status) -> str:

@@ -99,7 +99,7 @@ class LocalRing:
         applied = told.stop if told else self._run.stop
         if stop is not None and stop != applied:
             try:
-                client.set_stop_rules(stop)
+                client.set_stop_rules(stop, confirm=True)
                 self._report("the search file's new stop rules now apply; peers that were done stay done")
             except Conflict as error:
                 self._report(f"the search file's new stop rules come too late, as {error}")

@@ -4,7 +4,7 @@ import asyncio
 import codecs
 import time
 from collections.abc import Awaitable, Callable
-from typing import TYPE_CHECKING, TypeVar, cast
+from typing import TYPE_CHECKING, Annotated, Any, TypeVar, cast
 
 import msgspec
 from aiohttp import web
@@ -29,17 +29,26 @@ Handler = Callable[[web.BaseRequest], Awaitable[web.StreamResponse]]
 _DEFAULT_TOP_K = 10
 _POLL_FAN_OUT = 24
 _USUAL_PAGE_ROWS = 2000
+_LAST_ID = 2**31 - 1  # ids are not reused, so they outgrow the count of peers
 
 
 class _Submission(msgspec.Struct, forbid_unknown_fields=True):
     structure: Structure
 
 
+class _Start(msgspec.Struct, forbid_unknown_fields=True):
+    min_peers: int | None = None
+
+
+class _Peers(msgspec.Struct, forbid_unknown_fields=True):
+    peers: Annotated[list[int], msgspec.Meta(min_length=1, max_length=model_limits.PEERS)]
+
+
 class Routes:
     def __init__(self, api: "PeerApi", run: Run, budget: Budget) -> None:
         self._api = api
         self._budget = budget
-        self._poll_price_s = min(run.peers, _POLL_FAN_OUT) * limits.POLLED_PEER_PRICE_S
+        self._poll_price_s = min(run.peers or _POLL_FAN_OUT, _POLL_FAN_OUT) * limits.POLLED_PEER_PRICE_S
         self._run = run
         self._download_slots = asyncio.Semaphore(limits.DOWNLOADS_IN_FLIGHT)
         # A * stands for the third part of the path.
@@ -55,10 +64,15 @@ class Routes:
             "/v1/ring": {"GET": _plain(api.ring)},
             "/v1/peer": {"GET": _plain(api.this_peer)},
             "/v1/peer/islands": {"GET": _plain(api.islands)},
-            "/v1/start": {"POST": _plain(api.start)},
+            "/v1/start": {"POST": self._start},
             "/v1/stop": {"POST": _plain(api.stop)},
-            "/v1/stop-rules": {"PUT": self._set_stop_rules},
-            "/v1/peers/*/retire": {"POST": self._retire},
+            "/v1/stop-rules": {"PUT": self._set_stop_rules, "PATCH": self._change_stop_rules},
+            "/v1/continue": {"POST": self._continue},
+            "/v1/settings": {"PATCH": self._configure},
+            "/v1/drain": {"POST": _of_peers(api.drain)},
+            "/v1/retire": {"POST": _of_peers(api.retire)},
+            "/v1/peers/*/drain": {"POST": _of_one_peer(api.drain)},
+            "/v1/peers/*/retire": {"POST": _of_one_peer(api.retire)},
         }
 
     def find(self, request: web.BaseRequest) -> Handler:
@@ -114,13 +128,25 @@ class Routes:
         self._budget.charge(limits.SUBMIT_PRICE_S + request.content.total_bytes * limits.SUBMIT_BYTE_PRICE_S)
         return as_json(await self._api.submit(submission.structure))
 
-    async def _set_stop_rules(self, request: web.BaseRequest) -> web.StreamResponse:
-        await self._api.set_stop_rules(await _read_json(request, StopRules))
+    async def _start(self, request: web.BaseRequest) -> web.StreamResponse:
+        await self._api.start((await _read_json(request, _Start, default=b"{}")).min_peers)
         return as_json({})
 
-    async def _retire(self, request: web.BaseRequest) -> web.StreamResponse:
-        await self._api.retire(_number("a peer's id", _subject(request), 0, self._run.peers - 1))
+    async def _set_stop_rules(self, request: web.BaseRequest) -> web.StreamResponse:
+        await self._api.set_stop_rules(await _read_json(request, StopRules), _flag(request, "confirm"))
         return as_json({})
+
+    async def _change_stop_rules(self, request: web.BaseRequest) -> web.StreamResponse:
+        await self._api.change_stop_rules(await _read_json(request, dict[str, Any]), _flag(request, "confirm"))
+        return as_json((await self._api.status(read_best=False)).stop)
+
+    async def _continue(self, request: web.BaseRequest) -> web.StreamResponse:
+        await self._api.resume(await _read_json(request, dict[str, Any], default=b"{}"))
+        return as_json((await self._api.status(read_best=False)).stop)
+
+    async def _configure(self, request: web.BaseRequest) -> web.StreamResponse:
+        await self._api.configure(await _read_json(request, dict[str, Any]))
+        return as_json((await self._api.status(read_best=False)).settings)
 
     async def _listing(self, listing: Awaitable[views.Top | views.Page], rows: int) -> web.StreamResponse:
         """Paid in advance for `rows`, or hundreds would be under way before the first was charged."""
@@ -167,6 +193,22 @@ def _plain(call: Callable[[], Awaitable[object]]) -> Handler:
     return handle
 
 
+def _of_peers(call: Callable[..., Awaitable[None]]) -> Handler:
+    async def handle(request: web.BaseRequest) -> web.StreamResponse:
+        await call(*(await _read_json(request, _Peers)).peers)
+        return as_json({})
+
+    return handle
+
+
+def _of_one_peer(call: Callable[[int], Awaitable[None]]) -> Handler:
+    async def handle(request: web.BaseRequest) -> web.StreamResponse:
+        await call(_number("a peer's id", _subject(request), 0, _LAST_ID))
+        return as_json({})
+
+    return handle
+
+
 def _subject(request: web.BaseRequest) -> str:
     return request.path.split("/")[3]
 
@@ -184,8 +226,8 @@ def _flag(request: web.BaseRequest, name: str) -> bool:
     return text.lower() in ("true", "1")
 
 
-async def _read_json(request: web.BaseRequest, shape: type[T]) -> T:
-    body = await _read_body(request)
+async def _read_json(request: web.BaseRequest, shape: type[T], default: bytes = b"") -> T:
+    body = await _read_body(request) or default
     if (connection := cast(Connection | None, request.transport)) is not None:
         await connection.turn()  # uploads end together, long after their first turn
     try:
