@@ -67,7 +67,7 @@ class Boot:
 
         self.ledger: Ledger = Ledger(ctx, lambda: self.bookkeeper.own_row(), self._on_ledger_merged)
         self.promoter = Promoter(
-            ctx, self.shelf, self.register, self.writer, self.repair, lambda: self.ledger.elapsed_s
+            ctx, self.shelf, self.register, self.writer, self.repair, self.leaderboard, lambda: self.ledger.elapsed_s
         )
         self.token = TokenRing(ctx, self.ledger, self.register, self._on_pulse)
 

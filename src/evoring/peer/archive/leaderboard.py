@@ -14,6 +14,8 @@ from collections import Counter
 from collections.abc import Iterable
 from typing import NamedTuple
 
+from msgspec.structs import replace
+
 from evoring.model.errors import Unsure
 from evoring.peer.archive.budget import Budget, budget_of
 from evoring.peer.archive.listing import LOWEST, Entry, Listing, merged
@@ -27,7 +29,8 @@ from evoring.peer.ring.hubs import Hub, ask_hub, hub_of
 from evoring.peer.ring.rpc import Message, Request
 from evoring.peer.waiting import OVERLOADED, SharedRounds, now
 
-FRESH_S = 2.0  # with `outbox.OVERDUE_S` and a poll's own time, less than P8's 5 s
+FRESH_S = 2.0
+EXACT_FOR_S = 3.0  # after its poll began; with `outbox.OVERDUE_S`, less than P8's 5 s
 USUAL_DEPTH = 1300
 FULL_POLL_EVERY_S = 20.0
 REMEMBER_S = 60.0
@@ -41,6 +44,7 @@ class Top(Message, frozen=True):
     silent: bytes
     exact_to: int  # of all entries, also those above the best and beyond `archive.size`
     best: Champion | None
+    polled_s: float  # when its poll began: at the hub, from the request; at the asker, by its own clock
 
 
 class ReadTop(Request[Top], frozen=True):
@@ -50,6 +54,10 @@ class ReadTop(Request[Top], frozen=True):
 
 class Nominate(Request[Floor], frozen=True):
     entries: list[Entry]
+
+
+class RaiseFloor(Request[Floor], frozen=True):
+    """As far as it will go, after a fresh poll."""
 
 
 class Polled(NamedTuple):
@@ -75,6 +83,7 @@ class Leaderboard:
         self._polls = SharedRounds(ctx.spawn, self._poll, lambda: ctx.beat_in(0.0))
         self._nominations = SharedRounds(ctx.spawn, self._send_nominations, lambda: ctx.beat_in(0.0))
         ctx.rpc.serve(Nominate, self._on_nominate)
+        ctx.rpc.serve(RaiseFloor, self._on_raise_floor)
         ctx.rpc.serve(ReadTop, self._on_read_top)
 
     @property
@@ -89,18 +98,23 @@ class Leaderboard:
     def exact_to(self, top: Top, head: Rank) -> int:
         """Of a list that begins at `head`, and so leaves out the entries above it."""
         above = sum(entry[:2] > head for entry in top.entries)
-        return max(0, min(top.exact_to - above, self._budget.leaders))
+        return max(0, min(top.exact_to - above, self._budget.leaders)) if now() - top.polled_s < EXACT_FOR_S else 0
 
     async def top(self, count: int) -> Top:
         """The best entries on any disk, acknowledged or not."""
-        request = ReadTop(count, self._ctx.config.epoch if self._register.finished else 0)
+        request, asked = ReadTop(count, self._ctx.config.epoch if self._register.finished else 0), now()
         top = await ask_hub(self._ctx, Hub.TOP, request, hedge_s=1.0, timeout_s=5.0)
         if top is None or not self._ctx.members.is_majority(~peerset.unpack(top.silent)):
             if self._ctx.health.is_overloaded:
                 raise Unsure(OVERLOADED)
             top = await self._on_read_top(request, self._ctx.me)
         self._register.learn(Facts(best=top.best))
-        return top
+        return replace(top, polled_s=asked + top.polled_s)
+
+    async def raise_floor(self) -> None:
+        """Before all leaders are archived, so that no more are than the budget has room for."""
+        if floor := await self._ctx.rpc.call(hub_of(self._ctx, Hub.TOP), RaiseFloor(), 1.0, tries=2):
+            self._register.learn(Facts(floor=floor))
 
     def nominate(self, entry: Entry) -> asyncio.Future[None]:
         """Tell the hub of an entry that has all its copies. If that is lost, its next poll finds the entry."""
@@ -118,12 +132,17 @@ class Leaderboard:
             self._ctx.spawn(self._raise_soon())
         return self._register.facts.floor
 
+    async def _on_raise_floor(self, request: RaiseFloor, sender: int) -> Floor:
+        await self._polls.join((self._full_depth, self._register.facts.floor.rank))
+        self._raise_floor(by=0)
+        return self._register.facts.floor
+
     def _take_in(self, entries: list[Entry]) -> None:
         known = [self._entries[entry.id] for entry in entries if entry.id in self._entries]
         self._entries.update(merged([*known, *entries]))
 
     async def _on_read_top(self, request: ReadTop, sender: int) -> Top:
-        count, facts = request.count, self._register.facts
+        count, facts, asked = request.count, self._register.facts, now()
         depth = max(count, min(self._full_depth, USUAL_DEPTH))
         if not self._is_fresh(request.finished_in) or depth > self._polled.depth:
             await self._polls.join((depth, facts.floor.rank))
@@ -136,7 +155,8 @@ class Leaderboard:
         ranking, facts = self._ranking(), self._register.facts
         unacknowledged = sum(entry[:2] > facts.best_rank for entry in ranking)
         silent = peerset.pack(self._polled.silent & self._ctx.config.everyone)
-        return Top(ranking[: count + unacknowledged], silent, self._exact_to(ranking, unacknowledged), facts.best)
+        exact_to = self._exact_to(ranking, unacknowledged)
+        return Top(ranking[: count + unacknowledged], silent, exact_to, facts.best, self._polled.began - asked)
 
     def _is_fresh(self, epoch: int) -> bool:
         polled = self._polled
@@ -174,13 +194,13 @@ class Leaderboard:
             await self._polls.join((self._full_depth, self._register.facts.floor.rank))
         self._is_raising = False
 
-    def _raise_floor(self) -> None:
+    def _raise_floor(self, by: float = RAISE_BY) -> None:
         facts, ranking = self._register.facts, self._ranking()
         above = ranking[: _count_from(facts.floor.rank, ranking)]
         shown = (entry for entry in above if entry[:2] <= facts.best_rank)  # a list begins at the best
         copied = [entry for entry in shown if len(entry.holders) >= self._register.copies]
         leaders = copied[: self._count_that_fit(copied)]
-        if len(copied) > len(leaders) * (1 + RAISE_BY):
+        if len(copied) > len(leaders) * (1 + by):
             self._register.learn(Facts(floor=Floor(leaders[-1].score, leaders[-1].id, len(leaders))))
         self._entries = {entry.id: entry for entry in ranking[: max(len(above), self._polled.depth)]}
 

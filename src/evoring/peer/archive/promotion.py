@@ -9,6 +9,7 @@ import math
 from collections.abc import Callable
 
 from evoring.peer.archive.budget import budget_of
+from evoring.peer.archive.leaderboard import Leaderboard
 from evoring.peer.archive.repair import Repair
 from evoring.peer.archive.shelf import Label, Segment, Shelf
 from evoring.peer.archive.writes import Writer
@@ -32,6 +33,7 @@ class Promoter:
         register: Register,
         writer: Writer,
         repair: Repair,
+        leaderboard: Leaderboard,
         elapsed_s: Callable[[], float],
     ) -> None:
         self._ctx = ctx
@@ -39,6 +41,7 @@ class Promoter:
         self._register = register
         self._writer = writer
         self._repair = repair
+        self._leaderboard = leaderboard
         self._elapsed_s = elapsed_s
         self._ending_since = math.inf
         self._bell = Bell()
@@ -53,8 +56,12 @@ class Promoter:
         return any(self._ctx.me in self._repair.targets(span) for span in held)
 
     async def run(self) -> None:
+        raised_for = math.inf
         while True:
             await self._bell.wait(self._ctx.beat_in(LOOK_EVERY_S))
+            if raised_for != self._ending_since < math.inf and any(map(self._due, list(self._shelf.segments))):
+                raised_for = self._ending_since
+                await self._leaderboard.raise_floor()
             due = {span: labels for span in self._shelf.segments if (labels := self._due(span))}
             promoted = await asyncio.gather(*(self._promote(span, labels) for span, labels in due.items()))
             if any(promoted) and self._ending_since < math.inf:

@@ -165,6 +165,9 @@ class Ending:
         if self.done:
             return True
         await within(FLUSH_S, self._sender.flush())
+        # Some disk must know why, or after a power cut this peer would go back to work.
+        if not (await within(FLUSH_S, self._register.sync()) or await self._register.settle()):
+            return False
         return not self._sender.has_unsaved_results and self.reason() is not None and not self.is_busy()
 
     def is_busy(self) -> bool:
