@@ -202,6 +202,8 @@ Choices:
 | An archived entry had one copy | All its holders were lost. The copy was a displaced leader on a fourth disk | Copies are owed to what is listed; P1 and P8 judge what is not |
 | A leader was over 5 s late | Its copies had been lost, and it had just been sent again. The first date was joined to the second holders | Only acknowledgements over 5 s old name the holders |
 | A side of one had no token for 25 s | The cut was one-way, and under heavy loss the others went on sending it pulses. No token was lost | Such a side is owed none while links are poor |
+| "Only 14 ranks exact, where 26 fit" | Many results tied with the one that filled its segment, and the ring may rank them below it | Only strictly better ones are due |
+| A result was missing from `top` | It was the job in hand when a database was rebuilt, which belongs to the earlier life | P8 uses the same division into lives as P2 |
 | "No evaluation for 12 s" | 29 evaluators shared one core | The history records how far sharing may stretch an evaluation |
 
 What the wider scenarios found in the new peer code:

@@ -129,12 +129,16 @@ class _Truth:
         if not facts.is_calm(call.begin - QUIET_S, call.end):
             return 0
         room = LEADERS_SHARE * facts.segment_bytes // max(facts.setup.weights_bytes + ENTRY_BYTES, LEAST_ENTRY_BYTES)
-        used, due = Counter[int](), 0
+        used, owed = Counter[int](), list[float]()
         for id, result in {each.id: each for each in results}.items():
             used[facts.segment(id)] += 1
-            if used[facts.segment(id)] >= room or due == facts.setup.archive_size:
+            if len(owed) >= facts.setup.archive_size and facts.score(result) < owed[-1]:
                 break
-            due += self.is_owed(result, call)
+            if used[facts.segment(id)] >= room:
+                owed = [score for score in owed if score > facts.score(result)]  # its ties may rank below it
+                break
+            owed += [facts.score(result)] * self.is_owed(result, call)
+        due = min(len(owed), facts.setup.archive_size)
         return 0 if due > call.exact_to and self._has_lost_a_leader(call) else due
 
     def _has_lost_a_leader(self, call: Call) -> bool:

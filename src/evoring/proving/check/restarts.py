@@ -201,7 +201,8 @@ def _can_tell(facts: Facts, other: int, first: float, last: float, process: Proc
 
 def is_in_state(facts: Facts, evaluation: Evaluation, holder: Process, since: float) -> bool:
     """Whether the process has had the result from this time on."""
-    maker = facts.machines.that_logged(evaluation.peer, evaluation.pid, evaluation.begin)
+    lives = [each for each in facts.machines.of_peer[evaluation.peer] if each.launch.pid == evaluation.pid]
+    maker = next((each for each in lives[:-1] if evaluation in each.evaluations), lives[-1])
     if maker is holder:
         return True
     reports = [report for report in holder.events.get("restart", ()) if report.time <= since]
