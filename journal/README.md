@@ -17,6 +17,7 @@ pitch search through crashes and passed every check. `evoring bench` prints its 
 | | [Three wrong answers](wrong-answers.md) | Lives are not ranked; every peer is heard twice; what no protocol can tell |
 | | [Bad disks](bad-disks.md) | A failed read raises; evaluate only while some disk saves |
 | | [The leaderboard](leaderboard.md) | Two classes in one store; a floor that a hub raises |
+| | [Epochs](epochs.md) | Paxos inside the register; ids by agreement; leaving by ordinary repair |
 | | [Congestion](congestion.md) | A window of bytes on archive entries |
 | | [Token termination](token-termination.md) | Durable done reports, gathered by the token's holder |
 | | [One fitness](one-fitness.md) | Results in doubt wait for a second evaluation |
