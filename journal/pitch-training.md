@@ -14,6 +14,7 @@ differ by about 0.05 for an average and by 0.15 for a single network. The trials
 
 The test flights were read for two batches of rings, and once for the boosting. The first batch missed the boosting at 10 rows
 (4.305 against 4.206). We then went back to the folds, added the gain on levels below, and ran the second. Nothing else changed between them.
+The rings of 1,800 s belong to the first batch.
 
 ## One network
 
@@ -88,8 +89,16 @@ The same rings, under the rule in bold:
 | Forward selection on validation: 8, 16, 32 | 4.97, 4.97, 4.97 |
 
 With islands of 8 and no fresh starts, the best 16 have 5.26, the founders' best 5.05, and forward selection 5.19 among the best 96 and 5.06
-with the founders' best added. It is the one rule that is good in both cases. It uses the validation flights twice, so `is_better` is
+with the founders' best added. It is the one rule that is good in both cases. The export keeps the first so many members as do best in
+validation, so that a short run's poor networks stay out. We measured that only afterwards: 4.99, and 0.3% behind a fixed 16 over all sets of rings. The choice uses the validation flights twice, so `is_better` is
 nearly always true. Averaging hides most differences between searches.
+
+## What failed: ten times the CPU
+
+At 10 rows ahead 1,800 s is worse than 180 s (4.41 against 4.30), as the small islands had warned. Fresh starts do not keep lineages alive for that
+long: a network trained once cannot outscore one selected for many generations on the same validation flights. The best 1,000 held 1 to 13
+founders, and the averages had 3 to 8 members. The problem cannot mend this alone. The ring has to keep each lineage's best and let young lineages
+compete among themselves; `selection.shortlist` is the place that would then use them. A fixed 16 members is worth trying with it.
 
 ## Repeatability
 
