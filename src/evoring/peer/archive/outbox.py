@@ -26,6 +26,7 @@ class Outbox:
     def __init__(self, ctx: Context, register: Register) -> None:
         self.records: dict[bytes, Record] = {}  # by id
         self.submitted: set[bytes] = set()  # these stay whatever their rank
+        self.unverified: dict[int, tuple[Record, float]] = {}  # by job: results that are held back, and since when
         self.posted = Bell()
         self._ctx = ctx
         self._register = register
@@ -67,17 +68,21 @@ class Outbox:
         """Whether anything was dropped."""
         ranks = [self.rank(record) for id, record in self.records.items() if id not in self.submitted]
         floor, room = self._register.facts.floor.rank, budget_of(self._ctx).leaders
-        if len(ranks) > room:
-            floor = max(floor, heapq.nsmallest(len(ranks) - room + 1, ranks)[-1])
-        dropped = [id for score, id in ranks if (score, id) < floor]
-        for id in dropped:
+        least = max(floor, heapq.nsmallest(len(ranks) - room + 1, ranks)[-1]) if len(ranks) > room else floor
+        dropped = [rank for rank in ranks if rank < least]
+        # Those that crowd out a contender are as late as it was, or a rising search would never be overdue.
+        if since := [self._posted_at[id] for score, id in dropped if (score, id) >= floor]:
+            oldest = min(since)
+            self._posted_at = {id: min(oldest, posted_at) for id, posted_at in self._posted_at.items()}
+        for _, id in dropped:
             self.remove(id)
         return bool(dropped)
 
     def best_overdue(self) -> Rank:
         """No list is exact from this rank down."""
         due = now() - OVERDUE_S
-        overdue = (self.records[id] for id, posted_at in self._posted_at.items() if posted_at < due)
+        waiting = [*((self.records[id], since) for id, since in self._posted_at.items()), *self.unverified.values()]
+        overdue = (record for record, since in waiting if since < due)
         return max(map(self.rank, overdue), default=Floor().rank)
 
     def _on_change(self, peer: int) -> None:

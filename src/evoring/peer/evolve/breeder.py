@@ -325,12 +325,15 @@ class Breeder:
         while self._held and not self._is_verifying:
             output = self._held[0]
             if (parents := self._parents_of(output.job)) is None:
-                self._held.popleft()  # a job from before the database was rebuilt
+                self._state.outbox.unverified.pop(self._held.popleft().job, None)  # a job of an earlier boot
             elif isinstance(output, Evaluated) and self._verifier.doubts(output):
                 self._is_verifying = True
                 self._ctx.spawn(self._verify(output, parents))
             else:
                 self._on_evaluated(self._held.popleft(), parents)
+        for output in self._held:
+            if isinstance(output, Evaluated):
+                self._state.outbox.unverified.setdefault(output.job, (output.record, now()))
         if self._state.evaluations != evaluations:
             self._sender.changed()
         self.failures.stop_if_hopeless()
@@ -356,12 +359,13 @@ class Breeder:
     def _on_evaluated(self, output: Evaluated | Failed, parents: tuple[Record, ...]) -> None:
         state, is_check = self._state, self._verifier.jobs.pop(output.job, None) is not None
         child, submit = self._evaluating.pop(output.job, None), self._submitted.pop(output.job, None)
+        was_held = state.outbox.unverified.pop(output.job, None) is not None
         was_made = isinstance(output, Evaluated) or (output.began and output.error != WITHDRAWN)
         if was_made:
             state.count_evaluation(output)
         if isinstance(output, Evaluated):
             self._verifier.admit(output, parents)
-            state.outbox.post(output.record)
+            state.outbox.post(output.record, late=was_held)
             if is_check:
                 state.islands.add_migrant(output.record)
         if submit:

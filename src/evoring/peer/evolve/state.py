@@ -16,6 +16,7 @@ from evoring.peer.copies.manifest import Head, Horizon, Life, Lineage, Losses, M
 from evoring.peer.evolve.baseline import Baseline
 from evoring.peer.evolve.islands import Islands
 from evoring.peer.ports import Evaluated, Failed
+from evoring.peer.waiting import now
 
 JOB_BITS = 16
 
@@ -79,7 +80,8 @@ class State:
                 if ref not in members:
                     outsiders[ref] = child.parents[child.waiting.parents.index(ref)]
         waiting = tuple([child.waiting for child in sorted(self.children.values(), key=lambda child: child.turn)])
-        stamp = Stamp(self.lineage, self._ctx.wall_clock(), holders, self.losses, self.reported)
+        behind_s = max((now() - since for _, since in self.outbox.unverified.values()), default=0.0)
+        stamp = Stamp(self.lineage, self._ctx.wall_clock() - behind_s, holders, self.losses, self.reported)
         baseline = tuple([tuple([ref for ref, _ in each]) for each in references]), self.baseline.trusted
         head = Head(
             stamp,
