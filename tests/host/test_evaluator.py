@@ -241,6 +241,15 @@ async def test_a_timeout_kills_native_code_and_its_children(tmp_path):
 
 
 @on_uvloop
+async def test_a_new_timeout_holds_for_a_job_that_has_begun(tmp_path):
+    with a_pool(tmp_path, timeout_s=600.0) as pool:
+        pool.submit([job(0, f"spin_with_child('{tmp_path}/pids')")])
+        await until((tmp_path / "pids").exists)
+        pool.timeout_s = 0.5
+        assert [output.error for output in await collect(pool, 1)] == ["timed out after 0.5 s"]
+
+
+@on_uvloop
 async def test_a_leaking_worker_is_recycled_without_a_failure(tmp_path):
     with a_pool(tmp_path) as pool:
         outputs = await evaluate(pool, *[f"hoard.append(b'x' * 5_000_000) or {PID}"] * 50)

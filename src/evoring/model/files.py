@@ -12,7 +12,6 @@ from typing import Any, TypeVar
 import msgspec
 from msgspec.structs import replace
 
-from evoring.model import limits
 from evoring.model.errors import InvalidInput
 from evoring.model.search import RUN_FORMAT, IslandSettings, Run, Search
 
@@ -174,9 +173,6 @@ def _checked(search: S, path: Path) -> S:
     if module.endswith(".py"):
         named = f"{Path(module).stem}:{name}"
         raise InvalidInput(f'{path}: problem.factory names a module, not its file: "{named}"')
-    members = search.islands.count * search.islands.population
-    if members > limits.MEMBERS_PER_PEER:
-        raise InvalidInput(
-            f"{path}: islands.count times islands.population is {members}; the limit is {limits.MEMBERS_PER_PEER}"
-        )
+    if refusal := search.islands.refusal:
+        raise InvalidInput(f"{path}: {refusal}")
     return search

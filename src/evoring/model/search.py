@@ -50,6 +50,12 @@ class IslandSettings(Section, frozen=True):
     parents: Annotated[int, Meta(ge=2, le=1000)] = 2  # `breed` gets two tournament winners, then the island's best
     lookahead: Annotated[int, Meta(ge=0)] = 0  # the most children under way for each evaluator; 0: no limit of its own
 
+    @property
+    def refusal(self) -> str | None:
+        if (members := self.count * self.population) > limits.MEMBERS_PER_PEER:
+            return f"islands.count times islands.population is {members}; the limit is {limits.MEMBERS_PER_PEER}"
+        return None
+
 
 class ArchiveSettings(Section, frozen=True):
     copies: Annotated[int, Meta(ge=1, le=9)] = 3

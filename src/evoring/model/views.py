@@ -115,6 +115,7 @@ ObstacleKind = Literal[
     "failing",
     "forgetting",
     "no_room",
+    "refilling",
     "unsaved",
     "no_token",
     "not_done",
@@ -157,7 +158,7 @@ class Status(View, frozen=True):
     copies: int  # how many the ring keeps of each archive entry
     missing_copies: int
     floor: float | None  # a worse result is not kept; None until the leaderboard is full
-    leaders: int  # how many the leaderboard holds: `archive.size`, unless fewer fit on the disks
+    leaders: int  # how many the leaderboard holds: `archive.size`, unless an obstacle says why not
     token: TokenSighting
     best: Ranked | None  # read through the register; None if the archive is empty or no majority answered
     obstacles: list[Obstacle]

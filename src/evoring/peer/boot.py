@@ -107,9 +107,14 @@ class Boot:
         def look() -> None:
             self.ending.look()
 
+        def follow_the_settings() -> None:
+            state.islands.configure(ctx.run.islands)
+            evaluator.timeout_s = ctx.run.problem.timeout_s
+
         def has_ever_worked() -> bool:
             return bool(register.facts.best or state.islands.records or state.infeasible)
 
+        register.listeners.append(follow_the_settings)
         ctx.members.listeners.append(lambda peer: wake.ring() if peer == ctx.me else None)
         self.migration = Migration(ctx, state, self.shelf, self.writer, self.leaderboard, look)
         self.failures = Failures(ctx, wake, has_ever_worked, self.ledger.note_failure)

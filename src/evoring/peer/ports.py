@@ -131,6 +131,7 @@ class Evaluator(Protocol):
     """
 
     slots: int  # how many jobs run at once
+    timeout_s: float  # for one job; a new value also holds for those that have begun
 
     def submit(self, jobs: Sequence[Job]) -> None:
         """Never blocks."""

@@ -4,6 +4,7 @@ from collections.abc import Iterator
 from typing import Literal
 
 from evoring.model import views
+from evoring.peer.archive.budget import budget_of
 from evoring.peer.boot import Boot
 from evoring.peer.finish.ending import EXHAUSTED
 from evoring.peer.finish.ledger import OUTCOMES
@@ -62,7 +63,7 @@ def of_ring(boot: Boot, best: views.Ranked | None, best_refused: bool) -> views.
         copies=boot.register.copies,
         missing_copies=sum(row.missing_copies for row in rows if members.is_alive(row.peer)),
         floor=floor,
-        leaders=facts.floor.leaders or ctx.run.archive.size,
+        leaders=min(facts.floor.leaders or ctx.run.archive.size, ctx.run.archive.size),
         token=views.TokenSighting(token.seen.identity[0], token.seen.hops, token.last_holder, token.last_seen),
         best=best,
         infeasible=sum(row.infeasible for row in rows),
@@ -177,9 +178,14 @@ def _obstacles(boot: Boot, best_refused: bool) -> Iterator[views.Obstacle]:
     if up < boot.register.copies:
         message = f"Results wait in outboxes until {boot.register.copies} peers can be reached."
         yield views.Obstacle("few_copies", message, down, RESTART)
-    if 0 < facts.floor.leaders < (size := boot.ctx.run.archive.size):
-        message = f"The disks have room for the best {facts.floor.leaders:,} only, of an `archive.size` of {size:,}."
-        yield views.Obstacle("no_room", message, [], "Allow a larger `archive.disk_mb`, or keep smaller weights.")
+    if 0 < facts.floor.leaders < (size := budget_of(boot.ctx).leaders):
+        best = f"the best {facts.floor.leaders:,} only, of an `archive.size` of {size:,}"
+        if facts.floor.disk_mb >= boot.ctx.run.archive.disk_mb:
+            remedy = "Allow more with `evoring configure archive.disk_mb=MB`, or keep smaller weights."
+            yield views.Obstacle("no_room", f"The disks have room for {best}.", [], remedy)
+        else:
+            message = f"The leaderboard has {best}. The next were dropped before it was given more room."
+            yield views.Obstacle("refilling", message, [], "Wait. It fills as results above the floor are found.")
     if not boot.register.finished:
         yield from _obstacles_to_finishing(boot, down, unnamed)
 

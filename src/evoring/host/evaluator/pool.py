@@ -24,6 +24,7 @@ class WorkerPool:
     def __init__(self, loaded: Sequence[WorkerProcess], identity: Mapping[str, str], spool_folder: Path) -> None:
         """Takes over workers whose `wait_until_loaded` has returned."""
         self.slots = len(loaded)
+        self.timeout_s = loaded[0].settings.timeout_s
         self.has_evaluated = asyncio.Event()
         self._loop = asyncio.get_running_loop()
         self._spool = Spool(spool_folder)
@@ -83,5 +84,5 @@ class WorkerPool:
         self._timer = None
         elapsed_s = min(self._loop.time() - last_look, LONGEST_LOOK_S)
         for slot in self._slots:
-            slot.look(elapsed_s)
+            slot.look(elapsed_s, self.timeout_s)
         self._keep_looking()

@@ -105,7 +105,7 @@ class Slot:
         elif self._replacing is None:
             self._give_back_withdrawn()
 
-    def look(self, elapsed_s: float) -> None:
+    def look(self, elapsed_s: float, timeout_s: float) -> None:
         """Collect outputs and enforce the timeout. `elapsed_s` is how long the worker had since the last look."""
         if self._replacing is not None:
             return
@@ -115,11 +115,11 @@ class Slot:
         running = self._process.running_job
         self._running_s = self._running_s + elapsed_s if running == self._last_seen_job else 0.0
         self._last_seen_job = running
-        if not self._is_loaded and self._running_s > self._process.load_timeout_s:
+        if not self._is_loaded and self._running_s > max(self._process.load_timeout_s, timeout_s):
             self._load_error = str(cannot_load(self._settings, f"it took more than {self._running_s:.0f} s"))
             self._replace()
-        elif running != protocol.NO_JOB and self._running_s > self._settings.timeout_s:
-            self._replace(overdue=running)
+        elif running != protocol.NO_JOB and self._running_s > timeout_s:
+            self._replace(Failed(running, f"timed out after {timeout_s:g} s", "", self._running_s))
 
     def close(self) -> None:
         if self._replacing is None:
@@ -196,22 +196,19 @@ class Slot:
         self._loop.remove_reader(self._process.doorbell)
         self._loop.remove_writer(self._process.stream.fileno())
 
-    def _replace(self, overdue: int = protocol.NO_JOB) -> None:
+    def _replace(self, overdue: Failed | None = None) -> None:
         self._stop_watching()
         self._process.kill()
         self._replacing = self._loop.create_task(self._bury_and_restart(overdue))
 
-    async def _bury_and_restart(self, overdue: int) -> None:
+    async def _bury_and_restart(self, overdue: Failed | None) -> None:
         while (ending := self._process.reap()) is None:
             await asyncio.sleep(REAP_POLL_S)
         self._collect()
         self._process.close()
         self._loop.call_later(2 * KEEP_S, self._spool.forget, self._stem)
         error = self._load_error or f"the evaluator process {ending}"
-        if overdue != protocol.NO_JOB:
-            self._finish(Failed(overdue, f"timed out after {self._settings.timeout_s:g} s", "", self._running_s))
-        else:
-            self._finish(Failed(self._process.running_job, error, "", self._running_s))
+        self._finish(overdue or Failed(self._process.running_job, error, "", self._running_s))
         while True:
             self._give_back_withdrawn()
             await self._back_off(error)

@@ -5,6 +5,7 @@ cache: any peer can poll, and the floor, which the hub raises, is one of the run
 
 The floor is the rank of the last of `archive.size` entries that each have all their copies, or of the last that fits
 on the disks. So whatever falls below it cannot be among that many best. It may lag, which only keeps too much.
+It cannot fall, so a leaderboard that is given more room fills only with new results.
 """
 
 import asyncio
@@ -199,9 +200,12 @@ class Leaderboard:
         above = ranking[: _count_from(facts.floor.rank, ranking)]
         shown = (entry for entry in above if entry[:2] <= facts.best_rank)  # a list begins at the best
         copied = [entry for entry in shown if len(entry.holders) >= self._register.copies]
-        leaders = copied[: self._count_that_fit(copied)]
-        if len(copied) > len(leaders) * (1 + by):
-            self._register.learn(Facts(floor=Floor(leaders[-1].score, leaders[-1].id, len(leaders))))
+        count, wanted = min(len(copied), self._count_that_fit(copied)), self._budget.leaders
+        if len(copied) > count * (1 + by):
+            last, disk_mb = copied[count - 1], self._ctx.run.archive.disk_mb if count < wanted else 0.0
+            self._register.learn(Facts(floor=Floor(last.score, last.id, count, disk_mb)))
+        elif facts.floor.leaders and count >= min(wanted, facts.floor.leaders * (1 + by)):
+            self._register.learn(Facts(floor=replace(facts.floor, leaders=count)))
         self._entries = {entry.id: entry for entry in ranking[: max(len(above), self._polled.depth)]}
 
     def _count_that_fit(self, ranking: list[Entry]) -> int:

@@ -1,7 +1,8 @@
 """The results that may belong on the leaderboard and do not have their copies yet. It is part of the saved state.
 
 A peer that is cut off keeps as many as the leaderboard holds. Whatever it drops has that many better results above it,
-so nothing that could rank is lost before the heal (P7, P8).
+so nothing that could rank is lost before the heal (P7, P8). The last that it kept becomes the floor once they have
+their copies, or a leaderboard that is made larger would count on what was dropped.
 
 A delivered leader is watched from here too, in memory, and is sent again if all its holders go down or restart. Repair
 has usually kept up, but it cannot when they fail together.
@@ -15,7 +16,7 @@ from evoring.model.record import Record
 from evoring.peer.archive.budget import budget_of
 from evoring.peer.archive.shelf import Rank
 from evoring.peer.context import Context
-from evoring.peer.quorum.facts import Floor
+from evoring.peer.quorum.facts import Facts, Floor
 from evoring.peer.quorum.register import Register
 from evoring.peer.waiting import Bell, now
 
@@ -28,6 +29,7 @@ class Outbox:
         self.submitted: set[bytes] = set()  # these stay whatever their rank
         self.unverified: dict[int, tuple[Record, float]] = {}  # by job: results that are held back, and since when
         self.posted = Bell()
+        self.cut: Floor | None = None  # where it was cut short, until that is the floor
         self._ctx = ctx
         self._register = register
         self._posted_at: dict[bytes, float] = {}
@@ -64,11 +66,19 @@ class Outbox:
         del self.records[id], self._posted_at[id]
         self.submitted.discard(id)
 
+    def note_cut(self, cut: Floor | None) -> None:
+        self.cut = max(filter(None, (self.cut, cut)), default=None)
+
     def prune(self) -> bool:
         """Whether anything was dropped."""
         ranks = [self.rank(record) for id, record in self.records.items() if id not in self.submitted]
         floor, room = self._register.facts.floor.rank, budget_of(self._ctx).leaders
-        least = max(floor, heapq.nsmallest(len(ranks) - room + 1, ranks)[-1]) if len(ranks) > room else floor
+        if len(ranks) > room:
+            self.note_cut(Floor(*heapq.nsmallest(len(ranks) - room + 1, ranks)[-1], room))
+        least = max(floor, self.cut.rank) if self.cut else floor
+        if self.cut and all(rank < least for rank in ranks):
+            cut, self.cut = self.cut, None
+            self._register.learn(Facts(floor=cut))
         dropped = [rank for rank in ranks if rank < least]
         # Those that crowd out a contender are as late as it was, or a rising search would never be overdue.
         if since := [self._posted_at[id] for score, id in dropped if (score, id) >= floor]:

@@ -104,7 +104,10 @@ class Operator:
 
     async def configure(self, settings: dict[str, Any]) -> None:
         def propose(settled: Settled) -> Config:
-            return replace(settled.config, settings=settled.config.settings | settings)
+            merged = settled.config.settings | settings
+            if refusal := configured(self._ctx.run_file, merged).islands.refusal:
+                raise InvalidInput(refusal)
+            return replace(settled.config, settings=merged)
 
         for name in settings.keys() - CONFIGURABLE:
             raise InvalidInput(f"{name[:80]!r} cannot be changed in a run; these can: {', '.join(CONFIGURABLE)}")

@@ -17,6 +17,7 @@ from typing import NamedTuple
 import msgspec
 
 from evoring.model.record import REF_BYTES, Record
+from evoring.peer.quorum.facts import Floor
 from evoring.peer.ring.rpc import Message
 
 LIVES_KEPT = 16
@@ -119,11 +120,13 @@ class Head(Message, frozen=True):
     infeasible: int = 0
     references: tuple[tuple[bytes, ...], ...] = ()  # refs; these and `accepted` are the `Baseline`
     accepted: tuple[bytes, ...] = ()
+    population: int = 0  # slots for each island; 0: the run file's
+    cut: Floor | None = None  # of the outbox
 
 
 class Manifest(Message, frozen=True):
     head: Head
-    slots: bytes  # each member's ref, island after island
+    slots: bytes  # each member's ref, island after island; any beyond its end are empty
 
     @property
     def version(self) -> Life:
@@ -133,7 +136,7 @@ class Manifest(Message, frozen=True):
         return self.head.stamp.lineage.includes(version)
 
     def ref_in(self, slot: int) -> bytes:
-        return self.slots[slot * REF_BYTES : (slot + 1) * REF_BYTES]
+        return self.slots[slot * REF_BYTES : (slot + 1) * REF_BYTES] or EMPTY_SLOT
 
     def members(self) -> list[bytes]:
         return [self.slots[start : start + REF_BYTES] for start in range(0, len(self.slots), REF_BYTES)]
@@ -143,7 +146,7 @@ class Manifest(Message, frozen=True):
 
     def changes_since(self, base: "Manifest") -> "Changes":
         """Compares bytes in strides, so the cost is that of the changes and hardly that of the population."""
-        old, new = base.slots, self.slots
+        old, new = base.slots.ljust(len(self.slots), b"\0"), self.slots.ljust(len(base.slots), b"\0")
         slots = {
             start // REF_BYTES: new[start : start + REF_BYTES]
             for stride in range(0, len(new), _STRIDE_BYTES)
@@ -156,7 +159,7 @@ class Manifest(Message, frozen=True):
         return Changes(slots, after - before, before - after)
 
     def changed(self, head: Head, slots: dict[int, bytes]) -> "Manifest":
-        packed = bytearray(self.slots)
+        packed = bytearray(self.slots.ljust((max(slots, default=-1) + 1) * REF_BYTES, b"\0"))
         for slot, ref in slots.items():
             packed[slot * REF_BYTES : (slot + 1) * REF_BYTES] = ref
         return Manifest(head, bytes(packed))

@@ -75,7 +75,7 @@ class Breeder:
         self._held: deque[Evaluated | Failed] = deque()  # the first is in doubt
         self._unsent: list[Job] = []
         self._turns = itertools.count()
-        self._next_island = itertools.cycle(range(state.islands.count))
+        self._next_island = itertools.count()
         self._random_cost_s = self._bred_cost_s = 1.0  # apart, or a cheap fill would queue minutes of stale children
         self._repeats = Repeats(ctx, state.islands, migration, wake)
         self._blamed: Child | None = None  # for this start of the peer, in case it ends in a crash
@@ -179,7 +179,7 @@ class Breeder:
                 self._begin(state.add_child(msgspec.structs.replace(waiting, number=state.new_number()), ()))
         room = 0 if self._repeats.resting else room
         while (under_way := len(self._breeding) + len(state.children)) < room:
-            island, job = next(self._next_island), state.new_number()
+            island, job = next(self._next_island) % state.islands.count, state.new_number()
             source = self._repeats.parents_from(island)
             if source is not None and under_way >= self._ahead(self._bred_cost_s):
                 break

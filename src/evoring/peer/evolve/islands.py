@@ -17,17 +17,26 @@ from evoring.peer.copies.manifest import EMPTY_SLOT
 
 class Islands:
     def __init__(self, settings: IslandSettings, sign: float, rng: Random) -> None:
-        self.count = settings.count
-        self.population = settings.population
-        self.slots = [EMPTY_SLOT] * (settings.count * settings.population)  # refs, island after island
-        self.records: dict[bytes, Record] = {}  # by ref
-        self._tournament = settings.tournament
-        self._elite = settings.parents - 2
-        self._open = range(settings.count - settings.count // 4)
+        self.count = self.population = 0
         self._sign = sign
         self._rng = rng
+        self.configure(settings)
+
+    def configure(self, settings: IslandSettings) -> None:
+        """Islands that are no more are merged into the others, and each keeps the best that fit."""
+        self._tournament = settings.tournament
+        self._elite = settings.parents - 2
+        if (settings.count, settings.population) == (self.count, self.population):
+            return
+        members = [(island, record) for island in range(self.count) for record in self.members(island)]
+        self.count, self.population = settings.count, settings.population
+        self.slots: list[bytes] = [EMPTY_SLOT] * (self.count * self.population)  # refs, island after island
+        self.records: dict[bytes, Record] = {}  # by ref
+        self._open = range(self.count - self.count // 4)
         self._ids: set[bytes] = set()
-        self._rankings: list[list[tuple[float, int]]] = [[] for _ in range(settings.count)]  # score, slot; worst first
+        self._rankings: list[list[tuple[float, int]]] = [[] for _ in range(self.count)]  # score, slot; worst first
+        for island, record in members:
+            self.add(island, record)
 
     def __contains__(self, id: bytes) -> bool:
         return id in self._ids
@@ -40,6 +49,7 @@ class Islands:
         return [self.records[self.slots[slot]] for _, slot in reversed(self._rankings[island])]
 
     def add(self, island: int, record: Record) -> bool:
+        island %= self.count  # there may have been more when it was bred or saved
         ranking, score = self._rankings[island], record.fitness * self._sign
         if record.id in self._ids:
             return False

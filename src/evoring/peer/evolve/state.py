@@ -92,6 +92,8 @@ class State:
             self._next_number,
             self.infeasible,
             *baseline,
+            self.islands.population,
+            self.outbox.cut,
         )
         settled = min([each.number for each in waiting], default=self._next_number + 1)
         return Snapshot(Manifest(head, b"".join(self.islands.slots)), members | outsiders, settled)
@@ -117,11 +119,12 @@ class State:
                 self.inherited.append(self.add_child(renumbered, tuple(records[ref] for ref in waiting.parents)))
 
     def absorb_members(self, snapshot: Snapshot) -> None:
-        records = snapshot.records
+        head, records = snapshot.manifest.head, snapshot.records
         for slot, ref in enumerate(snapshot.manifest.members()):
             if ref in records:
-                self.islands.add(slot // self.islands.population, records[ref])
-        for ref in snapshot.manifest.head.outbox:
+                self.islands.add(slot // (head.population or self._ctx.run_file.islands.population), records[ref])
+        self.outbox.note_cut(head.cut)
+        for ref in head.outbox:
             if ref in records:
                 self.outbox.post(records[ref], late=True)
 

@@ -28,7 +28,8 @@ class Floor(Message, frozen=True, order=True):
 
     score: float = -math.inf
     id: bytes = b""
-    leaders: int = 0  # how many entries were at or above it when it was set
+    leaders: int = 0  # at least so many entries are at or above it
+    disk_mb: float = 0.0  # the budget that had room for no more, if that is why it was raised
 
     @property
     def rank(self) -> tuple[float, bytes]:

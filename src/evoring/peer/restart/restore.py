@@ -181,6 +181,8 @@ class Restart:
             manifests = await self._ctx.rpc.call(holder, GetManifest(me, version.life), 1.0, tries=2)
             if not manifests:
                 return False  # perhaps a twin has replaced it; the next survey shows by what
+            if self._ctx.rpc.ahead[0] > self._ctx.config.version:
+                return False  # the islands may be too small for it until the later config has come
             snapshot, wanted = Snapshot(manifests[0], records), manifests[0].refs() - records.keys()
             with contextlib.suppress(Unreadable):  # the holder has them too
                 on_disk = await self._vault.read(me, sorted(wanted - self._vault.lacking(me, wanted)))

@@ -78,6 +78,7 @@ class Evaluator:
     """The Evaluator port of one process."""
 
     slots = 1
+    timeout_s = math.inf  # a simulated evaluation always ends
     inputs: tuple[bytes, ...] = (SETUP + b"same",)
 
     def __init__(self, problem: Costed, medium: Medium, loop: Loop, burnt: bool = False) -> None:
