@@ -164,7 +164,7 @@ def _run_one(scenario: Scenario, detail: Detail) -> bool:
     if detail.toml:
         say(as_toml(scenario).rstrip())
         return True
-    watched = set(parse_ids(detail.peer, scenario.ring.peers, scenario.ring.peers)) if detail.peer else set()
+    watched = set(parse_ids(detail.peer, scenario.ring.places, scenario.ring.places)) if detail.peer else set()
     if detail.messages and not watched:
         raise InvalidInput("--messages needs --peer, to say whose")
     messages = MessageLog(watched, detail.since, detail.until) if detail.messages else None

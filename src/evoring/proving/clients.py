@@ -4,19 +4,20 @@ They know the ring only through `Request`, which the simulator serves from each 
 """
 
 import asyncio
+import json
 from bisect import bisect
 from collections.abc import Awaitable, Callable, Iterable, Sequence, Sized
 from functools import partial
 from itertools import accumulate, cycle
 from math import inf
 from random import Random
-from typing import Any, TypeAlias
+from typing import Any, TypeAlias, cast
 
 from evoring.model import limits, views
 from evoring.model.candidate import structure_id
 from evoring.model.errors import Conflict, EvoringError, InvalidInput
 from evoring.proving import history
-from evoring.proving.faults import Flood
+from evoring.proving.faults import Change, ChangeRules, Flood
 from evoring.proving.history import Item, Listing, Operation
 from evoring.proving.scenario import Scenario
 from evoring.proving.workload import submission
@@ -25,7 +26,8 @@ Request: TypeAlias = Callable[[int, Operation, Any], Awaitable[object]]
 """One request to one peer, with no retry. It returns what the method of `PeerApi` does (`peer` is `this_peer`).
 
 The argument is k for `top`, an id or None for `page`, an id for `get` and `weights`, a structure for `submit`, a
-peer for `retire`, and otherwise None. It raises the errors of `model.errors`, or OSError if no answer came.
+tuple of ids for `retire` and `drain`, `min_peers` for `start`, a dict for `continue` and `configure`, a dict and
+`confirmed` for `stop_rules`, and otherwise None. It raises the errors of `model.errors`, or OSError if no answer came.
 """
 
 RETRY_S = 0.5
@@ -55,7 +57,7 @@ class Clients:
         self._clock = clock
         self._machine, self._machines = machine, machines
         self._rng = Random(f"{scenario.seed}/clients/{machine}")
-        self._peers = list(range(scenario.ring.peers))
+        self._peers = list(range(scenario.ring.places))
         Random(f"{scenario.seed}/busy peers").shuffle(self._peers)
         ranks = range(1, max(KEYS_REMEMBERED, len(self._peers)) + 1)
         self._zipf = list(accumulate(rank**-scenario.clients.zipf for rank in ranks))
@@ -72,8 +74,7 @@ class Clients:
                 answer = await self._request(peer, operation, argument)
         except (EvoringError, OSError) as error:
             answer = error
-        named = structure_id(argument).hex() if operation == "submit" else "" if argument is None else str(argument)
-        self._record(history.call(begin, self._clock(), peer, operation, named, answer))
+        self._record(history.call(begin, self._clock(), peer, operation, _named(operation, argument), answer))
         return answer
 
     async def load(self, for_s: float) -> None:
@@ -148,6 +149,10 @@ class Clients:
                 return answer
             await asyncio.sleep(RETRY_S / 10 if isinstance(answer, OSError) else RETRY_S)
 
+    async def change(self, change: Change, within_s: float, at: Sequence[int] = ()) -> object:
+        argument = (change.to, change.confirmed) if isinstance(change, ChangeRules) else change.to
+        return await self.insist(cast(Operation, change.kind), argument, within_s, at)
+
     async def best_holders(self, within_s: float, at: Sequence[int] = ()) -> list[int]:
         """Who holds the best candidate, as the ring tells it. Empty if it does not."""
         best = await self.insist("best", None, within_s, at)
@@ -208,9 +213,17 @@ class Clients:
         return None
 
 
+def _named(operation: Operation, argument: Any) -> str:
+    if operation == "submit":
+        return structure_id(argument).hex()
+    if operation in ("stop_rules", "continue", "configure"):
+        return json.dumps(argument[0] if operation == "stop_rules" else argument)
+    return ",".join(map(str, argument)) if isinstance(argument, tuple) else "" if argument is None else str(argument)
+
+
 async def stop_the_run(insist: Callable[[Operation], Awaitable[object]], lost_disks: Sized, peers: int) -> None:
     """A ring that has lost most of its disks may rightly wait to be started again. No other gets that favour."""
-    if isinstance(await insist("stop"), Conflict) and 2 * len(lost_disks) > peers:
+    if isinstance(await insist("stop"), EvoringError) and 2 * len(lost_disks) > peers:
         await insist("start")
         await insist("stop")
 

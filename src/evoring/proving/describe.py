@@ -16,7 +16,7 @@ def setup(scenario: Scenario, cost: history.Cost, skew_s: float = 0.0) -> histor
     shares_cores = cost == "simulated" and machines.burnt and machines.cores
     return history.Setup(
         name=scenario.name,
-        peers=scenario.ring.peers,
+        peers=scenario.ring.places,
         cost=cost,
         weights_bytes=scenario.workload.weights_bytes,
         copies=scenario.search.archive.copies,
@@ -26,7 +26,10 @@ def setup(scenario: Scenario, cost: history.Cost, skew_s: float = 0.0) -> histor
         population=scenario.search.islands.population,
         skew_s=skew_s,
         aged=scenario.ring.aged_archive_mb > 0,
-        slowdown=2 * scenario.ring.peers / machines.cores if shares_cores else 1.0,  # a peer and its evaluator
+        slowdown=2 * scenario.ring.places / machines.cores if shares_cores else 1.0,  # a peer and its evaluator
+        roster=scenario.ring.named,
+        stop=scenario.search.stop,
+        retire_after_s=scenario.search.members.retire_after_s,
     )
 
 

@@ -17,7 +17,7 @@ Span = Annotated[float, Meta(gt=0, le=1e7)]
 PeerId = Annotated[int, Meta(ge=0, lt=limits.PEERS)]
 PeerCount = Annotated[int, Meta(ge=0, le=limits.PEERS)]
 
-Rule = Literal["random", "neighbours", "host", "token_holder", "best_holders", "everyone"]
+Rule = Literal["random", "neighbours", "consecutive", "host", "token_holder", "best_holders", "everyone"]
 DiskState = Literal["intact", "empty", "old", "damaged", "full"]
 
 
@@ -26,13 +26,13 @@ class Choice(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fields=Tr
 
     `count` or `share` (of the ring) says how many: peers for `random` and `neighbours`, hosts for `host`, and for
     `token_holder` the holder and then the peers that last passed the token on. `best_holders` without either
-    means all of them.
+    means all of them. `consecutive` counts up from `first`, and goes on from there each time that the fault repeats.
     """
 
     choose: Rule
     count: PeerCount | None = None
     share: Share | None = None
-    first: PeerId | None = None  # neighbours: where they begin; host: a peer on it
+    first: PeerId | None = None  # neighbours, consecutive: where they begin; host: a peer on it
     skip: PeerCount = 0  # neighbours: begin this many places clockwise of `first`
 
 
@@ -79,6 +79,8 @@ class PowerLoss(Crash, frozen=True, kw_only=True, tag="power_loss"):
 
 class Terminate(Crash, frozen=True, kw_only=True, tag="terminate"):
     """SIGTERM, and SIGKILL if the peer outstays its grace time."""
+
+    leave_within_s: Time = 0.0  # more time, in which it leaves the ring if it can. It then comes back as a newcomer
 
 
 class Leave(Aimed, frozen=True, kw_only=True, tag="leave"):
@@ -191,6 +193,38 @@ class Retire(Aimed, frozen=True, kw_only=True, tag="retire"):
     """The operator gives up on the victims. The ring refuses that for a peer that is up."""
 
 
+class Start(Aimed, frozen=True, kw_only=True, tag="start"):
+    """An operator at each victim asks for the start."""
+
+    min_peers: Annotated[int, Meta(ge=1, le=limits.PEERS)] | None = None  # None: the ring's
+
+
+class Join(Aimed, frozen=True, kw_only=True, tag="join"):
+    """Launches the victims that are spare, or that have left the ring."""
+
+    disk: Literal["empty", "intact"] = "empty"
+
+
+class Drain(Aimed, frozen=True, kw_only=True, tag="drain"):
+    """The operator drains the victims that are up. One that has left stays away until a `join`."""
+
+
+class Change(Timed, frozen=True, kw_only=True):
+    to: dict[str, int | float] = {}
+
+
+class ChangeRules(Change, frozen=True, kw_only=True, tag="stop_rules"):
+    confirmed: bool = False
+
+
+class Continue(Change, frozen=True, kw_only=True, tag="continue"):
+    """Takes up a finished run, with these changes to its stop rules."""
+
+
+class Configure(Change, frozen=True, kw_only=True, tag="configure"):
+    """The settings have their dotted names."""
+
+
 class Twin(Aimed, frozen=True, kw_only=True, tag="twin"):
     """The operator starts a victim's id a second time, with an empty disk at a new address."""
 
@@ -213,5 +247,11 @@ Fault = (
     | Flood
     | Stop
     | Retire
+    | Start
+    | Join
+    | Drain
+    | ChangeRules
+    | Continue
+    | Configure
     | Twin
 )

@@ -5,6 +5,9 @@ A history is a bag of items in no particular order. On disk it is a folder, with
 
 Every time is in true seconds: virtual ones, or Unix time on clocks that agree within `Setup.skew_s`. A clock
 jump that a scenario inflicts on a peer never shows in them. `(peer, pid)` names one process of one peer.
+
+An item's `peer`, and a fault's `peers` and `sides`, are *places*, as in a scenario. What the ring itself says, in the
+fields of an event or in a call, names its members by their ids. The `boot` events say which place has which id.
 """
 
 import os
@@ -18,6 +21,7 @@ import msgspec
 
 from evoring.model import errors, views
 from evoring.model.candidate import structure_id
+from evoring.model.search import StopRules
 
 VERSION = 1
 SUFFIX = ".history.jsonl"
@@ -30,7 +34,7 @@ FaultKind = Literal[
     "slow_disk", "stalled_disk", "full_disk", "full_twin_disk", "unreadable_disk",
 ]  # fmt: skip
 Operation = Literal[
-    "start", "stop", "retire", "stop_rules", "submit",
+    "start", "stop", "retire", "drain", "stop_rules", "continue", "configure", "submit",
     "best", "top", "page", "get", "weights", "status", "peer", "islands",
 ]  # fmt: skip
 Recipe = tuple[str, int, int]  # the kind, age and n of a structure of the workload
@@ -48,7 +52,7 @@ class Setup(Item, frozen=True, kw_only=True):
 
     version: int = VERSION
     name: str = ""  # the scenario's; `kestrel`, `kestrel-fast` and `kestrel-aged` have targets
-    peers: int
+    peers: int  # places, spare ones included
     cost: Cost
     weights_bytes: int
     copies: int = 3
@@ -61,6 +65,9 @@ class Setup(Item, frozen=True, kw_only=True):
     must_finish: bool = True  # a stop rule or a `stop` is met, and whoever never returns is retired
     archive_disk_mb: float = 200.0
     slowdown: float = 1.0  # how many times its cost an evaluation may take, where evaluators share cores
+    roster: int | None = None  # how many peers the run file names; None: one for each place
+    stop: StopRules = StopRules()  # the run file's
+    retire_after_s: float = 0.0  # its standing order
 
 
 class Mark(Item, frozen=True):
@@ -171,7 +178,7 @@ class Call(Item, frozen=True):
     end: float
     peer: int
     operation: Operation
-    argument: str  # get, weights, submit: the candidate's id; retire: the peer; top: k; page: after
+    argument: str  # get, weights, submit: the candidate's id; retire, drain: the ids; a change: its JSON; top: k
     status: int  # as in HTTP, or NO_ANSWER
     candidates: tuple[Scored, ...] = ()  # all that the answer names; for status, its best
     holders: tuple[int, ...] = ()
@@ -183,6 +190,16 @@ class Call(Item, frozen=True):
     message: str = ""  # of a refusal
     archived: tuple[str, ...] = ()  # of the candidates, those that it shows as archived
     exact_to: int = 0
+    epoch: int = 0  # status, with the rest
+    down: tuple[int, ...] = ()
+    evaluations: int = 0
+    settings: dict[str, Any] = {}  # those that were configured, and the stop rules as `stop.NAME`
+    obstacles: tuple[str, ...] = ()  # their kinds
+
+    @property
+    def ids(self) -> list[int]:
+        """Whom a `retire` or a `drain` names."""
+        return [int(id) for id in self.argument.split(",")]
 
 
 class Listing(Item, frozen=True):
@@ -204,7 +221,7 @@ class Holdings(Item, frozen=True):
     time: float
     peer: int
     ids: tuple[str, ...]  # of the intact entries
-    states: tuple[int, ...] = ()  # the peers whose islands it holds, itself included
+    states: tuple[int, ...] = ()  # the ids whose islands it holds, its own included
 
 
 class Usage(Item, frozen=True):
@@ -263,6 +280,9 @@ def _essentials(answer: object) -> dict[str, Any]:
             found.update(candidates=scored(answer.candidates), unreachable=answer.unreachable, exact_to=exact_to)
         case views.Status():
             found.update(candidates=scored([answer.best] if answer.best else []), state=answer.state)
+            found.update(epoch=answer.epoch, down=tuple(answer.down), evaluations=answer.evaluations)
+            found["settings"] = answer.settings | dotted(msgspec.to_builtins(answer.stop))
+            found["obstacles"] = tuple(each.kind for each in answer.obstacles)
         case views.ThisPeer():
             found["holds_token"] = answer.holds_token
         case views.Islands():
@@ -274,6 +294,10 @@ def _essentials(answer: object) -> dict[str, Any]:
         case BaseException():
             found["message"] = (str(answer) or type(answer).__name__)[:200]
     return found
+
+
+def dotted(rules: dict[str, Any]) -> dict[str, Any]:
+    return {f"stop.{name}": value for name, value in rules.items()}
 
 
 def scored(candidates: Iterable[views.Ranked]) -> tuple[Scored, ...]:

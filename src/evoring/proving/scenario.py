@@ -2,6 +2,9 @@
 
 A run goes: launch, `start`, warm-up, then time zero. Faults and clients last until `duration_s`. Then everything
 heals, the ring gets `settle_s` to repair itself, the operator stops it, and an audit reads everything back.
+
+A scenario's numbers name *places*: a machine and a folder on it. The peers of the run file's roster begin with their
+place's number as their id. Any other gets its id from the ring, as does one that comes back after it was removed.
 """
 
 from bisect import bisect
@@ -26,19 +29,39 @@ SHIPPED = resources.files("evoring.proving") / "scenarios"
 
 
 class RingSettings(Section, frozen=True):
-    peers: Annotated[int, Meta(ge=1, le=limits.PEERS)] = 8
+    peers: Annotated[int, Meta(ge=1, le=limits.PEERS)] = 8  # launched before the start
+    spare: PeerCount = 0  # further places, where nothing runs until a `join`
+    roster: PeerCount | None = None  # how many the run file names. None: `peers`
+    min_peers: PeerCount = 0  # what the start waits for. 0: the roster if that is who is launched, else `peers`
+    started: bool = True  # before time zero; or else by a `start` fault, or once everything heals
     # How many, or the peers on each. Consecutive ids share a host; 0: each peer has its own.
     hosts: PeerCount | tuple[Annotated[int, Meta(ge=1)], ...] = 0
     aged_archive_mb: Annotated[float, Meta(ge=0, le=1e6)] = 0.0  # each disk starts with this much history
 
     def __post_init__(self) -> None:
-        if isinstance(self.hosts, tuple) and sum(self.hosts) != self.peers:
-            raise ValueError(f"the hosts have {sum(self.hosts)} peers in all, but the ring has {self.peers}")
+        if isinstance(self.hosts, tuple) and sum(self.hosts) != self.places:
+            raise ValueError(f"the hosts have {sum(self.hosts)} peers in all, but the ring has {self.places}")
+        if max(self.named, self.min_peers) > self.places:
+            raise ValueError(f"the roster and min_peers must fit into the ring's {self.places} places")
+        if self.aged_archive_mb and self.start_argument is not None:
+            raise ValueError("an aged ring must begin with its whole roster")
+
+    @property
+    def places(self) -> int:
+        return self.peers + self.spare
+
+    @property
+    def named(self) -> int:
+        return self.peers if self.roster is None else self.roster
+
+    @property
+    def start_argument(self) -> int | None:
+        return self.min_peers or (None if self.named == self.peers else self.peers)
 
     def host_of(self, peer: int) -> int:
         if isinstance(self.hosts, tuple):
             return bisect(list(accumulate(self.hosts)), peer)
-        return peer * self.hosts // self.peers if 0 < self.hosts < self.peers else peer
+        return peer * self.hosts // self.places if 0 < self.hosts < self.places else peer
 
 
 class Machines(Section, frozen=True):
@@ -93,8 +116,8 @@ class Scenario(Section, frozen=True):
                 raise ValueError(f"{where} would begin after the faults end, at duration_s = {self.duration_s:g}")
             for victims in (getattr(fault, key, None) for key in ("victims", "against", "bridges")):
                 named = (victims.first or 0,) if isinstance(victims, Choice) else victims
-                if isinstance(named, tuple) and max(named, default=0) >= self.ring.peers:
-                    raise ValueError(f"{where} names peer {max(named)}; the ring has 0 to {self.ring.peers - 1}")
+                if isinstance(named, tuple) and max(named, default=0) >= self.ring.places:
+                    raise ValueError(f"{where} names peer {max(named)}; the ring has 0 to {self.ring.places - 1}")
 
     @property
     def shape(self) -> Shape:

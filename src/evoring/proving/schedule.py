@@ -24,12 +24,14 @@ from evoring.proving.faults import (
     DiskState,
     Fault,
     FullDisk,
+    Join,
     Kill,
     Lasting,
     Leave,
     Partition,
     PowerLoss,
     Retire,
+    Start,
     Stop,
     Victims,
 )
@@ -67,9 +69,17 @@ def expand(scenario: Scenario) -> list[Action]:
     for index, fault in enumerate(scenario.faults):
         rng = Random(f"{scenario.seed}/fault/{index}")
         for turn in range(fault.repeat):
-            expansion.add(replace(fault, at_s=fault.at_s + turn * fault.every_s, repeat=1), rng)
+            expansion.add(_repeated(fault, turn), rng)
+    if not scenario.ring.started:
+        expansion.add(Start(at_s=expansion.retire_s, victims=()), Random(0))
     expansion.add(Stop(at_s=scenario.duration_s + scenario.settle_s), Random(0))
     return sorted(expansion.actions, key=lambda action: action.at_s)
+
+
+def _repeated(fault: Fault, turn: int) -> Fault:
+    if isinstance(fault, Aimed) and isinstance(choice := fault.victims, Choice) and choice.choose == "consecutive":
+        fault = replace(fault, victims=replace(choice, first=(choice.first or 0) + turn * (choice.count or 1)))
+    return replace(fault, at_s=fault.at_s + turn * fault.every_s, repeat=1)
 
 
 class _Expansion:
@@ -82,7 +92,7 @@ class _Expansion:
 
     def add(self, fault: Fault, rng: Random) -> None:
         if isinstance(fault, Churn):
-            for crash in _crashes(fault, self.ring.peers, self._end_of(fault), rng):
+            for crash in _crashes(fault, self.ring.places, self._end_of(fault), rng):
                 self.add(crash, rng)
             return
         victims = pick(fault.victims, self.ring, rng) if isinstance(fault, Aimed) else ()
@@ -102,7 +112,7 @@ class _Expansion:
             self.actions.append(Action(round(at_s, 6), phase, episode, what, whom))
 
         if isinstance(fault, Crash) and fault.disk == "old":
-            whom = victims if isinstance(victims, tuple) else tuple(range(self.ring.peers))
+            whom = victims if isinstance(victims, tuple) else tuple(range(self.ring.places))
             step(max(0.0, fault.at_s - fault.old_by_s), "prepare", whom=whom)
         step(begin_s, "begin")
         if isinstance(fault, Crash) and fault.disk == "full":
@@ -144,17 +154,19 @@ def pick(victims: Victims, ring: RingSettings, rng: Random) -> Peers | Choice:
     if isinstance(victims, tuple):
         return tuple(dict.fromkeys(victims))
     choice = Choice(choose=victims) if isinstance(victims, str) else victims
-    everyone = range(ring.peers)
-    first = rng.randrange(ring.peers) if choice.first is None else choice.first
+    everyone = range(ring.places)
+    first = rng.randrange(ring.places) if choice.first is None else choice.first
     match choice.choose:
         case "everyone":
             return tuple(everyone)
         case "random":
-            return tuple(rng.sample(everyone, _how_many(choice, ring.peers)))
+            return tuple(rng.sample(everyone, _how_many(choice, ring.places)))
         case "neighbours":
-            return _walk(first, choice.skip, 1, ring.peers)[: _how_many(choice, ring.peers)]
+            return _walk(first, choice.skip, 1, ring.places)[: _how_many(choice, ring.places)]
+        case "consecutive":
+            return tuple(everyone[first:][: _how_many(choice, ring.places)])
         case "host":
-            hosts = ring.host_of(ring.peers - 1) + 1
+            hosts = ring.host_of(ring.places - 1) + 1
             chosen = {(ring.host_of(first) + step) % hosts for step in range(_how_many(choice, hosts))}
             return tuple(peer for peer in everyone if ring.host_of(peer) in chosen)
         case "token_holder" | "best_holders":
@@ -187,13 +199,14 @@ class Cast:
     """Keeps track of who is in which episode, so that overlapping faults make sense.
 
     A peer is down while any episode holds it down: only the first takes it down, and only the last launches it,
-    with that episode's disk. One that has left is never launched.
+    with that episode's disk. One that is gone is never launched, and a spare one is held down until it joins.
     """
 
-    def __init__(self, peers: int) -> None:
-        self._peers = peers
+    def __init__(self, peers: int, spare: int = 0) -> None:
+        self._peers = peers + spare
+        self._spare = set(range(peers, peers + spare))
         self._victims: dict[int, Peers] = {}
-        self._holds = [0] * peers
+        self._holds = [0] * peers + [1] * spare
         self.gone: set[int] = set()
 
     def is_down(self, peer: int) -> bool:
@@ -218,6 +231,10 @@ class Cast:
             if isinstance(action.fault, Leave):
                 self.gone.update(victims)
             return tuple(peer for peer in victims if self._holds[peer] == 1)
+        if isinstance(action.fault, Join):
+            for peer in self._spare.intersection(victims):
+                self._holds[peer] -= 1
+            self._spare.difference_update(victims)
         if action.launches:
             for peer in victims:
                 self._holds[peer] -= 1

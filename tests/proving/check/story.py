@@ -2,7 +2,7 @@
 
 from itertools import count
 
-from evoring.peer.ring.placement import ring_order, segment_of
+from evoring.peer.ring.placement import ring_order
 from evoring.proving import history as h
 from evoring.proving.check import check, measure
 
@@ -10,7 +10,6 @@ from evoring.proving.check import check, measure
 def key(n, segment=0, peers=7):
     """An id whose usual owner is the peer at that position."""
     id = ((segment << 128) // peers + 2**100 + n).to_bytes(16)
-    assert segment_of(id, peers) == segment
     return id.hex()
 
 

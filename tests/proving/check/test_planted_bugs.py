@@ -5,8 +5,6 @@ import contextlib
 import functools
 
 import pytest
-from evoring.peer.quorum.decisions import Decisions
-from evoring.peer.quorum.opening import Opening
 from msgspec.structs import asdict, replace
 
 from evoring.model.search import ArchiveSettings, IslandSettings, Search
@@ -23,12 +21,15 @@ from evoring.peer.evolve.state import State
 from evoring.peer.finish.ending import Ending
 from evoring.peer.finish.token import TokenRing
 from evoring.peer.peer import Peer
-from evoring.peer.quorum import catchup
+from evoring.peer.quorum.agreement import Agreement
+from evoring.peer.quorum.best import BestReader
+from evoring.peer.quorum.catchup import CatchUp
 from evoring.peer.quorum.facts import Facts
 from evoring.peer.quorum.register import Ballot, Register, Settled, Votes
 from evoring.peer.restart.report import Reporter
 from evoring.peer.restart.restore import Restart
 from evoring.peer.ring import peerset, placement
+from evoring.peer.ring.config import Phase
 from evoring.peer.ring.detector import Detector
 from evoring.peer.ring.members import Members
 from evoring.peer.storage.store import Store, Unreadable
@@ -59,7 +60,7 @@ WIPED_VOTER = {
 LATE_RETURN = {"duration_s": 30.0, "faults": (Kill(at_s=20, for_s=2, victims=(1,), disk="empty"),)}
 # The restart comes just before the stop, so the audit sees the islands much as they were restored.
 LAST_RETURN = {"settle_s": 1.0, "faults": (Kill(at_s=9, victims=(1,), disk="empty"),)}
-# Nobody votes after the cut. One absent peer in twelve is few enough for the rest to begin again by themselves.
+# Nobody is sure after the cut, until the absent peer is retired.
 ONE_GONE = {
     "duration_s": 30.0,
     "ring": RingSettings(peers=12),
@@ -184,13 +185,7 @@ def reporting_a_state_that_was_not_loaded(patch):
 
 @bug("P2", "wiped-but-one", "started over")
 def saying_new_without_hearing_everyone(patch):
-    is_first_start = Opening.is_first_start
-
-    async def ask_only_the_voters(opening):
-        await opening._catch_up.has_voted.wait()
-        return not opening.running.is_set() or await is_first_start(opening)
-
-    patch(Opening, "is_first_start", ask_only_the_voters)
+    patch(CatchUp, "_unheard", 0)
 
 
 @bug("P2", "damaged-disks", "gave up")
@@ -211,13 +206,14 @@ def listing_every_replica(patch):
 
 @bug("P4", "racing-reads", "although earlier")
 def reading_the_best_without_the_write_back(patch):
-    async def read_only(decisions, wishes):
-        register = decisions._register
-        ballot = Ballot(decisions._ctx.members.boots_digest, [], Facts(), False)
+    async def read_only(reader, wishes):
+        register, ctx = reader._register, reader._ctx
+        ballot = Ballot(ctx.config.version, ctx.members.boots_digest, [], Facts(), False)
         tally = await register._poller.poll(ballot, lambda tally: register.carries(tally, sure=True))
-        return Settled(tally.answer.facts or Facts(), 0) if register.carries(tally, sure=True) else None
+        settled = Settled(tally.answer.facts or Facts(), ctx.config, tally.answer)
+        return settled if register.carries(tally, sure=True) else None
 
-    patch(Decisions, "_read", read_only)
+    patch(BestReader, "_read", read_only)
 
 
 @bug("P4", "wiped-voter", "although earlier")
@@ -226,25 +222,26 @@ def voting_before_catching_up(patch):
 
     def vote_at_once(register, *arguments, **keywords):
         votes = vote(register, *arguments, **keywords)
-        return replace(votes, voted=votes.agreed, sure=votes.agreed)
+        return replace(votes, sure=votes.agreed)
 
     patch(Register, "_vote", vote_at_once)
 
 
 @bug("P4", "one-late", "although earlier")
 def reading_the_best_from_voters_that_are_not_sure(patch):
-    patch(Votes, "voters", lambda votes, sure: peerset.unpack(votes.voted))
+    patch(Votes, "voters", lambda votes, sure: peerset.unpack(votes.agreed))
 
 
 def declare_when(patch, is_time):
     on_pulse = Ending.on_pulse
 
     async def declare(ending):
-        register = ending._register
-        if not register.facts.finished and is_time(register.facts.awaited(ending._ctx.run.peers), ending._ctx.members):
-            ending._declared = True
-            ending._ctx.log("finished", declared=True)
-            register.learn(Facts(finished=True))
+        register, config = ending._register, ending._ctx.config
+        if config.phase == Phase.RUNNING and is_time(register.awaited, ending._ctx.members):
+            finished = replace(config, phase=Phase.FINISHED).succeeding(config)
+            ending._reconfigurer.last_decided = finished.version
+            ending._ctx.log("decided", config=finished)
+            register.learn(Facts(Agreement.on(finished)), finished)
         await on_pulse(ending)
 
     patch(Ending, "on_pulse", declare)
@@ -288,7 +285,7 @@ def waiting_for_a_majority_before_evaluating(patch):
     allowance = Ending.allowance
 
     def allow_only_with_a_majority(ending):
-        return allowance(ending) if len(ending._ctx.members.alive()) >= ending._ctx.members.majority else 0
+        return allowance(ending) if ending._ctx.members.margin >= 0 else 0
 
     patch(Ending, "allowance", allow_only_with_a_majority)
 
@@ -321,7 +318,7 @@ def answering_top_from_a_ranking_10_s_old(patch):
     top, answers = Leaderboard.top, {}
 
     async def remembered(leaderboard, count):
-        key = count, leaderboard._ctx.me, asyncio.get_running_loop().time() // 10, leaderboard._register.facts.finished
+        key = count, leaderboard._ctx.me, asyncio.get_running_loop().time() // 10, leaderboard._register.finished
         answers[key] = answers.get(key) or await top(leaderboard, count)
         return answers[key]
 
@@ -399,33 +396,34 @@ def rebuilding_a_sound_database(patch):
     patch(Peer, "run", rebuild_first)
 
 
+@bug("progress", "one-gone", "the last `retire` got 503")
+def needing_a_sure_majority_to_retire(patch):
+    settle = Register.settle
+    patch(Register, "settle", lambda register, thorough=False, sure=False: settle(register, thorough, True))
+
+
 @bug("progress", "one-gone", "could have voted")
-def waiting_for_every_peer_after_a_power_cut(patch):
-    is_enough = catchup.is_nearly_everyone
-
-    def is_everyone(agreed, facts, peers, majority):
-        return not facts.unretired(peers) & ~agreed and is_enough(agreed, facts, peers, majority)
-
-    patch(catchup, "is_nearly_everyone", is_everyone)
+def seeing_no_majority_after_a_restart(patch):
+    margin = Members.margin.fget
+    patch(Members, "margin", property(lambda members: margin(members) - 12 * (members.mine.boot >> 24 > 1)))
 
 
 @bug("progress", "one-gone", "in the audit with 503")
 def never_becoming_sure_after_a_power_cut(patch):
     admit = Register.admit
-    patch(Register, "admit", lambda register, boot, sure: admit(register, boot, sure and not register.facts.best))
+    patch(Register, "admit", lambda register, boot: register.facts.best or admit(register, boot))
 
 
 @bug("progress", "never-returns", "a majority was sure")
 def refusing_reads_while_any_peer_is_away(patch):
-    best = Decisions.best
+    best = BestReader.best
 
-    async def wait_for_everyone(decisions):
-        register, members = decisions._register, decisions._ctx.members
-        if register.facts.unretired(members.size) & ~peerset.of(members.alive()):
-            raise register.no_majority()
-        return await best(decisions)
+    async def wait_for_everyone(reader):
+        if reader._register.unretired & ~reader._ctx.members.up:
+            raise reader._register.no_majority()
+        return await best(reader)
 
-    patch(Decisions, "best", wait_for_everyone)
+    patch(BestReader, "best", wait_for_everyone)
 
 
 @bug("progress", "side-of-one", "a majority was sure")

@@ -10,8 +10,10 @@ from evoring.proving.check.facts import Facts
 from evoring.proving.check.finish import check_ending, check_partitions
 from evoring.proving.check.leaders import check_leaders
 from evoring.proving.check.measures import Measures, measure
+from evoring.proving.check.members import check_members, check_separation
 from evoring.proving.check.progress import check_progress
 from evoring.proving.check.restarts import check_restarts
+from evoring.proving.check.rules import check_rules
 from evoring.proving.check.storage import check_storage
 from evoring.proving.check.token import check_token
 from evoring.proving.check.verdict import Breach, Report, Verdict
@@ -28,6 +30,8 @@ _CHECKS = (
     check_token,
     check_partitions,
     check_leaders,
+    check_members,
+    check_rules,
     check_answers,
     check_storage,
     check_progress,
@@ -36,4 +40,6 @@ _CHECKS = (
 
 def check(history: History) -> Report:
     facts = Facts(history)
-    return Report(facts.began, tuple(each(facts) for each in _CHECKS), tuple(history.all(NotApplied)))
+    is_one_ring = len({each.config.ring for each in facts.epochs.decided.values()}) < 2
+    checks = _CHECKS if is_one_ring else (check_separation, check_answers)
+    return Report(facts.began, tuple(each(facts) for each in checks), tuple(history.all(NotApplied)))

@@ -57,12 +57,13 @@ def _order(facts: Facts) -> Iterator[Breach]:
 
 
 def _islands(facts: Facts) -> Iterator[Breach]:
+    population = max(facts.values_of("islands.population", facts.setup.population))
     for call in facts.answered("islands"):
         for number, island in enumerate(call.islands):
             distinct = len({id for id, _ in island})
-            if distinct < len(island) or distinct > facts.setup.population:
+            if distinct < len(island) or distinct > population:
                 message = f"has {len(island)} members in island {number}, {distinct} of them distinct"
-                yield facts.breach(call.end, call.peer, f"{message}; the population is {facts.setup.population}")
+                yield facts.breach(call.end, call.peer, f"{message}; the population is {population}")
 
 
 def _refusals(facts: Facts) -> Iterator[Breach]:

@@ -9,7 +9,9 @@ from collections import Counter
 from collections.abc import Iterator
 from typing import NamedTuple
 
+from evoring.peer.ring import peerset
 from evoring.proving.check.facts import SETTLE_S, Facts
+from evoring.proving.check.machines import Process
 from evoring.proving.check.verdict import Breach, Verdict, verdict
 from evoring.proving.history import Call, Listing
 
@@ -40,7 +42,8 @@ def acknowledgements(facts: Facts, *, leaders_too: bool = False) -> dict[str, li
         found.append(Acknowledgement(event.time, event.peer, id, fitness, tuple(holders)))
     by_id: dict[str, list[Acknowledgement]] = {}
     for acknowledgement in sorted(found):
-        by_id.setdefault(acknowledgement.id, []).append(acknowledgement)
+        places = tuple(facts.ids.place_of(holder, acknowledgement.time) for holder in acknowledgement.holders)
+        by_id.setdefault(acknowledgement.id, []).append(acknowledgement._replace(holders=places))
     return by_id
 
 
@@ -76,8 +79,12 @@ def _shown_as_archived(facts: Facts) -> Iterator[Acknowledgement]:
 
 
 def _too_few_holders(facts: Facts, everything: list[Acknowledgement]) -> Iterator[Breach]:
-    for each in everything:
-        if len(set(each.holders)) < (due := facts.copies_due(each.time)):
+    """A ring of fewer than three keeps fewer, and a peer may not have heard yet that it has grown."""
+    for each in (each for each in everything if len(set(each.holders)) < facts.setup.copies):
+        process = facts.machines.running(each.peer, each.time, each.time)
+        known = [facts.epochs.known(process, time) for time in (each.time - SETTLE_S, each.time)] if process else []
+        configs = [facts.epochs.at(each.time), *(config for config in known if config.epoch)]
+        if len(set(each.holders)) < (due := min(facts.copies_due(each.time, config) for config in configs)):
             message = f"acknowledged {each.id} with holders {list(each.holders)}; {due} distinct ones are due"
             yield facts.breach(each.time, each.peer, message)
 
@@ -115,7 +122,13 @@ def _unexcused(
         message = f"{first.id} was shown as archived at {facts.when(first.time)}; peer {asked} {what}"
         return Breach(end, (asked, first.peer), message)
     for copy in sure_copies(facts, owed, begin):
-        claimed = unreachable == 0 and facts.retired.get(copy.peer, end) >= end
+        if (left := handed_over(facts, copy, end)) is not None:
+            if unreachable == 0 and len(facts.disks_lost(leaving_since(facts, left), end)) < facts.copies_due(end):
+                message = f"{first.id} was on peer {copy.peer}, which left the ring at {facts.when(left.first('left'))}"
+                return Breach(end, (asked, copy.peer), f"{message}; peer {asked} {what}")
+            continue
+        claimed = unreachable == 0 and not facts.is_given_up(copy.peer, copy.first, end)
+        claimed &= copy.peer in facts.members(end)
         if facts.machines.disk_keeps(*copy, end) and (claimed or facts.reachable(asked, copy.peer, begin, end)):
             message = (
                 f"{first.id} was acknowledged at {facts.when(first.time)} with holders {list(first.holders)}, and the "
@@ -123,6 +136,21 @@ def _unexcused(
             )
             return Breach(end, (asked, copy.peer), message)
     return None
+
+
+def handed_over(facts: Facts, copy: Copy, until: float) -> Process | None:
+    """The process that left the ring while it had the copy, and so had others confirm theirs."""
+    left = (each for each in facts.machines.of_peer[copy.peer] if copy.last < each.first("left") <= until)
+    return next((each for each in left if facts.machines.disk_keeps(*copy, each.first("left"))), None)
+
+
+def leaving_since(facts: Facts, process: Process) -> float:
+    """A while before it knew that it was leaving, for it may not have heard of a holder's failure yet."""
+    known = facts.epochs.followed(process)
+    return (
+        next((time for time, config in known if not peerset.has(config.staying, process.id or 0)), process.begin)
+        - WINDOW_S
+    )
 
 
 def sure_copies(facts: Facts, owed: list[Acknowledgement], until: float) -> Iterator[Copy]:
@@ -133,6 +161,7 @@ def sure_copies(facts: Facts, owed: list[Acknowledgement], until: float) -> Iter
     # Who must hold it can change only when a process or a fault begins or ends.
     changes = {time + SETTLE_S for process in machines.processes for time in (process.begin, process.end)}
     changes.update(condition.end + SETTLE_S for condition in facts.conditions.all)
+    changes.update(time + SETTLE_S for time in facts.epochs.moves)
     changes.update(each.time + facts.skew_s for each in owed)
     for begin in sorted(time + 0.001 for time in changes if owed[0].time <= time <= until - WINDOW_S):
         end = begin + WINDOW_S
@@ -141,7 +170,7 @@ def sure_copies(facts: Facts, owed: list[Acknowledgement], until: float) -> Iter
             peer
             for source in sources
             if machines.running(source, begin, end)
-            for peer in facts.sure_holders(source, facts.segment(id), facts.setup.copies, begin, end)
+            for peer in facts.sure_holders(source, facts.segment(id, begin), facts.setup.copies, begin, end)
         }
         for peer in sorted(supplied - sources):
             copies.append(Copy(peer, begin, end))

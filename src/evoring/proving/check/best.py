@@ -75,9 +75,16 @@ def _is_gone(facts: Facts, earlier: Call, time: float) -> bool:
     written = earlier.begin, earlier.end + SPREAD_S
     there = [peer for peer in range(facts.peers) if facts.machines.ran_within(peer, earlier.begin, earlier.end)]
     holders = (peer for peer in there if facts.reachable(earlier.peer, peer, *written))
-    if not all(is_lost(facts, peer, *written, time) for peer in holders):
+    still = facts.voters(time)
+    if not all(is_lost(facts, peer, *written, time) for peer in holders if peer in still):
         return False
-    return lost_at_once(facts, there, earlier.begin, earlier.end, time) >= facts.majority
+    # Each config since the read has taken the value over, from the voters that were up.
+    for config in facts.epochs.during(earlier.begin, time):
+        voters = facts.places(config.voters, time)
+        had_it = [peer for peer in voters if peer in there or peer not in facts.voters(earlier.begin)]
+        if 2 * lost_at_once(facts, had_it, earlier.begin, earlier.end, time) > len(voters):
+            return True
+    return False
 
 
 def _tell(facts: Facts, read: Call) -> str:

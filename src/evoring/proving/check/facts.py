@@ -2,15 +2,17 @@
 
 from bisect import bisect, bisect_left
 from collections import defaultdict
-from collections.abc import Iterator
+from collections.abc import Collection, Iterator
 from functools import cached_property
 from math import inf
 from operator import attrgetter
 
 from evoring.model.errors import InvalidInput
-from evoring.peer.ring.placement import ring_order
+from evoring.peer.ring import peerset
+from evoring.peer.ring.config import Config, Phase
 from evoring.proving.check.conditions import HARMLESS, Conditions
-from evoring.proving.check.machines import Machines
+from evoring.proving.check.epochs import Epochs, Ids
+from evoring.proving.check.machines import Machines, Process
 from evoring.proving.check.verdict import Breach
 from evoring.proving.check.work import kept_counts
 from evoring.proving.history import OK, Call, Evaluation, Event, History, Listing, Mark, Operation, Setup
@@ -27,16 +29,16 @@ class Facts:
             raise InvalidInput("the history does not say what was run")
         self.history = history
         self.setup = history.all(Setup)[0]
-        self.peers = self.setup.peers
-        self.majority = self.peers // 2 + 1
+        self.peers = self.setup.peers  # places
+        self.roster = self.peers if self.setup.roster is None else self.setup.roster
         self.skew_s = self.setup.skew_s
         self.sign = 1.0 if self.setup.direction == "maximize" else -1.0
         self.machines = Machines(history, self.peers)
         self.conditions = Conditions(history, self.peers, self.skew_s)
         self.began = min((process.begin for process in self.machines.processes), default=0.0)
         self.kept = kept_counts(self.machines)
-        self.order = ring_order(self.peers)
-        self.position = {peer: position for position, peer in enumerate(self.order)}
+        self.ids = Ids(history, self.roster)
+        self.epochs = Epochs(history, self.machines, self.roster)
         self._calls: dict[str, list[Call]] = defaultdict(list)
         for call in sorted(history.all(Call), key=attrgetter("begin")):
             self._calls[call.operation].append(call)
@@ -69,28 +71,49 @@ class Facts:
         return max(times, default=self.began)
 
     @cached_property
+    def finishes(self) -> list[tuple[float, float]]:
+        """From when anyone first said that the run had finished, until it was continued."""
+        told = [(call.end, call.peer) for call in self.answered("status") if call.state == "finished"]
+        first: dict[int, float] = {}  # by period
+        for time, peer in [*told, *((event.time, event.peer) for event in self.events("finished"))]:
+            process = self.machines.running(peer, time, time)
+            known = [config for at, config in self.epochs.followed(process) if at <= time] if process else []
+            period = next((each.period for each in reversed(known) if each.phase == Phase.FINISHED), None)
+            if period is not None or not known or not self.continuations:
+                first[period or 0] = min(time, first.get(period or 0, inf))
+        return [(time, self.continuations.get(period + 1, inf)) for period, time in sorted(first.items())]
+
+    @cached_property
+    def continuations(self) -> dict[int, float]:
+        """When each period after the first began."""
+        return {each.config.period: each.time for each in reversed(self.epochs.decided.values()) if each.config.period}
+
+    @property
     def finished_at(self) -> float:
-        """The first time that anyone said so."""
-        told = [call.end for call in self.answered("status") if call.state == "finished"]
-        return min([*told, *(event.time for event in self.events("finished"))], default=inf)
+        """For good."""
+        return next((time for time, continued in self.finishes if continued == inf), inf)
+
+    def finished_since(self, begin: float, end: float) -> float:
+        """When the run finished, if it was finished throughout the span; else infinity."""
+        return next((time for time, continued in self.finishes if time < begin and end < continued), inf)
 
     @cached_property
     def changes(self) -> list[float]:
-        """When a process, a boot or a fault began or ended, or a peer was retired."""
+        """When a process, a boot or a fault began or ended, or the members changed."""
         times = [time for process in self.machines.processes for time in (process.begin, process.end)]
         times += [event.time for name in ("boot", "renumbered", "retired") for event in self.events(name)]
+        times += self.epochs.moves
         return sorted(times + [time for each in self.conditions.all for time in (each.begin, each.end)])
 
     def is_steady(self, begin: float, end: float) -> bool:
         return bisect_left(self.changes, begin) == bisect(self.changes, end)
 
     def is_calm(self, begin: float, end: float) -> bool:
-        """Every unretired peer was up, and nothing was wrong with any."""
-        members = (peer for peer in range(self.peers) if self.retired.get(peer, inf) > begin)
+        """Every member was up, and nothing was wrong with any."""
         return (
             self.is_steady(begin, end)
             and all(each.fault.kind in HARMLESS for each in self.conditions.during(begin, end))
-            and all(self.machines.running(peer, begin, end) for peer in members)
+            and all(self.serving(peer, begin, end) for peer in self.members(begin))
         )
 
     def is_connected(self, peer: int, begin: float, end: float) -> bool:
@@ -134,17 +157,54 @@ class Facts:
 
     @cached_property
     def retired(self) -> dict[int, float]:
-        """When each peer was retired. The event's own `peer` field names it."""
-        return {event.fields["peer"]: event.time for event in reversed(self.events("retired"))}
+        """When each id was retired, as far as anyone has said."""
+        told = [(event.time, event.fields["peer"]) for event in self.events("retired")]
+        told += [(each.time, id) for each in self.epochs.decided.values() for id in each.config.retired]
+        return {id: time for time, id in sorted(told, reverse=True)}
 
-    def copies_due(self, time: float) -> int:
-        unretired = self.peers - sum(when <= time + self.skew_s for when in self.retired.values())
-        return min(self.setup.copies, unretired)
+    def is_given_up(self, peer: int, since: float, at: float) -> bool:
+        """Whether the ring has stopped counting on what this place held."""
+        return any(id in self.retired and self.retired[id] <= at for id in self.ids.during(peer, since, at))
 
-    @property
-    def segment_bytes(self) -> float:
+    def places(self, mask: int, time: float) -> list[int]:
+        return [self.ids.place_of(id, time) for id in peerset.ids(mask)]
+
+    def unretired(self, mask: int, time: float) -> int:
+        return mask & ~peerset.of(id for id, when in self.retired.items() if when <= time)
+
+    def members(self, time: float) -> list[int]:
+        """The places of the agreed members that are not retired."""
+        return self.places(self.unretired(self.epochs.at(time).everyone, time), time)
+
+    def voters(self, time: float) -> list[int]:
+        return self.places(self.epochs.at(time).voters, time)
+
+    def majority(self, time: float) -> int:
+        return self.epochs.at(time).voters.bit_count() // 2 + 1
+
+    def is_majority(self, places: Collection[int], time: float, of: list[int] | None = None) -> bool:
+        """Of each electorate, by default the agreed ones."""
+        electorates = (self.places(voters, time) for voters in of or self.epochs.electorates(time))
+        return all(2 * sum(peer in places for peer in voters) > len(voters) for voters in electorates)
+
+    def serving(self, peer: int, begin: float, end: float) -> Process | None:
+        """The process at this place that was up, and a member, for the whole span."""
+        process = self.machines.running(peer, begin, end)
+        if process is None or ("applying" in process.events and process.first("boot") > begin):
+            return None
+        return process if all(process.id in each.by_id for each in self.epochs.during(begin, end)) else None
+
+    def copies_due(self, time: float, config: Config | None = None) -> int:
+        staying = (config or self.epochs.at(time)).staying
+        return min(self.setup.copies, self.unretired(staying, time + self.skew_s).bit_count())
+
+    def values_of(self, name: str, first: float) -> list[float]:
+        """All that a setting has had."""
+        return [first, *(each.config.settings.get(name, first) for each in self.epochs.decided.values())]
+
+    def segment_bytes(self, disk_mb: float, time: float) -> float:
         """The budget of one segment of the key space."""
-        return self.setup.archive_disk_mb * 1e6 / min(self.setup.copies, self.peers)
+        return disk_mb * 1e6 / max(1, min(self.setup.copies, len(self.epochs.at(time).spans)))
 
     @cached_property
     def longest_evaluation_s(self) -> float:
@@ -152,28 +212,52 @@ class Facts:
 
     def disks_lost(self, since: float, until: float) -> list[int]:
         """The peers that may have lost something that they synced in the span."""
-        changes = ((p.peer, p.launch.disk != "intact", p.begin) for p in self.machines.processes)
-        lost = {peer for peer, is_other_disk, time in changes if is_other_disk and since < time <= until}
+        later = (process for own in self.machines.of_peer for process in own[1:])
+        lost = {process.peer for process in later if process.launch.disk != "intact" and since < process.begin <= until}
         lost.update(peer for peer in range(self.peers) if not self.machines.disk_keeps(peer, since, since, until))
-        return sorted(lost.union(peer for peer, time in self.retired.items() if time <= until))
+        return sorted(lost.union(peer for peer in range(self.peers) if self.is_given_up(peer, since, until)))
 
-    def segment(self, id: str) -> int:
-        return int(id[:16], 16) * self.peers >> 64
+    def may_have_forgotten(self, since: float, until: float) -> bool:
+        """Whether most voters of some config of the span may have lost their disks in it."""
+        lost = self.disks_lost(since, until)
+        return any(self.is_majority(lost, until, [each.voters]) for each in self.epochs.during(since, until))
 
-    def clockwise(self, position: int) -> Iterator[int]:
-        return (self.order[(position + step) % self.peers] for step in range(self.peers))
+    def segment(self, id: str, time: float) -> int:
+        """The position of its usual owner."""
+        config = self.epochs.at(time)
+        return config.spans[config.span_of(bytes.fromhex(id[:16]))] if config.spans else 0
+
+    def position(self, process: Process, time: float) -> int:
+        return next((at for at, each in enumerate(self.epochs.at(time).members) if each.id == process.id), 0)
+
+    def clockwise(self, position: int, time: float) -> Iterator[int]:
+        """The places of the members that stay."""
+        members = self.epochs.at(time).members
+        walk = (members[(position + step) % len(members)] for step in range(len(members)))
+        return (self.ids.place_of(member.id, time) for member in walk if not member.leaving)
+
+    def knows_the_members(self, peer: int, begin: float, end: float) -> bool:
+        """They did not change in the span, and the process at this place knew them from its beginning."""
+        process, agreed = self.machines.running(peer, begin, begin), self.epochs.at(begin)
+        if bisect_left(self.epochs.moves, begin - SETTLE_S) != bisect(self.epochs.moves, end):
+            return False
+        return not self.epochs.moves or (
+            process is not None and self.epochs.known(process, begin).members == agreed.members
+        )
 
     def reachable(self, asker: int, peer: int, begin: float, end: float) -> bool:
         """Whether `peer` surely could have answered `asker` at any moment of the span."""
         since = begin - SETTLE_S
-        return bool(self.machines.running(peer, since, end)) and self.conditions.clear(asker, peer, since, end)
+        return bool(self.serving(peer, since, end)) and self.conditions.clear(asker, peer, since, end)
 
     def sure_holders(self, source: int, position: int, count: int, begin: float, end: float) -> Iterator[int]:
         """The peers that, throughout the span, were among the first `count` live ones from a position on the ring,
         whatever `source` believed about the doubtful ones, and that it could reach."""
+        if not self.knows_the_members(source, begin, end):
+            return
         hosts = {self.machines.host(source)}
-        one_host = len({self.machines.host(peer) for peer in range(self.peers)}) == 1
-        for peer in self.clockwise(position):
+        one_host = len({self.machines.host(peer) for peer in self.clockwise(0, begin)}) == 1
+        for peer in self.clockwise(position, begin):
             if not self.machines.ran_within(peer, begin - SETTLE_S, end):
                 continue
             passed_over = peer != source and self.machines.host(peer) in hosts and not one_host

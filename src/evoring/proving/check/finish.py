@@ -8,10 +8,12 @@ from collections.abc import Iterator
 from itertools import pairwise
 from math import inf
 
+from evoring.peer.ring import peerset
+from evoring.peer.ring.config import Config
 from evoring.proving.check.conditions import HARMLESS
 from evoring.proving.check.facts import SETTLE_S, Facts
 from evoring.proving.check.machines import Process
-from evoring.proving.check.quorum import can_vote, is_sure
+from evoring.proving.check.quorum import can_read, is_sure
 from evoring.proving.check.verdict import Breach, Verdict, verdict
 from evoring.proving.history import Evaluation, Event
 
@@ -27,83 +29,92 @@ MOST_FULL_DISKS = 3
 def must_finish(facts: Facts) -> bool:
     """Whether the audit may demand a finished run. A peer that is gone and not retired rightly holds it up."""
     audit = facts.mark("audit")
-    if not facts.setup.must_finish or audit == inf or not can_vote(facts, audit):
+    if not facts.setup.must_finish or audit == inf or not can_read(facts, audit):
         return False
-    return all(peer in facts.retired or facts.machines.running(peer, audit, audit) for peer in range(facts.peers))
+    return all(facts.machines.running(peer, audit, audit) for peer in facts.members(audit))
 
 
 def check_ending(facts: Facts) -> Verdict:
     end = facts.finished_at
-    breaches = [
-        *_unasked_retirements(facts),
-        *_held_up(facts, end),
-        *(b for p in facts.machines.processes for b in _work_after_done(facts, p)),
-    ]
-    done = {event.peer for event in facts.events("done") if event.time <= end + facts.skew_s}
-    retired = {peer for peer, time in facts.retired.items() if time <= end + facts.skew_s}
-    owing = sorted(set(range(facts.peers)) - done - retired)
-    if end < inf and owing:
-        breaches.append(
-            Breach(end, tuple(owing), f"the run finished though peers {owing} were neither done nor retired")
-        )
+    breaches = [*_held_up(facts), *(b for p in facts.machines.processes for b in _work_after_done(facts, p))]
+    for time, _ in facts.finishes:
+        if owing := _owing(facts, time):
+            breaches.append(
+                Breach(time, owing, f"the run finished though peers {list(owing)} were neither done nor retired")
+            )
     if end == inf and must_finish(facts):
-        breaches.append(Breach(facts.mark("audit"), tuple(owing), f"the run never finished; not done: {owing}"))
+        owing = _owing(facts, audit := facts.mark("audit"))
+        breaches.append(Breach(audit, owing, f"the run never finished; not done: {list(owing)}"))
+    done = {event.peer for event in facts.events("done")}
     return verdict(
         "P5",
         "the run ends, and only after every peer is done",
         breaches,
         exercised=end < inf,
-        summary=f"{len(done):,} done, {len(retired):,} retired; "
+        summary=f"{len(done):,} done, {len(facts.retired):,} retired; "
         + (f"finished at {facts.when(end)}" if end < inf else "not finished"),
     )
 
 
-def _held_up(facts: Facts, finished: float) -> Iterator[Breach]:
+def _owing(facts: Facts, time: float) -> tuple[int, ...]:
+    """The members that had not reported done since the run last went on. One that joins a finished run owes nothing."""
+    since = max((each for each in facts.continuations.values() if each < time), default=-inf) - facts.skew_s
+    until = time + facts.skew_s
+    reports = (event for event in facts.events("done") if since <= event.time <= until)
+    done = {facts.machines.that_logged(event.peer, event.pid, event.time).id for event in reports}
+    awaited = peerset.ids(facts.unretired(facts.epochs.at(time - facts.skew_s).everyone, until))
+    return tuple(sorted(facts.ids.place_of(id, time) for id in awaited if id not in done))
+
+
+def _held_up(facts: Facts) -> Iterator[Breach]:
     """A stopped run must finish soon if all are up. Neither clients nor a few full disks may prevent that."""
     limit_s = FINISH_S + 2 * facts.longest_evaluation_s
-    for stop in facts.answered("stop")[:1]:
+    since = max(facts.continuations.values(), default=-inf)
+    for stop in [call for call in facts.answered("stop") if call.begin > since][:1]:
         changes = [*(p.begin for p in facts.machines.processes), *(each.end for each in facts.conditions.all)]
-        changes += facts.retired.values()
+        changes += [*facts.retired.values(), *facts.epochs.moves]
         for begin in sorted({stop.end, *(time + SETTLE_S for time in changes if time > stop.end - SETTLE_S)}):
             end = begin + limit_s
-            if end < min(finished, facts.ended) and _can_finish(facts, stop.begin, begin, end):
+            if end < min(facts.finished_at, facts.ended) and _can_finish(facts, stop.begin, begin, end):
                 message = f"the run was stopped at {facts.when(stop.end)} and could finish from {facts.when(begin)}"
                 yield Breach(end, (), f"{message}, but had not {limit_s:.0f} s later")
                 return
 
 
 def _can_finish(facts: Facts, stopped: float, begin: float, end: float) -> bool:
-    members = [peer for peer in range(facts.peers) if facts.retired.get(peer, inf) > begin]
+    members = {*facts.members(begin), *facts.members(end)}
     during = list(facts.conditions.during(begin, end))
     full = {peer for each in during if each.fault.kind.startswith("full") for peer in each.peers}
-    with_room = set(members) - full
+    with_room = members - full
     return (
-        all(facts.machines.running(peer, begin, end) for peer in members)
+        all(facts.serving(peer, begin, end) for peer in members)
         and all(each.fault.kind in ("full_disk", "full_twin_disk", *HARMLESS) for each in during)
         and len(full) <= MOST_FULL_DISKS
         and len(with_room) >= facts.copies_due(begin)
         and is_sure(facts, begin, with_room)
-        and len(facts.disks_lost(stopped, end)) < facts.majority
+        and not facts.may_have_forgotten(stopped, end)
     )
 
 
-def _unasked_retirements(facts: Facts) -> Iterator[Breach]:
-    for peer, time in facts.retired.items():
-        if not any(call.argument == str(peer) and call.begin <= time + facts.skew_s for call in facts.calls("retire")):
-            yield facts.breach(time, peer, "was retired though no operator had asked for it")
-
-
 def _work_after_done(facts: Facts, process: Process) -> Iterator[Breach]:
-    """Done is final for as long as the disk that holds it lasts."""
-    if not process.evaluations:
-        return
-    last = process.evaluations[-1]
-    for earlier in facts.machines.of_peer[process.peer]:
-        done = earlier.first("done")
-        remembered = earlier is process or facts.machines.disk_keeps(process.peer, earlier.begin, done, last.end)
-        if done < last.begin and remembered:
-            yield facts.breach(last.begin, process.peer, f"evaluated {last.id} after it was done at {facts.when(done)}")
-            return
+    """Done is final for as long as the disk that holds it lasts, unless the agreed config wakes the peer.
+
+    It does so when the run is continued, and when the stop rules have changed without the report having been known.
+    """
+    for earlier in facts.machines.lives_of(process) if process.evaluations else ():
+        for done in (event.time for event in earlier.events.get("done", ())):
+            term = facts.epochs.known(earlier, done).term
+            woken = (t for t, c in facts.epochs.followed(process) if c.term > term and not _is_done_in(c, process))
+            until = next(woken, inf)
+            for late in [each for each in process.evaluations if done < each.begin < until][-1:]:
+                if earlier is process or facts.machines.disk_keeps(process.peer, earlier.begin, done, late.end):
+                    message = f"evaluated {late.id} after it was done at {facts.when(done)}"
+                    yield facts.breach(late.begin, process.peer, message)
+                    return
+
+
+def _is_done_in(config: Config, process: Process) -> bool:
+    return process.id is not None and peerset.has(peerset.unpack(config.done), process.id)
 
 
 def check_partitions(facts: Facts) -> Verdict:
@@ -129,28 +140,38 @@ def check_partitions(facts: Facts) -> Verdict:
 def _smaller_sides(facts: Facts) -> Iterator[tuple[float, float, frozenset[int]]]:
     changes = facts.conditions.partition_changes(-inf, facts.ended)
     for begin, end in pairwise([*changes, facts.ended]):
-        yield from ((begin, end, side) for side in facts.conditions.sides(begin) if len(side) < facts.majority)
+        yield from ((begin, end, side) for side in facts.conditions.sides(begin) if not facts.is_majority(side, begin))
+
+
+def in_reach_of(facts: Facts, peer: int, end: float) -> list[int]:
+    """The places whose answers this peer may have had for a decision that it made at that time."""
+    conditions = facts.conditions
+    begin = end - POLL_S - 2 * facts.skew_s
+    while (earlier := end - POLL_S - 2 * facts.skew_s - conditions.stalled_s(peer, begin, end)) < begin - 0.01:
+        begin = earlier
+    moments = [begin, *conditions.partition_changes(begin, end)]
+    near = {other for time in moments for side in conditions.sides(time) if peer in side for other in side}
+    return sorted(other for other in near if facts.machines.ran_within(other, begin, end))
 
 
 def _declared_by_few(facts: Facts, event: Event) -> Breach | None:
-    conditions, end = facts.conditions, event.time
-    begin = end - POLL_S - 2 * facts.skew_s
-    while (earlier := end - POLL_S - 2 * facts.skew_s - conditions.stalled_s(event.peer, begin, end)) < begin - 0.01:
-        begin = earlier
-    moments = [begin, *conditions.partition_changes(begin, end)]
-    near = {peer for time in moments for side in conditions.sides(time) if event.peer in side for peer in side}
-    heard = sorted(peer for peer in near if facts.machines.ran_within(peer, begin, end))
-    if len(heard) >= facts.majority:
+    heard, voters = in_reach_of(facts, event.peer, event.time), facts.epochs.at(event.time).voters
+    if facts.is_majority(heard, event.time, [voters]):
         return None
-    message = f"declared the run finished when it could reach only {len(heard)} of {facts.peers} peers: {heard}"
-    return facts.breach(end, event.peer, message)
+    message = f"declared the run finished when it could reach only {len(heard)} of {voters.bit_count()} peers: {heard}"
+    return facts.breach(event.time, event.peer, message)
 
 
 def _idle(
     facts: Facts, process: Process, begin: float, end: float, made: list[Evaluation], limit_s: float
 ) -> Iterator[Breach]:
+    """Until it says why it stops, which `rules` judges, or learns that it is leaving. New rules may end a stop."""
     begin = max(begin, process.first("restart"), process.first("started"))
-    end = min(end, process.end, process.first("stopping", "done", "finished"))
+    leaving = (
+        time for time, config in facts.epochs.followed(process) if not peerset.has(config.staying, process.id or 0)
+    )
+    since = max((event.time for event in process.events.get("continued", ()) if event.time <= begin), default=-inf)
+    end = min(end, process.end, process.first("stopping", "done", "finished", since=since), next(leaving, inf))
     for before, after in pairwise([begin, *(each.end for each in made if begin < each.end < end), end]):
         if after - before > limit_s and facts.conditions.well(process.peer, before - limit_s, after):
             message = f"finished no evaluation on the smaller side from {facts.when(before)} to {facts.when(after)}"

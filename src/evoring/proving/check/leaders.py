@@ -11,7 +11,7 @@ from itertools import takewhile
 from math import inf
 from operator import attrgetter
 
-from evoring.proving.check.archive import Acknowledgement, acknowledgements, sure_copies
+from evoring.proving.check.archive import Acknowledgement, acknowledgements, handed_over, leaving_since, sure_copies
 from evoring.proving.check.facts import QUIET_S, SETTLE_S, Facts
 from evoring.proving.check.restarts import is_in_state
 from evoring.proving.check.verdict import Breach, Verdict, verdict
@@ -33,7 +33,7 @@ def check_leaders(facts: Facts) -> Verdict:
                 f"peer {missed.peer} found at {facts.when(missed.end)} with fitness {missed.fitness}"
             )
             breaches.append(facts.breach(call.end, call.peer, message))
-        if call.exact_to < facts.setup.archive_size and call.exact_to < (due := truth.ranks_due(call, results)):
+        if call.exact_to < truth.size and call.exact_to < (due := truth.ranks_due(call, results)):
             message = f"called only {call.exact_to} ranks exact in a calm ring, where {due} fit"
             breaches.append(facts.breach(call.end, call.peer, message))
     tops = facts.answered("top")
@@ -80,6 +80,9 @@ def _left_out_of_the_archive(facts: Facts) -> Iterator[Breach]:
 class _Truth:
     def __init__(self, facts: Facts) -> None:
         self._facts = facts
+        # Raising either cannot bring back what is below the floor.
+        self.size = min(facts.values_of("archive.size", facts.setup.archive_size))
+        self._disk_mb = min(facts.values_of("archive.disk_mb", facts.setup.archive_disk_mb))
         self._copied: dict[str, list[Acknowledgement]] = {
             id[: facts.id_digits]: of_id for id, of_id in acknowledgements(facts, leaders_too=True).items()
         }
@@ -102,7 +105,7 @@ class _Truth:
         """
         facts, as_of = self._facts, self._as_of(call)
         # The ring has had time to settle after a start or a heal. A finish is proof of that.
-        span = (as_of if facts.finished_at < call.begin else as_of - SETTLE_S), call.end
+        span = (as_of if facts.finished_since(call.begin, call.end) < inf else as_of - SETTLE_S), call.end
         if not facts.is_connected(call.peer, *span):
             return False
         copied = [each for each in self._copied.get(result.id, ()) if each.fitness * facts.sign >= facts.score(result)]
@@ -110,14 +113,16 @@ class _Truth:
             holders = self._holders(timely, call)
             is_intact = set(timely[0].holders) <= set(holders)
             was_never_split = not any(facts.conditions.on_links(result.end, call.end))
-            return (is_intact and was_never_split) or self._is_any_in_reach(holders, call, *span)
+            if is_intact and was_never_split:
+                return True
+            return self._is_any_in_reach(holders, call, *span) or self._was_handed_over(timely, call, *span)
         if (lately := [each for each in copied if each.time <= call.end]) and not self._holders(lately, call):
             return False
-        finder = facts.machines.running(result.peer, *span)
+        finder = facts.serving(result.peer, *span)
         return (
             finder is not None
             and result.kind != "submitted"  # its client has had no answer
-            and facts.retired.get(result.peer, inf) > call.end
+            and not facts.is_given_up(result.peer, result.end, call.end)
             and not facts.machines.has_twin(finder, *span)
             and self._is_any_in_reach([result.peer], call, *span)
             and is_in_state(facts, result, finder, as_of)
@@ -128,17 +133,20 @@ class _Truth:
         facts = self._facts
         if not facts.is_calm(call.begin - QUIET_S, call.end):
             return 0
-        room = LEADERS_SHARE * facts.segment_bytes // max(facts.setup.weights_bytes + ENTRY_BYTES, LEAST_ENTRY_BYTES)
-        used, owed = Counter[int](), list[float]()
+        # What had no room in the ring as it once was is gone for good.
+        times = [time for time in (facts.began, *facts.epochs.moves, call.end) if time <= call.end]
+        entry_bytes = max(facts.setup.weights_bytes + ENTRY_BYTES, LEAST_ENTRY_BYTES)
+        budgets = {time: facts.segment_bytes(self._disk_mb, time) for time in times if facts.epochs.at(time).spans}
+        used, owed = Counter[tuple[float, int]](), list[float]()
         for id, result in {each.id: each for each in results}.items():
-            used[facts.segment(id)] += 1
-            if len(owed) >= facts.setup.archive_size and facts.score(result) < owed[-1]:
+            used.update(segments := [(time, facts.segment(id, time)) for time in budgets])
+            if len(owed) >= self.size and facts.score(result) < owed[-1]:
                 break
-            if used[facts.segment(id)] >= room:
+            if any(used[time, at] >= LEADERS_SHARE * budgets[time] // entry_bytes for time, at in segments):
                 owed = [score for score in owed if score > facts.score(result)]  # its ties may rank below it
                 break
             owed += [facts.score(result)] * self.is_owed(result, call)
-        due = min(len(owed), facts.setup.archive_size)
+        due = min(len(owed), self.size)
         return 0 if due > call.exact_to and self._has_lost_a_leader(call) else due
 
     def _has_lost_a_leader(self, call: Call) -> bool:
@@ -151,12 +159,23 @@ class _Truth:
     def _holders(self, copied: list[Acknowledgement], call: Call) -> list[int]:
         facts = self._facts
         copies = (copy for copy in sure_copies(facts, copied, call.begin) if facts.machines.disk_keeps(*copy, call.end))
-        return [copy.peer for copy in copies if facts.retired.get(copy.peer, inf) > call.end]
+        members = facts.members(call.end)
+        return [c.peer for c in copies if c.peer in members and not facts.is_given_up(c.peer, c.first, call.end)]
+
+    def _was_handed_over(self, copied: list[Acknowledgement], call: Call, begin: float, end: float) -> bool:
+        """To peers that the checker cannot name, so all must be in reach, and too few disks lost to take it."""
+        facts = self._facts
+        if not facts.events("left") or not all(
+            self._is_any_in_reach([p], call, begin, end) for p in facts.members(end)
+        ):
+            return False
+        givers = filter(None, (handed_over(facts, copy, begin) for copy in sure_copies(facts, copied, call.begin)))
+        return any(len(facts.disks_lost(leaving_since(facts, each), end)) < facts.copies_due(end) for each in givers)
 
     def _is_any_in_reach(self, peers: list[int], call: Call, begin: float, end: float) -> bool:
-        up = (peer for peer in peers if self._facts.machines.running(peer, begin, end))
+        up = (peer for peer in peers if self._facts.serving(peer, begin, end))
         return any(self._facts.conditions.clear(call.peer, peer, begin, end) for peer in up)
 
     def _as_of(self, call: Call) -> float:
-        finished = self._facts.finished_at
+        finished = self._facts.finished_since(call.begin, call.end)
         return max(call.begin - BEHIND_S, finished if finished < call.begin else -inf) - self._facts.skew_s

@@ -3,12 +3,13 @@
 from collections import defaultdict
 from collections.abc import Iterator
 from dataclasses import dataclass, field
+from itertools import pairwise
 from math import inf
 from operator import attrgetter
 
 from msgspec.structs import replace
 
-from evoring.proving.history import Evaluation, Event, Exit, History, Launch, Usage
+from evoring.proving.history import DiskState, Evaluation, Event, Exit, History, Launch, Usage
 
 
 @dataclass(eq=False)
@@ -18,6 +19,7 @@ class Process:
     events: dict[str, list[Event]] = field(default_factory=dict)  # by name, in order of time
     evaluations: list[Evaluation] = field(default_factory=list)  # in the order in which they ended
     usage: list[Usage] = field(default_factory=list)
+    id: int | None = None  # with which it booted, or else the one before it at its place
 
     @property
     def peer(self) -> int:
@@ -37,9 +39,9 @@ class Process:
         named = self.events.get("restart") or self.events.get("boot")
         return int(named[-1].fields["life"]) if named else None
 
-    def first(self, *names: str) -> float:
+    def first(self, *names: str, since: float = -inf) -> float:
         """When it first logged one of these events; infinity if it never did."""
-        return min((self.events[name][0].time for name in names if name in self.events), default=inf)
+        return min((e.time for name in names for e in self.events.get(name, ()) if e.time >= since), default=inf)
 
 
 class Machines:
@@ -56,11 +58,21 @@ class Machines:
             evaluations[evaluation.peer, evaluation.pid].append(evaluation)
         for name, own in evaluations.items():
             named[name].evaluations = sorted(own, key=attrgetter("end"))
-        self._lives = {name: list(_split_at_rebuilds(process)) for name, process in named.items()}
+        self._lives = {
+            name: [each for part in _split_at_new_ids(process) for each in _split_at_rebuilds(part)]
+            for name, process in named.items()
+        }
         self.processes = sorted((life for lives in self._lives.values() for life in lives), key=attrgetter("begin"))
-        self.of_peer: list[list[Process]] = [[] for _ in range(peers)]
+        self.of_peer: list[list[Process]] = [[] for _ in range(peers + 1)]  # the last is nowhere
         for process in self.processes:
-            self.of_peer[process.peer].append(process)
+            there = self.of_peer[process.peer]
+            boots = process.events.get("boot")
+            process.id = boots[0].fields.get("peer", process.peer) if boots else there[-1].id if there else None
+            there.append(process)
+
+    def lives_of(self, process: Process) -> list[Process]:
+        """All that ran at its place with its id."""
+        return [each for each in self.of_peer[process.peer] if each.id == process.id]
 
     def that_logged(self, peer: int, pid: int, time: float) -> Process:
         lives = self._lives[peer, pid]
@@ -89,7 +101,7 @@ class Machines:
             launch = process.launch
             if any(first < rebuilt.time <= at for rebuilt in process.events.get("disk_rebuilt", ())):
                 return False  # a rebuild that had to wait for room can come long after the launch
-            if not first < launch.time <= at or launch.disk == "intact":
+            if not first < launch.time <= at or launch.disk == "intact" or process is self.of_peer[peer][0]:
                 continue
             if launch.disk != "old" or launch.copied_at is None or launch.copied_at < last:
                 return False
@@ -98,27 +110,43 @@ class Machines:
         return not any(self.has_twin(p) for p in self.of_peer[peer] if p.begin <= at and first <= p.end)
 
 
+def _split_at_new_ids(process: Process) -> Iterator[Process]:
+    """One that was removed goes on as a newcomer, on the same disk."""
+    for earlier, later in pairwise(process.events.get("boot", [])):
+        if earlier.fields.get("peer") != later.fields.get("peer"):
+            before, process = _split(process, later.time - 1e-6, "intact")
+            # It knew the config that gave it the id.
+            process.events["epoch"] = before.events.get("epoch", [])[-1:] + process.events.get("epoch", [])
+            yield before
+    yield process
+
+
 def _split_at_rebuilds(process: Process) -> Iterator[Process]:
     """A running peer that finds its database damaged starts afresh inside its process. That is a restart too."""
     for rebuilt in process.events.get("disk_rebuilt", []):
-        time, launch = rebuilt.time, process.launch
+        time = rebuilt.time
         if process.first("restart") > time:
             # It had no state to lose yet, but its vote is gone.
             for name in ("voting", "sure"):
                 if later := [event for event in process.events.pop(name, ()) if event.time > time]:
                     process.events[name] = later
             continue
-        before = Process(launch, Exit(time, launch.peer, launch.pid, "exited"))
-        after = Process(replace(launch, time=time, disk="damaged"), process.exit)
-        for event in (event for events in process.events.values() for event in events):
-            (before if event.time <= time else after).events.setdefault(event.event, []).append(event)
-        # The evaluator lives on. The job that it had in hand is the old life's, however late a stall makes it seem.
-        in_hand = next((each for each in process.evaluations if time < each.end < after.first("restart")), None)
-        for evaluation in process.evaluations:
-            was_submitted = evaluation.kind == "submitted" and evaluation.end < after.first("restart")
-            is_old = evaluation.begin <= time or evaluation is in_hand or was_submitted
-            (before if is_old else after).evaluations.append(evaluation)
-        before.usage = [sample for sample in process.usage if sample.time <= time]  # some counters start again
+        before, process = _split(process, time, "damaged")
         yield before
-        process = after
     yield process
+
+
+def _split(process: Process, time: float, disk: DiskState) -> tuple[Process, Process]:
+    launch = process.launch
+    before = Process(launch, Exit(time, launch.peer, launch.pid, "exited"))
+    after = Process(replace(launch, time=time, disk=disk), process.exit)
+    for event in (event for events in process.events.values() for event in events):
+        (before if event.time <= time else after).events.setdefault(event.event, []).append(event)
+    # The evaluator lives on. The job that it had in hand is the old life's, however late a stall makes it seem.
+    in_hand = next((each for each in process.evaluations if time < each.end < after.first("restart")), None)
+    for evaluation in process.evaluations:
+        was_submitted = evaluation.kind == "submitted" and evaluation.end < after.first("restart")
+        is_old = evaluation.begin <= time or evaluation is in_hand or was_submitted
+        (before if is_old else after).evaluations.append(evaluation)
+    before.usage = [sample for sample in process.usage if sample.time <= time]  # some counters start again
+    return before, after

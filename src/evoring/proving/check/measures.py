@@ -77,16 +77,19 @@ def _window(facts: Facts) -> Window:
 
 
 def _service(facts: Facts, window: Window, calls: list[Call]) -> Service | None:
-    changes = [-inf, *facts.conditions.partition_changes(-inf, inf)]
-    majorities = [max(facts.conditions.sides(time), key=len) for time in changes]
+    changes = sorted([window.begin, *facts.conditions.partition_changes(-inf, inf), *facts.epochs.moves])
+    majorities = [
+        {peer for side in facts.conditions.sides(time) if facts.is_majority(side, time) for peer in side}
+        for time in changes
+    ]
 
     def counts(call: Call) -> bool:
-        process = facts.machines.running(call.peer, call.begin, call.end)
+        process = facts.serving(call.peer, call.begin, call.end)
         if not process or process.first("boot") > call.begin or not window.begin <= call.begin < window.end:
             return False
         side = majorities[bisect_right(changes, call.begin) - 1]
         paused = facts.conditions.suffers(call.peer, call.begin, call.end, "pause")
-        return call.peer in side and len(side) >= facts.majority and not paused
+        return call.peer in side and not paused
 
     counted = [call for call in calls if counts(call)]
     if not counted:

@@ -16,11 +16,12 @@ def lasting_overload(facts: Facts) -> Iterator[Breach]:
     changes = [time for process in facts.machines.processes for time in (process.begin, process.end)]
     changes += [time for each in facts.conditions.all for time in (each.begin, each.end)]
     changes += [event.time for name in ("boot", "started") for event in facts.events(name)]
+    changes += facts.epochs.moves
     last = min(facts.mark("audit"), facts.ended)
     for changed, end in pairwise(sorted([*(time for time in changes if time < last), last])):
         begin = changed + RECOVERY_S
         is_calm = not any(each.begin <= begin < each.end for each in facts.conditions.all)
-        if begin < end and is_calm and len(facts.machines.up_at(begin)) == facts.peers:
+        if begin < end and is_calm and all(facts.serving(peer, begin, begin) for peer in facts.members(begin)):
             yield from _abnormal(facts, begin, end - facts.skew_s)
 
 
@@ -30,6 +31,7 @@ def _abnormal(facts: Facts, begin: float, end: float) -> Iterator[Breach]:
         if events := [event for event in facts.events(name) if begin < event.time < end]:
             yield facts.breach(events[0].time, events[0].peer, f"logged {name} {late}, the first of {len(events)}")
     reads = [call for call in facts.calls("best", "top", "get") if begin < call.begin and call.end < end]
+    reads = [call for call in reads if facts.serving(call.peer, call.begin, call.end)]
     failed = [call for call in reads if call.status not in (OK, 404)]
     if len(failed) > UNANSWERED_SHARE * len(reads) and can_read(facts, begin):
         message = f"left a read unanswered {late}, the first of {len(failed)} in {len(reads)}"

@@ -77,15 +77,15 @@ def _needless_replacement(facts: Facts) -> Iterator[Breach]:
     rebooted = any(before - CATCH_UP_S < event.time <= before for event in facts.events("boot"))
     had_time = not rebooted and all(process.first("boot") <= before for process in up)
     if had_time and can_vote(facts, before - CATCH_UP_S) and can_vote(facts, before):
-        silent = tuple(sorted(process.peer for process in up if process.first("voting") > before))
-        yield Breach(time, silent, f"a peer had to be replaced, although peers {list(silent)} could have voted")
+        voters = tuple(sorted(process.peer for process in up))
+        yield Breach(time, voters, f"a peer had to be replaced, although peers {list(voters)} could have voted")
 
 
 def _needless_refusals(facts: Facts) -> Iterator[Breach]:
     """A majority that is sure of the best must tell it, whoever else is absent or cut off."""
     for call in facts.calls("best", "top"):
         since = call.begin - QUIET_S
-        asked = facts.machines.running(call.peer, since, call.end)
+        asked = facts.serving(call.peer, since, call.end)
         if call.status in (OK, 404) or not asked or max(asked.first("started"), asked.first("voting")) > since:
             continue
         if not facts.is_steady(since, call.end):
@@ -101,7 +101,7 @@ def _needless_refusals(facts: Facts) -> Iterator[Breach]:
 def _one_token(facts: Facts, audit: float) -> Iterator[Breach]:
     """One token counts its hops upward, and with nothing failing it needs no replacement."""
     exits = (process.end for process in facts.machines.processes if process.end < audit)
-    quiet = max([facts.mark("calm"), *exits]) + REPLACE_S
+    quiet = max([facts.mark("calm"), *exits, *facts.epochs.moves, *facts.continuations.values()]) + REPLACE_S
     pulses = [event for event in facts.events("token_pulse") if quiet < event.time < facts.finished_at]
     for earlier, later in pairwise(pulses):
         one, other = earlier.fields, later.fields
@@ -114,23 +114,23 @@ def _one_token(facts: Facts, audit: float) -> Iterator[Breach]:
 
 def _left_behind(facts: Facts, audit: float) -> Iterator[Breach]:
     expected = ["restart"] if facts.events("started") else []
-    expected += ["voting"] if expected and can_vote(facts, audit) else []
     expected += ["sure"] if expected and can_read(facts, audit) else []
     expected += ["finished"] if facts.finished_at < audit else []
     for peer in range(facts.peers):
         process = facts.machines.running(peer, audit - SETTLE_S, audit)
-        if process is None:
+        if process is None or not (can_read(facts, audit) or facts.serving(peer, audit, audit)):
             continue
-        lapsed = [name for name in ("voting", "sure") if not has_earned(facts, process, name, audit)]
+        lapsed = [] if has_earned(facts, process, "sure", audit) else ["sure"]
         if missing := [name for name in expected if name not in process.events or name in lapsed]:
             yield facts.breach(audit, peer, f"has been up since {facts.when(process.begin)} and never logged {missing}")
 
 
 def _retirements(facts: Facts, audit: float) -> Iterator[Breach]:
     """A ring that would not retire a peer that is gone must not have its unfinished run excused by that peer."""
-    for peer, call in {int(call.argument): call for call in facts.calls("retire")}.items():
+    for id, call in {id: each for each in facts.calls("retire") for id in each.ids}.items():
+        peer = facts.ids.place_of(id, audit)
         gone = not facts.machines.ran_within(peer, call.begin - SETTLE_S, audit)
-        if gone and peer not in facts.retired and call.begin > facts.mark("calm") and can_vote(facts, call.begin):
+        if gone and peer in facts.members(audit) and call.begin > facts.mark("calm") and can_vote(facts, call.begin):
             yield facts.breach(call.end, peer, f"is gone, but the last `retire` got {call.status} {call.message}")
 
 
@@ -141,7 +141,7 @@ def _service(facts: Facts, audit: float) -> Iterator[Breach]:
     listed = {id: fitness * facts.sign for listing in listings for id, fitness in listing.candidates}
     top = max(listed.values(), default=-inf)
     for call in facts.history.all(Call):
-        if call.begin < audit or not facts.machines.running(call.peer, audit - SETTLE_S, call.end):
+        if call.begin < audit or not facts.serving(call.peer, audit - SETTLE_S, call.end):
             continue
         if call.operation == "best" and call.candidates and call.candidates[0][1] * facts.sign < top:
             message = f"gave {call.candidates[0]} as the best; the archive lists {top * facts.sign}"

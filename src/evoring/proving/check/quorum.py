@@ -4,46 +4,59 @@ An absent machine has lost nothing. A disk is lost once it has come back empty, 
 retired its peer.
 """
 
-from collections.abc import Container, Iterable, Iterator, Sequence
+from collections.abc import Container, Iterable, Iterator
 from itertools import pairwise
 from math import inf
 from operator import attrgetter
 
+from evoring.peer.ring import peerset
 from evoring.proving.check.facts import Facts
 from evoring.proving.check.machines import Process
 from evoring.proving.history import Event
 
 
 def can_vote(facts: Facts, time: float) -> bool:
-    """Whether the peers that are up, if nothing is wrong with them, have or must soon get a voting majority."""
-    return _has_majority(facts, range(facts.peers), "voting", time) or _nearly_all_up(facts, time, absent_share=0.1)
+    """Whether a majority is up. That is enough to stop the run and to retire a peer."""
+    return facts.is_majority([peer for peer in range(facts.peers) if _is_up(facts, peer, time)], time)
 
 
 def can_read(facts: Facts, time: float) -> bool:
-    """The same for a majority that is sure of the best. Without one, any absent peer may be the last to know it."""
-    all_up = all(facts.machines.running(peer, time, time) for peer in _keepers(facts, time))
-    return is_sure(facts, time) or (all_up and _nearly_all_up(facts, time, absent_share=0.0))
+    """Whether a majority is sure of the best, or must soon be. Else any absent voter may be the last to know it."""
+    if is_sure(facts, time):
+        return True
+    up = {peer for peer in range(facts.peers) if _is_up(facts, peer, time)}
+    awaited = _voters(facts, time) & ~peerset.of(set(_known_retired(facts, up, time)))
+    return facts.is_majority(up, time) and up.issuperset(facts.places(_keepers(facts, time) | awaited, time))
 
 
 def is_sure(facts: Facts, time: float, among: Container[int] | None = None) -> bool:
-    keepers = [peer for peer in _keepers(facts, time) if among is None or peer in among]
-    return _has_majority(facts, keepers, "sure", time)
+    keepers = (peer for peer in facts.places(_keepers(facts, time), time) if among is None or peer in among)
+    up = (process for peer in keepers if (process := _is_up(facts, peer, time)))
+    return facts.is_majority({process.peer for process in up if has_earned(facts, process, "sure", time)}, time)
 
 
-def _keepers(facts: Facts, time: float) -> Sequence[int]:
+def _is_up(facts: Facts, peer: int, time: float) -> Process | None:
+    """Under the id that the ring counts, which a peer that has been removed may have left behind."""
+    process = facts.machines.running(peer, time, time)
+    config = facts.epochs.at(time)
+    counted = config.everyone | peerset.unpack(config.previous_voters)
+    return process if process and process.id is not None and peerset.has(counted, process.id) else None
+
+
+def _voters(facts: Facts, time: float) -> int:
+    electorates = facts.epochs.electorates(time)
+    return electorates[0] | electorates[-1]
+
+
+def _keepers(facts: Facts, time: float) -> int:
     """Retired peers do not vouch for the best, unless the rest are too few."""
-    unretired = [peer for peer in range(facts.peers) if facts.retired.get(peer, inf) > time]
-    return unretired if len(unretired) >= facts.majority else range(facts.peers)
-
-
-def _has_majority(facts: Facts, among: Iterable[int], event: str, time: float) -> bool:
-    up = (facts.machines.running(peer, time, time) for peer in among)
-    return sum(has_earned(facts, process, event, time) for process in up if process) >= facts.majority
+    unretired = facts.unretired(voters := _voters(facts, time), time)
+    return unretired if peerset.is_majority(unretired, facts.epochs.electorates(time)) else voters
 
 
 def has_earned(facts: Facts, process: Process, event: str, time: float) -> bool:
     """A process that another life of its peer outranks takes a new boot id, with no vote."""
-    others = (other for other in facts.machines.of_peer[process.peer] if other is not process)
+    others = (other for other in facts.machines.lives_of(process) if other is not process)
     rival = max((each.fields["boot"] for other in others for each in _boots(other, time)), default=0)
     forced = (new.time for old, new in pairwise(_boots(process, time)) if old.fields["boot"] < rival)
     since = max(forced, default=-inf)
@@ -55,23 +68,18 @@ def _boots(process: Process, until: float) -> list[Event]:
     return sorted((event for event in events if event.time <= until), key=attrgetter("time"))
 
 
-def _nearly_all_up(facts: Facts, time: float, absent_share: float) -> bool:
-    up = set(facts.machines.up_at(time))
-    awaited = set(range(facts.peers)) - set(_known_retired(facts, up, time))
-    return len(up) >= facts.majority and len(awaited - up) <= int(len(awaited) * absent_share)
-
-
 def _known_retired(facts: Facts, up: set[int], time: float) -> Iterator[int]:
     """An accepted retirement was synced on a majority. Some peer that is up must still have it."""
     for call in facts.answered("retire"):
-        kept = sum(facts.machines.disk_keeps(peer, call.begin, call.end, time) for peer in up)
-        if call.end <= time and kept > facts.peers - facts.majority:
-            yield int(call.argument)
+        voters = facts.voters(call.begin)
+        kept = sum(facts.machines.disk_keeps(peer, call.begin, call.end, time) for peer in up.intersection(voters))
+        if call.end <= time and kept > len(voters) - facts.majority(call.begin):
+            yield from call.ids
 
 
 def is_lost(facts: Facts, peer: int, first: float, last: float, at: float) -> bool:
     """Whether what the peer synced from `first` to `last` may be gone. An old disk that is newer has lost nothing."""
-    return facts.retired.get(peer, inf) <= at or not facts.machines.disk_keeps(peer, first, last, at)
+    return facts.is_given_up(peer, first, at) or not facts.machines.disk_keeps(peer, first, last, at)
 
 
 def lost_at_once(facts: Facts, among: Iterable[int], first: float, last: float, until: float) -> int:
@@ -92,4 +100,4 @@ def _blank_spans(facts: Facts, peer: int) -> Iterator[tuple[float, float]]:
     for index, (process, successor) in enumerate(pairwise(processes), 1):
         if successor.launch.disk != "intact":
             yield min(process.end, successor.begin), min(each.first("sure") for each in processes[index:])
-    yield facts.retired.get(peer, inf), inf
+    yield from ((facts.retired[id], inf) for id in facts.ids.during(peer, -inf, inf) if id in facts.retired)

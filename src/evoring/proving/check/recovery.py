@@ -9,6 +9,7 @@ from math import ceil, inf
 import msgspec
 
 from evoring.peer.ring.placement import LOOK_AHEAD, hosts_first
+from evoring.proving.check.archive import WINDOW_S
 from evoring.proving.check.facts import Facts
 from evoring.proving.check.goodput import Window
 from evoring.proving.check.restarts import restarts
@@ -60,7 +61,7 @@ def recovery(facts: Facts, window: Window) -> Recovery:
     launch_s: dict[bool, list[float]] = defaultdict(list)
     states_lost = 0
     for process, (report, rollbacks) in last_reports.items():
-        if process is facts.machines.of_peer[process.peer][0] or not window.begin <= process.begin < window.end:
+        if process is facts.machines.lives_of(process)[0] or not window.begin <= process.begin < window.end:
             continue
         if report.fields["outcome"] == "lost":
             states_lost += 1
@@ -97,9 +98,11 @@ def _repairs(facts: Facts, window: Window) -> tuple[list[float], int]:
         gone = process.end
         if not window.begin <= gone < window.end or machines.ran_within(process.peer, gone + 0.001, gone + VANISHED_S):
             continue
-        restored = []
-        for back in range(min(facts.peers, SEGMENTS_BACK * facts.setup.copies)):
-            segment = (facts.position[process.peer] - back) % facts.peers
+        if not facts.knows_the_members(process.peer, gone - TOGETHER_S, gone + WINDOW_S):
+            continue  # the segments themselves moved
+        restored, size = [], len(facts.epochs.at(gone).members)
+        for back in range(min(size, SEGMENTS_BACK * facts.setup.copies)):
+            segment = (facts.position(process, gone) - back) % size
             holders = _holders(facts, segment, gone - TOGETHER_S)
             if process.peer in holders and any(machines.running(peer, gone, gone + TOGETHER_S) for peer in holders):
                 restored.append(_restored_at(facts, holders, supplies[segment], gone))
@@ -111,7 +114,7 @@ def _repairs(facts: Facts, window: Window) -> tuple[list[float], int]:
 
 def _holders(facts: Facts, segment: int, time: float) -> list[int]:
     """The first live peers from a segment, with new hosts preferred among the nearest."""
-    live = (peer for peer in facts.clockwise(segment) if facts.machines.running(peer, time, time))
+    live = (peer for peer in facts.clockwise(segment, time) if facts.machines.running(peer, time, time))
     return hosts_first(list(islice(live, facts.setup.copies + LOOK_AHEAD)), facts.machines.host)[: facts.setup.copies]
 
 
@@ -122,7 +125,7 @@ def _restored_at(facts: Facts, holders: list[int], supplies: list[Event], gone: 
         since = confirmed.get(event.peer)
         if since is None or not facts.machines.disk_keeps(event.peer, since, since, event.time):
             continue
-        confirmed[event.fields["holder"]] = confirmed[event.peer] = event.time
+        confirmed[facts.ids.place_of(event.fields["holder"], event.time)] = confirmed[event.peer] = event.time
         alive = sum(bool(facts.machines.running(peer, time, event.time)) for peer, time in confirmed.items())
         if alive >= facts.copies_due(event.time):
             return event.time
@@ -133,8 +136,9 @@ def _finish_s(facts: Facts) -> float | None:
     end = facts.finished_at
     if end == inf:
         return None
-    first_done = {event.peer: event.time for event in reversed(facts.events("done"))}
-    settled = (min(first_done.get(peer, inf), facts.retired.get(peer, inf)) for peer in range(facts.peers))
+    since = max(facts.continuations.values(), default=-inf)
+    first_done = {event.peer: event.time for event in reversed(facts.events("done")) if event.time > since}
+    settled = [*(first_done.get(peer, inf) for peer in facts.members(end)), *facts.retired.values()]
     last = max((time for time in settled if time <= end), default=end)
-    heard = (process.first("finished") for process in facts.machines.processes if process.begin <= last)
+    heard = (process.first("finished", since=since) for process in facts.machines.processes if process.begin <= last)
     return max((time for time in heard if time < inf), default=end) - last

@@ -41,6 +41,7 @@ def restarts(facts: Facts) -> Iterator[tuple[Process, Event, list[Rollback]]]:
     for processes in facts.machines.of_peer:
         had: dict[Process, int] = {}
         for process in processes:
+            had = {earlier: count for earlier, count in had.items() if earlier.id == process.id}
             holds: dict[Process, int] | None = None
             for report in process.events.get("restart", ()):
                 counts = {earlier: held(report, earlier) for earlier in had}
@@ -60,7 +61,7 @@ def check_restarts(facts: Facts) -> Verdict:
     for process, report, rollbacks in restarts(facts):
         outcome = report.fields["outcome"]
         first_report = report is process.events["restart"][0]
-        if first_report and any(p.evaluations for p in facts.machines.of_peer[process.peer] if p.begin < process.begin):
+        if first_report and any(p.evaluations for p in facts.machines.lives_of(process) if p.begin < process.begin):
             outcomes[outcome] = outcomes.get(outcome, 0) + 1
         stale = [r for r in rollbacks if outcome in ("new", "lost") or _age_s(facts, r, process) > FRESH_S]
         faults = [(each, fault) for each in stale if (fault := _fault(facts, process, report, each))]
@@ -92,23 +93,35 @@ def _unannounced(facts: Facts, process: Process) -> Iterator[Breach]:
 
 
 def _started_over(facts: Facts, process: Process) -> Iterator[Breach]:
-    """After the start, `new` is true only in a ring that has lost every disk, and has not got the run back since."""
+    """After the start, `new` is true only of a newcomer, and in a ring that has lost every disk and not got it back."""
+    if _is_newcomer(facts, process):
+        return
     starts = [event.time for event in facts.events("started")[:1]] + [call.end for call in facts.answered("start")]
     since = max((time for time in starts if time + facts.skew_s < process.begin), default=None)
     for report in process.events.get("restart", ()):
         if since is None or report.fields["outcome"] != "new":
             continue
+        first = facts.voters(since)
         lost = max(
-            lost_at_once(facts, range(facts.peers), since, since, time)
+            lost_at_once(facts, first, since, since, time)
             for time in low_points(facts, since, report.time)
-            if len({each.peer for each in facts.events("started") if time < each.time < process.begin}) < facts.majority
+            if 2 * len({each.peer for each in facts.events("started") if time < each.time < process.begin})
+            <= len(first)
         )
-        if lost < facts.peers:
-            message = f"started over as `new`, though only {lost} of {facts.peers} disks had lost the run"
+        if lost < len(first):
+            message = f"started over as `new`, though only {lost} of {len(first)} disks had lost the run"
             yield facts.breach(report.time, process.peer, message)
         elif (other := _has_the_run(facts, process, report)) is not None:
             message = f"started over as `new`, though the disk of peer {other} had the run and could be reached"
             yield facts.breach(report.time, process.peer, message)
+
+
+def _is_newcomer(facts: Facts, process: Process) -> bool:
+    """Its id was given to it after its launch, or to an earlier process that never began to search."""
+    earlier = (each for each in facts.machines.lives_of(process) if each.begin < process.begin)
+    config = facts.epochs.known(process, process.first("restart"))
+    has_joined = process.id in config.by_id and config.by_id[process.id].nonce != 0
+    return has_joined and not any("restart" in each.events for each in earlier)
 
 
 def _has_the_run(facts: Facts, process: Process, report: Event) -> int | None:
@@ -173,9 +186,9 @@ def _fresh_holder(facts: Facts, process: Process, report: Event, crashed: Proces
     """A peer in reach that must have a copy of the crashed process's state, made after `since`."""
     peer, end = process.peer, min(crashed.end, process.begin)
     begin = end - COPY_S
-    if begin < since:
+    if begin < since or process.id not in facts.epochs.at(report.time).by_id:
         return None
-    holders = facts.sure_holders(peer, facts.position[peer] + 1, STATE_COPIES, begin, end)
+    holders = facts.sure_holders(peer, facts.position(crashed, begin) + 1, STATE_COPIES, begin, end)
     return next((holder for holder in holders if _can_tell(facts, holder, begin, end, process, report)), None)
 
 
@@ -230,7 +243,7 @@ def may_be_torn(facts: Facts, peer: int, made: float) -> bool:
 
 def _needlessly_torn(facts: Facts, process: Process) -> Iterator[Breach]:
     """A copy must be taken whole. A damaged disk may name candidates that no copy has yet, but must get the others."""
-    earlier = [other for other in facts.machines.of_peer[process.peer] if other.begin < process.begin]
+    earlier = [other for other in facts.machines.lives_of(process) if other.begin < process.begin]
     reports = process.events.get("restart")
     if not earlier or not reports or not reports[-1].fields.get("unreadable"):
         return
@@ -261,9 +274,11 @@ def _overstated(facts: Facts, process: Process, call: Call) -> Iterator[Breach]:
     scores = sorted((fitness * facts.sign for island in call.islands for _, fitness in island), reverse=True)
     # A candidate that was given up as unreadable may have been one of those that outdid a result.
     told = (report for each in facts.machines.of_peer[process.peer] for report in each.events.get("restart", [])[-1:])
-    rivals = facts.setup.population - sum(report.fields.get("unreadable", 0) for report in told)
+    rivals = int(min(facts.values_of("islands.population", facts.setup.population))) - sum(
+        report.fields.get("unreadable", 0) for report in told
+    )
     floor = inf if rivals < 1 else scores[rivals - 1] if len(scores) >= rivals else -inf
-    for earlier in facts.machines.of_peer[process.peer]:
+    for earlier in facts.machines.lives_of(process):
         for each in earlier.evaluations[: 0 if earlier is process else held(reports[-1], earlier) or 0]:
             entered = each.fitness is not None and each.kind in ("new", "fill") and each.fitness * facts.sign > floor
             missing = entered and each.id not in members and _worst_score(facts, each.id) > floor

@@ -47,7 +47,7 @@ def _too_few_copies(facts: Facts, disks: list[Holdings]) -> Iterator[Breach]:
     if not _sees_every_disk(facts, disks):
         yield Breach(time, (), f"the audit saw only the disks of peers {sorted(disk.peer for disk in disks)}")
         return
-    due = min(facts.copies_due(time), len(disks))
+    due = min(facts.copies_due(time), sum(bool(facts.serving(disk.peer, time, time)) for disk in disks))
     for id, holders in _entry_holders(facts, disks).items():
         if len(holders) < due:
             yield Breach(time, tuple(holders), f"{id} is on the disks of peers {holders}; {due} copies are due")
@@ -61,7 +61,8 @@ def _on_one_machine(facts: Facts, disks: list[Holdings]) -> Iterator[Breach]:
     if copies < 2 or elsewhere * (MOST_SHARES - 1) * copies < len(disks) or not _sees_every_disk(facts, disks):
         return
     things = _entry_holders(facts, disks)
-    working = {disk.peer for disk in disks if disk.peer in disk.states and disk.peer not in facts.retired}
+    own = ((facts.ids.at(disk.peer, disk.time), disk) for disk in disks)
+    working = {id for id, disk in own if id in disk.states and id not in facts.retired}
     states = defaultdict(list)
     for disk in disks:
         for owner in working.intersection(disk.states):
@@ -74,23 +75,28 @@ def _on_one_machine(facts: Facts, disks: list[Holdings]) -> Iterator[Breach]:
 def _swamped(facts: Facts, disks: list[Holdings]) -> Iterator[Breach]:
     """Spare copies outlast a fault for a while, so this is judged only where no peer has stood in for another."""
     has_failed = any(process.exit for process in facts.machines.processes)
-    if has_failed or any(each.fault.kind not in HARMLESS for each in facts.conditions.all):
+    if has_failed or facts.epochs.moves or any(each.fault.kind not in HARMLESS for each in facts.conditions.all):
         return
     share = len({id for disk in disks for id in disk.ids}) * facts.setup.copies / len(disks)
     for disk in disks:
         # Ids are hashes, so a count strays from its mean by about its square root.
         if len(disk.ids) > MOST_SHARES * share + 3 * math.sqrt(MOST_SHARES * share):
             yield facts.breach(disk.time, disk.peer, f"holds {len(disk.ids)} entries; its share is {share:.0f}")
-        if (others := len(set(disk.states) - {disk.peer})) > MOST_SHARES * STATE_COPIES:
+        if (others := len(set(disk.states) - {facts.ids.at(disk.peer, disk.time)})) > MOST_SHARES * STATE_COPIES:
             yield facts.breach(disk.time, disk.peer, f"holds {others} peers' islands; its share is {STATE_COPIES}")
 
 
 def _over_budget(facts: Facts, disks: list[Holdings]) -> Iterator[Breach]:
     """However long the search improves. An aged ring may have been given more than its budget."""
-    weights_bytes = facts.setup.weights_bytes
+    weights_bytes, time = facts.setup.weights_bytes, disks[0].time
+    disk_mb = max(facts.values_of("archive.disk_mb", facts.setup.archive_disk_mb))
+    # What is archived stays, however far the ring shrinks.
+    shrunk = max(len(each.spans) for each in facts.epochs.during(facts.began, time)) / max(
+        1, len(facts.epochs.at(time).spans)
+    )
     for disk in () if facts.setup.aged else disks:
-        segments = max(len(set(map(facts.segment, disk.ids))), facts.copies_due(facts.began))
-        budget_bytes = segments * facts.segment_bytes
+        segments = max(len({facts.segment(id, time) for id in disk.ids}), min(facts.setup.copies, len(disks)))
+        budget_bytes = segments * shrunk * facts.segment_bytes(disk_mb, time)
         if (len(disk.ids) - segments * SPARE_ENTRIES) * weights_bytes > MOST_BUDGETS * budget_bytes:
             used = f"{len(disk.ids) * weights_bytes:,} bytes of {segments} segments"
             yield facts.breach(disk.time, disk.peer, f"holds {used}, whose budget is {budget_bytes:,.0f}")

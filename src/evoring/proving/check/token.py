@@ -60,8 +60,9 @@ def check_token(facts: Facts) -> Verdict:
 
 def _waited_out(facts: Facts, silence: Silence, limit_s: float) -> Breach | None:
     for process in facts.machines.processes:
-        begin = max(silence.begin, process.first("started", "token_pulse"), process.first("restart"))
-        end = min(silence.end, process.end, process.first("finished"))
+        since = max((e.time for e in process.events.get("continued", ()) if e.time < silence.end), default=-inf)
+        begin = max(silence.begin, process.first("started", "token_pulse"), process.first("restart"), since)
+        end = min(silence.end, process.end, facts.epochs.removed_at(process), process.first("finished", since=since))
         if process.peer not in silence.side or end - begin <= limit_s:
             continue
         recoveries = (c.end + 0.001 for c in facts.conditions.all if begin < c.end < end - limit_s)

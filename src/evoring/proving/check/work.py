@@ -23,11 +23,11 @@ def held(report: Event, earlier: Process) -> int | None:
 
 
 def kept_counts(machines: Machines) -> dict[Process, int]:
-    return {process: _kept(process, machines.of_peer[process.peer]) for process in machines.processes}
+    return {process: _kept(process, machines.lives_of(process)) for process in machines.processes}
 
 
 def _kept(process: Process, of_peer: list[Process]) -> int:
-    if process.end == inf:
+    if process.end == inf or "left" in process.events:
         return len(process.evaluations)
     reports = [report for other in of_peer if other is not process for report in other.events.get("restart", ())]
     reports.sort(key=lambda report: report.time, reverse=True)

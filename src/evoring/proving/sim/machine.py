@@ -1,4 +1,4 @@
-"""The place of one peer id: its disk, its address, the faults that it is under, and the process that runs there."""
+"""The place of one peer: its disk, its address, the faults that it is under, and the process that runs there."""
 
 import asyncio
 from collections.abc import Sequence
@@ -21,6 +21,8 @@ class Machine:
         self.health = Health(stage.scenario.machines.sync_s)
         self.medium = Medium()
         self.processes: list[Process] = []  # two while a twin is alive, the newer last
+        self.is_spare = True  # until its first launch
+        self.has_left = False  # the ring, by a drain
         self.clock_error_s = 0.0
         self.pauses = 0
         self.backups: dict[int, tuple[float, bytes]] = {}  # by episode: when the disk was copied, and the copy
@@ -39,11 +41,15 @@ class Machine:
         return f"10.{self.id // 256}.{self.id % 256}.{self._addresses}:7000"
 
     def launch(self, join: Sequence[str], disk: history.DiskState, copied_at: float | None = None) -> None:
-        self._powered = True
-        self._spawn(self.medium, self.address, join, disk, copied_at)
+        self._powered, self.is_spare, self.has_left = True, False, False
+        id = self.id if self.id < self._stage.run.peers else None
+        self._spawn(Process(self._stage, self, self.medium, self.address, join, id), disk, copied_at)
 
     def relaunch(self, crash: Crash, episode: int, join: Sequence[str]) -> None:
         copied_at = None
+        if self.is_spare:
+            self.launch(join, "empty")
+            return
         if crash.disk == "empty":
             self.medium = Medium()
         elif crash.disk == "old":
@@ -53,14 +59,12 @@ class Machine:
             self.medium.damage(self._rng)
         self.launch(join, "intact" if crash.disk == "full" else crash.disk, copied_at)
 
-    def start_twin(self, join: Sequence[str]) -> None:
-        if len(self.processes) == 1 and self._asked_at is None:
-            self._spawn(Medium(of_twin=True), self.new_address(), [self.address, *join], "empty", None)
+    def start_twin(self, join: Sequence[str], id: int | None) -> None:
+        if len(self.processes) == 1 and self._asked_at is None and id is not None:
+            twin = Process(self._stage, self, Medium(of_twin=True), self.new_address(), [self.address, *join], id)
+            self._spawn(twin, "empty", None)
 
-    def _spawn(
-        self, medium: Medium, address: str, join: Sequence[str], disk: history.DiskState, copied_at: float | None
-    ) -> None:
-        process = Process(self._stage, self, medium, address, join)
+    def _spawn(self, process: Process, disk: history.DiskState, copied_at: float | None) -> None:
         process.loop.pauses = self.pauses
         self.processes.append(process)
         self._stage.history.add(history.Launch(self._stage.now(), self.id, process.pid, disk, copied_at, self.host))
@@ -72,17 +76,19 @@ class Machine:
         self._powered = how != "power_loss"
         self._asked_at = None
 
-    def terminate(self) -> None:
+    def terminate(self, leave_within_s: float = 0.0) -> None:
         self._asked_at = self._stage.now()
         for process in self.processes.copy():
-            self._stage.loop.call_later(GRACE_S, self._end, process, "kill")
-            process.shut_down()
+            self._stage.loop.call_later(GRACE_S + leave_within_s, self._end, process, "kill")
+            process.shut_down(leave_within_s)
 
     def ended(self, process: Process, error: PeerStopped | None) -> None:
-        """A process has ended by itself. Only SIGTERM or a live twin gives it a reason to."""
+        """A process has ended by itself. Only SIGTERM, a drain or a live twin gives it a reason to."""
         if process not in self.processes:
             return
-        if self._asked_at is None and (error is None or len(self.processes) == 1):
+        if self._asked_at is None and process.peer and process.peer.has_left:
+            self.has_left = len(self.processes) == 1
+        elif self._asked_at is None and (error is None or len(self.processes) == 1):
             self._stage.fail(f"peer {self.id}", error or RuntimeError("Peer.run() returned unasked"))
         self._end(process, "exited" if self._asked_at is None else "term", str(error or ""))
 

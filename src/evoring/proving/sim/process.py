@@ -18,6 +18,8 @@ from evoring.proving.sim.network import Socket
 from evoring.proving.sim.stage import Stage
 from evoring.proving.workload import Landscape
 
+_METHODS = {"peer": "this_peer", "stop_rules": "change_stop_rules", "continue": "resume"}
+
 
 class Place(Protocol):
     """What a process needs of the machine that it runs on."""
@@ -32,13 +34,16 @@ class Place(Protocol):
 
 
 class Process:
-    def __init__(self, stage: Stage, place: Place, medium: Medium, address: str, join: Sequence[str]) -> None:
+    def __init__(
+        self, stage: Stage, place: Place, medium: Medium, address: str, join: Sequence[str], id: int | None
+    ) -> None:
         stage.pids += 1
         self.pid = stage.pids
         self.medium = medium
         self.address = address
         self.peer: Peer | None = None  # until the interpreter has started
         self._join = join
+        self._id = id  # as on its command line
         self._stage = stage
         self._place = place
         self._rng = stage.rng(f"process/{self.pid}")
@@ -55,8 +60,9 @@ class Process:
         stage, place = self._stage, self._place
         self._socket = Socket(stage.network, self.loop, place.id, self.address, place.host)
         evaluator = Evaluator(self._problem(), self.medium, self.loop, stage.scenario.machines.burnt)
-        ports = Ports(self._socket, self._disk, evaluator, stage.rng(f"peer/{self.pid}"), place.wall_clock, self._log)
-        self.peer = Peer(stage.run, place.id, ports, self._join)
+        rng, seat = stage.rng(f"peer/{self.pid}"), f"{place.host}:/data/{place.id}"
+        ports = Ports(self._socket, self._disk, evaluator, rng, place.wall_clock, self._log, seat)
+        self.peer = Peer(stage.run, self._id, ports, self._join)
         self._api = PeerApi(self.peer)
         self.loop.create_task(self.peer.run()).add_done_callback(self._returned)
 
@@ -87,12 +93,12 @@ class Process:
     def known_addresses(self) -> list[str]:
         return [*self._join, *(row.address for row in (self.peer.boot.ctx.members.table() if self.peer else ()))]
 
-    def shut_down(self) -> None:
+    def shut_down(self, leave_within_s: float = 0.0) -> None:
         """SIGTERM. Before the peer exists it ends the process."""
         if self.peer is None:
             self._place.ended(self, None)
         else:
-            self._stage.clock.post(self._stage.now(), self.loop, self.peer.shut_down)
+            self._stage.clock.post(self._stage.now(), self.loop, self.peer.shut_down, leave_within_s)
 
     def end(self, *, power_loss: bool = False) -> None:
         """Cut the network and the disk first, so that nothing which the dying tasks do can be seen."""
@@ -112,8 +118,9 @@ class Process:
         if self._api is None:
             raise ConnectionRefusedError("the peer is not listening yet")
         stage, answer = self._stage, self._stage.loop.create_future()
-        method = getattr(self._api, "this_peer" if operation == "peer" else operation)
-        arguments = () if argument is None and operation != "page" else (argument,)
+        method = getattr(self._api, _METHODS.get(operation, operation))
+        single = () if argument is None and operation != "page" else (argument,)
+        arguments = argument if isinstance(argument, tuple) else single
         handlers: list[asyncio.Task[None]] = []
         serve = lambda: handlers.append(self.loop.create_task(self._serve(method, arguments, answer)))  # noqa: E731
         stage.clock.post(stage.now() + stage.network.latency_s(), self.loop, serve)

@@ -5,6 +5,7 @@ from collections.abc import Coroutine, Sequence
 from typing import Any
 
 from evoring.proving import describe, faults, history
+from evoring.proving.check.epochs import Ids
 from evoring.proving.clients import Clients, stop_the_run
 from evoring.proving.schedule import Action, Cast, Peers, severed
 from evoring.proving.sim.disk import Medium
@@ -17,7 +18,7 @@ OPERATOR_PATIENCE_S = 60.0
 
 class Saboteur:
     def __init__(self, stage: Stage, machines: Sequence[Machine], clients: Clients) -> None:
-        self.cast = Cast(len(machines))
+        self.cast = Cast(stage.scenario.ring.peers, stage.scenario.ring.spare)
         self.heal_at = float("inf")
         self._stage = stage
         self._machines = machines
@@ -63,11 +64,11 @@ class Saboteur:
         if item := describe.condition(action, victims, len(self._machines), stage.now()):
             stage.history.add(item)
         match action.fault:
-            case faults.Stop():
-                stage.loop.create_task(stop_the_run(self._insist, self._lost_disks, len(self._machines)))
-            case faults.Retire():
+            case faults.Start() | faults.Stop() | faults.Retire() | faults.Drain() | faults.Change():
+                self._operate(action.fault, victims)
+            case faults.Join():
                 for peer in victims:
-                    self._retire(peer)
+                    self._join(self._machines[peer], action.fault)
             case faults.Flood() if action.phase == "begin":
                 stage.loop.create_task(self._clients.flood(action.fault, victims))
             case faults.Partition():
@@ -81,6 +82,33 @@ class Saboteur:
             case _:
                 for peer in victims:
                     self._afflict(self._machines[peer], action.fault, action.phase == "begin")
+
+    def _operate(self, fault: faults.Fault, victims: Peers) -> None:
+        stage, ask = self._stage, self._stage.loop.create_task
+        match fault:
+            case faults.Start():
+                least = fault.min_peers or stage.scenario.ring.start_argument
+                for at in [[peer] for peer in victims] or [self._awake()]:
+                    ask(self._clients.insist("start", least, stage.scenario.clients.timeout_s, at))
+            case faults.Stop():
+                ask(stop_the_run(self._insist, self._lost_disks, sum(bool(m.processes) for m in self._machines)))
+            case faults.Retire() if ids := self._ids([peer for peer in victims if not self._replaced(peer)]):
+                ask(self._insist("retire", ids))
+            case faults.Drain() if ids := self._ids([peer for peer in victims if self._machines[peer].processes]):
+                ask(self._insist("drain", ids))
+            case faults.Change():
+                ask(self._clients.change(fault, OPERATOR_PATIENCE_S, self._awake()))
+
+    def _ids(self, places: Sequence[int]) -> Peers:
+        ids = Ids(self._stage.history, self._stage.run.peers)
+        return tuple(id for place in places if (id := ids.at(place, self._stage.now())) is not None)
+
+    def _join(self, machine: Machine, join: faults.Join) -> None:
+        was_away, machine.has_left = machine.has_left or machine.is_spare, False
+        if was_away and not self.cast.is_down(machine.id):
+            if join.disk == "empty":
+                machine.medium = Medium()
+            machine.launch(self.join_list(), "empty" if machine.is_spare else join.disk)
 
     def _answer(self, action: Action) -> Sequence[int]:
         question = self.cast.question(action)
@@ -107,28 +135,30 @@ class Saboteur:
         sign = self._stage.run.problem.sign
         events = self._stage.history.all(history.Event)
         copied = [event.fields for event in events if event.event in ("replicated", "archived")]
-        return max(copied, key=lambda fields: sign * fields["fitness"])["holders"] if copied else ()
+        holders = max(copied, key=lambda fields: sign * fields["fitness"])["holders"] if copied else ()
+        ids = Ids(self._stage.history, self._stage.run.peers)
+        return [ids.place_of(id, self._stage.now()) for id in holders]
 
-    def _insist(self, operation: history.Operation, argument: int | None = None) -> Coroutine[Any, Any, object]:
-        awake = [machine.id for machine in self._machines if machine.processes and not machine.pauses]
-        return self._clients.insist(operation, argument, OPERATOR_PATIENCE_S, awake)
+    def _awake(self) -> list[int]:
+        return [machine.id for machine in self._machines if machine.processes and not machine.pauses]
 
-    def _retire(self, peer: int) -> None:
-        """Retiring needs a voting majority. Without one, the operator's remedy is to start the id on a new machine."""
+    def _insist(self, operation: history.Operation, argument: object = None) -> Coroutine[Any, Any, object]:
+        return self._clients.insist(operation, argument, OPERATOR_PATIENCE_S, self._awake())
+
+    def _replaced(self, peer: int) -> bool:
+        """Retiring needs a majority. Without one, the operator's remedy is to start the peer on a new machine."""
         stage, machine = self._stage, self._machines[peer]
-        steps = ("boot", "renumbered", "voting")
-        latest = {e.pid: e.event for e in stage.history.all(history.Event) if e.event in steps}
-        voted = {pid for pid, event in latest.items() if event == "voting"}
-        voters = sum(each.processes[0].pid in voted for each in self._machines if each.processes)
-        healed = stage.now() >= self.heal_at
-        if healed and peer in self.cast.gone and not machine.processes and 2 * voters <= len(self._machines):
-            stage.history.add(history.Mark(stage.now(), "replacement"))
-            machine.address, machine.medium = machine.new_address(), Medium()
-            machine.launch(self.join_list(), "empty")
-            self._lost_disks.add(peer)
-            stage.history.add(history.Mark(stage.now(), "calm"))
-        else:
-            stage.loop.create_task(self._insist("retire", peer))
+        if stage.now() < self.heal_at or peer not in self.cast.gone or machine.processes or machine.is_spare:
+            return False
+        rings = (process.peer.boot.ctx.members for each in self._machines for process in each.processes if process.peer)
+        if machine.has_left or any(members.margin >= 0 for members in rings):
+            return False
+        stage.history.add(history.Mark(stage.now(), "replacement"))
+        machine.address, machine.medium = machine.new_address(), Medium()
+        machine.launch(self.join_list(), "empty")
+        self._lost_disks.add(peer)
+        stage.history.add(history.Mark(stage.now(), "calm"))
+        return True
 
     def _partition(self, partition: faults.Partition, side: Peers, begins: bool) -> None:
         cuts = self._stage.network.cuts
@@ -148,7 +178,7 @@ class Saboteur:
             await asyncio.sleep(fault.period_s / fault.factor)
 
     def _relaunch(self, crash: faults.Crash, episode: int, victims: Peers) -> None:
-        machines = [self._machines[peer] for peer in victims]
+        machines = [self._machines[peer] for peer in victims if not self._machines[peer].has_left]
         for machine in machines:
             machine.take_down("kill")  # one that got SIGTERM has had its time
             if crash.new_address:
@@ -166,9 +196,9 @@ class Saboteur:
             case faults.PowerLoss() | faults.Leave():
                 machine.take_down("power_loss")
             case faults.Terminate():
-                machine.terminate()
+                machine.terminate(fault.leave_within_s)
             case faults.Twin():
-                machine.start_twin(self.join_list())
+                machine.start_twin(self.join_list(), next(iter(self._ids([machine.id])), None))
             case faults.Pause():
                 (machine.pause if begins else machine.resume)()
             case faults.SlowDisk() | faults.StalledDisk() | faults.FullDisk() | faults.UnreadableDisk():

@@ -20,7 +20,7 @@ class Stage:
         self.loop = self.clock.new_loop(lambda error: self.fail("the simulator", error))  # of clients and operator
         self.history = History()
         self.errors: list[str] = []
-        self.network = Network(self.clock, scenario.machines, scenario.ring.peers, self.rng("network"), tap)
+        self.network = Network(self.clock, scenario.machines, scenario.ring.places, self.rng("network"), tap)
         self.pids = 0
         cores = scenario.machines.cores
         self.cores = Cores(cores, self.clock.new_loop(lambda error: self.fail("the cores", error))) if cores else None
@@ -29,9 +29,10 @@ class Stage:
             problem=scenario.problem,
             islands=search.islands,
             archive=search.archive,
+            members=search.members,
             stop=search.stop,
             run_id=self.rng("run").randbytes(16).hex(),
-            peers=scenario.ring.peers,
+            peers=scenario.ring.named,
             api_token="simulated",
             secret=self.rng("secret").randbytes(32).hex(),
         )

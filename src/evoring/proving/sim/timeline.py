@@ -7,14 +7,18 @@ from typing import Any
 
 import msgspec
 
+from evoring.peer.ring import peerset
+from evoring.peer.ring.config import Config
 from evoring.peer.ring.rpc import Envelope, Request, reply_decoder, request_decoder
 from evoring.proving import history
+from evoring.proving.check.epochs import decided_in
 from evoring.proving.sim.world import Simulation
 
 Line = tuple[float, tuple[int, ...], str]  # when, which peers, what
 
 _MILESTONES = {"restart", "renumbered", "token_replaced", "disk_error", "disk_rebuilt", "retired", "done", "finished"}
-_OPERATOR = {"start", "stop", "retire", "stop_rules"}
+_MILESTONES |= {"joined", "left", "removed", "continued", "forked"}
+_OPERATOR = {"start", "stop", "retire", "drain", "stop_rules", "continue", "configure"}
 _PEERS_NAMED = 12
 
 
@@ -59,6 +63,8 @@ def _story(simulation: Simulation) -> Iterator[Line]:
     for event in record.all(history.Event):
         if event.event == "peer_down":
             yield event.time, (event.fields["peer"],), "accused of being down"
+        elif event.event == "decided":
+            yield event.time, (event.peer,), _epoch(decided_in(event))
         elif event.event in _MILESTONES:
             yield event.time, (event.peer,), _event(event, brief=True)
     last_status: dict[tuple[str, str], int] = {}
@@ -76,7 +82,7 @@ def _story(simulation: Simulation) -> Iterator[Line]:
 
 def _details(record: history.History, peers: Collection[int]) -> Iterator[Line]:
     for event in record.all(history.Event):
-        if event.peer in peers and (event.event not in _MILESTONES or event.event == "restart"):
+        if event.peer in peers and (event.event not in {*_MILESTONES, "decided"} or event.event == "restart"):
             yield event.time, (event.peer,), _event(event, brief=False)
     for evaluation in record.all(history.Evaluation):
         if evaluation.peer in peers:
@@ -93,6 +99,14 @@ def _particulars(fault: history.Fault) -> str:
     return (f", loss {fault.loss:g}" if fault.loss else "") + (f", up to {fault.delay_s:g} s" if fault.delay_s else "")
 
 
+def _epoch(config: Config) -> str:
+    kinds = {"voters": config.voters, "joining": config.staying & ~config.voters}
+    kinds["leaving"] = config.everyone & ~config.staying
+    who = (f"{kind} {_names(peerset.ids(mask))}" for kind, mask in kinds.items() if mask)
+    rules = (f"{name}={value}" for name, value in (config.settings | (msgspec.to_builtins(config.stop) or {})).items())
+    return "; ".join([f"EPOCH {config.epoch}: {config.phase.name.lower()}", *who, *rules])
+
+
 def _event(event: history.Event, brief: bool) -> str:
     fields = event.fields
     if brief and event.event == "restart":
@@ -104,7 +118,10 @@ def _event(event: history.Event, brief: bool) -> str:
 
 def _call(call: history.Call) -> str:
     answer = call.message or " ".join(f"{id[:8]}={fitness:g}" for id, fitness in call.candidates[:3])
-    return f"{call.operation} {call.argument[:8]}".rstrip() + f" -> {call.status or 'no answer'} {answer}".rstrip()
+    return (
+        f"{call.operation} {call.argument[: 60 if call.operation in _OPERATOR else 8]}".rstrip()
+        + f" -> {call.status or 'no answer'} {answer}".rstrip()
+    )
 
 
 def _names(peers: Collection[int]) -> str:

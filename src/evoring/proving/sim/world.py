@@ -100,7 +100,7 @@ def simulate(scenario: Scenario, problem: Problem | None = None, *, tap: Tap | N
 class _World:
     def __init__(self, stage: Stage) -> None:
         self._stage = stage
-        self._machines = [Machine(stage, id) for id in range(stage.run.peers)]
+        self._machines = [Machine(stage, id) for id in range(stage.scenario.ring.places)]
         self._clients = Clients(stage.scenario, self._request, stage.history.add, stage.now)
         self._saboteur = Saboteur(stage, self._machines, self._clients)
         self._zero_s = 0.0
@@ -141,12 +141,13 @@ class _World:
 
     async def _direct(self) -> None:
         stage, scenario = self._stage, self._stage.scenario
-        for machine in self._machines:
+        for machine in self._machines[: scenario.ring.peers]:
             if scenario.ring.aged_archive_mb:
                 aged.fill(machine.medium.connection, scenario, machine.id)
             machine.launch(self._saboteur.join_list(), "intact" if scenario.ring.aged_archive_mb else "empty")
         await asyncio.sleep(1.5 * scenario.machines.launch_s)
-        if isinstance(refusal := await self._clients.insist("start", None, START_WITHIN_S), Exception):
+        start = scenario.ring.start_argument, START_WITHIN_S, range(scenario.ring.peers)
+        if scenario.ring.started and isinstance(refusal := await self._clients.insist("start", *start), Exception):
             raise Stuck(f"the run could not be started: {refusal}")
         await asyncio.sleep(scenario.warm_up_s)
         self._zero_s = stage.now()
@@ -156,15 +157,18 @@ class _World:
         stage.loop.create_task(self._clients.load(scenario.duration_s))
         stage.loop.create_task(self._sample_usage())
         await self._follow(expand(scenario))
-        live = [machine.id for machine in self._machines if machine.processes]
-        await self._clients.wait_until_finished(live, scenario.finish_within_s)
+        await self._clients.wait_until_finished(self._live(), scenario.finish_within_s)
         await asyncio.sleep(REPAIR_BEFORE_AUDIT_S)
+        live = self._live()
         self._mark("audit")
         await self._clients.audit_peers(live)
         # The checker can tell only the workload's weights.
         await self._clients.audit_archive(live, AUDIT_WEIGHTS if stage.problem is None else 0)
         for peer in live:
             stage.history.add(read_holdings(self._machines[peer].medium.connection, stage.now(), peer))
+
+    def _live(self) -> list[int]:
+        return [machine.id for machine in self._machines if machine.processes]
 
     async def _follow(self, actions: Sequence[Action]) -> None:
         stage = self._stage

@@ -1,0 +1,134 @@
+"""Which config was agreed when, which one each process followed, and which place had which id."""
+
+from bisect import bisect
+from collections import defaultdict
+from collections.abc import Iterator
+from itertools import groupby
+from math import inf
+from operator import attrgetter, itemgetter
+from typing import NamedTuple
+
+import msgspec
+
+from evoring.peer.ring import peerset
+from evoring.peer.ring.config import Config, Version
+from evoring.proving.check.machines import Machines, Process
+from evoring.proving.history import Event, History
+
+NOWHERE = -1  # the place of an id that no process has asked for
+
+
+def decided_in(event: Event) -> Config:
+    return msgspec.convert(event.fields["config"], Config)
+
+
+def version_in(event: Event) -> Version:
+    return event.fields["epoch"], event.fields["digest"]
+
+
+class Ids:
+    """An id is at a place from when a config gives it to a process there, or a process there boots with it."""
+
+    def __init__(self, history: History, roster: int) -> None:
+        self.given: list[tuple[float, int, int]] = [(-inf, id, id) for id in range(roster)]  # when, the id, the place
+        self._places: dict[int, list[tuple[float, int]]] = defaultdict(list)
+        self._ids: dict[int, list[tuple[float, int]]] = defaultdict(list)
+        lives: dict[int, int] = {}
+        telling = (event for event in history.all(Event) if event.event in ("boot", "applying", "decided"))
+        for event in sorted(telling, key=attrgetter("time")):
+            if event.event == "decided":
+                new = (member for member in decided_in(event).members if member.nonce in lives)
+                self.given += [(event.time, member.id, lives.pop(member.nonce)) for member in new]
+            else:
+                lives[event.fields["life"]] = event.peer
+            if event.event == "boot":
+                self.given.append((event.time, event.fields.get("peer", event.peer), event.peer))
+        for time, id, place in self.given:
+            self._places[id].append((time, place))
+            self._ids[place].append((time, id))
+
+    def place_of(self, id: int, time: float) -> int:
+        places = self._places.get(id)
+        return places[max(0, bisect(places, time, key=itemgetter(0)) - 1)][1] if places else NOWHERE
+
+    def at(self, place: int, time: float) -> int | None:
+        return next((id for since, id in reversed(self._ids.get(place, ())) if since <= time), None)
+
+    def during(self, place: int, begin: float, end: float) -> set[int | None]:
+        return {self.at(place, begin), *(id for since, id in self._ids.get(place, ()) if begin < since <= end)}
+
+
+class Epoch(NamedTuple):
+    time: float  # when it was first decided
+    config: Config
+    decider: int  # its place
+
+
+class Epochs:
+    """The agreed config is the latest that any process has known. It goes back only if no disk has that any more."""
+
+    def __init__(self, history: History, machines: Machines, roster: int) -> None:
+        self.first = Config.of_roster(roster)
+        self.decided: dict[Version, Epoch] = {}  # in order of time
+        for event in sorted((each for each in history.all(Event) if each.event == "decided"), key=attrgetter("time")):
+            config = decided_in(event)
+            self.decided.setdefault(config.version, Epoch(event.time, config, event.peer))
+        self._machines = machines
+        changes = [next(same) for _, same in groupby(self._agreed(), key=lambda change: change[1].version)]
+        self._times, self._configs = [time for time, _ in changes], [config for _, config in changes]
+        layouts = groupby(changes, key=lambda change: change[1].members)
+        # The first config of a ring without a roster moves nothing, since nothing was there.
+        self.moves = [next(same)[0] for _, same in layouts][1 if roster else 2 :]  # when the members changed
+
+    def at(self, time: float) -> Config:
+        return self._configs[max(0, bisect(self._times, time) - 1)]
+
+    def during(self, begin: float, end: float) -> list[Config]:
+        return self._configs[max(0, bisect(self._times, begin) - 1) : bisect(self._times, end)]
+
+    def named(self, version: Version) -> Config:
+        return self.decided[version].config if version in self.decided else self.first
+
+    def before(self, config: Config) -> Config:
+        return self.named((config.epoch - 1, config.ancestors[-1]))
+
+    def known(self, process: Process, time: float) -> Config:
+        events = process.events.get("epoch", [])
+        count = bisect(events, time, key=attrgetter("time"))
+        return self.named(version_in(events[count - 1])) if count else self.first
+
+    def followed(self, process: Process) -> Iterator[tuple[float, Config]]:
+        return ((event.time, self.named(version_in(event))) for event in process.events.get("epoch", ()))
+
+    def removed_at(self, process: Process) -> float:
+        """When it learned that it was a member no longer."""
+        id = process.id
+        return next((time for time, config in self.followed(process) if id is not None and config.is_former(id)), inf)
+
+    def electorates(self, time: float) -> list[int]:
+        """The previous voters count too, until a process that is up knows that they are not needed."""
+        config = self.at(time)
+        previous = peerset.unpack(config.previous_voters)
+        if previous in (0, config.voters):
+            return [config.voters]
+        up = (process for process in self._machines.processes if process.begin <= time < process.end)
+        told = (event for process in up for event in process.events.get("epoch", ()) if event.time <= time)
+        is_carried = any(version_in(event) == config.version and not event.fields["joint"] for event in told)
+        return [config.voters] if is_carried else [config.voters, previous]
+
+    def _agreed(self) -> Iterator[tuple[float, Config]]:
+        steps: list[tuple[float, int, Version, bool]] = []  # when, where, what it knows, whether a disk may have lost
+        for process in self._machines.processes:
+            steps += [(time, process.peer, config.version, False) for time, config in self.followed(process)]
+            if (loaded := process.first("boot", "applying")) < inf:
+                version = self.known(process, loaded).version
+                steps.append((loaded, process.peer, version, process.launch.disk != "intact" or not version[0]))
+        steps += [(own[-1].end, own[-1].peer, (0, 0), False) for own in self._machines.of_peer if own]
+        known: dict[int, Version] = {}
+        agreed: Version = (0, 0)
+        yield -inf, self.first
+        for time, place, version, is_loss in sorted(steps):
+            known[place] = version
+            agreed = max(known.values()) if is_loss else max(agreed, version)
+            if time < inf:
+                yield time, self.named(agreed)
