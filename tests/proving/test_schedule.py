@@ -8,6 +8,7 @@ from evoring.model.errors import InvalidInput
 from evoring.peer.ring.placement import ring_order
 from evoring.proving import faults
 from evoring.proving.faults import Choice
+from evoring.proving.elastic import generate_elastic
 from evoring.proving.generate import generate
 from evoring.proving.scenario import RingSettings, Scenario, as_toml, load, shipped_names
 from evoring.proving.schedule import Cast, expand, severed
@@ -89,6 +90,10 @@ def test_random_scenarios_heal_survive_a_file_and_use_every_fault():
         assert 2 * len(cast.gone) < plan.ring.peers
         kinds.update(type(fault) for fault in plan.faults)
         sizes.add(plan.ring.peers)
+    for seed in range(200):
+        plan = generate_elastic(seed)
+        assert msgspec.convert(tomllib.loads(as_toml(plan)), Scenario) == plan and expand(plan)
+        kinds.update(type(fault) for fault in plan.faults)
     assert kinds == set(faults.Fault.__args__)
     assert {1, 2, 3, 40} <= sizes
 

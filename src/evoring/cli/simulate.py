@@ -22,6 +22,7 @@ from evoring.proving import sim
 from evoring.proving.check import measure
 from evoring.proving.check.tables import measure_table, verdict_table
 from evoring.proving.drill.variant import Variant
+from evoring.proving.elastic import generate_elastic
 from evoring.proving.generate import LAB_CHURN, generate
 from evoring.proving.scenario import Scenario, as_toml, load, shipped_names
 from evoring.proving.sim.campaign import Summary, run_all
@@ -78,6 +79,7 @@ def simulate(
     seeds: Positive = 1,
     peers: str = "",
     churn: Annotated[float | None, Parameter(validator=validators.Number(gt=0, lte=1))] = None,
+    elastic: Flag = False,
     jobs: Positive | None = None,
     list_: Flag = False,
     json: Flag = False,
@@ -99,6 +101,8 @@ def simulate(
         The size of the ring. For random ones it may be a range, and is 1-40 by default.
     churn
         The share of peers that crash in a minute, in random rings of 100 or more. The default is 0.03.
+    elastic
+        In the random scenarios, peers also join and leave, and the rules change. Rings are of 4-24 by default.
     jobs
         How many to run at once. The default is one for each core.
     list_
@@ -116,11 +120,11 @@ def simulate(
     if random:
         if seeds > 1:
             raise InvalidInput("--seeds is for given scenarios; each random one has its own seed")
-        sizes = _sizes(peers or "1-40")
-        runs = (generate((first_seed or 0) + index, *sizes, churn or LAB_CHURN) for index in range(random))
+        make, sizes = (generate_elastic, _sizes(peers or "4-24")) if elastic else (generate, _sizes(peers or "1-40"))
+        runs = (make((first_seed or 0) + index, *sizes, churn or LAB_CHURN) for index in range(random))
     else:
-        if churn:
-            raise InvalidInput("--churn is for --random; a scenario file sets its own")
+        if churn or elastic:
+            raise InvalidInput(f"--{'churn' if churn else 'elastic'} is for --random; a scenario file sets its own")
         runs = [each for name in scenarios for each in _seeded(_resized(load(name), peers), first_seed, seeds)]
     total = random or len(scenarios) * seeds
     if detail != NO_DETAIL and (total > 1 or json):
@@ -128,7 +132,7 @@ def simulate(
     if total == 1 and not json:
         passed = _run_one(next(iter(runs)), detail)
     else:
-        replay = "--random 1" if random else "SCENARIO"
+        replay = "--random 1" + " --elastic" * elastic if random else "SCENARIO"
         replay += (f" --peers {peers}" if peers else "") + (f" --churn {churn}" if churn else "")
         passed = _run_many(runs, total, min(total, jobs or allowed_cores()), replay, json)
     if not passed:

@@ -23,9 +23,9 @@ def test_a_peer_that_is_down_still_counts():
 def test_only_an_operator_retires_a_peer():
     story = finished(done=range(6))
     story.event(20, 0, "retired", peer=6)
-    assert "no operator" in story.evidence("P5")
+    assert "no operator" in story.evidence("members")
     story.call(19, 0, "retire", argument="6")
-    assert story.outcome("P5") == "kept"
+    assert story.outcome("P5") == "kept" and not story.evidence("members")
 
 
 def test_a_status_that_says_finished_counts_as_the_end():

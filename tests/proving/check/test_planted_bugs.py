@@ -320,7 +320,7 @@ def answering_top_from_a_ranking_10_s_old(patch):
     async def remembered(leaderboard, count):
         key = count, leaderboard._ctx.me, asyncio.get_running_loop().time() // 10, leaderboard._register.finished
         answers[key] = answers.get(key) or await top(leaderboard, count)
-        return answers[key]
+        return replace(answers[key], polled_s=asyncio.get_running_loop().time())
 
     patch(Leaderboard, "top", remembered)
 
