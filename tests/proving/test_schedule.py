@@ -7,8 +7,8 @@ import pytest
 from evoring.model.errors import InvalidInput
 from evoring.peer.ring.placement import ring_order
 from evoring.proving import faults
-from evoring.proving.faults import Choice
 from evoring.proving.elastic import generate_elastic
+from evoring.proving.faults import Choice
 from evoring.proving.generate import generate
 from evoring.proving.scenario import RingSettings, Scenario, as_toml, load, shipped_names
 from evoring.proving.schedule import Cast, expand, severed

@@ -81,7 +81,7 @@ class _Truth:
     def __init__(self, facts: Facts) -> None:
         self._facts = facts
         # Raising either cannot bring back what is below the floor.
-        self.size = min(facts.values_of("archive.size", facts.setup.archive_size))
+        self.size = int(min(facts.values_of("archive.size", facts.setup.archive_size)))
         self._disk_mb = min(facts.values_of("archive.disk_mb", facts.setup.archive_disk_mb))
         self._copied: dict[str, list[Acknowledgement]] = {
             id[: facts.id_digits]: of_id for id, of_id in acknowledgements(facts, leaders_too=True).items()
