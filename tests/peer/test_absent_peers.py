@@ -12,7 +12,7 @@ from evoring.proving.history import Evaluation
 from tests.peer.watched import calm, events, watch
 
 
-def operate(scenario, *steps, must_pass=True):
+def operate(scenario, *steps):
     """Each step is (seconds after the warm-up, peer, operation, argument). Gives the run and each answer or error."""
     answers, tasks = [], []
 
@@ -26,7 +26,7 @@ def operate(scenario, *steps, must_pass=True):
         if not tasks:
             tasks.append(stage.loop.create_task(play(stage, machines)))
 
-    return watch(scenario, look, must_pass=must_pass), answers
+    return watch(scenario, look), answers
 
 
 def test_after_most_peers_restart_the_best_waits_for_the_absent_one_until_it_is_retired():
@@ -57,11 +57,7 @@ def test_retired_peers_that_return_do_not_make_a_majority_for_the_best():
 def test_a_peer_that_missed_an_extension_neither_ends_the_run_nor_stays_done():
     cut_off = Partition(at_s=2, for_s=35, victims=(3, 4, 5))  # three, so that they can copy their results and be done
     scenario = calm(peers=7, stop=StopRules(duration_s=25), duration_s=60, faults=(cut_off,))
-    extend = (10, 0, "set_stop_rules", StopRules(duration_s=1e6))
-    run, _ = operate(replace(scenario, settle_s=5), extend, must_pass=False)
-    breaches = [breach for verdict in run.report.verdicts for breach in verdict.breaches]
-    assert sorted(breach.peers for breach in breaches) == [(3,), (4,), (5,)]
-    assert all("after it was done" in breach.message for breach in breaches)  # the checker takes done for final
+    run, _ = operate(replace(scenario, settle_s=5), (10, 0, "stop_rules", ({"duration_s": 1e6}, False)))
     assert [event.fields["reason"] for event in events(run, "done", peer=3)] == [
         "the run has lasted its 25 s",
         "an operator asked for the stop",

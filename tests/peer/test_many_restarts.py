@@ -8,7 +8,7 @@ from msgspec.structs import replace
 from evoring.model.candidate import structure_id
 from evoring.model.search import IslandSettings, StopRules
 from evoring.peer.storage import blobs
-from evoring.proving.faults import Kill, PowerLoss
+from evoring.proving.faults import ChangeRules, Kill, PowerLoss
 from evoring.proving.history import Evaluation
 from evoring.proving.sim.disk import Medium
 from studies.hills import Hills
@@ -74,14 +74,8 @@ def test_a_damaged_disk_is_mended_from_a_copy_and_the_peer_says_so(damage, monke
 
 
 def test_looser_stop_rules_reach_every_peer_and_wake_none_that_is_done():
-    asked = []
-
-    def look(stage, machines):
-        if stage.now() > 25 and not asked:
-            asked.append(stage.loop.create_task(machines[1].request("set_stop_rules", looser)))
-
-    looser = StopRules(evaluations_per_peer=60)
-    faults = (Kill(at_s=0, for_s=25, victims=(0,)), Kill(at_s=28, for_s=1, victims=(2,), disk="empty"))
-    run = watch(calm(stop=StopRules(evaluations_per_peer=30), duration_s=70, faults=faults), look)
+    looser = ChangeRules(at_s=20, to={"evaluations_per_peer": 60})
+    faults = (Kill(at_s=0, for_s=25, victims=(0,)), looser, Kill(at_s=28, for_s=1, victims=(2,), disk="empty"))
+    run = watch(calm(stop=StopRules(evaluations_per_peer=30), duration_s=70, faults=faults))
     made = [sum(each.peer == peer for each in run.history.all(Evaluation)) for peer in range(6)]
     assert made == [60, 30, 30, 30, 30, 30]
