@@ -11,7 +11,7 @@ from unittest import mock
 
 import msgspec
 
-from evoring.peer.ring.placement import positions
+from evoring.peer.membership.placement import positions
 from evoring.proving.check import measure
 from evoring.proving.history import Call, Listing
 from evoring.proving.scenario import load
@@ -36,14 +36,14 @@ class Census:
 
     def _count(self, stage: Stage) -> None:
         processes = (process for machine in self._machines for process in machine.processes[:1])
-        boots = [process.peer.boot for process in processes if process.peer]
+        boots = [process.peer.node for process in processes if process.peer]
         self._last_evolved.update({boot.ctx.me: stage.now() for boot in boots if boot.evolving})
         place, peers = positions(stage.run.peers), stage.run.peers
         distances: dict[int, list[int]] = {machine.id: [] for machine in self._machines}
         for boot in boots:
-            for owner in boot.vault.manifests.keys() - {boot.ctx.me}:
+            for owner in boot.snapshots.manifests.keys() - {boot.ctx.me}:
                 oldest_s = self._last_evolved.get(owner, 0.0) - FRESH_S
-                if any(manifest.head.stamp.time >= oldest_s for manifest in boot.vault.of(owner)):
+                if any(manifest.head.stamp.time >= oldest_s for manifest in boot.snapshots.of(owner)):
                     distances[owner].append((place[boot.ctx.me] - place[owner]) % peers)
         count = Counter(str(min(len(each), 3)) for each in distances.values())
         count["near"] = sum(max(each, default=0) < 3 for each in distances.values())

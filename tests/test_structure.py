@@ -21,10 +21,9 @@ FUNCTION_LINES = 70
 # Lowest first. A part may import only those before it.
 PACKAGES = ["model", "peer", "web", "client", "host", "launch", "results", "pitch", "proving", "cli", "optimize"]
 PEER_PARTS = [
-    "ports", "waiting", "storage", "ring.peerset", "ring.placement", "ring.config", "ring.members",
-    "ring.health", "ring.rpc",
-    "context", "ring", "quorum", "archive", "copies", "evolve", "restart", "finish", "change",
-    "boot", "lifecycle", "status", "peer", "api",
+    "ports", "waiting", "storage", "membership.peerset", "membership.placement", "membership.config",
+    "membership.members", "rpc.health", "rpc.calls", "context", "rpc", "membership", "quorum", "archive", "snapshots",
+    "search", "restart", "termination", "change", "node", "lifecycle", "status", "peer", "api",
 ]  # fmt: skip
 
 # All that protocol code may use. The running loop is its clock, and the rest of the world comes through its ports.
@@ -88,7 +87,7 @@ def impurities(tree):
 
 def test_protocol_code_has_no_clock_randomness_socket_thread_or_file_of_its_own():
     found = {name: list(impurities(tree)) for name, tree in TREES.items() if within(name, "evoring.peer")}
-    assert "evoring.peer.boot" in found
+    assert "evoring.peer.node" in found
     assert {name: uses for name, uses in found.items() if uses} == {}
 
 
@@ -118,7 +117,7 @@ def test_the_purity_rule_sees(source):
 def test_protocol_code_loads_neither_numpy_nor_the_host():
     program = "import sys, evoring.peer.api; print(*sys.modules)"
     loaded = subprocess.run([sys.executable, "-c", program], capture_output=True, text=True, check=True).stdout.split()
-    assert "evoring.peer.boot" in loaded
+    assert "evoring.peer.node" in loaded
     assert [name for name in loaded if innermost(name, ["numpy", "evoring.host", "evoring.web"])] == []
 
 

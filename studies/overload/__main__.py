@@ -12,7 +12,7 @@ from pathlib import Path
 
 import msgspec
 
-from evoring.peer.ring.rpc import Envelope
+from evoring.peer.rpc.calls import Envelope
 from evoring.proving.check import check
 from evoring.proving.drill.logs import collect
 from evoring.proving.drill.outside import OutsideFaults

@@ -59,14 +59,14 @@ def files_limited_to(size_bytes):
 async def test_writes_are_synced_in_order_off_the_loop(tmp_path):
     async with a_disk(tmp_path) as disk:
         disk.write(create)
-        disk.write(put(1), patience_s=600).cancel()
+        disk.write(put(1), commit_delay_s=600).cancel()
         assert await disk.read(rows) == [1]
         assert await disk.write(put(2)) == 2
         assert after_a_kill(tmp_path) == [1, 2]
         assert await disk.read(lambda _: threading.get_ident()) != threading.get_ident()
         settings = "SELECT * FROM pragma_journal_mode, pragma_synchronous"
         assert await disk.read(lambda connection: connection.execute(settings).fetchall()) == [("wal", 2)]
-        disk.write(put(3), patience_s=600)
+        disk.write(put(3), commit_delay_s=600)
     assert after_a_kill(tmp_path) == [1, 2, 3]
 
 
@@ -88,9 +88,9 @@ async def test_patient_writes_share_a_commit(tmp_path):
     async with a_disk(tmp_path) as disk:
         await disk.write(create)
         await disk.read(lambda connection: connection.set_trace_callback(statements.append))
-        patient = [disk.write(put(n), patience_s=600) for n in range(5)]
+        patient = [disk.write(put(n), commit_delay_s=600) for n in range(5)]
         assert not (await asyncio.wait(patient, timeout=0.05))[0]
-        assert await asyncio.gather(*patient, disk.write(put(5), patience_s=0.01)) == list(range(6))
+        assert await asyncio.gather(*patient, disk.write(put(5), commit_delay_s=0.01)) == list(range(6))
     assert statements.count("COMMIT") == 1
 
 

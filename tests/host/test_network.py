@@ -7,10 +7,10 @@ from unittest.mock import Mock
 import pytest
 
 from evoring.host.framing import LENGTH
-from evoring.host.network import door, streams
+from evoring.host.network import handshake, streams
 from evoring.host.network.addresses import parse_address
-from evoring.host.network.door import Refused
 from evoring.host.network.envelope import Kind, StreamCipher
+from evoring.host.network.handshake import Refused
 from evoring.host.network.sockets import check_reach, open_endpoint
 from evoring.host.network.transport import open_network
 from evoring.launch.addresses import reserve
@@ -248,12 +248,12 @@ async def test_bad_and_slow_connections_are_dropped(monkeypatch):
 @on_uvloop
 async def test_peers_that_differ_never_talk_and_are_told_why(change, message):
     async with node() as member, node(join=[member.address], **change) as odd, node() as fellow:
-        await member.door.enter()
+        await member.handshake.enter()
         odd.send(member.address, b"small")
         odd.send(member.address, LARGE)
         with pytest.raises(Refused, match=f"^cannot join the peer at {member.address}: .*{message}"):
-            await odd.door.enter()
-            await odd.door.keep_knocking()
+            await odd.handshake.enter()
+            await odd.handshake.keep_knocking()
         await until(lambda: odd.hang_ups)
         fellow.send(member.address, b"fine")
         await until(lambda: member.got)
@@ -262,30 +262,30 @@ async def test_peers_that_differ_never_talk_and_are_told_why(change, message):
 
 @on_uvloop
 async def test_one_good_answer_is_enough_and_ends_the_wait(monkeypatch, free_address):
-    monkeypatch.setattr(door, "SILENCE_S", 600)
+    monkeypatch.setattr(handshake, "SILENCE_S", 600)
     async with node(secret="wrong") as stranger, node() as member:
-        await stranger.door.enter()
+        await stranger.handshake.enter()
         async with node(join=[stranger.address, free_address, member.address]) as new:
-            await asyncio.wait_for(new.door.enter(), 30)
-            await asyncio.wait_for(new.door.keep_knocking(), 30)
+            await asyncio.wait_for(new.handshake.enter(), 30)
+            await asyncio.wait_for(new.handshake.keep_knocking(), 30)
 
 
 @on_uvloop
 async def test_a_peer_does_not_wait_for_itself(monkeypatch, free_address):
-    monkeypatch.setattr(door, "SILENCE_S", 600)
+    monkeypatch.setattr(handshake, "SILENCE_S", 600)
     async with node(free_address, join=[free_address, free_address.replace("127.0.0.1", "localhost")]) as alone:
-        await asyncio.wait_for(alone.door.enter(), 30)
-        assert not alone.door._is_welcome
+        await asyncio.wait_for(alone.handshake.enter(), 30)
+        assert not alone.handshake._is_welcome
 
 
 @on_uvloop
 async def test_a_refusal_may_come_late_but_never_from_a_peer_that_is_still_knocking(monkeypatch, free_address):
-    monkeypatch.setattr(door, "LATER_KNOCKS_EVERY_S", 0.02)
+    monkeypatch.setattr(handshake, "LATER_KNOCKS_EVERY_S", 0.02)
     async with node(join=[free_address]) as early, node(free_address, secret="wrong") as late:
-        await early.door.enter()
-        await late.door.enter()
+        await early.handshake.enter()
+        await late.handshake.enter()
         with pytest.raises(Refused, match="secret"):
-            await asyncio.wait_for(early.door.keep_knocking(), 30)
+            await asyncio.wait_for(early.handshake.keep_knocking(), 30)
 
 
 @pytest.mark.parametrize("in_a_ring", [True, False])
@@ -293,14 +293,14 @@ async def test_a_refusal_may_come_late_but_never_from_a_peer_that_is_still_knock
 async def test_a_forged_refusal_cannot_stop_a_peer_in_a_ring(in_a_ring):
     with deaf_peer() as forger:
         async with node(join=[str(forger.advertised)]) as one, node() as fellow:
-            await one.door.enter()
+            await one.handshake.enter()
             knock, _ = await readable(forger.datagrams, lambda sock: sock.recvfrom(999))
             if in_a_ring:
                 fellow.send(one.address, b"hello")
                 await until(lambda: one.got)
             one.datagram_received(bytes([99, Kind.STRANGER]) + knock[2:26] + bytes(8), forger.advertised)
             with contextlib.nullcontext() if in_a_ring else pytest.raises(Refused, match="wire version 99"):
-                await one.door.keep_knocking()
+                await one.handshake.keep_knocking()
 
 
 def test_a_port_in_use_for_either_protocol_is_refused(free_address):

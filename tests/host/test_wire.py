@@ -7,8 +7,8 @@ import pytest
 
 from evoring.host.framing import LENGTH, Deframer, FrameTooLong
 from evoring.host.network.addresses import parse_address
-from evoring.host.network.door import Door
 from evoring.host.network.envelope import REPLAY_WINDOW, Kind, Postmaster, ReplayWindow, StreamCipher
+from evoring.host.network.handshake import Handshake
 from evoring.host.network.terms import differences, terms_of
 from evoring.model.errors import InvalidInput
 from evoring.model.search import ProblemSettings, StopRules
@@ -93,10 +93,10 @@ def test_both_ends_of_a_stream_change_its_key_together(monkeypatch):
     assert list(map(StreamCipher(KEY).open, frames)) == payloads
 
 
-def test_the_door_survives_garbage_and_never_amplifies_it():
+def test_the_handshake_survives_garbage_and_never_amplifies_it():
     knocks = []
-    knocker = Door(a_run(), ["b:1"], lambda _, knock: knocks.append(knock), lambda: False)
-    keeper = Door(a_run(), [], lambda *_: None, lambda: False)
+    knocker = Handshake(a_run(), ["b:1"], lambda _, knock: knocks.append(knock), lambda: False)
+    keeper = Handshake(a_run(), [], lambda *_: None, lambda: False)
     keeper._turns_away = True
     knocker._knock()
     answer = keeper.receive(knocks[0])

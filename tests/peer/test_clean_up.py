@@ -8,11 +8,11 @@ from statistics import median
 from evoring.model.candidate import Result
 from evoring.model.search import ArchiveSettings, IslandSettings
 from evoring.peer.archive import repair
-from evoring.peer.archive.shelf import Shelf
-from evoring.peer.copies.manifest import Head, Manifest
-from evoring.peer.evolve import claims, idset, known
-from evoring.peer.finish import ledger
+from evoring.peer.archive.store import ArchiveStore
+from evoring.peer.search import claims, idset, known
+from evoring.peer.snapshots.manifest import Head, Manifest
 from evoring.peer.storage import archive, blobs, meta
+from evoring.peer.termination import progress
 from evoring.proving.faults import Kill, PowerLoss, SlowDisk
 from evoring.proving.workload import Shape
 from tests.peer.watched import calm, events, evolving, watch
@@ -48,7 +48,7 @@ def test_a_crash_while_old_states_are_pruned_and_holders_lag_leaves_every_copy_w
 
 
 def test_a_crash_while_spare_entries_are_dropped_and_a_holder_lags_costs_no_copy(monkeypatch):
-    ring, drops, drop = {}, [], Shelf.drop
+    ring, drops, drop = {}, [], ArchiveStore.drop
 
     async def note_the_drop(shelf, labels):
         stage, me = ring["stage"], shelf._ctx.me
@@ -69,7 +69,7 @@ def test_a_crash_while_spare_entries_are_dropped_and_a_holder_lags_costs_no_copy
         return watch(scenario, lambda stage, machines: ring.update(stage=stage, machines=machines))
 
     monkeypatch.setattr(repair, "SPARE_BUDGETS", 0)
-    monkeypatch.setattr(Shelf, "drop", note_the_drop)
+    monkeypatch.setattr(ArchiveStore, "drop", note_the_drop)
     zero_s = run_with().zero_s
     first = drops[0]
     run_with(PowerLoss(at_s=first["time"] - zero_s + 0.001, for_s=2, victims=(first["peer"],)))
@@ -114,7 +114,7 @@ def test_in_a_soak_disk_and_memory_level_off(monkeypatch):
         monkeypatch.setattr(module, name, value)
     for module in (known, claims):
         monkeypatch.setattr(module, "BUCKETS", 64)
-    monkeypatch.setattr(ledger, "HISTORY_SAMPLES", 10)
+    monkeypatch.setattr(progress, "HISTORY_SAMPLES", 10)
     disk_bytes, memory_bytes = [], []
 
     def look(stage, machines):
@@ -122,7 +122,7 @@ def test_in_a_soak_disk_and_memory_level_off(monkeypatch):
             disk_bytes.append(sum(len(machine.medium.image()) for machine in machines))
             for id in evolving(machines):  # too small to show in the bytes of so short a run
                 assert len(meta.keys(machines[id].medium.connection, "head/")) <= 2 * len(machines)
-            assert len(evolving(machines)[0].ledger.history) <= 2 * ledger.HISTORY_SAMPLES
+            assert len(evolving(machines)[0].progress.history) <= 2 * progress.HISTORY_SAMPLES
             memory_bytes.append(held_bytes(evolving(machines)[0]))
 
     faults = (

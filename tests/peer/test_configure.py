@@ -9,7 +9,7 @@ from evoring.model.candidate import Result, canonical, structure_id
 from evoring.model.errors import InvalidInput
 from evoring.model.record import seal
 from evoring.model.search import ArchiveSettings, IslandSettings
-from evoring.peer.evolve.islands import Islands
+from evoring.peer.search.islands import Islands
 from evoring.proving.history import Evaluation
 from evoring.proving.workload import Shape
 from tests.peer.watched import calm, evolving, watch
@@ -71,8 +71,8 @@ def test_new_islands_reach_running_peers_their_copies_and_those_that_were_down(c
             boot.breeder.pause()
         await sleep(stage, 5)
         before = [ids_by_island(boot.state.islands) for boot in evolving(machines).values()]
-        copies = [boot.vault.of(2) for id, boot in evolving(machines).items() if id != 2]
-        owned = evolving(machines)[2].sender.committed.manifest
+        copies = [boot.snapshots.of(2) for id, boot in evolving(machines).items() if id != 2]
+        owned = evolving(machines)[2].replicator.committed.manifest
         assert [each.refs() for held in copies for each in held].count(owned.refs()) >= 3
         for machine in machines:
             machine.take_down("kill")

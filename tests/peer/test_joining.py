@@ -24,8 +24,8 @@ def test_any_chain_of_join_addresses_ends_in_one_ring(seed):
         stage.loop.call_later(rng.choice((0, 20, 40)), machine.launch, join, "empty")
     stage.loop.call_later(55, setattr, stage.clock, "halted", True)
     stage.clock.run()
-    boots = [machine.processes[0].peer.boot for machine in machines]
-    views = [(len(boot.ctx.members.alive()), boot.register.sure) for boot in boots]
+    boots = [machine.processes[0].peer.node for machine in machines]
+    views = [(len(boot.ctx.members.alive()), boot.register.caught_up) for boot in boots]
     for machine in machines:
         machine.take_down("kill")
     assert (views, stage.errors) == ([(size, True)] * size, [])

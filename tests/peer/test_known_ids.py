@@ -2,7 +2,7 @@
 
 import pytest
 
-from evoring.peer.evolve import claims, known
+from evoring.peer.search import claims, known
 from evoring.proving.faults import Kill
 from evoring.proving.history import Evaluation
 from tests.peer.test_failures import Small, ran_out, scored, search
@@ -15,7 +15,7 @@ SPACE = 1500
 def little_memory(monkeypatch):
     monkeypatch.setattr(known, "IN_MEMORY", 50)
     monkeypatch.setattr(claims, "SAVE_EVERY_S", 2.0)
-    monkeypatch.setattr("evoring.peer.evolve.idset.BUCKET_BYTES", 0)  # so that breeders remember nothing themselves
+    monkeypatch.setattr("evoring.peer.search.idset.BUCKET_BYTES", 0)  # so that breeders remember nothing themselves
 
 
 @pytest.mark.parametrize("disk", [None, "intact", "empty"])
@@ -54,7 +54,7 @@ def test_grants_beyond_the_limit_are_forgotten_and_not_taken_for_results(monkeyp
 
     def look(stage, machines):
         if 5 < stage.now() < 6.5:
-            table, boot = evolving(machines)[0].claims, evolving(machines)[1].ctx.members.mine.boot
+            table, boot = evolving(machines)[0].claims, evolving(machines)[1].ctx.members.mine.incarnation
             for number in range(10):
                 verdicts.append(table._decide(claims.Claim(bytes([number]) * 16, boot, 2**60, 0), 1))
             table.settle()

@@ -23,12 +23,12 @@ def run_to_the_end(scenario):
 
     def look(stage, machines):
         seen[:] = machines
-        held_bytes.append(max((boot.shelf.size_bytes for boot in evolving(machines).values()), default=0))
+        held_bytes.append(max((boot.archive.size_bytes for boot in evolving(machines).values()), default=0))
         final.clear()
         for machine in machines:
             for id, _, _, retention in archive.labels(machine.medium.connection) if held_bytes[-1] else ():
                 final.setdefault(id.hex(), []).append(retention)
-        floors.extend(boot.register.facts.floor for boot in evolving(machines).values())
+        floors.extend(boot.register.run_state.floor for boot in evolving(machines).values())
 
     final, floors = {}, []
     return watch(scenario, look), final, held_bytes, max(floors)

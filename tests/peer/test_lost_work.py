@@ -32,7 +32,7 @@ def test_work_that_no_disk_took_is_reported_once_and_recalled_for_good(fault):
 
     def look(stage, machines):
         if boot := evolving(machines).get(2):
-            losses.update({peer: row.losses.recovered for peer, row in boot.ledger.rows.items()})
+            losses.update({peer: row.losses.recovered for peer, row in boot.progress.rows.items()})
 
     run = watch(calm(peers=4, islands=SMALL, duration_s=75, faults=faults), look)
     assert outcomes(run, 0)[:4] == ["new", "recovered", "resumed", "recovered"]

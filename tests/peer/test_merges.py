@@ -8,21 +8,21 @@ from hypothesis import example, given, settings
 from hypothesis import strategies as st
 
 from evoring.model.record import REF_BYTES
-from evoring.peer.copies.manifest import EMPTY_SLOT, LIVES_KEPT, Head, Life, Lineage, Manifest, Stamp
-from evoring.peer.copies.vault import Vault
-from evoring.peer.evolve import known
-from evoring.peer.evolve.idset import BUCKET_BYTES, MARK_BYTES, IdSet
-from evoring.peer.evolve.known import KnownIds
+from evoring.peer.membership import peerset
+from evoring.peer.membership.config import Config
 from evoring.peer.quorum.agreement import Agreement, Proposal
-from evoring.peer.quorum.facts import Champion, Facts, Floor
-from evoring.peer.ring import peerset
-from evoring.peer.ring.config import Config
+from evoring.peer.quorum.run_state import Best, Floor, RunState
+from evoring.peer.search import known
+from evoring.peer.search.idset import BUCKET_BYTES, MARK_BYTES, IdSet
+from evoring.peer.search.known import KnownIds
+from evoring.peer.snapshots.manifest import EMPTY_SLOT, SESSIONS_KEPT, Head, Manifest, Session, Stamp, VersionVector
+from evoring.peer.snapshots.store import SnapshotStore
 
 untimed = settings(deadline=None)
 small = st.integers(0, 2)  # so that ties are common
 peersets = st.integers(0, 2**12).map(peerset.pack)
 facts = st.builds(
-    Facts,
+    RunState,
     agreement=st.builds(
         Agreement,
         st.tuples(small, small),
@@ -30,7 +30,7 @@ facts = st.builds(
         st.tuples(small, small),
         st.none() | st.builds(lambda count: Proposal((count, 0), Config.of_roster(count)), small),
     ),
-    best=st.none() | st.builds(lambda score, n: Champion(score, an_id(n), b"%d" % n), st.floats(-1, 1), small),
+    best=st.none() | st.builds(lambda score, n: Best(score, an_id(n), b"%d" % n), st.floats(-1, 1), small),
     floor=st.builds(Floor, st.floats(-1, 1), st.just(b"id"), small),
     term=small,
     period=small,
@@ -49,15 +49,15 @@ def an_id(number):
 @untimed
 @given(facts, facts, facts)
 def test_facts_are_a_semilattice(a, b, c):
-    assert a.merge(a) == a.merge(Facts(Agreement(carried=False))) == a
+    assert a.merge(a) == a.merge(RunState(Agreement(carried=False))) == a
     assert a.merge(b) == b.merge(a)
     assert a.merge(b).merge(c) == a.merge(b.merge(c))
-    assert a.merge(b).covers(a) and a.merge(b).covers(b)
-    assert (a.covers(b) and b.covers(a)) == (a == b)
+    assert a.merge(b).dominates(a) and a.merge(b).dominates(b)
+    assert (a.dominates(b) and b.dominates(a)) == (a == b)
 
 
 @untimed
-@example(Facts(rule_met="lasted", done=b"\x01"), Facts(term=1))
+@example(RunState(rule_met="lasted", done=b"\x01"), RunState(term=1))
 @given(facts, facts)
 def test_no_fact_is_ever_unsaid_but_what_followed_from_older_rules(a, b):
     merged, roster = a.merge(b), Config.of_roster(12)
@@ -81,37 +81,41 @@ def test_no_fact_is_ever_unsaid_but_what_followed_from_older_rules(a, b):
 @untimed
 @given(facts, facts)
 def test_facts_cross_the_wire_with_their_digest(a, b):
-    received = msgspec.msgpack.decode(msgspec.msgpack.encode(a), type=Facts)
+    received = msgspec.msgpack.decode(msgspec.msgpack.encode(a), type=RunState)
     assert (received, received.digest()) == (a, a.digest())
-    for field in Facts.__struct_fields__:  # two random facts hardly ever differ in just one
+    for field in RunState.__struct_fields__:  # two random facts hardly ever differ in just one
         other = msgspec.structs.replace(a, **{field: getattr(b, field)})
         assert a == other or a.digest() != other.digest()
 
 
 def life(number, step=5):
     """It has made one evaluation a step."""
-    return Life(1000 + number, number, step, step)
+    return Session(1000 + number, number, step, step)
 
 
 def after_restarts(count):
-    return reduce(lambda last, number: Lineage(life(number)).absorb(last), range(2, count + 2), Lineage(life(1)))
+    return reduce(
+        lambda last, number: VersionVector(life(number)).merge(last), range(2, count + 2), VersionVector(life(1))
+    )
 
 
 def test_a_state_covers_its_own_past_and_no_fork():
-    second = Lineage(life(2)).absorb(Lineage(life(1)))
+    second = VersionVector(life(2)).merge(VersionVector(life(1)))
     assert all(map(second.includes, [life(1, 4), life(1, 5), life(2, 0), life(2, 5)]))
     assert not any(map(second.includes, [life(1, 6), life(2, 6), life(3, 0)]))
-    assert not second.includes(Life(7, 1, 0, 0))  # a twin with the same boot
+    assert not second.includes(Session(7, 1, 0, 0))  # a twin with the same boot
 
 
 @untimed
-@given(st.lists(st.dictionaries(st.integers(1, LIVES_KEPT), st.integers(0, 9), min_size=1), min_size=1), st.randoms())
+@given(
+    st.lists(st.dictionaries(st.integers(1, SESSIONS_KEPT), st.integers(0, 9), min_size=1), min_size=1), st.randoms()
+)
 def test_forks_merge_in_any_order_and_shared_work_counts_once(histories, rng):
     def merged(lineages):
-        return reduce(Lineage.absorb, lineages, Lineage(life(99, 0)))
+        return reduce(VersionVector.merge, lineages, VersionVector(life(99, 0)))
 
     lives = [[life(*item) for item in sorted(steps.items())] for steps in histories]
-    forks = [Lineage(line[-1], tuple(line[:-1])) for line in lives]
+    forks = [VersionVector(line[-1], tuple(line[:-1])) for line in lives]
     whole = merged(forks)
     assert whole == merged(rng.sample(2 * forks, 2 * len(forks)))
     furthest = {number: max(steps.get(number, 0) for steps in histories) for number in set().union(*histories)}
@@ -121,12 +125,14 @@ def test_forks_merge_in_any_order_and_shared_work_counts_once(histories, rng):
 
 
 def test_a_long_line_of_lives_stays_short_and_keeps_its_count():
-    lineage = after_restarts(5 * LIVES_KEPT)
-    assert len(lineage.earlier) == LIVES_KEPT
-    assert lineage.evaluations == 5 * (5 * LIVES_KEPT + 1)
-    assert all(lineage.includes(life(number)) for number in range(1, 5 * LIVES_KEPT + 2))
-    for restarts in range(4 * LIVES_KEPT, 5 * LIVES_KEPT):  # older states, which still list lives beyond the horizon
-        assert lineage.absorb(after_restarts(restarts)) == lineage
+    lineage = after_restarts(5 * SESSIONS_KEPT)
+    assert len(lineage.earlier) == SESSIONS_KEPT
+    assert lineage.evaluations == 5 * (5 * SESSIONS_KEPT + 1)
+    assert all(lineage.includes(life(number)) for number in range(1, 5 * SESSIONS_KEPT + 2))
+    for restarts in range(
+        4 * SESSIONS_KEPT, 5 * SESSIONS_KEPT
+    ):  # older states, which still list lives beyond the horizon
+        assert lineage.merge(after_restarts(restarts)) == lineage
 
 
 SLOTS = 70  # two strides and a part of one
@@ -141,7 +147,7 @@ def manifests(draw, base=None):
         slots = [EMPTY_SLOT if each == ref else each for each in slots]
         slots[slot] = ref
     outsiders = draw(st.lists(st.sampled_from([ref for ref in refs if ref not in slots]), unique=True, max_size=4))
-    return Manifest(Head(Stamp(Lineage(life(1)), 0.0, ()), 0, (), (), tuple(outsiders)), b"".join(slots))
+    return Manifest(Head(Stamp(VersionVector(life(1)), 0.0, ()), 0, (), (), tuple(outsiders)), b"".join(slots))
 
 
 @untimed
@@ -158,10 +164,10 @@ def test_a_delta_rebuilds_the_manifest_and_names_exactly_what_to_fetch_and_to_de
 @untimed
 @given(manifests(), manifests())
 def test_storing_a_fork_deletes_no_candidate_of_the_version_beside_it(held, fork):
-    stamp = Stamp(Lineage(life(2)), 0.0, ())
+    stamp = Stamp(VersionVector(life(2)), 0.0, ())
     fork = Manifest(msgspec.structs.replace(fork.head, stamp=stamp), fork.slots)
-    vault = Vault(None)
-    vault.manifests, vault._refs = {0: {held.version.life: held}}, {0: held.refs()}
+    vault = SnapshotStore(None)
+    vault.manifests, vault._refs = {0: {held.version.session: held}}, {0: held.refs()}
     plan = vault.plan(0, fork)
     assert (plan.kept, plan.unwanted, plan.lacking) == ([held], set(), fork.refs() - held.refs())
 

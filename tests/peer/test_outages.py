@@ -63,7 +63,7 @@ class Flaky:
     async def read(self, work):
         return self._run(work, self.reads_fail)
 
-    async def write(self, work, patience_s=0.0):
+    async def write(self, work, commit_delay_s=0.0):
         return self._run(work, self.writes_fail)
 
     def _run(self, work, fails):

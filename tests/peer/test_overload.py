@@ -6,11 +6,11 @@ from random import Random
 from msgspec.structs import replace
 
 from evoring.model.errors import Unsure
-from evoring.peer.ring import rpc
-from evoring.peer.ring.config import Config
-from evoring.peer.ring.health import MAX_SLACK_S, Health
-from evoring.peer.ring.members import Members, Presence
-from evoring.peer.waiting import SharedRounds, in_turn, now
+from evoring.peer.membership.config import Config
+from evoring.peer.membership.members import Members, MemberState
+from evoring.peer.rpc import calls
+from evoring.peer.rpc.health import MAX_SLACK_S, Health
+from evoring.peer.waiting import Batcher, in_turn, now
 from evoring.proving.check.facts import Facts
 from evoring.proving.check.overload import lasting_overload
 from evoring.proving.faults import BadNetwork
@@ -21,11 +21,11 @@ from tests.peer.test_waiting import run
 from tests.peer.watched import calm, events, watch
 
 
-class Slow(rpc.Request[bool], frozen=True):
+class Slow(calls.Request[bool], frozen=True):
     pass
 
 
-class Quick(rpc.Request[bool], frozen=True):
+class Quick(calls.Request[bool], frozen=True):
     pass
 
 
@@ -49,8 +49,8 @@ def pair(delay_s):
     ends, rpcs, begun = {}, [], []
     for me in (0, 1):
         members = Members(Config.of_roster(2), me, str(me), "", Random(me), copies=3)
-        members.merge([Presence(1 - me, 1, 0, str(1 - me), "")])
-        rpcs.append(rpc.Rpc(Wire(str(me), ends, delay_s), members, Health(), asyncio.create_task, Random(me)))
+        members.merge([MemberState(1 - me, 1, 0, str(1 - me), "")])
+        rpcs.append(calls.Rpc(Wire(str(me), ends, delay_s), members, Health(), asyncio.create_task, Random(me)))
         rpcs[me].open(lambda address: None)
     rpcs[1].serve(Slow, lambda request, sender: begun.append(now()) or asyncio.sleep(2, True))
     rpcs[1].serve(Quick, lambda request, sender: True)
@@ -78,11 +78,11 @@ def test_a_retry_does_not_start_its_handler_again_and_a_slow_handler_is_no_slow_
 def test_a_flood_of_one_kind_of_request_keeps_no_other_out():
     async def main():
         caller, begun = pair(delay_s=0.001)
-        for _ in range(rpc.MAX_HANDLERS_WAITING + 10):
+        for _ in range(calls.MAX_HANDLERS_WAITING + 10):
             caller.call(1, Slow(), 5)
         return await caller.call(1, Quick(), 0.1), len(begun)
 
-    assert run(main()) == (True, rpc.MAX_HANDLERS_WAITING)
+    assert run(main()) == (True, calls.MAX_HANDLERS_WAITING)
 
 
 def test_one_slow_peer_one_dead_peer_and_one_pause_change_no_timeout_for_long():
@@ -110,7 +110,7 @@ def test_only_a_few_rounds_overlap_however_slow_they_are():
         running.remove(wishes[0])
 
     async def main():
-        rounds = SharedRounds(asyncio.create_task, work, spacing_s=lambda: 0.05)
+        rounds = Batcher(asyncio.create_task, work, spacing_s=lambda: 0.05)
         for caller in range(1000):
             rounds.join(caller)
             await asyncio.sleep(0.03)

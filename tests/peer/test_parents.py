@@ -5,7 +5,7 @@ from random import Random
 from evoring.model.candidate import Result, canonical, structure_id
 from evoring.model.record import seal
 from evoring.model.search import IslandSettings
-from evoring.peer.evolve.islands import Islands
+from evoring.peer.search.islands import Islands
 from tests.peer.watched import calm, evolving, watch
 
 

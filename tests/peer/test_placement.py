@@ -9,9 +9,9 @@ import pytest
 from hypothesis import given, settings
 from hypothesis import strategies as st
 
-from evoring.peer.ring import peerset, placement
-from evoring.peer.ring.config import Config
-from evoring.peer.ring.members import Members, Presence
+from evoring.peer.membership import peerset, placement
+from evoring.peer.membership.config import Config
+from evoring.peer.membership.members import Members, MemberState
 
 untimed = settings(deadline=None)
 
@@ -40,10 +40,10 @@ def test_no_two_of_thirty_consecutive_ids_hold_copies_for_each_other():
 
 
 def test_a_refusing_holder_stays_and_gets_a_stand_in_within_a_bound():
-    assert placement.with_stand_ins(count(), 3, refusing=()) == [0, 1, 2]
-    assert placement.with_stand_ins(count(), 3, refusing={1, 3}) == [0, 1, 2, 3, 4]
-    assert placement.with_stand_ins(iter([7, 8]), 3, refusing=()) == [7, 8]
-    assert len(placement.with_stand_ins(count(), 3, refusing=range(100))) == 3 + placement.STAND_INS
+    assert placement.with_fallbacks(count(), 3, refusing=()) == [0, 1, 2]
+    assert placement.with_fallbacks(count(), 3, refusing={1, 3}) == [0, 1, 2, 3, 4]
+    assert placement.with_fallbacks(iter([7, 8]), 3, refusing=()) == [7, 8]
+    assert len(placement.with_fallbacks(count(), 3, refusing=range(100))) == 3 + placement.FALLBACKS
 
 
 def view(size, rows):
@@ -64,7 +64,9 @@ def news(draw):
     size = draw(st.integers(2, 12))
     told = draw(st.lists(st.tuples(st.integers(1, size - 1), st.integers(1, 2), st.integers(0, 2)), max_size=40))
     hosts = draw(st.integers(1, size))
-    return size, [Presence(peer, boot, version, "a", f"host {(peer + boot) % hosts}") for peer, boot, version in told]
+    return size, [
+        MemberState(peer, boot, version, "a", f"host {(peer + boot) % hosts}") for peer, boot, version in told
+    ]
 
 
 @untimed
@@ -72,7 +74,7 @@ def news(draw):
 def test_news_gives_one_view_in_any_order(told, rng):
     size, rows = told
     one, other = view(size, rows), view(size, rng.sample(2 * rows, 2 * len(rows)))
-    assert (one.rows, one.digest, one.boots_digest) == (other.rows, other.digest, other.boots_digest)
+    assert (one.rows, one.digest, one.incarnations_digest) == (other.rows, other.digest, other.incarnations_digest)
     assert [list(one.holders(at)) for at in range(size)] == [list(other.holders(at)) for at in range(size)]
 
 
@@ -94,7 +96,9 @@ def test_a_successor_list_names_every_live_peer_once_and_prefers_new_hosts_among
 
 def check_spread(hosts):
     """`hosts` has each peer's. Two hosts are demanded unless one has over four fifths of the peers."""
-    members = view(len(hosts), [Presence(peer, 1, 0, "a", f"host {host}") for peer, host in enumerate(hosts) if peer])
+    members = view(
+        len(hosts), [MemberState(peer, 1, 0, "a", f"host {host}") for peer, host in enumerate(hosts) if peer]
+    )
     entries = [list(islice(members.holders(segment), 3)) for segment in range(len(hosts))]
     islands = [[peer, *islice(members.successors(peer), 3)] for peer in range(len(hosts))]
     for lists, share in ((entries, 3), (islands, 4)):

@@ -9,10 +9,10 @@ from evoring import Result
 from evoring.model.record import SETUP, seal
 from evoring.model.search import Search
 from evoring.peer.archive.outbox import Outbox
-from evoring.peer.copies.manifest import Waiting
-from evoring.peer.evolve.state import State
 from evoring.peer.ports import Evaluated
-from evoring.peer.quorum.facts import Facts
+from evoring.peer.quorum.run_state import RunState
+from evoring.peer.search.state import State
+from evoring.peer.snapshots.manifest import Waiting
 
 
 def result(job, inputs=()):
@@ -20,9 +20,11 @@ def result(job, inputs=()):
 
 
 def state_of(life):
-    members = SimpleNamespace(mine=SimpleNamespace(boot=life), listeners=[])
-    ctx = SimpleNamespace(run=Search(), sign=1, rng=Random(life), began=0, life=life, members=members, wall_clock=float)
-    return State(ctx, Outbox(ctx, SimpleNamespace(facts=Facts())))
+    members = SimpleNamespace(mine=SimpleNamespace(incarnation=life), listeners=[])
+    ctx = SimpleNamespace(
+        run=Search(), sign=1, rng=Random(life), began=0, session=life, members=members, wall_clock=float
+    )
+    return State(ctx, Outbox(ctx, SimpleNamespace(run_state=RunState())))
 
 
 @pytest.mark.parametrize(
@@ -41,7 +43,7 @@ def test_only_an_unbroken_run_after_the_commit_is_salvaged(spool, salvaged):
     for job in (10, 11, 12):
         before.add_child(Waiting(job, job.to_bytes(16), b"1", (), 0), ())
     snapshot = before.snapshot(())
-    after.absorb(snapshot)
+    after.merge(snapshot)
     after.take_salvaged(snapshot.manifest, [result(job) for job in spool])
     assert [record.fitness for record in after.outbox.records.values()] == salvaged
     assert after.evaluations == 1 + len(salvaged)
@@ -55,7 +57,7 @@ def test_a_child_that_was_bred_after_the_commit_is_salvaged_too(spool, salvaged)
     before.add_child(Waiting(jobs["waiting"], jobs["waiting"].to_bytes(16), b"1", (), 0), ())
     snapshot = before.snapshot(())
     jobs["late"] = before.new_number()
-    after.absorb(snapshot)
+    after.merge(snapshot)
     results = [result(job) for job in map(jobs.get, spool.split())]
     after.take_salvaged(snapshot.manifest, results)
     assert len(after.outbox) == len(after.islands.records) == after.evaluations - 1 == salvaged
@@ -66,6 +68,6 @@ def test_a_result_of_inputs_that_were_not_verified_is_not_salvaged():
     before.baseline.accept((SETUP + b"good",))
     for job in (10, 11):
         before.add_child(Waiting(job, job.to_bytes(16), b"1", (), 0), ())
-    after.absorb(snapshot := before.snapshot(()))
+    after.merge(snapshot := before.snapshot(()))
     after.take_salvaged(snapshot.manifest, [result(10, (SETUP + b"good",)), result(11, (SETUP + b"edit",))])
     assert [record.fitness for record in after.outbox.records.values()] == [10]

@@ -9,7 +9,7 @@ from msgspec.structs import replace
 from evoring.model.candidate import Result, canonical, structure_id
 from evoring.model.record import seal
 from evoring.model.search import IslandSettings, ProblemSettings, StopRules
-from evoring.peer.evolve.islands import Islands
+from evoring.peer.search.islands import Islands
 from evoring.proving.faults import BadNetwork
 from evoring.proving.history import Call, Evaluation, Listing
 from studies.families import Planted

@@ -60,7 +60,7 @@ def test_a_machine_that_goes_wrong_with_no_sign_sets_no_record(monkeypatch):
     seen = {}
 
     def look(stage, machines):
-        seen.update({id: boot.ledger.causes for id, boot in evolving(machines).items()})
+        seen.update({id: boot.progress.causes for id, boot in evolving(machines).items()})
 
     run, stopped = run_with(monkeypatch, lambda peer, time, _: 100 * (peer == 2 and time > 10), look=look)
     assert stopped == {2}

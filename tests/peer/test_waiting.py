@@ -7,8 +7,8 @@ import pytest
 from hypothesis import given, settings
 from hypothesis import strategies as st
 
-from evoring.peer.ports import BEAT_S, until_beat
-from evoring.peer.waiting import Bell, SharedRounds, first_successes, now
+from evoring.peer.ports import TICK_S, until_tick
+from evoring.peer.waiting import AutoResetEvent, Batcher, first_successes, now
 from evoring.proving.sim.loop import Clock
 
 NEVER = 1000.0
@@ -51,13 +51,13 @@ def test_attempts_begin_only_when_they_are_needed(attempts, needed, successes, b
     assert began == pytest.approx(began_s, abs=0.01)
 
 
-def test_a_ring_of_the_bell_is_kept_for_the_next_wait_and_used_once():
+def test_a_set_event_is_kept_for_the_next_wait_and_used_once():
     async def main():
-        bell = Bell()
-        bell.ring()
-        bell.ring()
-        asyncio.get_running_loop().call_later(7, bell.ring)
-        return [(await bell.wait(5), round(now())) for _ in range(3)]
+        event = AutoResetEvent()
+        event.set()
+        event.set()
+        asyncio.get_running_loop().call_later(7, event.set)
+        return [(await event.wait(5), round(now())) for _ in range(3)]
 
     assert run(main()) == [(True, 0), (False, 5), (True, 7)]
 
@@ -80,7 +80,7 @@ def test_a_shared_round_begins_after_all_whom_it_serves_have_asked(asked_s):
         assert asked <= began <= asked + 1.01 and caller in wishes
 
     async def main():
-        rounds = SharedRounds(asyncio.create_task, work, spacing_s=lambda: 1.0)
+        rounds = Batcher(asyncio.create_task, work, spacing_s=lambda: 1.0)
         await asyncio.gather(*(ask(rounds, caller) for caller in range(len(asked_s))))
 
     run(main())
@@ -88,8 +88,8 @@ def test_a_shared_round_begins_after_all_whom_it_serves_have_asked(asked_s):
 
 
 @settings(deadline=None)
-@given(st.floats(0, 4e9), st.floats(0, 100), st.sampled_from([BEAT_S, BEAT_S / 2]))
+@given(st.floats(0, 4e9), st.floats(0, 100), st.sampled_from([TICK_S, TICK_S / 2]))
 def test_a_wait_ends_on_the_nearest_beat_and_is_never_so_short_as_to_spin(wall_s, about_s, beat_s):
-    wait_s = until_beat(wall_s, about_s, beat_s)
+    wait_s = until_tick(wall_s, about_s, beat_s)
     assert math.remainder(wall_s + wait_s, beat_s) == pytest.approx(0, abs=1e-5)
     assert abs(wait_s - max(about_s, beat_s)) <= beat_s / 2 + 1e-9

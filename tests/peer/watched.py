@@ -42,7 +42,7 @@ def watch(scenario, look=None, every_s=1.0, problem=None, must_pass=True):
 def evolving(machines):
     """The parts of each peer that has its islands, by id."""
     peers = {machine.id: machine.processes[0].peer for machine in machines if machine.processes}
-    return {id: peer.boot for id, peer in peers.items() if peer and peer.boot.evolving}
+    return {id: peer.node for id, peer in peers.items() if peer and peer.node.evolving}
 
 
 def events(run, name, peer=None):

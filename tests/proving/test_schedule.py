@@ -5,7 +5,7 @@ import msgspec
 import pytest
 
 from evoring.model.errors import InvalidInput
-from evoring.peer.ring.placement import ring_order
+from evoring.peer.membership.placement import ring_order
 from evoring.proving import faults
 from evoring.proving.elastic import generate_elastic
 from evoring.proving.faults import Choice

@@ -10,7 +10,7 @@ from random import Random
 from threading import Event
 
 from evoring.model.errors import Conflict, NotFound, Unsure
-from evoring.peer.ring.placement import ring_order
+from evoring.peer.membership.placement import ring_order
 from evoring.pitch import PitchProblem
 from tests.ring.harness import ask, evoring, until, write_search
 

@@ -4,7 +4,7 @@ import shutil
 import socket
 from contextlib import ExitStack
 
-from evoring.peer.ring.placement import ring_order
+from evoring.peer.membership.placement import ring_order
 from tests.ring.harness import until, write_search
 
 NOTE_EVERY_DRAW = """

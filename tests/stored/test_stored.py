@@ -12,28 +12,33 @@ import pytest
 from evoring.host.folder import DATABASE
 from evoring.model.files import load_run
 from evoring.model.record import Body, Record
-from evoring.peer.archive import champion
-from evoring.peer.copies.manifest import Head
-from evoring.peer.evolve import claims
-from evoring.peer.finish import ledger
+from evoring.peer.archive import best_copy
+from evoring.peer.membership import gossip
+from evoring.peer.membership.members import MemberState
 from evoring.peer.quorum import stored
-from evoring.peer.ring import news
-from evoring.peer.ring.members import Presence
+from evoring.peer.search import claims
+from evoring.peer.snapshots.manifest import Head
 from evoring.peer.storage import meta, schema
+from evoring.peer.termination import progress
 from evoring.results.collect import from_disks, untouched
 from tests.ring.harness import events, until
 from tests.stored.write import answers, layouts, serving
 
 META_TYPES = {
-    champion.KEY: Record,
+    best_copy.KEY: Record,
     claims.KEY: dict[int, bytes],
-    ledger.KEY: ledger.Sheet,
-    stored.FORMAT_1: stored.Facts1,
-    news.KEY: list[Presence],
+    progress.KEY: progress.ProgressSnapshot,
+    stored.FORMAT_1: stored.RunState1,
+    gossip.KEY: list[MemberState],
     "head": Head,
     "slots": bytes,
 }
-MIGRATED_AWAY = {("Sheet", "bar_sample"), ("Row", "fill_percent")}
+RENAMED = {
+    "Champion": "Best", "Horizon": "Watermark", "Life": "Session", "Lineage": "VersionVector",
+    "Presence": "MemberState",
+    "Sheet": "ProgressSnapshot", "boot": "incarnation", "horizon": "watermark", "life": "session", "lineage": "vector",
+}  # fmt: skip
+MIGRATED_AWAY = {("ProgressSnapshot", "bar_sample"), ("Row", "fill_percent")}
 
 
 @pytest.fixture(params=["format-1"])
@@ -60,10 +65,10 @@ def test_every_named_value_still_decodes(folder):
 
 def test_no_stored_field_has_moved_or_gone(folder):
     """Messages are not stored, and peers of another wire version refuse each other."""
-    now, then = layouts(), json.loads((folder / "layouts.json").read_bytes())
+    now, then = layouts(), stored_layouts(folder)
     kept = {name for kind in [*META_TYPES.values(), Body] for name in structs_in(msgspec.inspect.type_info(kind))}
     then = {name: fields for name, fields in then.items() if name in kept}
-    assert {"Champion", "Horizon", "Record", "Body", "Presence"} <= then.keys()
+    assert {"Best", "Watermark", "Record", "Body", "MemberState"} <= then.keys()
     then = {name: [field for field in fields if (name, field) not in MIGRATED_AWAY] for name, fields in then.items()}
     assert {name: now[name][: len(fields)] for name, fields in then.items()} == then
 
@@ -71,12 +76,12 @@ def test_no_stored_field_has_moved_or_gone(folder):
 def test_the_migrated_ledger_holds_what_it_did(folder):
     with untouched(folder / "data" / DATABASE) as connection:
         (value,) = connection.execute("SELECT value FROM main.meta WHERE key = 'ledger'").fetchone()
-        viewed = meta.get(connection, ledger.KEY, ledger.Sheet)
+        viewed = meta.get(connection, progress.KEY, progress.ProgressSnapshot)
     with closing(sqlite3.connect(folder / "data" / DATABASE)) as connection:
         schema.create(connection)
-        assert meta.get(connection, ledger.KEY, ledger.Sheet) == viewed
-    names = json.loads((folder / "layouts.json").read_bytes())
-    sheet = dict(zip(names["Sheet"], msgspec.msgpack.decode(value), strict=True))
+        assert meta.get(connection, progress.KEY, progress.ProgressSnapshot) == viewed
+    names = stored_layouts(folder)
+    sheet = dict(zip(names["ProgressSnapshot"], msgspec.msgpack.decode(value), strict=True))
     row = dict(zip(names["Row"], sheet["rows"][0], strict=True))
     assert (viewed.elapsed_s, len(viewed.history)) == (sheet["elapsed_s"], len(sheet["history"]))
     assert [name for name in row if getattr(viewed.rows[0], name, None) != row[name]] == ["fill_percent"]
@@ -88,6 +93,12 @@ def test_the_disks_of_a_stopped_ring_export_all_their_entries_as_they_are(folder
     entries = json.loads((folder / "answers.json").read_bytes())["archive"]
     assert sorted((each.id, each.fitness) for each in collected.candidates) == sorted((e[0], e[1]) for e in entries)
     assert (folder / "data" / DATABASE).read_bytes() == before
+
+
+def stored_layouts(folder):
+    """Under today's names. Only a field's place is stored."""
+    then = json.loads((folder / "layouts.json").read_bytes())
+    return {RENAMED.get(name, name): [RENAMED.get(each, each) for each in fields] for name, fields in then.items()}
 
 
 def structs_in(info):

@@ -45,8 +45,8 @@ class ThreadedDisk:
     def read(self, work: Callable[[sqlite3.Connection], T]) -> asyncio.Future[T]:
         return self._hold(_Request("read", work, self._loop.create_future()), 0.0)
 
-    def write(self, work: Callable[[sqlite3.Connection], T], *, patience_s: float = 0.0) -> asyncio.Future[T]:
-        return self._hold(_Request("write", work, self._loop.create_future()), patience_s)
+    def write(self, work: Callable[[sqlite3.Connection], T], *, commit_delay_s: float = 0.0) -> asyncio.Future[T]:
+        return self._hold(_Request("write", work, self._loop.create_future()), commit_delay_s)
 
     async def rebuild(self, salvage: Salvage) -> None:
         await self._hold(_Request("rebuild", salvage, self._loop.create_future()), 0.0)
@@ -64,9 +64,9 @@ class ThreadedDisk:
         self._batches.put(None)
         await asyncio.to_thread(self._thread.join, CLOSE_TIMEOUT_S)
 
-    def _hold(self, request: _Request, patience_s: float) -> asyncio.Future[Any]:
+    def _hold(self, request: _Request, commit_delay_s: float) -> asyncio.Future[Any]:
         self._held.append(request)
-        due = self._loop.time() + patience_s if patience_s > 0 else 0.0
+        due = self._loop.time() + commit_delay_s if commit_delay_s > 0 else 0.0
         if due < self._release_at:
             if self._release is not None:
                 self._release.cancel()

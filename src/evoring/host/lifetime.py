@@ -16,7 +16,7 @@ from evoring.host.evaluator.probe import check_identity
 from evoring.host.events import EventFile, Witness
 from evoring.host.folder import DATABASE, EVENTS, SPOOL, WRONG_PATH
 from evoring.host.network.addresses import Address
-from evoring.host.network.door import Door, Refused
+from evoring.host.network.handshake import Handshake, Refused
 from evoring.host.network.transport import SocketNetwork, open_network
 from evoring.host.premises import PeerOptions, Premises
 from evoring.host.upkeep import compact_heap, watch_for_spinning
@@ -58,7 +58,7 @@ class Lifetime:
             network = await held.enter_async_context(
                 open_network(self._run, self._premises.endpoint, self._options.machine)
             )
-            await _first_of(self._qualify(network.door), self._told_to_exit.wait())
+            await _first_of(self._qualify(network.handshake), self._told_to_exit.wait())
             if self._told_to_exit.is_set():
                 return
             # Nothing stored has changed up to here.
@@ -80,9 +80,9 @@ class Lifetime:
             self._log("listening", peers=network.address, clients=str(http))
             await self._serve(peer, network)
 
-    async def _qualify(self, door: Door) -> None:
+    async def _qualify(self, handshake: Handshake) -> None:
         """Knock at the ring while the workers load the problem."""
-        knocking = asyncio.ensure_future(door.enter())
+        knocking = asyncio.ensure_future(handshake.enter())
         loading = asyncio.ensure_future(asyncio.to_thread(self._check_problem))
         try:
             await asyncio.gather(knocking, loading)
@@ -116,7 +116,7 @@ class Lifetime:
                 asyncio.wait([running]),
                 self._told_to_exit.wait(),
                 self._serve_http(peer),
-                self._heed_late_refusals(network.door),
+                self._heed_late_refusals(network.handshake),
                 self._linger_after_finish(peer),
             )
         finally:
@@ -139,10 +139,10 @@ class Lifetime:
         async with serve(PeerApi(peer), self._run, self._premises.http):
             await _forever()
 
-    async def _heed_late_refusals(self, door: Door) -> None:
+    async def _heed_late_refusals(self, handshake: Handshake) -> None:
         """A folder that has been in this run is better evidence than a stranger at an old address."""
         try:
-            await door.keep_knocking()
+            await handshake.keep_knocking()
         except Refused as refusal:
             self._log("refused", message=str(refusal))
             if self._premises.folder.is_fresh:

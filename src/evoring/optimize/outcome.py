@@ -13,8 +13,8 @@ from evoring.host.folder import DATABASE
 from evoring.launch.folder import RingFolder
 from evoring.model.candidate import Candidate, Structure
 from evoring.model.errors import Conflict, EvoringError, NotFound
-from evoring.peer.finish import ledger
 from evoring.peer.storage import meta
+from evoring.peer.termination import progress
 from evoring.results.collect import from_disks, untouched
 
 if TYPE_CHECKING:
@@ -60,10 +60,10 @@ def load(dir: str | os.PathLike[str]) -> SearchResult:
 
 def _counts(disks: list[Path]) -> tuple[int, int]:
     """Of evaluations and failures, from each peer's own row."""
-    rows: list[ledger.Row] = []
+    rows: list[progress.Row] = []
     for peer, data in enumerate(disks):
         with suppress(OSError, sqlite3.Error), untouched(data / DATABASE) as connection:
-            if sheet := meta.get(connection, ledger.KEY, ledger.Sheet):
+            if sheet := meta.get(connection, progress.KEY, progress.ProgressSnapshot):
                 rows += [row for row in sheet.rows if row.peer == peer]
     return sum(row.evaluations for row in rows), sum(row.failures for row in rows)
 

@@ -17,12 +17,12 @@ from evoring.model.search import StopRules
 from evoring.peer import status
 from evoring.peer.archive.listing import LOWEST, Entry
 from evoring.peer.archive.lookup import Summary
-from evoring.peer.boot import Boot
 from evoring.peer.change.operator import RulesPatch
+from evoring.peer.membership import peerset
+from evoring.peer.node import Node
 from evoring.peer.peer import Peer
 from evoring.peer.ports import WITHDRAWN, Failed
-from evoring.peer.ring import peerset
-from evoring.peer.ring.rpc import ANYONE
+from evoring.peer.rpc.calls import ANYONE
 from evoring.peer.waiting import in_turn, within
 
 P = ParamSpec("P")
@@ -32,16 +32,16 @@ ACKNOWLEDGE_S = 10.0
 STATUS_BEST_S = 1.0
 
 
-def _in_the_boot(
+def _in_the_node(
     method: Callable[Concatenate["PeerApi", P], Awaitable[T]],
 ) -> Callable[Concatenate["PeerApi", P], Coroutine[Any, Any, T]]:
-    """Runs a request as a task of the boot, so that it ends with the boot and is never cut short by its client."""
+    """Runs a request as a task of the node, so that it ends with the node and is never cut short by its client."""
 
     @functools.wraps(method)
     async def wrapper(api: "PeerApi", /, *args: P.args, **kwargs: P.kwargs) -> T:
-        if not api.boot.serving:
+        if not api.node.serving:
             raise Unsure("this peer is starting or stopping")
-        task = api.boot.ctx.spawn(_caught(method(api, *args, **kwargs)))
+        task = api.node.ctx.spawn(_caught(method(api, *args, **kwargs)))
         await asyncio.wait([task])
         if task.cancelled() or task.exception():
             raise Unsure("this peer is stopping")
@@ -59,7 +59,7 @@ def _sheddable(
 
     @functools.wraps(method)
     async def wrapper(api: "PeerApi", /, *args: P.args, **kwargs: P.kwargs) -> T:
-        async with in_turn(api.reads) if api.boot.ctx.health.is_overloaded else contextlib.nullcontext():
+        async with in_turn(api.reads) if api.node.ctx.health.is_overloaded else contextlib.nullcontext():
             return await method(api, *args, **kwargs)
 
     return wrapper
@@ -80,33 +80,33 @@ class PeerApi:
         self._clients: Counter[bytes] = Counter()  # that wait for each submit
 
     @property
-    def boot(self) -> Boot:
+    def node(self) -> Node:
         """Raises Unsure until the disk has been read, since the peer would pass for one of a run that has not begun."""
-        boot = self._peer.boot
-        if not boot.loaded:
-            raise Unsure(f"this peer has not read its disk yet: {boot.ctx.store.trouble or 'it is starting'}")
-        return boot
+        node = self._peer.node
+        if not node.loaded:
+            raise Unsure(f"this peer has not read its disk yet: {node.ctx.store.trouble or 'it is starting'}")
+        return node
 
     @property
-    def member(self) -> Boot:
-        if self.boot.ctx.me == ANYONE or not self.boot.ctx.config.members:
+    def member(self) -> Node:
+        if self.node.ctx.me == ANYONE or not self.node.ctx.config.members:
             raise Unsure("this peer has not joined a started ring yet")
-        return self.boot
+        return self.node
 
     async def start(self, min_peers: int | None = None) -> None:
         if min_peers is not None and not 1 <= min_peers <= limits.PEERS:
             raise InvalidInput(f"min_peers must be from 1 to {limits.PEERS}")
         await self._start(min_peers)
 
-    @_in_the_boot
+    @_in_the_node
     async def stop(self) -> None:
         await self.member.operator.stop()
 
-    @_in_the_boot
+    @_in_the_node
     async def retire(self, *peers: int) -> None:
         await self.member.operator.retire(list(peers))
 
-    @_in_the_boot
+    @_in_the_node
     async def drain(self, *peers: int) -> None:
         """Answered once they have begun to leave."""
         await self.member.operator.drain(list(peers))
@@ -114,20 +114,20 @@ class PeerApi:
     async def set_stop_rules(self, rules: StopRules, confirmed: bool = False) -> None:
         await self.change_stop_rules(msgspec.structs.asdict(rules), confirmed)
 
-    @_in_the_boot
+    @_in_the_node
     async def change_stop_rules(self, patch: RulesPatch, confirmed: bool = False) -> None:
         await self.member.operator.change_rules(patch, confirmed)
 
-    @_in_the_boot
+    @_in_the_node
     async def resume(self, patch: RulesPatch) -> None:
         await self.member.operator.resume(patch)
 
-    @_in_the_boot
+    @_in_the_node
     async def configure(self, settings: dict[str, Any]) -> None:
         await self.member.operator.configure(settings)
 
     @_sheddable
-    @_in_the_boot
+    @_in_the_node
     async def best(self) -> views.Best:
         best = await self.member.best.best()
         if best is None:
@@ -135,37 +135,37 @@ class PeerApi:
         return views.Best(best.id.hex(), self._fitness(best.score), msgspec.json.decode(best.structure))
 
     @_sheddable
-    @_in_the_boot
+    @_in_the_node
     async def top(self, k: int) -> views.Top:
         if not 1 <= k <= limits.TOP_K:
             raise InvalidInput(f"k must be from 1 to {limits.TOP_K}")
         # The head is the register's best (P4). Entries above it are on some disk but do not have their copies yet.
-        reading = self.boot.ctx.spawn(_caught(self.member.best.best()))
+        reading = self.node.ctx.spawn(_caught(self.member.best.best()))
         top = await self.member.leaderboard.top(k + 1)
         if isinstance(best := await reading, EvoringError):
             raise best
         if top.best and (best is None or top.best > best):
             best = await self.member.best.best()
-        unreachable = self.boot.listing.unreachable(peerset.unpack(top.silent))
+        unreachable = self.node.listing.unreachable(peerset.unpack(top.silent))
         if best is None:
-            return views.Top([], unreachable, 0 if top.entries else self.boot.leaderboard.exact_to(top, LOWEST))
+            return views.Top([], unreachable, 0 if top.entries else self.node.leaderboard.exact_to(top, LOWEST))
         archived = any(entry.archived for entry in top.entries if entry.id == best.id)
         below = [entry for entry in top.entries if entry < (best.score, best.id) and entry.id != best.id]
         head = views.Listed(best.id.hex(), self._fitness(best.score), archived)
-        exact_to = self.boot.leaderboard.exact_to(top, (best.score, best.id))
+        exact_to = self.node.leaderboard.exact_to(top, (best.score, best.id))
         return views.Top([head, *self._listed(below[: k - 1])], unreachable, exact_to)
 
     @_sheddable
-    @_in_the_boot
+    @_in_the_node
     async def page(self, after: str | None) -> views.Page:
         entries, has_more, unreachable = await self.member.listing.page(parse_id(after) if after else b"")
         return views.Page(self._listed(entries), unreachable, entries[-1].id.hex() if has_more else None)
 
     @_sheddable
-    @_in_the_boot
+    @_in_the_node
     async def full_page(self, after: str | None) -> views.FullPage:
         entries, has_more, unreachable = await self.member.listing.page(parse_id(after) if after else b"")
-        summaries = await self.boot.lookup.summaries([entry[:2] for entry in entries])
+        summaries = await self.node.lookup.summaries([entry[:2] for entry in entries])
         read = list(zip(entries, summaries, strict=False))
         listed = [views.Described(*_fields(entry.id, entry.archived, summary)) for entry, summary in read if summary]
         return views.FullPage(
@@ -173,14 +173,14 @@ class PeerApi:
         )
 
     @_sheddable
-    @_in_the_boot
+    @_in_the_node
     async def get(self, id: str, local: bool = False) -> views.Entry:
         key, lookup = parse_id(id), self.member.lookup
         found = await (lookup.find_here(key) if local else lookup.find(key))
         return views.Entry(*_fields(key, found.archived, found.summary), sorted(found.holders))
 
     @_sheddable
-    @_in_the_boot
+    @_in_the_node
     async def weights(self, id: str, local: bool = False) -> bytes:
         key, lookup = parse_id(id), self.member.lookup
         record = await lookup.fetch_found(key, await (lookup.find_here(key) if local else lookup.find(key)))
@@ -194,16 +194,16 @@ class PeerApi:
             return await self._join_submit(id, structure)
         finally:
             self._clients -= Counter([id])
-            if id in self._submits and id not in self._clients and self._peer.boot.serving:
-                self.boot.breeder.withdraw_submit(id)
+            if id in self._submits and id not in self._clients and self._peer.node.serving:
+                self.node.breeder.withdraw_submit(id)
 
-    @_in_the_boot
+    @_in_the_node
     async def _join_submit(self, id: bytes, structure: Structure) -> views.Acknowledged:
         self._refuse_if_stopping()
         if id not in self._submits:
             if len(self._submits) >= limits.SUBMITS_IN_FLIGHT:
                 raise Unsure(f"this peer already has {limits.SUBMITS_IN_FLIGHT} submits in flight; try another")
-            self._submits[id] = self.boot.ctx.spawn(_caught(self._submit(id, msgspec.json.encode(structure))))
+            self._submits[id] = self.node.ctx.spawn(_caught(self._submit(id, msgspec.json.encode(structure))))
             self._submits[id].add_done_callback(lambda _: self._submits.pop(id))
         if isinstance(result := await self._submits[id], EvoringError):
             raise result
@@ -212,70 +212,70 @@ class PeerApi:
     async def status(self, read_best: bool = True) -> views.Status:
         best = await within(STATUS_BEST_S, _caught(self.best())) if read_best else None
         ranked = views.Ranked(best.id, best.fitness) if isinstance(best, views.Best) else None
-        return status.of_ring(self.boot, ranked, best_refused=isinstance(best, Unsure))
+        return status.of_ring(self.node, ranked, best_refused=isinstance(best, Unsure))
 
     async def this_peer(self) -> views.ThisPeer:
-        return status.of_peer(self.boot)
+        return status.of_peer(self.node)
 
     async def ring(self) -> views.Ring:
-        return status.of_members(self.boot)
+        return status.of_members(self.node)
 
     async def islands(self) -> views.Islands:
-        islands = self.boot.state.islands
+        islands = self.node.state.islands
         members = (islands.members(island) for island in range(islands.count))
         return views.Islands([[views.Ranked(each.id.hex(), each.fitness) for each in island] for island in members])
 
-    @_in_the_boot
+    @_in_the_node
     async def _start(self, min_peers: int | None) -> None:
-        boot = self.boot
-        await boot.operator.start(min_peers)
-        if boot.ctx.config.is_started and boot.ctx.me in boot.ctx.config.by_id:
-            boot.token.make_first()
+        node = self.node
+        await node.operator.start(min_peers)
+        if node.ctx.config.is_started and node.ctx.me in node.ctx.config.by_id:
+            node.token.make_first()
 
     async def _submit(self, id: bytes, structure: bytes) -> views.Acknowledged:
-        boot = self.boot
-        if not boot.writer.has_enough_peers():
-            raise Unsure(f"fewer than {boot.register.copies} peers can be reached, so nothing can be acknowledged")
-        record, found = boot.outbox.records.get(id), None
-        if id not in boot.outbox.submitted:
-            if len(boot.outbox.submitted) >= 2 * limits.SUBMITS_IN_FLIGHT:
+        node = self.node
+        if not node.writer.has_enough_peers():
+            raise Unsure(f"fewer than {node.register.copies} peers can be reached, so nothing can be acknowledged")
+        record, found = node.outbox.records.get(id), None
+        if id not in node.outbox.submitted:
+            if len(node.outbox.submitted) >= 2 * limits.SUBMITS_IN_FLIGHT:
                 raise Unsure("this peer's outbox is full of submits that are not archived yet")
-            found = await boot.lookup.find_nearby(id)
+            found = await node.lookup.find_nearby(id)
             if not (found and found.archived):
-                await boot.lookup.require_room(id)
+                await node.lookup.require_room(id)
         if record is None and found:
-            record = await boot.lookup.fetch(id, found.holders)
+            record = await node.lookup.fetch(id, found.holders)
         self._refuse_if_stopping()
         while record is None:
             if id not in self._clients:
                 raise Unsure("the client has gone")
-            result = await boot.breeder.submit(id, structure)
+            result = await node.breeder.submit(id, structure)
             record = None if isinstance(result, Failed) and result.error == WITHDRAWN else _succeeded(result)
-        holders = await within(ACKNOWLEDGE_S, asyncio.shield(boot.migration.send_with_receipt(record)))
+        holders = await within(ACKNOWLEDGE_S, asyncio.shield(node.migration.send_with_receipt(record)))
         if holders is None:
-            raise Unsure(f"{id.hex()} is evaluated, but does not have {boot.register.copies} copies yet; try again")
+            raise Unsure(f"{id.hex()} is evaluated, but does not have {node.register.copies} copies yet; try again")
         await self._show_if_record(record)
         return views.Acknowledged(id.hex(), record.fitness, holders)
 
     async def _show_if_record(self, record: Record) -> None:
         """If no majority can be reached the submit is answered all the same: the entry is safe."""
-        shown = self.boot.token.best_score
-        if shown is None or record.fitness * self.boot.ctx.sign > shown:
+        shown = self.node.token.best_score
+        if shown is None or record.fitness * self.node.ctx.sign > shown:
             await _caught(self.member.best.best())
 
     def _refuse_if_stopping(self) -> None:
         ctx = self.member.ctx
-        if reason := self.boot.ending.reason():
+        if reason := self.node.termination.reason():
             raise Conflict(f"this peer takes no more submits: {reason}")
         if not ctx.config.is_started:
             raise Unsure("the run has not been started, as far as this peer knows")
         if not ctx.members.stays(ctx.me):
             raise Unsure("this peer is leaving the ring")
-        if not self.boot.evolving:
+        if not self.node.evolving:
             raise Unsure("this peer is still restoring its islands")
 
     def _fitness(self, score: float) -> float:
-        return score * self.boot.ctx.sign + 0.0
+        return score * self.node.ctx.sign + 0.0
 
     def _listed(self, entries: list[Entry]) -> list[views.Listed]:
         return [views.Listed(entry.id.hex(), self._fitness(entry.score), entry.archived) for entry in entries]

@@ -1,15 +1,15 @@
-"""What every part of one boot shares."""
+"""What every part of one node shares."""
 
 import asyncio
 from collections.abc import Callable, Coroutine
 from typing import Any, TypeVar
 
 from evoring.model.search import Run
-from evoring.peer.ports import BEAT_S, Ports, until_beat
-from evoring.peer.ring.config import Config
-from evoring.peer.ring.health import Health
-from evoring.peer.ring.members import Members
-from evoring.peer.ring.rpc import Rpc
+from evoring.peer.membership.config import Config
+from evoring.peer.membership.members import Members
+from evoring.peer.ports import TICK_S, Ports, until_tick
+from evoring.peer.rpc.calls import Rpc
+from evoring.peer.rpc.health import Health
 from evoring.peer.storage.store import Store
 
 T = TypeVar("T")
@@ -24,7 +24,7 @@ class Context:
         self.rng = ports.rng
         self.log = ports.log
         self.wall_clock: Callable[[], float] = ports.wall_clock
-        self.life = ports.rng.getrandbits(48)  # names this boot for good; its boot id may be renumbered
+        self.session = ports.rng.getrandbits(48)  # names this node for good; its incarnation number may be renumbered
         self.began = int(ports.wall_clock())
         self.tasks = asyncio.TaskGroup()
         self.store = Store(ports.disk, ports.log)
@@ -38,9 +38,9 @@ class Context:
     def config(self) -> Config:
         return self.members.config
 
-    def beat_in(self, about_s: float, beat_s: float = BEAT_S) -> float:
-        return until_beat(self.wall_clock(), about_s, beat_s)
+    def tick_in(self, about_s: float, tick_s: float = TICK_S) -> float:
+        return until_tick(self.wall_clock(), about_s, tick_s)
 
     def spawn(self, work: Coroutine[Any, Any, T]) -> asyncio.Task[T]:
-        """Every task belongs to the boot: it ends with it, and a bug in it stops the peer."""
+        """Every task belongs to the node: it ends with it, and a bug in it stops the peer."""
         return self.tasks.create_task(work)

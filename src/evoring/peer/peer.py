@@ -1,14 +1,14 @@
-"""One peer, from its start to its end. It is a single boot, unless a fault of its disk or a new id begins another."""
+"""One peer, from its start to its end. It is a single node, unless a fault of its disk or a new id begins another."""
 
 import asyncio
 from collections.abc import Sequence
 
 from evoring.model.errors import Unsure
 from evoring.model.search import Run
-from evoring.peer.boot import Boot
 from evoring.peer.lifecycle import Lifecycle
+from evoring.peer.node import Node
 from evoring.peer.ports import DiskDamaged, DiskError, PeerStopped, Ports
-from evoring.peer.ring.rpc import ANYONE
+from evoring.peer.rpc.calls import ANYONE
 from evoring.peer.storage.salvage import salvage
 from evoring.peer.storage.store import Unreadable
 from evoring.peer.waiting import within
@@ -21,15 +21,15 @@ class Unsaved(PeerStopped, Unsure):
     """The peer was told to exit while no disk would take its results. Starting it again is right."""
 
 
-class _BootOver(Exception):
-    """Ends a boot's task group, and with it every task."""
+class _NodeStopped(Exception):
+    """Ends a node's task group, and with it every task."""
 
 
 class Peer:
     def __init__(self, run: Run, id: int | None, ports: Ports, join: Sequence[str]) -> None:
         self.finished = asyncio.Event()
         self.has_left = False
-        self.boot = Boot(run, ANYONE if id is None else id, ports, join)
+        self.node = Node(run, ANYONE if id is None else id, ports, join)
         self._ports = ports
         self._join = join
         self._leave_within_s = 0.0
@@ -45,17 +45,17 @@ class Peer:
         rebuilt = has_lost_results = False
         admitted = None
         while not (self._shut_down.is_set() or self.has_left):
-            lifecycle = Lifecycle(self.boot, admitted, rebuilt)
-            await self._run_boot(lifecycle)
-            ctx, admitted = self.boot.ctx, lifecycle.next
-            has_reported = self.boot.restart.reporter.latest is not None
-            has_lost_results = self.boot.sender.has_unsaved_results or (has_lost_results and not has_reported)
+            lifecycle = Lifecycle(self.node, admitted, rebuilt)
+            await self._run_node(lifecycle)
+            ctx, admitted = self.node.ctx, lifecycle.next
+            has_reported = self.node.restart.reporter.latest is not None
+            has_lost_results = self.node.replicator.has_unsaved_results or (has_lost_results and not has_reported)
             self.has_left = lifecycle.is_over.is_set() and admitted is None
             if not (self._shut_down.is_set() or self.has_left):
                 addresses = [row.address for row in ctx.members.table()]
                 id = admitted.id if admitted else ctx.me
-                self.boot = Boot(ctx.run_file, id, self._ports, [*self._join, *addresses[:16]])
-                self.boot.restart.evidence.lacks_results = has_lost_results
+                self.node = Node(ctx.run_file, id, self._ports, [*self._join, *addresses[:16]])
+                self.node.restart.evidence.lacks_results = has_lost_results
                 self._ports.evaluator.withdraw()
                 if ctx.store.damaged.is_set():
                     await self._rebuild()
@@ -68,45 +68,45 @@ class Peer:
                 ctx.log("unsaved", message=message)
                 raise Unsaved(message)
 
-    async def _run_boot(self, lifecycle: Lifecycle) -> None:
-        boot, ctx = self.boot, self.boot.ctx
+    async def _run_node(self, lifecycle: Lifecycle) -> None:
+        node, ctx = self.node, self.node.ctx
         stopped: list[BaseException] = []
         try:
             async with ctx.tasks:
                 try:
                     ctx.spawn(lifecycle.start(self.finished))
-                    await self._until_the_end(boot, lifecycle)
+                    await self._until_the_end(node, lifecycle)
                 finally:
-                    boot.serving = False
+                    node.serving = False
                     ctx.rpc.close()
-                raise _BootOver
-        except* (_BootOver, Unreadable):
+                raise _NodeStopped
+        except* (_NodeStopped, Unreadable):
             pass
         except* PeerStopped as group:
             stopped += group.exceptions
         if stopped:
             raise stopped[0]
 
-    async def _until_the_end(self, boot: Boot, lifecycle: Lifecycle) -> None:
-        ctx = boot.ctx
-        endings = (self._shut_down, ctx.store.damaged, boot.detector.twin_found, lifecycle.is_over)
+    async def _until_the_end(self, node: Node, lifecycle: Lifecycle) -> None:
+        ctx = node.ctx
+        endings = (self._shut_down, ctx.store.damaged, node.detector.duplicate_found, lifecycle.is_over)
         await asyncio.wait([ctx.spawn(event.wait()) for event in endings], return_when=asyncio.FIRST_COMPLETED)
         if ctx.store.damaged.is_set():
             return
         if self._leave_within_s and not lifecycle.is_over.is_set():
             await lifecycle.leave(self._leave_within_s)
         await lifecycle.wind_down()
-        sender = boot.sender
-        await within(LAST_TRY_S, sender.until(lambda: not sender.has_unsaved_results))
-        if (twin := boot.detector.twin) is not None:
-            raise PeerStopped(await self._hand_over(boot, twin.address))
+        replicator = node.replicator
+        await within(LAST_TRY_S, replicator.until(lambda: not replicator.has_unsaved_results))
+        if (duplicate := node.detector.duplicate) is not None:
+            raise PeerStopped(await self._hand_over(node, duplicate.address))
 
-    async def _hand_over(self, boot: Boot, address: str) -> str:
+    async def _hand_over(self, node: Node, address: str) -> str:
         """Leaves the id to the process at this address, and says how that went."""
-        ctx = boot.ctx
-        await boot.register.exchange_with(ANYONE, address)  # it may have nobody else to learn the facts from
-        kept = [] if await boot.repair.hand_over(address) else ["some of its entries"]
-        if boot.evolving and (boot.sender.has_unsaved_results or not boot.sender.fresh_copies()):
+        ctx = node.ctx
+        await node.register.exchange_with(ANYONE, address)  # it may have nobody else to learn the run state from
+        kept = [] if await node.repair.hand_over(address) else ["some of its entries"]
+        if node.evolving and (node.replicator.has_unsaved_results or not node.replicator.fresh_copies()):
             kept.append("its islands")
         fault = f" Its disk fails: {ctx.store.trouble}." if ctx.store.trouble else ""
         ending = f"exits, but could not hand over {' or '.join(kept)}; keep its folder"
@@ -116,7 +116,7 @@ class Peer:
         )
 
     async def _rebuild(self) -> None:
-        store = self.boot.ctx.store
+        store = self.node.ctx.store
         store.trouble = "the database is damaged, and is being rebuilt"
         while not self._shut_down.is_set():
             try:

@@ -1,7 +1,7 @@
 """Everything that a peer needs from the world. `evoring.host` has the real ones; the simulator has its own.
 
 The running event loop is the clock: protocol code waits and measures with asyncio alone. The wall clock
-only tells people when something happened, and sets the beat.
+only tells people when something happened, and sets the tick.
 """
 
 import asyncio
@@ -19,17 +19,17 @@ from evoring.model.record import Record
 T = TypeVar("T")
 
 DATAGRAM_PAYLOAD_BYTES = 1100
-BEAT_S = 0.25
+TICK_S = 0.25
 
 
-def until_beat(wall_s: float, about_s: float, beat_s: float = BEAT_S) -> float:
-    """The wait nearest to `about_s` that ends on a multiple of `beat_s` by the wall clock.
+def until_tick(wall_s: float, about_s: float, tick_s: float = TICK_S) -> float:
+    """The wait nearest to `about_s` that ends on a multiple of `tick_s` by the wall clock.
 
     Waking a process whose caches an evaluation has emptied costs more than most of what it then does. So all peers do
-    their routine work on one beat, and messages arrive while their receivers are awake anyway. Clocks that disagree
+    their routine work on one tick, and messages arrive while their receivers are awake anyway. Clocks that disagree
     cost only that saving.
     """
-    return max(about_s, beat_s) + beat_s / 2 - (wall_s + max(about_s, beat_s) + beat_s / 2) % beat_s
+    return max(about_s, tick_s) + tick_s / 2 - (wall_s + max(about_s, tick_s) + tick_s / 2) % tick_s
 
 
 class Network(Protocol):
@@ -66,10 +66,10 @@ class Disk(Protocol):
 
     def read(self, work: Callable[[sqlite3.Connection], T]) -> asyncio.Future[T]: ...
 
-    def write(self, work: Callable[[sqlite3.Connection], T], *, patience_s: float = 0.0) -> asyncio.Future[T]:
+    def write(self, work: Callable[[sqlite3.Connection], T], *, commit_delay_s: float = 0.0) -> asyncio.Future[T]:
         """Run `work` inside a transaction, perhaps with other work. The future ends once that is synced.
 
-        The disk may hold it back for up to `patience_s`, to share the sync of a later write.
+        The disk may hold it back for up to `commit_delay_s`, to share the sync of a later write.
         """
 
     async def rebuild(self, salvage: Callable[[sqlite3.Connection, sqlite3.Connection], None]) -> None:
@@ -162,7 +162,7 @@ class EventLog(Protocol):
 
 
 class PeerStopped(EvoringError):
-    """The peer cannot go on: a twin outranks it, every evaluation fails, or its fitness is not the run's."""
+    """The peer cannot go on: a duplicate outranks it, every evaluation fails, or its fitness is not the run's."""
 
 
 @dataclass(frozen=True)
@@ -170,7 +170,7 @@ class Ports:
     network: Network
     disk: Disk
     evaluator: Evaluator
-    rng: Random  # differs in every boot
+    rng: Random  # differs in every incarnation
     wall_clock: Callable[[], float]
     log: EventLog
     seat: str = ""  # names this machine and data folder, and outlasts the folder's contents

@@ -5,12 +5,12 @@ from typing import Literal
 
 from evoring.model import views
 from evoring.peer.archive.budget import budget_of
-from evoring.peer.boot import Boot
-from evoring.peer.finish.ending import EXHAUSTED
-from evoring.peer.finish.ledger import OUTCOMES
+from evoring.peer.membership import peerset
+from evoring.peer.node import Node
 from evoring.peer.quorum.register import BRING_BACK
-from evoring.peer.ring import peerset
-from evoring.peer.ring.rpc import ANYONE
+from evoring.peer.rpc.calls import ANYONE
+from evoring.peer.termination.finish import EXHAUSTED
+from evoring.peer.termination.progress import OUTCOMES
 
 TOKEN_OVERDUE_S = 20.0
 THIN_MARGIN = 0.1  # of the voters
@@ -18,57 +18,57 @@ STATES: tuple[Literal["waiting", "running", "finished"], ...] = ("waiting", "run
 RESTART = "Start their ids on any machine, with `evoring launch --ids`."
 
 
-def of_peer(boot: Boot) -> views.ThisPeer:
-    ctx = boot.ctx
+def of_peer(node: Node) -> views.ThisPeer:
+    ctx = node.ctx
     return views.ThisPeer(
         id=None if ctx.me == ANYONE else ctx.me,
-        boot=ctx.members.mine.boot,
-        voting=boot.serving and boot.register.sure and peerset.has(ctx.config.voters, ctx.me),
-        holds_token=boot.token.held is not None,
-        evaluations=boot.state.evaluations,
-        failures=boot.state.failures,
-        done=boot.ending.done,
-        successors=boot.sender.holders(),
-        restart=boot.restart.reporter.latest,
-        outbox=len(boot.state.outbox),
-        archive_entries=len(boot.shelf.ranking),
-        archive_bytes=boot.shelf.size_bytes,
-        missing_copies=boot.repair.missing_copies(),
-        state_copies=boot.sender.fresh_copies(),
+        boot=ctx.members.mine.incarnation,
+        voting=node.serving and node.register.caught_up and peerset.has(ctx.config.voters, ctx.me),
+        holds_token=node.token.held is not None,
+        evaluations=node.state.evaluations,
+        failures=node.state.failures,
+        done=node.termination.done,
+        successors=node.replicator.holders(),
+        restart=node.restart.reporter.latest,
+        outbox=len(node.state.outbox),
+        archive_entries=len(node.archive.ranking),
+        archive_bytes=node.archive.size_bytes,
+        missing_copies=node.repair.missing_copies(),
+        state_copies=node.replicator.fresh_copies(),
         sent_bytes=dict(ctx.rpc.sent_bytes),
         sent_messages=ctx.rpc.sent_messages,
     )
 
 
-def of_ring(boot: Boot, best: views.Ranked | None, best_refused: bool) -> views.Status:
-    ctx, facts, token = boot.ctx, boot.register.facts, boot.token
-    members, config, rows = ctx.members, ctx.config, boot.ledger.sheet().rows
-    floor = facts.floor.score * ctx.sign + 0.0 if facts.floor.leaders else None
+def of_ring(node: Node, best: views.Ranked | None, best_refused: bool) -> views.Status:
+    ctx, run_state, token = node.ctx, node.register.run_state, node.token
+    members, config, rows = ctx.members, ctx.config, node.progress.snapshot().rows
+    floor = run_state.floor.score * ctx.sign + 0.0 if run_state.floor.leaders else None
     return views.Status(
         state=STATES[config.phase],
         peer=None if ctx.me == ANYONE else ctx.me,
-        peers=len(config.members) or boot.lobby.waiting,
-        up=boot.lobby.waiting if _is_applicant(boot) else (members.up & config.everyone).bit_count(),
-        down=[] if _is_applicant(boot) else peerset.ids(config.everyone & ~members.up),
-        not_done=peerset.ids(boot.register.awaited),
-        retired=sorted({*config.retired, *peerset.ids(peerset.unpack(facts.retired))}),
-        evaluations=boot.bookkeeper.evaluations,
+        peers=len(config.members) or node.lobby.waiting,
+        up=node.lobby.waiting if _is_applicant(node) else (members.up & config.everyone).bit_count(),
+        down=[] if _is_applicant(node) else peerset.ids(config.everyone & ~members.up),
+        not_done=peerset.ids(node.register.awaited),
+        retired=sorted({*config.retired, *peerset.ids(peerset.unpack(run_state.retired))}),
+        evaluations=node.progress_reporter.evaluations,
         failures=sum(row.failures for row in rows),
-        evaluations_per_minute=0.0 if boot.register.finished else boot.ledger.evaluations_per_minute,
-        elapsed_s=boot.ledger.elapsed_s,
-        remaining_s=_remaining_s(boot),
+        evaluations_per_minute=0.0 if node.register.finished else node.progress.evaluations_per_minute,
+        elapsed_s=node.progress.elapsed_s,
+        remaining_s=_remaining_s(node),
         direction=ctx.run.problem.direction,
-        stop=boot.ending.rules,
-        stop_reason=_stop_reason(boot),
-        copies=boot.register.copies,
+        stop=node.termination.rules,
+        stop_reason=_stop_reason(node),
+        copies=node.register.copies,
         missing_copies=sum(row.missing_copies for row in rows if members.is_alive(row.peer)),
         floor=floor,
-        leaders=min(facts.floor.leaders or ctx.run.archive.size, ctx.run.archive.size),
+        leaders=min(run_state.floor.leaders or ctx.run.archive.size, ctx.run.archive.size),
         token=views.TokenSighting(token.seen.identity[0], token.seen.hops, token.last_holder, token.last_seen),
         best=best,
         infeasible=sum(row.infeasible for row in rows),
-        failure_causes=boot.ledger.causes,
-        obstacles=list(_obstacles(boot, best_refused)),
+        failure_causes=node.progress.causes,
+        obstacles=list(_obstacles(node, best_refused)),
         epoch=config.epoch,
         members=tuple(peerset.ids(config.everyone)),
         margin=members.margin,
@@ -78,16 +78,16 @@ def of_ring(boot: Boot, best: views.Ranked | None, best_refused: bool) -> views.
     )
 
 
-def of_members(boot: Boot) -> views.Ring:
-    members, facts, sign = boot.ctx.members, boot.register.facts, boot.ctx.sign
-    rows = {row.peer: row for row in boot.ledger.sheet().rows}
-    done, retired = peerset.unpack(facts.done), peerset.unpack(facts.retired)
+def of_members(node: Node) -> views.Ring:
+    members, run_state, sign = node.ctx.members, node.register.run_state, node.ctx.sign
+    rows = {row.peer: row for row in node.progress.snapshot().rows}
+    done, retired = peerset.unpack(run_state.done), peerset.unpack(run_state.retired)
 
     def member(peer: int) -> views.Member:
-        presence, row = members.rows.get(peer), rows.get(peer)
+        member_state, row = members.rows.get(peer), rows.get(peer)
         return views.Member(
             id=peer,
-            address=presence.address if presence else None,
+            address=member_state.address if member_state else None,
             up=members.is_alive(peer),
             done=peerset.has(done, peer),
             retired=peerset.has(retired, peer),
@@ -103,51 +103,51 @@ def of_members(boot: Boot) -> views.Ring:
 
     history = [
         views.Sample(each.elapsed_s, each.evaluations, None if each.best_score is None else each.best_score * sign)
-        for each in boot.ledger.history
+        for each in node.progress.history
     ]
     return views.Ring([member(peer) for peer in members.config.by_id], history)
 
 
-def _is_applicant(boot: Boot) -> bool:
-    return boot.ctx.me == ANYONE or not boot.ctx.config.members
+def _is_applicant(node: Node) -> bool:
+    return node.ctx.me == ANYONE or not node.ctx.config.members
 
 
-def _stop_reason(boot: Boot) -> str | None:
-    facts = boot.register.facts
-    if facts.stop_reason:
-        return facts.stop_reason
-    if facts.exhausted:
+def _stop_reason(node: Node) -> str | None:
+    run_state = node.register.run_state
+    if run_state.stop_reason:
+        return run_state.stop_reason
+    if run_state.exhausted:
         return EXHAUSTED
-    return None if boot.register.awaited or not boot.ctx.config.is_started else "every peer has made its evaluations"
+    return None if node.register.awaited or not node.ctx.config.is_started else "every peer has made its evaluations"
 
 
-def _remaining_s(boot: Boot) -> float | None:
-    rules, ledger, facts = boot.ending.rules, boot.ledger, boot.register.facts
-    if boot.register.finished or facts.stop_reason:
+def _remaining_s(node: Node) -> float | None:
+    rules, progress, run_state = node.termination.rules, node.progress, node.register.run_state
+    if node.register.finished or run_state.stop_reason:
         return 0.0
-    totals = [rules.evaluations, rules.evaluations_per_peer and rules.evaluations_per_peer * boot.ctx.members.size]
-    rate = ledger.evaluations_per_minute / 60
-    estimates = [(total - boot.bookkeeper.evaluations) / rate for total in totals if total and rate]
+    totals = [rules.evaluations, rules.evaluations_per_peer and rules.evaluations_per_peer * node.ctx.members.size]
+    rate = progress.evaluations_per_minute / 60
+    estimates = [(total - node.progress_reporter.evaluations) / rate for total in totals if total and rate]
     if rules.duration_s:
-        estimates.append(rules.duration_s - ledger.elapsed_s)
+        estimates.append(rules.duration_s - progress.elapsed_s)
     return max(0.0, min(estimates)) if estimates else None
 
 
-def _obstacles(boot: Boot, best_refused: bool) -> Iterator[views.Obstacle]:
-    members, facts, config = boot.ctx.members, boot.register.facts, boot.ctx.config
-    yield from _obstacles_to_membership(boot)
-    if _is_applicant(boot) or not config.is_started:
+def _obstacles(node: Node, best_refused: bool) -> Iterator[views.Obstacle]:
+    members, run_state, config = node.ctx.members, node.register.run_state, node.ctx.config
+    yield from _obstacles_to_membership(node)
+    if _is_applicant(node) or not config.is_started:
         remedy = "Once the peers are up, run `evoring start`. If the run had started before, find its disks first."
         yield views.Obstacle("not_started", "The run is waiting to be started, as far as this peer knows.", [], remedy)
-    if _is_applicant(boot):
+    if _is_applicant(node):
         return
-    up, down = len(members.alive()), peerset.ids(boot.register.unretired & ~members.up)
+    up, down = len(members.alive()), peerset.ids(node.register.unretired & ~members.up)
     unnamed: list[int] = []
     if members.margin < 0:
         needed = up - members.margin
         message = f"This peer reaches {up} of {members.size} peers. Reading the best and finishing need {needed}."
         yield views.Obstacle("no_majority", message, down, f"Mend the network, or ask another peer. {RESTART}")
-    elif (best_refused or not boot.register.sure) and (absent := boot.register.absent()):
+    elif (best_refused or not node.register.caught_up) and (absent := node.register.absent()):
         waits = "No best is read, and the run cannot finish," if config.is_started else "The run cannot start"
         yield views.Obstacle("unheard", f"{waits} until the absent peers have answered.", absent, BRING_BACK)
     else:
@@ -159,63 +159,63 @@ def _obstacles(boot: Boot, best_refused: bool) -> Iterator[views.Obstacle]:
             )
     if not config.is_started:
         return
-    full = [row.peer for row in boot.ledger.rows.values() if row.disk_fails and members.is_alive(row.peer)]
+    full = [row.peer for row in node.progress.rows.values() if row.disk_fails and members.is_alive(row.peer)]
     if full:
         yield views.Obstacle("disk", "Some disks are full or failing.", full, "Free space there, or move those ids.")
-    if waiting := [row.peer for row in boot.ledger.rows.values() if row.waits and members.is_alive(row.peer)]:
+    if waiting := [row.peer for row in node.progress.rows.values() if row.waits and members.is_alive(row.peer)]:
         message = (
             "Peers have stopped evaluating, since neither their own disks nor their successors' can save the work."
         )
         yield views.Obstacle("unsaved", message, waiting, "Free space, or mend the disks. They go on by themselves.")
     if failing := [
-        row.peer for row in boot.ledger.rows.values() if row.evaluations_fail and members.is_alive(row.peer)
+        row.peer for row in node.progress.rows.values() if row.evaluations_fail and members.is_alive(row.peer)
     ]:
         remedy = "Mend the cause; they keep trying. `evaluation_failed` in their event logs has the traceback."
         yield views.Obstacle("failing", "On some peers every evaluation fails.", failing, remedy)
-    if forgetting := [row.peer for row in boot.ledger.rows.values() if row.forgets_ids]:
+    if forgetting := [row.peer for row in node.progress.rows.values() if row.forgets_ids]:
         message = "The oldest ids are being forgotten, so their structures may be evaluated again."
         yield views.Obstacle("forgetting", message, forgetting, "More peers remember more. No result is wrong for it.")
-    if up < boot.register.copies:
-        message = f"Results wait in outboxes until {boot.register.copies} peers can be reached."
+    if up < node.register.copies:
+        message = f"Results wait in outboxes until {node.register.copies} peers can be reached."
         yield views.Obstacle("few_copies", message, down, RESTART)
-    if 0 < facts.floor.leaders < (size := budget_of(boot.ctx).leaders):
-        best = f"the best {facts.floor.leaders:,} only, of an `archive.size` of {size:,}"
-        if facts.floor.disk_mb >= boot.ctx.run.archive.disk_mb:
+    if 0 < run_state.floor.leaders < (size := budget_of(node.ctx).leaders):
+        best = f"the best {run_state.floor.leaders:,} only, of an `archive.size` of {size:,}"
+        if run_state.floor.disk_mb >= node.ctx.run.archive.disk_mb:
             remedy = "Allow more with `evoring configure archive.disk_mb=MB`, or keep smaller weights."
             yield views.Obstacle("no_room", f"The disks have room for {best}.", [], remedy)
         else:
             message = f"The leaderboard has {best}. The next were dropped before it was given more room."
             yield views.Obstacle("refilling", message, [], "Wait. It fills as results above the floor are found.")
-    if not boot.register.finished:
-        yield from _obstacles_to_finishing(boot, down, unnamed)
+    if not node.register.finished:
+        yield from _obstacles_to_finishing(node, down, unnamed)
 
 
-def _obstacles_to_membership(boot: Boot) -> Iterator[views.Obstacle]:
-    ctx = boot.ctx
+def _obstacles_to_membership(node: Node) -> Iterator[views.Obstacle]:
+    ctx = node.ctx
     if address := ctx.rpc.other_ring:
         message = (
             f"The peer at {address} belongs to a ring that was started apart from this one, from the same run file."
         )
         yield views.Obstacle("other_ring", message, [], "Export one, stop it, and start its machines on empty folders.")
-    if boot.register.forked:
+    if node.register.forked:
         message = "Most disks were rolled back, and changes that were made since have been replaced by others."
         yield views.Obstacle("forked", message, [], "Check the members, the stop rules and the settings.")
     if leaving := peerset.ids(ctx.config.everyone & ~ctx.config.staying):
         yield views.Obstacle("leaving", "Peers are handing their work over.", leaving, "Wait. They exit by themselves.")
 
 
-def _obstacles_to_finishing(boot: Boot, down: list[int], unnamed: list[int]) -> Iterator[views.Obstacle]:
+def _obstacles_to_finishing(node: Node, down: list[int], unnamed: list[int]) -> Iterator[views.Obstacle]:
     """`unnamed` are the peers that are down and that no other obstacle names."""
-    facts = boot.register.facts
-    awaited = peerset.ids(boot.register.awaited)
-    if boot.token.silence_s > TOKEN_OVERDUE_S:
-        message = f"No token has been seen for {boot.token.silence_s:.0f} s."
+    run_state = node.register.run_state
+    awaited = peerset.ids(node.register.awaited)
+    if node.token.silence_s > TOKEN_OVERDUE_S:
+        message = f"No token has been seen for {node.token.silence_s:.0f} s."
         yield views.Obstacle("no_token", message, [], "It is replaced by itself; check this peer's network and load.")
     if gone := [peer for peer in unnamed if peer in awaited]:
-        stuck = not facts.done and all(boot.ledger.is_stuck(peer) for peer in awaited if peer not in down)
+        stuck = not run_state.done and all(node.progress.is_stuck(peer) for peer in awaited if peer not in down)
         message = "Peers are down, and the run cannot finish without them." + " The rest find no new structure." * stuck
         remedy = f"{RESTART} Or give them up for good, with `evoring retire`."
         yield views.Obstacle("down", message, gone, remedy)
-    if (facts.stop_reason or facts.done) and (working := [peer for peer in awaited if peer not in down]):
-        remedy = "Wait." if facts.stop_reason else "Wait, or end their search with `evoring stop`."
+    if (run_state.stop_reason or run_state.done) and (working := [peer for peer in awaited if peer not in down]):
+        remedy = "Wait." if run_state.stop_reason else "Wait, or end their search with `evoring stop`."
         yield views.Obstacle("not_done", "Peers are still evaluating or archiving their last results.", working, remedy)

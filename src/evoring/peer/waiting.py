@@ -27,21 +27,21 @@ def resolve(future: asyncio.Future[T], value: T) -> None:
         future.set_result(value)
 
 
-class Bell:
-    """Wakes one task. A ring while that task is busy is kept for its next wait."""
+class AutoResetEvent:
+    """Wakes one task. If it is set while that task is busy, that is kept for its next wait."""
 
     def __init__(self) -> None:
-        self._rung = False
+        self._is_set = False
         self._waiter: asyncio.Future[None] | None = None
 
-    def ring(self) -> None:
-        self._rung = True
+    def set(self) -> None:
+        self._is_set = True
         if self._waiter is not None:
             resolve(self._waiter, None)
 
     async def wait(self, timeout_s: float) -> bool:
-        """Whether the bell was rung before the time ran out."""
-        if not self._rung:
+        """Whether it was set before the time ran out."""
+        if not self._is_set:
             loop = asyncio.get_running_loop()
             self._waiter = loop.create_future()
             timer = loop.call_later(timeout_s, resolve, self._waiter, None)
@@ -50,8 +50,8 @@ class Bell:
             finally:
                 timer.cancel()
                 self._waiter = None
-        rung, self._rung = self._rung, False
-        return rung
+        was_set, self._is_set = self._is_set, False
+        return was_set
 
 
 async def within(timeout_s: float, awaitable: Awaitable[T]) -> T | None:
@@ -83,11 +83,11 @@ async def first_successes(attempts: Iterable[asyncio.Future[T | None]], needed: 
     unstarted = iter(attempts)
     running: list[asyncio.Future[T | None]] = []
     successes: list[T] = []
-    ended = Bell()
+    ended = AutoResetEvent()
     hedges = 0
     while len(successes) < needed:
         while len(running) + len(successes) < needed + hedges and (attempt := next(unstarted, None)) is not None:
-            attempt.add_done_callback(lambda _: ended.ring())
+            attempt.add_done_callback(lambda _: ended.set())
             running.append(attempt)
         if not running:
             break
@@ -100,7 +100,7 @@ async def first_successes(attempts: Iterable[asyncio.Future[T | None]], needed: 
     return successes
 
 
-class SharedRounds(Generic[Wish, T]):
+class Batcher(Generic[Wish, T]):
     """Serves many callers with one round of work, which always begins after each of them has asked.
 
     Slow rounds are spaced further apart, so that only a few overlap however slow they become.

@@ -7,9 +7,9 @@ from random import Random
 
 from evoring.model.candidate import Result, Structure, canonical, structure_id
 from evoring.model.record import Record, seal
-from evoring.peer.evolve import claims, known
-from evoring.peer.ring.config import Config
-from evoring.peer.ring.placement import LOOK_AHEAD, hosts_first, positions, ring_order
+from evoring.peer.membership.config import Config
+from evoring.peer.membership.placement import LOOK_AHEAD, hosts_first, positions, ring_order
+from evoring.peer.search import claims, known
 from evoring.peer.storage import archive, meta, schema
 from evoring.proving.scenario import RingSettings, Scenario
 from evoring.proving.workload import weights_of

@@ -15,7 +15,7 @@ from typing import Literal
 import msgspec
 from msgspec.structs import replace
 
-from evoring.peer.ring.placement import ring_order
+from evoring.peer.membership.placement import ring_order
 from evoring.proving.faults import (
     Aimed,
     Choice,

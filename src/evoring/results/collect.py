@@ -21,14 +21,14 @@ from evoring.model.errors import InvalidInput, NotFound, Unsure
 from evoring.model.record import Record
 from evoring.model.search import Run, configured
 from evoring.model.views import Described, Listed, Sample, Top
-from evoring.peer.copies.manifest import Head
-from evoring.peer.finish import ledger
+from evoring.peer.membership.config import Config
 from evoring.peer.quorum import stored
-from evoring.peer.quorum.facts import Facts, Floor
-from evoring.peer.ring.config import Config
+from evoring.peer.quorum.run_state import Floor, RunState
+from evoring.peer.snapshots.manifest import Head
 from evoring.peer.storage import archive, blobs, format1, meta
 from evoring.peer.storage.archive import Retention
 from evoring.peer.storage.salvage import salvage
+from evoring.peer.termination import progress
 
 _REPORT_EVERY_S = 5.0
 
@@ -116,18 +116,18 @@ def top_of_disks(run: Run, databases: Sequence[Path], notes: list[str]) -> Top:
     return Top(listed, unread, int(exact_to) if unread < min(run.archive.copies, peers) else 0)
 
 
-def agreed_on(run: Run, database: Path) -> tuple[Facts, Config | None]:
+def agreed_on(run: Run, database: Path) -> tuple[RunState, Config | None]:
     with suppress(OSError, sqlite3.Error), untouched(database) as connection:
         return stored.read(connection, run.peers)
-    return Facts(), None
+    return RunState(), None
 
 
 def history_from_disks(run: Run, folders: Sequence[Path]) -> list[Sample]:
     """Every peer keeps the run's progress; the one that saw the most has the best account."""
-    histories: list[list[ledger.Sample]] = [[]]
+    histories: list[list[progress.Sample]] = [[]]
     for database in _databases(run, folders):
         with suppress(OSError, sqlite3.Error), untouched(database) as connection:
-            if sheet := meta.get(connection, ledger.KEY, ledger.Sheet):
+            if sheet := meta.get(connection, progress.KEY, progress.ProgressSnapshot):
                 histories.append(sheet.history)
     longest = max(histories, key=lambda history: (history[-1].evaluations if history else -1, len(history)))
     sign = run.problem.sign

@@ -14,8 +14,8 @@ from evoring.model.candidate import Candidate, parse_id
 from evoring.model.errors import InvalidInput, NotFound
 from evoring.model.record import Record
 from evoring.model.search import Run
-from evoring.peer.quorum.facts import Champion
-from evoring.peer.ring.config import Phase
+from evoring.peer.membership.config import Phase
+from evoring.peer.quorum.run_state import Best
 from evoring.peer.storage import archive
 from evoring.peer.storage.archive import Retention
 from evoring.results.collect import agreed_on, top_of_disks, untouched
@@ -24,7 +24,7 @@ from evoring.results.collect import agreed_on, top_of_disks, untouched
 class FinishedRing:
     """The reads of `Client`, with the answers that the peers would give."""
 
-    def __init__(self, run: Run, folders: list[Path], champion: Champion) -> None:
+    def __init__(self, run: Run, folders: list[Path], champion: Best) -> None:
         self._run, self._folders, self._champion = run, folders, champion
 
     @classmethod

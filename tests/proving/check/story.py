@@ -2,7 +2,7 @@
 
 from itertools import count
 
-from evoring.peer.ring.placement import ring_order
+from evoring.peer.membership.placement import ring_order
 from evoring.proving import history as h
 from evoring.proving.check import check, measure
 
@@ -24,7 +24,7 @@ class Story:
         for peer in range(peers):
             self.launch(0, peer, "empty")
             self.report(0.5, peer, "new")
-            self.catch_up(0.5, peer)
+            self.recovery(0.5, peer)
 
     def add(self, item):
         self.history.add(item)

@@ -14,25 +14,25 @@ from evoring.peer.archive.leaderboard import Leaderboard
 from evoring.peer.archive.outbox import Outbox
 from evoring.peer.archive.promotion import Promoter
 from evoring.peer.archive.repair import Repair
-from evoring.peer.archive.shelf import Label, Shelf
+from evoring.peer.archive.store import ArchiveStore, Label
 from evoring.peer.archive.writes import Writer
-from evoring.peer.copies.sender import Sender
-from evoring.peer.evolve.state import State
-from evoring.peer.finish.ending import Ending
-from evoring.peer.finish.token import TokenRing
+from evoring.peer.membership import peerset, placement
+from evoring.peer.membership.config import Phase
+from evoring.peer.membership.failure_detector import FailureDetector
+from evoring.peer.membership.members import Members
 from evoring.peer.peer import Peer
 from evoring.peer.quorum.agreement import Agreement
 from evoring.peer.quorum.best import BestReader
-from evoring.peer.quorum.catchup import CatchUp
-from evoring.peer.quorum.facts import Facts
-from evoring.peer.quorum.register import Ballot, Register, Settled, Votes
+from evoring.peer.quorum.recovery import Recovery
+from evoring.peer.quorum.register import Committed, QuorumRound, Register, Votes
+from evoring.peer.quorum.run_state import RunState
 from evoring.peer.restart.report import Reporter
 from evoring.peer.restart.restore import Restart
-from evoring.peer.ring import peerset, placement
-from evoring.peer.ring.config import Phase
-from evoring.peer.ring.detector import Detector
-from evoring.peer.ring.members import Members
+from evoring.peer.search.state import State
+from evoring.peer.snapshots.replicator import Replicator
 from evoring.peer.storage.store import Store, Unreadable
+from evoring.peer.termination.finish import Termination
+from evoring.peer.termination.token import TokenRing
 from evoring.proving.faults import Choice, Kill, Leave, Partition, Pause, PowerLoss
 from evoring.proving.scenario import Load, Machines, RingSettings, load
 from evoring.proving.sim import simulate
@@ -107,7 +107,7 @@ def acknowledging_at_two_copies(patch):
 @bug("P1", "power-cut", "must have had it")
 def skipping_the_sync(patch):
     """Entries are confirmed from a cache, which is written back 30 s later."""
-    put, get = Shelf.put, Shelf.get
+    put, get = ArchiveStore.put, ArchiveStore.get
 
     async def write_back(shelf, records, retentions):
         await asyncio.sleep(30)
@@ -124,8 +124,8 @@ def skipping_the_sync(patch):
         cache = vars(shelf).get("cache", {})
         return [cache[id] for id in ids if id in cache] + await get(shelf, [id for id in ids if id not in cache])
 
-    patch(Shelf, "put", put_in_cache)
-    patch(Shelf, "get", get_from_cache)
+    patch(ArchiveStore, "put", put_in_cache)
+    patch(ArchiveStore, "get", get_from_cache)
 
 
 @bug("P1", "unreadable-after-power-cut", "must have had it")
@@ -141,7 +141,7 @@ def taking_an_unreadable_disk_for_an_empty_one(patch):
 
 @bug("P1", "tiny-budget", "does not list it")
 def evicting_what_is_archived(patch):
-    patch(Shelf, "is_displaced", lambda shelf, label: label[:2] < shelf._floor)
+    patch(ArchiveStore, "is_displaced", lambda shelf, label: label[:2] < shelf._floor)
 
 
 @bug("P1", "tiny-budget", "was shown as archived")
@@ -152,12 +152,12 @@ def calling_every_leader_archived(patch):
 
 @bug("P2", "stalled-then-power-cut", "with nothing saved")
 def evaluating_while_nothing_is_saved(patch):
-    patch(Sender, "keeps_up", True)
+    patch(Replicator, "keeps_up", True)
 
 
 @bug("P2", "full-then-terminated", "exited with 0")
 def exiting_as_if_all_were_saved(patch):
-    patch(Sender, "has_unsaved_results", False)
+    patch(Replicator, "has_unsaved_results", False)
 
 
 @bug("P2", "every-kind-of-disk", "reported `resumed` on its old disk")
@@ -179,13 +179,13 @@ def saying_lost_without_asking(patch):
 
 @bug("P2", "empty-disk-at-the-end", "its islands lack it")
 def reporting_a_state_that_was_not_loaded(patch):
-    absorb = State.absorb
-    patch(State, "absorb", lambda state, snapshot: absorb(state, replace(snapshot, records={})))
+    absorb = State.merge
+    patch(State, "merge", lambda state, snapshot: absorb(state, replace(snapshot, records={})))
 
 
 @bug("P2", "wiped-but-one", "started over")
 def saying_new_without_hearing_everyone(patch):
-    patch(CatchUp, "_unheard", 0)
+    patch(Recovery, "_unheard", 0)
 
 
 @bug("P2", "damaged-disks", "gave up")
@@ -208,10 +208,10 @@ def listing_every_replica(patch):
 def reading_the_best_without_the_write_back(patch):
     async def read_only(reader, wishes):
         register, ctx = reader._register, reader._ctx
-        ballot = Ballot(ctx.config.version, ctx.members.boots_digest, [], Facts(), False)
-        tally = await register._poller.poll(ballot, lambda tally: register.carries(tally, sure=True))
-        settled = Settled(tally.answer.facts or Facts(), ctx.config, tally.answer)
-        return settled if register.carries(tally, sure=True) else None
+        ballot = QuorumRound(ctx.config.version, ctx.members.incarnations_digest, [], RunState(), False)
+        tally = await register._scatter.poll(ballot, lambda tally: register.has_quorum(tally, sure=True))
+        settled = Committed(tally.answer.run_state or RunState(), ctx.config, tally.answer)
+        return settled if register.has_quorum(tally, sure=True) else None
 
     patch(BestReader, "_read", read_only)
 
@@ -233,7 +233,7 @@ def reading_the_best_from_voters_that_are_not_sure(patch):
 
 
 def declare_when(patch, is_time):
-    on_pulse = Ending.on_pulse
+    on_pulse = Termination.on_heartbeat
 
     async def declare(ending):
         register, config = ending._register, ending._ctx.config
@@ -241,10 +241,10 @@ def declare_when(patch, is_time):
             finished = replace(config, phase=Phase.FINISHED).succeeding(config)
             ending._reconfigurer.last_decided = finished.version
             ending._ctx.log("decided", config=finished)
-            register.learn(Facts(Agreement.on(finished)), finished)
+            register.merge(RunState(Agreement.on(finished)), finished)
         await on_pulse(ending)
 
-    patch(Ending, "on_pulse", declare)
+    patch(Termination, "on_heartbeat", declare)
 
 
 @bug("P5", "never-returns", "neither done nor retired")
@@ -254,17 +254,17 @@ def not_waiting_for_peers_that_are_down(patch):
 
 @bug("P5", "calm", "never finished")
 def never_finishing(patch):
-    patch(Ending, "on_pulse", lambda ending: ending._register.settle(thorough=True))
+    patch(Termination, "on_heartbeat", lambda ending: ending._register.read_with_writeback(thorough=True))
 
 
 @bug("P5", "full-disk-at-the-finish", "but had not")
 def waiting_for_room_on_its_own_disk(patch):
-    is_ready = Ending._is_ready_to_be_done
+    is_ready = Termination._is_ready_to_be_done
 
     async def only_with_room(ending):
         return not ending._ctx.store.trouble and await is_ready(ending)
 
-    patch(Ending, "_is_ready_to_be_done", only_with_room)
+    patch(Termination, "_is_ready_to_be_done", only_with_room)
 
 
 @bug("P6", "token-lost", "had no token")
@@ -282,12 +282,12 @@ def finishing_on_a_minority(patch):
 
 @bug("P7", "side-of-one", "finished no evaluation")
 def waiting_for_a_majority_before_evaluating(patch):
-    allowance = Ending.allowance
+    allowance = Termination.allowance
 
     def allow_only_with_a_majority(ending):
         return allowance(ending) if ending._ctx.members.margin >= 0 else 0
 
-    patch(Ending, "allowance", allow_only_with_a_majority)
+    patch(Termination, "allowance", allow_only_with_a_majority)
 
 
 @bug("P8", "tiny-budget", "that lacks")
@@ -295,7 +295,7 @@ def keeping_only_records(patch):
     post = Outbox.post
 
     def post_if_record(outbox, record, submitted=False, **keywords):
-        if submitted or outbox.rank(record) > outbox._register.facts.best_rank:
+        if submitted or outbox.rank(record) > outbox._register.run_state.best_rank:
             post(outbox, record, submitted, **keywords)
 
     patch(Outbox, "post", post_if_record)
@@ -372,7 +372,7 @@ def ignoring_machines(patch):
 
 @bug("storage", "tiny-budget", "whose budget is")
 def never_evicting(patch):
-    patch(Shelf, "_to_evict", lambda *_: [])
+    patch(ArchiveStore, "_to_evict", lambda *_: [])
 
 
 @bug("progress", "twin-on-a-full-disk", "gave way to a twin")
@@ -380,9 +380,9 @@ def giving_way_to_any_later_twin(patch):
     async def give_way(detector, row):
         if await detector._is_live(row):
             detector.twin = row
-            detector.twin_found.set()
+            detector.duplicate_found.set()
 
-    patch(Detector, "_check_twin", give_way)
+    patch(FailureDetector, "_check_duplicate", give_way)
 
 
 @bug("progress", "empty-disk", "nothing had damaged")
@@ -399,19 +399,21 @@ def rebuilding_a_sound_database(patch):
 @bug("progress", "one-gone", "the last `retire` got 503")
 def needing_a_sure_majority_to_retire(patch):
     settle = Register.settle
-    patch(Register, "settle", lambda register, thorough=False, sure=False: settle(register, thorough, True))
+    patch(
+        Register, "read_with_writeback", lambda register, thorough=False, sure=False: settle(register, thorough, True)
+    )
 
 
 @bug("progress", "one-gone", "could have voted")
 def seeing_no_majority_after_a_restart(patch):
     margin = Members.margin.fget
-    patch(Members, "margin", property(lambda members: margin(members) - 12 * (members.mine.boot >> 24 > 1)))
+    patch(Members, "margin", property(lambda members: margin(members) - 12 * (members.mine.incarnation >> 24 > 1)))
 
 
 @bug("progress", "one-gone", "in the audit with 503")
 def never_becoming_sure_after_a_power_cut(patch):
     admit = Register.admit
-    patch(Register, "admit", lambda register, boot: register.facts.best or admit(register, boot))
+    patch(Register, "admit", lambda register, boot: register.run_state.best or admit(register, boot))
 
 
 @bug("progress", "never-returns", "a majority was sure")

@@ -27,7 +27,7 @@ class Recorder:
     def send(self, address, payload):
         self.sent.append((LAYOUT.peer_at(address), payload))
 
-    def write(self, work, *, patience_s=0.0):
+    def write(self, work, *, commit_delay_s=0.0):
         self.work.append(work)
 
 

@@ -3,7 +3,7 @@ from collections import Counter
 import pytest
 
 from evoring.model.errors import InvalidInput
-from evoring.peer.ring.placement import ring_order
+from evoring.peer.membership.placement import ring_order
 from evoring.proving.drill.variant import Variant
 from evoring.proving.faults import Churn
 from evoring.proving.scenario import load

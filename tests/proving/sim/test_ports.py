@@ -194,7 +194,7 @@ def test_a_crash_drops_what_was_not_synced(world, disk):
 
 def test_work_runs_in_order_and_a_failing_write_harms_no_other(world, disk):
     port, _, _ = disk
-    patient = port.write(insert(1), patience_s=5)
+    patient = port.write(insert(1), commit_delay_s=5)
     world.run(2)
     assert not patient.done()
     failing = port.write(lambda connection: (insert(2)(connection), 1 / 0))

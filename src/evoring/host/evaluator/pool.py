@@ -15,7 +15,7 @@ from evoring.host.evaluator.child import WorkerProcess
 from evoring.host.evaluator.protocol import BATCH_S
 from evoring.host.evaluator.slot import Slot
 from evoring.host.evaluator.spool import Spool
-from evoring.peer.ports import Evaluate, Evaluated, Job, Output, until_beat
+from evoring.peer.ports import Evaluate, Evaluated, Job, Output, until_tick
 
 LONGEST_LOOK_S = 2.0  # a longer gap means that the machine was paused, which is no fault of the job
 
@@ -78,7 +78,7 @@ class WorkerPool:
 
     def _keep_looking(self) -> None:
         if self._timer is None and any(slot.pending for slot in self._slots):
-            self._timer = self._loop.call_later(until_beat(time.time(), 0.0, BATCH_S), self._look, self._loop.time())
+            self._timer = self._loop.call_later(until_tick(time.time(), 0.0, BATCH_S), self._look, self._loop.time())
 
     def _look(self, last_look: float) -> None:
         self._timer = None

@@ -7,8 +7,8 @@ from collections.abc import AsyncIterator, Callable
 from functools import partial
 from typing import Any, cast
 
-from evoring.host.network.door import Door
 from evoring.host.network.envelope import SALT, Kind, Postmaster, derive
+from evoring.host.network.handshake import Handshake
 from evoring.host.network.resolver import Resolver, Target
 from evoring.host.network.sockets import BACKLOG, Endpoint
 from evoring.host.network.streams import SWEEP_S, Dialer, Listener
@@ -39,7 +39,7 @@ class SocketNetwork(asyncio.DatagramProtocol):
         self._dialer = Dialer(endpoint.listener.getsockname()[0], self._postmaster, self._report_hang_up)
         self.listener = Listener(self._postmaster, self._deliver)
         others = [seed for seed in endpoint.seeds if seed != self.address]
-        self.door = Door(run, others, self._send_datagram, lambda: self._postmaster.has_heard_another_peer)
+        self.handshake = Handshake(run, others, self._send_datagram, lambda: self._postmaster.has_heard_another_peer)
         self._sweeper = self._loop.call_later(SWEEP_S, self._sweep)
         self._is_closed = False
 
@@ -60,7 +60,7 @@ class SocketNetwork(asyncio.DatagramProtocol):
 
     def datagram_received(self, data: bytes, addr: tuple[str | Any, int]) -> None:
         if len(data) > 1 and data[1] <= Kind.ANSWER:
-            if (reply := self.door.receive(data)) is not None:
+            if (reply := self.handshake.receive(data)) is not None:
                 self._transmit(reply, addr)
         elif (payload := self._postmaster.open(data)) is not None:
             self._resolver.heard(addr[0], data[SALT])

@@ -1,7 +1,7 @@
 """The ranking of the leaders, the floor below them, and how many ranks are exact (P8).
 
 A hub keeps the ranking in memory. It polls the ring for it, and hears of new entries in between. That memory is only a
-cache: any peer can poll, and the floor, which the hub raises, is one of the run's facts.
+cache: any peer can poll, and the floor, which the hub raises, is part of the run state.
 
 The floor is the rank of the last of `archive.size` entries that each have all their copies, or of the last that fits
 on the disks. So whatever falls below it cannot be among that many best. It may lag, which only keeps too much.
@@ -20,15 +20,15 @@ from msgspec.structs import replace
 from evoring.model.errors import Unsure
 from evoring.peer.archive.budget import Budget, budget_of
 from evoring.peer.archive.listing import LOWEST, Entry, Listing, merged
-from evoring.peer.archive.shelf import Rank
+from evoring.peer.archive.store import Rank
 from evoring.peer.context import Context
-from evoring.peer.quorum.facts import Champion, Facts, Floor
+from evoring.peer.membership import peerset
+from evoring.peer.membership.config import Span
 from evoring.peer.quorum.register import Register
-from evoring.peer.ring import peerset
-from evoring.peer.ring.config import Span
-from evoring.peer.ring.hubs import Hub, ask_hub, hub_of
-from evoring.peer.ring.rpc import Message, Request
-from evoring.peer.waiting import OVERLOADED, SharedRounds, now
+from evoring.peer.quorum.run_state import Best, Floor, RunState
+from evoring.peer.rpc.calls import Message, Request
+from evoring.peer.rpc.hubs import Hub, ask_hub, hub_of
+from evoring.peer.waiting import OVERLOADED, Batcher, now
 
 FRESH_S = 2.0
 EXACT_FOR_S = 3.0  # after its poll began; with `outbox.OVERDUE_S`, less than P8's 5 s
@@ -44,7 +44,7 @@ class Top(Message, frozen=True):
     entries: list[Entry]
     silent: bytes
     exact_to: int  # of all entries, also those above the best and beyond `archive.size`
-    best: Champion | None
+    best: Best | None
     polled_s: float  # when its poll began: at the hub, from the request; at the asker, by its own clock
 
 
@@ -81,8 +81,8 @@ class Leaderboard:
         self._polled = Polled()
         self._polled_in_full_at = -math.inf
         self._is_raising = False
-        self._polls = SharedRounds(ctx.spawn, self._poll, lambda: ctx.beat_in(0.0))
-        self._nominations = SharedRounds(ctx.spawn, self._send_nominations, lambda: ctx.beat_in(0.0))
+        self._polls = Batcher(ctx.spawn, self._poll, lambda: ctx.tick_in(0.0))
+        self._nominations = Batcher(ctx.spawn, self._send_nominations, lambda: ctx.tick_in(0.0))
         ctx.rpc.serve(Nominate, self._on_nominate)
         ctx.rpc.serve(RaiseFloor, self._on_raise_floor)
         ctx.rpc.serve(ReadTop, self._on_read_top)
@@ -109,13 +109,13 @@ class Leaderboard:
             if self._ctx.health.is_overloaded:
                 raise Unsure(OVERLOADED)
             top = await self._on_read_top(request, self._ctx.me)
-        self._register.learn(Facts(best=top.best))
+        self._register.merge(RunState(best=top.best))
         return replace(top, polled_s=asked + top.polled_s)
 
     async def raise_floor(self) -> None:
         """Before all leaders are archived, so that no more are than the budget has room for."""
         if floor := await self._ctx.rpc.call(hub_of(self._ctx, Hub.TOP), RaiseFloor(), 1.0, tries=2):
-            self._register.learn(Facts(floor=floor))
+            self._register.merge(RunState(floor=floor))
 
     def nominate(self, entry: Entry) -> asyncio.Future[None]:
         """Tell the hub of an entry that has all its copies. If that is lost, its next poll finds the entry."""
@@ -123,7 +123,7 @@ class Leaderboard:
 
     async def _send_nominations(self, entries: list[Entry]) -> None:
         if floor := await self._ctx.rpc.call(hub_of(self._ctx, Hub.TOP), Nominate(entries), NOMINATE_S):
-            self._register.learn(Facts(floor=floor))
+            self._register.merge(RunState(floor=floor))
 
     def _on_nominate(self, request: Nominate, sender: int) -> Floor:
         self._nominated += request.entries
@@ -131,33 +131,33 @@ class Leaderboard:
         if not self._is_raising:
             self._is_raising = True
             self._ctx.spawn(self._raise_soon())
-        return self._register.facts.floor
+        return self._register.run_state.floor
 
     async def _on_raise_floor(self, request: RaiseFloor, sender: int) -> Floor:
-        await self._polls.join((self._full_depth, self._register.facts.floor.rank))
+        await self._polls.join((self._full_depth, self._register.run_state.floor.rank))
         self._raise_floor(by=0)
-        return self._register.facts.floor
+        return self._register.run_state.floor
 
     def _take_in(self, entries: list[Entry]) -> None:
         known = [self._entries[entry.id] for entry in entries if entry.id in self._entries]
         self._entries.update(merged([*known, *entries]))
 
     async def _on_read_top(self, request: ReadTop, sender: int) -> Top:
-        count, facts, asked = request.count, self._register.facts, now()
+        count, run_state, asked = request.count, self._register.run_state, now()
         depth = max(count, min(self._full_depth, USUAL_DEPTH))
         if not self._is_fresh(request.finished_in) or depth > self._polled.depth:
-            await self._polls.join((depth, facts.floor.rank))
+            await self._polls.join((depth, run_state.floor.rank))
         # Archived entries below the floor are many, so a poll for them says where the list ended last time.
         for use_memory in (True, False):
             ranking = self._ranking()
             last = ranking[count - 1][:2] if len(ranking) >= count else LOWEST
             if last < self._polled.least:
                 await self._polls.join((depth, last if use_memory else LOWEST))
-        ranking, facts = self._ranking(), self._register.facts
-        unacknowledged = sum(entry[:2] > facts.best_rank for entry in ranking)
+        ranking, run_state = self._ranking(), self._register.run_state
+        unacknowledged = sum(entry[:2] > run_state.best_rank for entry in ranking)
         silent = peerset.pack(self._polled.silent & self._ctx.config.everyone)
         exact_to = self._exact_to(ranking, unacknowledged)
-        return Top(ranking[: count + unacknowledged], silent, exact_to, facts.best, self._polled.began - asked)
+        return Top(ranking[: count + unacknowledged], silent, exact_to, run_state.best, self._polled.began - asked)
 
     def _is_fresh(self, epoch: int) -> bool:
         polled = self._polled
@@ -165,7 +165,7 @@ class Leaderboard:
         return now() - polled.began < FRESH_S and has_majority and epoch <= polled.epoch
 
     def _ranking(self) -> list[Entry]:
-        floor = self._register.facts.floor.rank
+        floor = self._register.run_state.floor.rank
         return sorted((entry for entry in self._entries.values() if entry >= floor or entry.archived), reverse=True)
 
     async def _poll(self, wishes: list[tuple[int, Rank]]) -> None:
@@ -173,17 +173,19 @@ class Leaderboard:
         began, epoch, before = now(), self._ctx.config.epoch, self._ranking()
         nominated: list[Entry] = []
         self._nominated = nominated
-        tally = await self._listing.top(depth, least)
+        replies = await self._listing.top(depth, least)
         if began < self._polled.began:
             return  # a later poll has overtaken this one
-        found, silent = tally.answer.entries, tally.silent & self._register.unretired
+        found, silent = replies.answer.entries, replies.silent & self._register.unretired
         reached = found[-1][:2] if len(found) == depth else least
         # An entry whose holders are away is still among the best, though it cannot be read just now.
         remembered = (each for each in before if each < reached or peerset.of(each.holders) & silent)
         self._entries = merged(remembered) | merged(found)
         self._take_in([*nominated, *self._nominated])
         known = self._polled.known if began - self._polled.began < REMEMBER_S else 0
-        self._polled = Polled(began, depth, least, epoch, tally.silent, known | tally.answered, tally.answer.overdue)
+        self._polled = Polled(
+            began, depth, least, epoch, replies.silent, known | replies.answered, replies.answer.overdue
+        )
         if depth >= self._full_depth:
             self._polled_in_full_at = began
         self._raise_floor()
@@ -192,20 +194,20 @@ class Leaderboard:
         await asyncio.sleep(RAISE_EVERY_S)
         self._raise_floor()
         if now() - self._polled_in_full_at > FULL_POLL_EVERY_S:
-            await self._polls.join((self._full_depth, self._register.facts.floor.rank))
+            await self._polls.join((self._full_depth, self._register.run_state.floor.rank))
         self._is_raising = False
 
     def _raise_floor(self, by: float = RAISE_BY) -> None:
-        facts, ranking = self._register.facts, self._ranking()
-        above = ranking[: _count_from(facts.floor.rank, ranking)]
-        shown = (entry for entry in above if entry[:2] <= facts.best_rank)  # a list begins at the best
+        run_state, ranking = self._register.run_state, self._ranking()
+        above = ranking[: _count_from(run_state.floor.rank, ranking)]
+        shown = (entry for entry in above if entry[:2] <= run_state.best_rank)  # a list begins at the best
         copied = [entry for entry in shown if len(entry.holders) >= self._register.copies]
         count, wanted = min(len(copied), self._count_that_fit(copied)), self._budget.leaders
         if len(copied) > count * (1 + by):
             last, disk_mb = copied[count - 1], self._ctx.run.archive.disk_mb if count < wanted else 0.0
-            self._register.learn(Facts(floor=Floor(last.score, last.id, count, disk_mb)))
-        elif facts.floor.leaders and count >= min(wanted, facts.floor.leaders * (1 + by)):
-            self._register.learn(Facts(floor=replace(facts.floor, leaders=count)))
+            self._register.merge(RunState(floor=Floor(last.score, last.id, count, disk_mb)))
+        elif run_state.floor.leaders and count >= min(wanted, run_state.floor.leaders * (1 + by)):
+            self._register.merge(RunState(floor=replace(run_state.floor, leaders=count)))
         self._entries = {entry.id: entry for entry in ranking[: max(len(above), self._polled.depth)]}
 
     def _count_that_fit(self, ranking: list[Entry]) -> int:
@@ -218,7 +220,7 @@ class Leaderboard:
         return budget.leaders
 
     def _exact_to(self, ranking: list[Entry], unacknowledged: int) -> int:
-        floor = self._register.facts.floor
+        floor = self._register.run_state.floor
         if self._may_lack_a_segment():
             return 0
         exact_to = _count_from(floor.rank, ranking) if floor.leaders else self._budget.leaders + len(ranking)

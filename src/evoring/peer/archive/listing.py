@@ -1,4 +1,4 @@
-"""Lists entries, by rank or by id. A listing is a poll, since a stand-in anywhere may hold the only copies.
+"""Lists entries, by rank or by id. A listing is a poll, since a fallback replica anywhere may hold the only copies.
 
 Answers combine by id, so each candidate appears once however many peers hold it (P3).
 """
@@ -11,12 +11,12 @@ from typing import NamedTuple
 from evoring.model.candidate import ID_BYTES
 from evoring.model.errors import Unsure
 from evoring.peer.archive.outbox import Outbox
-from evoring.peer.archive.shelf import Label, Rank, Shelf
+from evoring.peer.archive.store import ArchiveStore, Label, Rank
 from evoring.peer.context import Context
-from evoring.peer.quorum.facts import Facts, Floor
-from evoring.peer.quorum.poll import Poller, Question, Tally
 from evoring.peer.quorum.register import Register
-from evoring.peer.ring.rpc import Message
+from evoring.peer.quorum.run_state import Floor, RunState
+from evoring.peer.rpc.calls import Message
+from evoring.peer.rpc.scatter_gather import Query, Replies, ScatterGather
 from evoring.peer.storage.archive import Retention
 
 PAGE_ENTRIES = 2000
@@ -47,10 +47,10 @@ def merged(entries: Iterable[Entry]) -> dict[bytes, Entry]:
 class Ranking(Message, frozen=True):
     entries: list[Entry]  # best first
     overdue: Rank  # the best result that is stuck in an outbox
-    facts: Facts  # only the best and the floor, and only if above the asker's
+    run_state: RunState  # only the best and the floor, and only if above the asker's
 
 
-class AskTop(Question[Ranking], frozen=True):
+class AskTop(Query[Ranking], frozen=True):
     count: int
     least: Rank  # most peers hold little above it
     best: Rank
@@ -58,14 +58,14 @@ class AskTop(Question[Ranking], frozen=True):
 
     def combine(self, answers: list[Ranking]) -> Ranking:
         entries = merged(itertools.chain.from_iterable(answer.entries for answer in answers))
-        facts = Facts()
+        run_state = RunState()
         for answer in answers:
-            facts = facts.merge(answer.facts)
+            run_state = run_state.merge(answer.run_state)
         overdue = max((answer.overdue for answer in answers), default=LOWEST)
-        return Ranking(sorted(entries.values(), reverse=True)[: self.count], overdue, facts)
+        return Ranking(sorted(entries.values(), reverse=True)[: self.count], overdue, run_state)
 
 
-class AskPage(Question[list[Entry]], frozen=True):
+class AskPage(Query[list[Entry]], frozen=True):
     after: bytes
     last: bytes
 
@@ -75,34 +75,36 @@ class AskPage(Question[list[Entry]], frozen=True):
 
 
 class Listing:
-    def __init__(self, ctx: Context, shelf: Shelf, outbox: Outbox, register: Register, poller: Poller) -> None:
+    def __init__(
+        self, ctx: Context, archive: ArchiveStore, outbox: Outbox, register: Register, scatter: ScatterGather
+    ) -> None:
         self._ctx = ctx
-        self._shelf = shelf
+        self._archive = archive
         self._outbox = outbox
         self._register = register
-        self._poller = poller
+        self._scatter = scatter
         ctx.rpc.serve(AskTop, self._on_ask_top)
         ctx.rpc.serve(AskPage, self._on_ask_page)
 
-    async def top(self, count: int, least: Rank) -> Tally[Ranking]:
+    async def top(self, count: int, least: Rank) -> Replies[Ranking]:
         """The best entries on any disk, acknowledged or not."""
-        facts = self._register.facts
-        tally = await self._poller.poll(AskTop(count, least, facts.best_rank, facts.floor))
-        self._register.learn(tally.answer.facts)
-        return tally
+        run_state = self._register.run_state
+        replies = await self._scatter.poll(AskTop(count, least, run_state.best_rank, run_state.floor))
+        self._register.merge(replies.answer.run_state)
+        return replies
 
     async def page(self, after: bytes) -> tuple[list[Entry], bool, int]:
         """The next entries by id, whether there may be more, and how many peers did not answer."""
         peers = len(self._ctx.config.spans)
-        fullest = max((len(segment.entries) for segment in self._shelf.segments.values()), default=0)
+        fullest = max((len(segment.entries) for segment in self._archive.segments.values()), default=0)
         span = LAST_KEY * PAGE_ENTRIES // ((fullest + 1) * peers)
         unreachable = 0
         while True:
             last = min(LAST_KEY, int.from_bytes(after) + span)
-            tally = await self._poller.poll(AskPage(after, last.to_bytes(ID_BYTES)))
-            unreachable = max(unreachable, self.unreachable(tally.silent))
-            if tally.answer or last == LAST_KEY:
-                return tally.answer, last < LAST_KEY or len(tally.answer) == PAGE_ENTRIES, unreachable
+            replies = await self._scatter.poll(AskPage(after, last.to_bytes(ID_BYTES)))
+            unreachable = max(unreachable, self.unreachable(replies.silent))
+            if replies.answer or last == LAST_KEY:
+                return replies.answer, last < LAST_KEY or len(replies.answer) == PAGE_ENTRIES, unreachable
             span *= 4
 
     def unreachable(self, silent: int) -> int:
@@ -114,16 +116,16 @@ class Listing:
         me = (self._ctx.me,)
         return [Entry(score, id, size, retention == Retention.ARCHIVED, me) for score, id, size, retention in labels]
 
-    def _on_ask_top(self, question: AskTop, sender: int) -> Ranking:
-        facts = self._register.facts
-        labels = itertools.takewhile(lambda label: label >= question.least, self._shelf.top(question.count))
-        is_ahead = facts.best_rank > question.best or facts.floor > question.floor
-        news = Facts(best=facts.best, floor=facts.floor) if is_ahead else Facts()
+    def _on_ask_top(self, query: AskTop, sender: int) -> Ranking:
+        run_state = self._register.run_state
+        labels = itertools.takewhile(lambda label: label >= query.least, self._archive.top(query.count))
+        is_ahead = run_state.best_rank > query.best or run_state.floor > query.floor
+        news = RunState(best=run_state.best, floor=run_state.floor) if is_ahead else RunState()
         return Ranking(self._entries(labels), self._outbox.best_overdue(), news)
 
-    def _on_ask_page(self, question: AskPage, sender: int) -> list[Entry]:
-        first, last = (int.from_bytes(id[:8].ljust(8, b"\0")) for id in (question.after, question.last))
-        held = self._shelf.segments.items()
+    def _on_ask_page(self, query: AskPage, sender: int) -> list[Entry]:
+        first, last = (int.from_bytes(id[:8].ljust(8, b"\0")) for id in (query.after, query.last))
+        held = self._archive.segments.items()
         segments = (each for (start, end), each in held if end <= start or (start <= last and first < end))
         labels = (label for segment in segments for label in segment.entries.values())
-        return question.combine([self._entries(each for each in labels if question.after < each.id <= question.last)])
+        return query.combine([self._entries(each for each in labels if query.after < each.id <= query.last)])

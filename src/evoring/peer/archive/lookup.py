@@ -12,14 +12,14 @@ from evoring.model.errors import NoRoom, NotFound, Unsure
 from evoring.model.record import Record
 from evoring.peer.archive.budget import budget_of
 from evoring.peer.archive.repair import Repair
-from evoring.peer.archive.shelf import Label, Rank, Shelf
+from evoring.peer.archive.store import ArchiveStore, Label, Rank
 from evoring.peer.context import Context
-from evoring.peer.quorum.poll import DIRECT_PEERS, Poller, Question
+from evoring.peer.membership import peerset
 from evoring.peer.quorum.register import Register
-from evoring.peer.ring import peerset
-from evoring.peer.ring.rpc import Message, Request, transfer_timeout_s
+from evoring.peer.rpc.calls import Message, Request, transfer_timeout_s
+from evoring.peer.rpc.scatter_gather import DIRECT_PEERS, Query, ScatterGather
 from evoring.peer.storage.archive import Retention
-from evoring.peer.waiting import Bell, first_successes, now
+from evoring.peer.waiting import AutoResetEvent, first_successes, now
 
 STRAGGLERS_S = 0.08
 ASK_S = 0.12
@@ -82,7 +82,7 @@ class Sightings(Message, frozen=True):
     caught_up: bytes
 
 
-class WhoHolds(Question[Sightings], frozen=True):
+class WhoHolds(Query[Sightings], frozen=True):
     id: bytes
 
     def combine(self, answers: list[Sightings]) -> Sightings:
@@ -96,12 +96,14 @@ class Found(msgspec.Struct, frozen=True):
 
 
 class Lookup:
-    def __init__(self, ctx: Context, shelf: Shelf, register: Register, poller: Poller, repair: Repair) -> None:
-        self.best_record: Record | None = None  # every peer keeps the best, beside its shelf
+    def __init__(
+        self, ctx: Context, archive: ArchiveStore, register: Register, scatter: ScatterGather, repair: Repair
+    ) -> None:
+        self.best_record: Record | None = None  # every peer keeps the best, beside its store
         self._ctx = ctx
-        self._shelf = shelf
+        self._archive = archive
         self._register = register
-        self._poller = poller
+        self._scatter = scatter
         self._repair = repair
         self._summaries: dict[bytes, Summary] = {}  # least recently read first
         ctx.rpc.serve(Describe, self._on_describe)
@@ -113,9 +115,9 @@ class Lookup:
     async def mend(self) -> None:
         """Neighbours believe that this peer still has a damaged entry, so only their audit would bring it."""
         while True:
-            await self._shelf.found_damage.wait(3600)
-            while self._shelf.damaged:
-                self._ctx.spawn(self._fetch_again(self._shelf.damaged.pop()))
+            await self._archive.found_damage.wait(3600)
+            while self._archive.damaged:
+                self._ctx.spawn(self._fetch_again(self._archive.damaged.pop()))
 
     async def require_room(self, id: bytes) -> None:
         """Raises NoRoom. Any holder's word is enough, since one that is being repaired sees too much room."""
@@ -135,26 +137,26 @@ class Lookup:
         segment = members.position_of(id)
         absent = (peer for peer in members.order[segment:] + members.order[:segment] if not members.is_alive(peer))
         among_the_absent = self._ctx.spawn(self._describe(id, list(itertools.islice(absent, DIRECT_PEERS)), tries=2))
-        tally = await self._poller.search(WhoHolds(id), lambda tally: bool(tally.answer.holders))
-        if holders := peerset.ids(peerset.unpack(tally.answer.holders)):
+        replies = await self._scatter.search(WhoHolds(id), lambda replies: bool(replies.answer.holders))
+        if holders := peerset.ids(peerset.unpack(replies.answer.holders)):
             if found := await self._describe(id, holders[:8], tries=8):
                 return found
             raise Unsure(f"the peers that hold {id.hex()} stopped answering")
         if found := await among_the_absent:
             return found
-        if not members.is_majority(~tally.silent):
-            raise Unsure(f"{tally.silent.bit_count()} of {members.size} peers did not answer, and may hold it")
+        if not members.is_majority(~replies.silent):
+            raise Unsure(f"{replies.silent.bit_count()} of {members.size} peers did not answer, and may hold it")
         segment = members.position_of(id)
         usual = list(filter(members.stays, members.order[segment:] + members.order[:segment]))[: self._register.copies]
-        if tally.silent and not peerset.of(usual) & peerset.unpack(tally.answer.caught_up):
+        if replies.silent and not peerset.of(usual) & peerset.unpack(replies.answer.caught_up):
             raise Unsure(f"peers {usual}, which would hold it, are down or still catching up")
-        raise NotFound(f"no reachable peer holds {id.hex()}", tuple(peerset.ids(tally.silent)))
+        raise NotFound(f"no reachable peer holds {id.hex()}", tuple(peerset.ids(replies.silent)))
 
     async def find_nearby(self, id: bytes) -> Found | None:
         return await self._describe(id, self._nearest(id), self._ctx.health.tries(1))
 
     async def find_here(self, id: bytes) -> Found:
-        for record in await self._shelf.get([id]):
+        for record in await self._archive.get([id]):
             return Found(_summary(record), self._is_archived(id), [self._ctx.me])
         raise NotFound(f"peer {self._ctx.me} does not hold {id.hex()}")
 
@@ -199,7 +201,7 @@ class Lookup:
         try:
             return [(await self.find(first)).summary]
         except NotFound:
-            if ranks[0] < self._register.facts.floor.rank:
+            if ranks[0] < self._register.run_state.floor.rank:
                 return [None]
             raise Unsure(f"the peers that hold {first.hex()} stopped answering") from None
 
@@ -209,9 +211,9 @@ class Lookup:
 
     async def _describe(self, id: bytes, peers: list[int], tries: int) -> Found | None:
         calls = {peer: self._ctx.rpc.call(peer, Describe(id), ASK_S, tries) for peer in peers}
-        replied = Bell()
+        replied = AutoResetEvent()
         for call in calls.values():
-            call.add_done_callback(lambda _: replied.ring())
+            call.add_done_callback(lambda _: replied.set())
         ends = now() + (ASK_S + self._ctx.health.slack_s) * tries
         found: dict[int, Summary] = {}
         archived = False
@@ -228,23 +230,23 @@ class Lookup:
 
     async def _here(self, id: bytes) -> list[Record]:
         best = self.best_record
-        if best is not None and best.id == id and self._shelf.lacks(best.fitness * self._ctx.sign, id):
+        if best is not None and best.id == id and self._archive.lacks(best.fitness * self._ctx.sign, id):
             return [best]
-        return await self._shelf.get([id])
+        return await self._archive.get([id])
 
     def _is_archived(self, id: bytes) -> bool:
-        label = self._shelf.label(id)
+        label = self._archive.label(id)
         return label is not None and label.retention == Retention.ARCHIVED
 
     def _on_has_room(self, request: HasRoom, sender: int) -> bool:
-        segment = self._shelf.segment_of(request.id)
-        size_bytes = self._shelf.largest_bytes
+        segment = self._archive.segment_of(request.id)
+        size_bytes = self._archive.largest_bytes
         budget = budget_of(self._ctx)
         return segment.pinned_bytes + size_bytes <= budget.for_submits(size_bytes)
 
     def _on_describe(self, request: Describe, sender: int) -> Described | Awaitable[Described]:
         summary = self._summaries.pop(request.id, None)
-        if summary is None or summary.fitness * self._ctx.sign != self._shelf.score(request.id):
+        if summary is None or summary.fitness * self._ctx.sign != self._archive.score(request.id):
             return self._describe_from_disk(request.id)
         self._summaries[request.id] = summary
         return Described(summary, self._is_archived(request.id))
@@ -260,28 +262,28 @@ class Lookup:
         return Described(None, False)
 
     async def _on_describe_batch(self, request: DescribeBatch, sender: int) -> list[Summary]:
-        held = [id for _, id in itertools.takewhile(lambda rank: not self._shelf.lacks(*rank), request.ranks)]
-        records = await self._shelf.get(self._shelf.first_that_fit(held, BATCH_BYTES))
+        held = [id for _, id in itertools.takewhile(lambda rank: not self._archive.lacks(*rank), request.ranks)]
+        records = await self._archive.get(self._archive.first_that_fit(held, BATCH_BYTES))
         # After a damaged record, which is left out, no position matches.
         return [_summary(record) for id, record in zip(held, records, strict=False) if record.id == id]
 
-    def _on_who_holds(self, question: WhoHolds, sender: int) -> Sightings:
+    def _on_who_holds(self, query: WhoHolds, sender: int) -> Sightings:
         me = peerset.pack(1 << self._ctx.me)
-        holds = self._shelf.score(question.id) is not None or (self.best_record and self.best_record.id == question.id)
-        caught_up = self._repair.is_caught_up(self._ctx.config.span_of(question.id))
+        holds = self._archive.score(query.id) is not None or (self.best_record and self.best_record.id == query.id)
+        caught_up = self._repair.is_caught_up(self._ctx.config.span_of(query.id))
         return Sightings(me if holds else b"", me if caught_up else b"")
 
     async def _fetch_again(self, label: Label) -> None:
         id = label.id
         for attempt in range(30):
-            if self._shelf.is_displaced(label):
+            if self._archive.is_displaced(label):
                 return
             found = await self.find_nearby(id)
             if found is None and attempt % POLL_EVERY == 1:  # a spare copy may be the last
                 with contextlib.suppress(NotFound, Unsure):
                     found = await self.find(id)
             record = await self.fetch(id, found.holders) if found else None
-            if record and await self._shelf.put([record], {id: label.retention}):
+            if record and await self._archive.put([record], {id: label.retention}):
                 return
             await asyncio.sleep(REFETCH_S)
 

@@ -14,11 +14,11 @@ from collections.abc import Iterable
 
 from evoring.model.record import Record
 from evoring.peer.archive.budget import budget_of
-from evoring.peer.archive.shelf import Rank
+from evoring.peer.archive.store import Rank
 from evoring.peer.context import Context
-from evoring.peer.quorum.facts import Facts, Floor
 from evoring.peer.quorum.register import Register
-from evoring.peer.waiting import Bell, now
+from evoring.peer.quorum.run_state import Floor, RunState
+from evoring.peer.waiting import AutoResetEvent, now
 
 OVERDUE_S = 1.5
 
@@ -28,7 +28,7 @@ class Outbox:
         self.records: dict[bytes, Record] = {}  # by id
         self.submitted: set[bytes] = set()  # these stay whatever their rank
         self.unverified: dict[int, tuple[Record, float]] = {}  # by job: results that are held back, and since when
-        self.posted = Bell()
+        self.posted = AutoResetEvent()
         self.cut: Floor | None = None  # where it was cut short, until that is the floor
         self._ctx = ctx
         self._register = register
@@ -45,17 +45,17 @@ class Outbox:
 
     def post(self, record: Record, submitted: bool = False, late: bool = False) -> None:
         """A new result that ties with the floor is left out, or a plateau would go on replacing its leaders."""
-        rank, floor = self.rank(record), self._register.facts.floor
+        rank, floor = self.rank(record), self._register.run_state.floor
         if submitted:
             self.submitted.add(record.id)
         elif rank < floor.rank or (rank[0] == floor.score and not late):
             return
         self.records[record.id] = max(self.records.get(record.id, record), record, key=self.rank)
         self._posted_at.setdefault(record.id, -math.inf if late else now())
-        self.posted.ring()
+        self.posted.set()
 
     def watch(self, record: Record, holders: Iterable[int]) -> None:
-        floor = self._register.facts.floor
+        floor = self._register.run_state.floor
         if self._floor != floor:
             self._floor = floor
             self._watched = {id: each for id, each in self._watched.items() if self.rank(each[0]) >= floor.rank}
@@ -72,13 +72,13 @@ class Outbox:
     def prune(self) -> bool:
         """Whether anything was dropped."""
         ranks = [self.rank(record) for id, record in self.records.items() if id not in self.submitted]
-        floor, room = self._register.facts.floor.rank, budget_of(self._ctx).leaders
+        floor, room = self._register.run_state.floor.rank, budget_of(self._ctx).leaders
         if len(ranks) > room:
             self.note_cut(Floor(*heapq.nsmallest(len(ranks) - room + 1, ranks)[-1], room))
         least = max(floor, self.cut.rank) if self.cut else floor
         if self.cut and all(rank < least for rank in ranks):
             cut, self.cut = self.cut, None
-            self._register.learn(Facts(floor=cut))
+            self._register.merge(RunState(floor=cut))
         dropped = [rank for rank in ranks if rank < least]
         # Those that crowd out a contender are as late as it was, or a rising search would never be overdue.
         if since := [self._posted_at[id] for score, id in dropped if (score, id) >= floor]:

@@ -11,13 +11,13 @@ from collections.abc import Callable
 from evoring.peer.archive.budget import budget_of
 from evoring.peer.archive.leaderboard import Leaderboard
 from evoring.peer.archive.repair import Repair
-from evoring.peer.archive.shelf import Label, Segment, Shelf
+from evoring.peer.archive.store import ArchiveStore, Label, Segment
 from evoring.peer.archive.writes import Writer
 from evoring.peer.context import Context
+from evoring.peer.membership.config import Span
 from evoring.peer.quorum.register import Register
-from evoring.peer.ring.config import Span
 from evoring.peer.storage.archive import Retention
-from evoring.peer.waiting import Bell, now
+from evoring.peer.waiting import AutoResetEvent, now
 
 LOOK_EVERY_S = 2.0
 STEP_IN_S = 2.0
@@ -29,7 +29,7 @@ class Promoter:
     def __init__(
         self,
         ctx: Context,
-        shelf: Shelf,
+        archive: ArchiveStore,
         register: Register,
         writer: Writer,
         repair: Repair,
@@ -37,45 +37,45 @@ class Promoter:
         elapsed_s: Callable[[], float],
     ) -> None:
         self._ctx = ctx
-        self._shelf = shelf
+        self._archive = archive
         self._register = register
         self._writer = writer
         self._repair = repair
         self._leaderboard = leaderboard
         self._elapsed_s = elapsed_s
         self._ending_since = math.inf
-        self._bell = Bell()
-        register.listeners.append(self._on_facts)
+        self._wake = AutoResetEvent()
+        register.listeners.append(self._on_run_state)
 
     @property
     def is_busy(self) -> bool:
         """Whether the finish should wait. Not for long: no leader is displaced after it, and promotion goes on."""
         if not 0 <= now() - self._ending_since < HOLD_UP_THE_FINISH_S or self._ctx.store.trouble:
             return False
-        held = (span for span, segment in self._shelf.segments.items() if segment.unarchived)
+        held = (span for span, segment in self._archive.segments.items() if segment.unarchived)
         return any(self._ctx.me in self._repair.targets(span) for span in held)
 
     async def run(self) -> None:
         raised_for = math.inf
         while True:
-            await self._bell.wait(self._ctx.beat_in(LOOK_EVERY_S))
-            if raised_for != self._ending_since < math.inf and any(map(self._due, list(self._shelf.segments))):
+            await self._wake.wait(self._ctx.tick_in(LOOK_EVERY_S))
+            if raised_for != self._ending_since < math.inf and any(map(self._due, list(self._archive.segments))):
                 raised_for = self._ending_since
                 await self._leaderboard.raise_floor()
-            due = {span: labels for span in self._shelf.segments if (labels := self._due(span))}
+            due = {span: labels for span in self._archive.segments if (labels := self._due(span))}
             promoted = await asyncio.gather(*(self._promote(span, labels) for span, labels in due.items()))
             if any(promoted) and self._ending_since < math.inf:
-                self._bell.ring()
+                self._wake.set()
 
-    def _on_facts(self) -> None:
+    def _on_run_state(self) -> None:
         if self._register.awaited:
             self._ending_since = math.inf
         elif self._ending_since == math.inf:
             self._ending_since = now()
-            self._bell.ring()
+            self._wake.set()
 
     def _due(self, span: Span) -> list[Label]:
-        segment = self._shelf.segments[span]
+        segment = self._archive.segments[span]
         if not segment.unarchived or self._ctx.me not in (targets := self._repair.targets(span)):
             return []
         turn = targets.index(self._ctx.me)
@@ -84,7 +84,7 @@ class Promoter:
         # A peer that is still being repaired would take its own gaps for room.
         if turn == 0 and self._repair.is_caught_up(span):
             budget = budget_of(self._ctx)
-            return self._within(segment, budget.for_promotions(self._shelf.largest_bytes, self._elapsed_s()))
+            return self._within(segment, budget.for_promotions(self._archive.largest_bytes, self._elapsed_s()))
         return []
 
     def _within(self, segment: Segment, allowed_bytes: float) -> list[Label]:

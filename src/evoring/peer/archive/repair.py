@@ -1,6 +1,6 @@
 """Keeps every entry on the first live peers of its segment (P1).
 
-Every holder, a spare one too, offers each segment's digests to those peers: at once when they change or reboot, and
+Every holder, a spare one too, offers each segment's digests to those peers: at once when they change or restart, and
 a little later when its own entries have changed. The receiver pulls what it lacks, best first. Pulling paces the
 transfer and lets two suppliers share it, and a peer that returns fetches only what is new.
 
@@ -14,16 +14,16 @@ import itertools
 from dataclasses import dataclass
 
 from evoring.model.record import Record
-from evoring.peer.archive.shelf import BUCKETS, Label, Rank, Segment, Shelf, bucket_of
+from evoring.peer.archive.store import BUCKETS, ArchiveStore, Label, Rank, Segment, bucket_of
 from evoring.peer.archive.writes import Keep, Writer
 from evoring.peer.context import Context
+from evoring.peer.membership.config import Span
+from evoring.peer.membership.placement import with_fallbacks
 from evoring.peer.quorum.register import Register
-from evoring.peer.ring.config import Span
-from evoring.peer.ring.placement import with_stand_ins
-from evoring.peer.ring.rpc import ANYONE, Request, transfer_timeout_s
+from evoring.peer.rpc.calls import ANYONE, Request, transfer_timeout_s
 from evoring.peer.storage.archive import Retention
 from evoring.peer.storage.store import Unreadable
-from evoring.peer.waiting import Bell, now
+from evoring.peer.waiting import AutoResetEvent, now
 
 LOOK_EVERY_S = 2.0
 RETRY_S = 0.5
@@ -63,16 +63,16 @@ OTHER_CONFIG = -2
 
 @dataclass(frozen=True)
 class Confirmation:
-    boot: int
+    incarnation: int
     digests: list[int]
     best: Rank
     time: float
 
 
 class Repair:
-    def __init__(self, ctx: Context, shelf: Shelf, register: Register, writer: Writer) -> None:
+    def __init__(self, ctx: Context, archive: ArchiveStore, register: Register, writer: Writer) -> None:
         self._ctx = ctx
-        self._shelf = shelf
+        self._archive = archive
         self._register = register
         self._writer = writer
         self._confirmed: dict[tuple[Span, int], Confirmation] = {}  # by segment and peer
@@ -83,59 +83,60 @@ class Repair:
         self._offers_due = now() + 2 * LOOK_EVERY_S
         self._config = ctx.config
         self._held: list[Span] = []
-        self._bell = Bell()
-        register.listeners.append(self._on_facts)
-        ctx.members.listeners.append(lambda peer: self._bell.ring())
+        self._wake = AutoResetEvent()
+        register.listeners.append(self._on_run_state)
+        ctx.members.listeners.append(lambda peer: self._wake.set())
         ctx.rpc.serve(Offer, self._on_offer)
         ctx.rpc.serve(ListSegment, self._on_list)
         ctx.rpc.serve(Pull, self._on_pull)
 
     def missing_copies(self) -> int:
         missing = 0
-        for span, segment in self._shelf.segments.items():
+        for span, segment in self._archive.segments.items():
             others = [peer for peer in self.targets(span) if peer != self._ctx.me]
             if sum(self._confirmation(span, peer) is not None for peer in others) + 1 < self._register.copies:
                 missing += len(segment.entries)
         return missing
 
     def is_caught_up(self, span: Span) -> bool:
-        """Whether this boot has had time to be offered the segment, and lacks nothing that it was offered."""
-        return self._register.sure and now() >= self._offers_due and not self._behind.get(span)
+        """Whether this incarnation has had time to be offered the segment, and lacks nothing that it was offered."""
+        return self._register.caught_up and now() >= self._offers_due and not self._behind.get(span)
 
     def has_handed_over(self) -> bool:
         """Whether all that is here is confirmed on enough other peers."""
-        for span, segment in self._shelf.segments.items():
+        for span, segment in self._archive.segments.items():
             confirmations = (self._confirmation(span, peer) for peer in self.targets(span) if peer != self._ctx.me)
             if sum(each.digests == segment.digests for each in confirmations if each) < self._register.copies:
                 return False
-        return not self._shelf.arriving
+        return not self._archive.arriving
 
     async def run(self) -> None:
         self._ctx.spawn(self._make_room())
         while True:
-            wanted = {(span, peer): None for span in self._shelf.segments for peer in self.targets(span)}
+            wanted = {(span, peer): None for span in self._archive.segments for peer in self.targets(span)}
             self._confirmed = {key: value for key, value in self._confirmed.items() if key in wanted}
             for span, peer in wanted:
                 if peer != self._ctx.me and (span, peer) not in self._offering and self._is_due(span, peer):
                     self._offering.add((span, peer))
                     self._ctx.spawn(self._keep_supplied(span, peer))
-            if self._register.copies == 1 and self._shelf.ranking:
-                await self._offer_best(self._shelf.ranking[-1][:2])
-            if await self._bell.wait(self._ctx.beat_in(LOOK_EVERY_S)):
-                await asyncio.sleep(self._ctx.beat_in(0.0))  # changes come in bursts
+            if self._register.copies == 1 and self._archive.ranking:
+                await self._offer_best(self._archive.ranking[-1][:2])
+            if await self._wake.wait(self._ctx.tick_in(LOOK_EVERY_S)):
+                await asyncio.sleep(self._ctx.tick_in(0.0))  # changes come in bursts
 
-    async def hand_over(self, twin_address: str) -> bool:
+    async def hand_over(self, duplicate_address: str) -> bool:
         """Before this process leaves for good, give all that it holds to the one that takes its place.
 
-        Others would supply the twin too, but they may be leaving at the same moment. Whether it confirmed everything.
+        Others would supply the duplicate too, but they may be leaving at the same moment. Whether it confirmed
+        everything.
         """
-        retentions = {label.id: label.retention for label in reversed(self._shelf.ranking)}
+        retentions = {label.id: label.retention for label in reversed(self._archive.ranking)}
         ids = list(retentions)
         with contextlib.suppress(Unreadable):
-            while batch := self._shelf.first_that_fit(ids[:PULL_ENTRIES], PULL_BYTES) or ids[:1]:
+            while batch := self._archive.first_that_fit(ids[:PULL_ENTRIES], PULL_BYTES) or ids[:1]:
                 del ids[: ids.index(batch[-1]) + 1]
-                keeps = [Keep(record, retentions[record.id], 0.0) for record in await self._shelf.get(batch)]
-                calls = [self._ctx.rpc.call(ANYONE, keep, PULL_TURN_S / 2, 3, twin_address) for keep in keeps]
+                keeps = [Keep(record, retentions[record.id], 0.0) for record in await self._archive.get(batch)]
+                calls = [self._ctx.rpc.call(ANYONE, keep, PULL_TURN_S / 2, 3, duplicate_address) for keep in keeps]
                 if not all(await asyncio.gather(*calls)):
                     return False
             return True
@@ -145,20 +146,20 @@ class Repair:
         """None for a segment that a later config has cut differently."""
         position = self._ctx.config.spans.get(span)
         holders = iter(()) if position is None else self._ctx.members.holders(position)
-        return with_stand_ins(holders, self._register.copies, self._refusing.get(span, ()))
+        return with_fallbacks(holders, self._register.copies, self._refusing.get(span, ()))
 
-    def _on_facts(self) -> None:
+    def _on_run_state(self) -> None:
         if self._config is not self._ctx.config:
             self._config = config = self._ctx.config
             self._refusing = {span: peers for span, peers in self._refusing.items() if span in config.spans}
             self._behind = {span: behind for span, behind in self._behind.items() if span in config.spans}
             if (held := self._ctx.members.spans_held(self._register.copies)) != self._held:
                 self._held, self._offers_due = held, now() + 2 * LOOK_EVERY_S
-            self._bell.ring()
+            self._wake.set()
 
     def _confirmation(self, span: Span, peer: int) -> Confirmation | None:
         confirmed = self._confirmed.get((span, peer))
-        return confirmed if confirmed and confirmed.boot == self._ctx.members.boot_of(peer) else None
+        return confirmed if confirmed and confirmed.incarnation == self._ctx.members.incarnation_of(peer) else None
 
     def _is_due(self, span: Span, peer: int) -> bool:
         confirmed = self._confirmation(span, peer)
@@ -166,20 +167,20 @@ class Repair:
             return not self._is_premature(span, peer)
         if self._ctx.health.is_overloaded:
             return False  # what is new since then came with all its copies
-        changed = confirmed.digests != self._shelf.segments[span].digests
+        changed = confirmed.digests != self._archive.segments[span].digests
         new_entries_s = NEW_ENTRIES_S if self._ctx.members.stays(self._ctx.me) else 0.0
         return now() - confirmed.time >= (new_entries_s if changed else AUDIT_S)
 
     def _is_premature(self, span: Span, peer: int) -> bool:
         """When a whole ring starts, the first peers up would copy their archives to each other for nothing."""
         members = self._ctx.members
-        is_stand_in = members.distance(members.config.spans[span], peer) >= self._register.copies
-        return is_stand_in and now() < self._ring_due and len(members.alive()) < 0.75 * members.size
+        is_fallback = members.distance(members.config.spans[span], peer) >= self._register.copies
+        return is_fallback and now() < self._ring_due and len(members.alive()) < 0.75 * members.size
 
     async def _keep_supplied(self, span: Span, peer: int) -> None:
         is_new_holder = self._confirmation(span, peer) is None
         if await self._supply(span, peer):
-            if is_new_holder and (segment := self._shelf.segments.get(span)):
+            if is_new_holder and (segment := self._archive.segments.get(span)):
                 self._ctx.log(
                     "supplied", segment=self._ctx.config.spans[span], holder=peer, entries=len(segment.entries)
                 )
@@ -188,15 +189,15 @@ class Repair:
                 await self._offer_best(min((each.best for each in confirmations), default=None))
         else:
             await asyncio.sleep(RETRY_S)
-            self._bell.ring()
+            self._wake.set()
         self._offering.discard((span, peer))
 
     async def _supply(self, span: Span, peer: int) -> bool:
         """Whether the peer now has all that was in the segment at the call."""
-        if (segment := self._shelf.segments.get(span)) is None:
+        if (segment := self._archive.segments.get(span)) is None:
             return False
         best = max(segment.entries.values())[:2]
-        confirmation = Confirmation(self._ctx.members.boot_of(peer), list(segment.digests), best, now())
+        confirmation = Confirmation(self._ctx.members.incarnation_of(peer), list(segment.digests), best, now())
         offer = Offer(span, confirmation.digests)
         lacking = await self._ctx.rpc.call(peer, offer, PULL_TURN_S / 2, self._ctx.health.tries(4))
         if lacking == 0:
@@ -207,9 +208,9 @@ class Repair:
         return lacking == 0
 
     async def _offer_best(self, rank: Rank | None) -> None:
-        if rank is not None and rank > self._register.facts.best_rank:
+        if rank is not None and rank > self._register.run_state.best_rank:
             with contextlib.suppress(Unreadable):
-                for record in await self._shelf.get([rank[1]]):
+                for record in await self._archive.get([rank[1]]):
                     if record.fitness * self._ctx.sign == rank[0]:
                         self._writer.offer(record)
 
@@ -217,22 +218,22 @@ class Repair:
         members = self._ctx.members
         while True:
             await asyncio.sleep(NEW_ENTRIES_S)
-            for span in list(self._shelf.segments):
-                if self._shelf.size_bytes <= SPARE_BUDGETS * self._ctx.run.archive.disk_mb * 1e6:
+            for span in list(self._archive.segments):
+                if self._archive.size_bytes <= SPARE_BUDGETS * self._ctx.run.archive.disk_mb * 1e6:
                     break
                 if not (targets := self.targets(span)):
                     continue
                 farthest = max((members.distance(members.config.spans[span], peer) for peer in targets), default=0)
                 is_spare = farthest < members.distance(members.config.spans[span], self._ctx.me)
-                if is_spare and len(targets) == self._register.copies and span in self._shelf.segments:
-                    labels = list(self._shelf.segments[span].entries.values())
+                if is_spare and len(targets) == self._register.copies and span in self._archive.segments:
+                    labels = list(self._archive.segments[span].entries.values())
                     if all(await asyncio.gather(*(self._ctx.spawn(self._supply(span, peer)) for peer in targets))):
-                        await self._shelf.drop(labels)
+                        await self._archive.drop(labels)
 
     async def _on_offer(self, offer: Offer, sender: int) -> int | None:
         if offer.segment not in self._ctx.config.spans or not self._ctx.members.stays(self._ctx.me):
             return OTHER_CONFIG
-        mine = self._shelf.segments.get(offer.segment) or Segment()
+        mine = self._archive.segments.get(offer.segment) or Segment()
         buckets = [bucket for bucket in range(BUCKETS) if mine.digests[bucket] != offer.digests[bucket]]
         self._behind[offer.segment] = bool(buckets)
         if not buckets:
@@ -246,33 +247,33 @@ class Repair:
         turn_ends = now() + PULL_TURN_S
         retentions = {label.id: label.retention for label in lacking}
         while lacking and now() < turn_ends:
-            arriving = self._shelf.arriving
+            arriving = self._archive.arriving
             ids = list(itertools.islice((each.id for each in lacking if each.id not in arriving), PULL_ENTRIES))
             if ids:
-                with self._shelf.expecting(ids):
+                with self._archive.expecting(ids):
                     records = await self._ctx.rpc.call(sender, Pull(ids), transfer_timeout_s(PULL_BYTES))
                 if not records:
                     break
-                if not await self._shelf.put(records, retentions):
+                if not await self._archive.put(records, retentions):
                     return CANNOT_STORE
             else:
                 await asyncio.sleep(0.05)  # the rest is on its way from others
             lacking = list(filter(self._is_wanted, lacking))
         for retention in () if lacking else (Retention.ARCHIVED, Retention.PINNED):
             ids = [label.id for label in listed if label.retention == retention]
-            if len(await self._shelf.promote(ids, retention)) < len(ids):
+            if len(await self._archive.promote(ids, retention)) < len(ids):
                 return CANNOT_STORE if self._ctx.store.trouble else len(ids)
         self._behind[offer.segment] = bool(lacking)
         return len(lacking)
 
     def _is_wanted(self, label: Label) -> bool:
-        return self._shelf.lacks(label.score, label.id) and not self._shelf.is_displaced(label)
+        return self._archive.lacks(label.score, label.id) and not self._archive.is_displaced(label)
 
     def _on_list(self, request: ListSegment, sender: int) -> list[Label] | None:
         if request.segment not in self._ctx.config.spans:
             return None
-        segment = self._shelf.segments.get(request.segment) or Segment()
+        segment = self._archive.segments.get(request.segment) or Segment()
         return [label for label in segment.entries.values() if bucket_of(label.id) in request.buckets]
 
     async def _on_pull(self, request: Pull, sender: int) -> list[Record]:
-        return await self._shelf.get(self._shelf.first_that_fit(request.ids, PULL_BYTES))
+        return await self._archive.get(self._archive.first_that_fit(request.ids, PULL_BYTES))

@@ -1,7 +1,7 @@
 """Getting an entry its copies, and getting it archived (P1).
 
-An entry has its copies once the first peers that answer, from its key clockwise, have synced it. A stand-in for a
-dead or slow peer is a full replica. The owner normally coordinates, but any peer may, so one bad link blocks nothing.
+An entry has its copies once the first peers that answer, from its key clockwise, have synced it. A fallback replica for
+a dead or slow peer is a full replica. The owner normally coordinates, but any peer may, so one bad link blocks nothing.
 
 Archiving takes two rounds: enough holders pin the entry, and then they are told so. One holder's word that an entry is
 archived can therefore be passed on to a client while the others are away.
@@ -12,17 +12,17 @@ import itertools
 from collections.abc import Callable, Iterator, Sequence
 
 from evoring.model.record import Record
-from evoring.peer.archive.shelf import Shelf
+from evoring.peer.archive.store import ArchiveStore
 from evoring.peer.context import Context
-from evoring.peer.quorum.facts import Champion, Facts
 from evoring.peer.quorum.register import Register
-from evoring.peer.ring.rpc import Request, transfer_timeout_s
+from evoring.peer.quorum.run_state import Best, RunState
+from evoring.peer.rpc.calls import Request, transfer_timeout_s
 from evoring.peer.storage.archive import Retention
 from evoring.peer.waiting import first_successes
 
 SPARE_HOLDERS = 12
 HEDGE_S = 0.5
-PATIENCE_S = 0.3  # long enough to share the sync of the holder's next batch of results
+COMMIT_DELAY_S = 0.3  # long enough to share the sync of the holder's next batch of results
 HEDGE_BYTES_PER_S = 5e6
 PROMOTE_S = 3.0
 
@@ -31,7 +31,7 @@ class Keep(Request[bool], frozen=True):
     traffic = "archive"
     record: Record
     retention: Retention
-    patience_s: float
+    commit_delay_s: float
 
 
 class Coordinate(Request[list[int]], frozen=True):
@@ -42,8 +42,8 @@ class Coordinate(Request[list[int]], frozen=True):
     submitted: bool
 
     @property
-    def patience_s(self) -> float:
-        return 0.0 if self.submitted else PATIENCE_S
+    def commit_delay_s(self) -> float:
+        return 0.0 if self.submitted else COMMIT_DELAY_S
 
 
 class Promote(Request[list[bytes]], frozen=True):
@@ -55,14 +55,14 @@ class Promote(Request[list[bytes]], frozen=True):
 
 
 class Writer:
-    def __init__(self, ctx: Context, shelf: Shelf, register: Register) -> None:
+    def __init__(self, ctx: Context, archive: ArchiveStore, register: Register) -> None:
         self.on_migrant: Callable[[Record], None] = lambda record: None
         self._ctx = ctx
-        self._shelf = shelf
+        self._archive = archive
         self._register = register
         ctx.rpc.serve(Keep, self._keep)
         ctx.rpc.serve(Coordinate, self._coordinate)
-        ctx.rpc.serve(Promote, lambda request, _: shelf.promote(request.ids, request.retention))
+        ctx.rpc.serve(Promote, lambda request, _: archive.promote(request.ids, request.retention))
 
     def has_enough_peers(self) -> bool:
         return (self._ctx.members.up & self._ctx.config.staying).bit_count() >= self._register.copies
@@ -98,8 +98,8 @@ class Writer:
     def offer(self, record: Record) -> None:
         """Put forward as the best an entry that is known to have all its copies."""
         score = record.fitness * self._ctx.sign + 0.0
-        if (score, record.id) > self._register.facts.best_rank:
-            self._register.learn(Facts(best=Champion(score, record.id, record.open().structure)))
+        if (score, record.id) > self._register.run_state.best_rank:
+            self._register.merge(RunState(best=Best(score, record.id, record.open().structure)))
 
     async def _raise_retention(
         self, ids: list[bytes], peers: Sequence[int], retention: Retention, timeout_s: float = PROMOTE_S
@@ -115,7 +115,7 @@ class Writer:
 
     async def _coordinate(self, request: Coordinate, sender: int) -> list[int]:
         record = request.record
-        keep = Keep(record, Retention.PINNED if request.submitted else Retention.LEADER, request.patience_s)
+        keep = Keep(record, Retention.PINNED if request.submitted else Retention.LEADER, request.commit_delay_s)
 
         async def keep_on(peer: int) -> int | None:
             return peer if await self._ctx.rpc.call(peer, keep, transfer_timeout_s(len(record.body))) else None
@@ -132,10 +132,10 @@ class Writer:
 
     async def _keep(self, request: Keep, sender: int) -> bool:
         record = request.record
-        is_new = self._shelf.score(record.id) is None
+        is_new = self._archive.score(record.id) is None
         if not self._ctx.members.stays(self._ctx.me):
             return False
-        if not await self._shelf.put([record], {record.id: request.retention}, request.patience_s):
+        if not await self._archive.put([record], {record.id: request.retention}, request.commit_delay_s):
             return False
         if is_new and self._register.finished:
             self._ctx.log("late_result", id=record.id.hex())
@@ -146,4 +146,4 @@ class Writer:
     def _hedge_s(self, request: Coordinate) -> float:
         """A hedge makes a spare copy, which a peer that is only as slow as all the others does not call for."""
         transfer_s = len(request.record.body) / HEDGE_BYTES_PER_S
-        return HEDGE_S + request.patience_s + transfer_s + 4 * self._ctx.health.slack_s
+        return HEDGE_S + request.commit_delay_s + transfer_s + 4 * self._ctx.health.slack_s

@@ -13,14 +13,14 @@ from msgspec.structs import replace
 from evoring.model import limits
 from evoring.model.errors import Unsure
 from evoring.peer.context import Context
-from evoring.peer.quorum.facts import Facts
+from evoring.peer.membership import peerset
+from evoring.peer.membership.config import Config, Leaving, Version
 from evoring.peer.quorum.reconfigure import Reconfigurer
-from evoring.peer.quorum.register import Register, Settled
-from evoring.peer.ring import peerset
-from evoring.peer.ring.config import Config, Leaving, Version
-from evoring.peer.ring.hubs import Hub, ask_hub, hub_of
-from evoring.peer.ring.rpc import Message, Request
-from evoring.peer.waiting import SharedRounds, now
+from evoring.peer.quorum.register import Committed, Register
+from evoring.peer.quorum.run_state import RunState
+from evoring.peer.rpc.calls import Message, Request
+from evoring.peer.rpc.hubs import Hub, ask_hub, hub_of
+from evoring.peer.waiting import Batcher, now
 
 LEAST_MEMBERS = 3
 RETIRED_KEPT = 64
@@ -39,7 +39,7 @@ class Step(enum.IntEnum):
 class Granted(Message, frozen=True):
     """The agreed state, which the previous voters are not needed for any more. It may not have the wish."""
 
-    facts: Facts
+    run_state: RunState
     config: Config | None  # if later than the asker's
 
 
@@ -61,7 +61,7 @@ class Admission:
         self._reconfigurer = reconfigurer
         self._evaluations_of = evaluations_of
         self._down_since: dict[int, float] = {}
-        self._rounds = SharedRounds(ctx.spawn, self._grant, lambda: 0.1 + ctx.members.size / 1000)
+        self._batcher = Batcher(ctx.spawn, self._grant, lambda: 0.1 + ctx.members.size / 1000)
         ctx.rpc.serve(Wish, self._on_wish)
         ctx.members.listeners.append(self._on_change)
 
@@ -69,23 +69,23 @@ class Admission:
         """Whether the ring answered. The config then shows what came of it."""
         wish = Wish(step, peer, self._ctx.config.version, **fields)
         if granted := await ask_hub(self._ctx, Hub.MEMBERS, wish, hedge_s=4.0, timeout_s=8.0):
-            self._register.learn(granted.facts, granted.config)
+            self._register.merge(granted.run_state, granted.config)
         return granted is not None
 
     async def complete(self) -> None:
         """Removes the retired, after any change that was cut short. Raises Unsure."""
-        await self._reconfigurer.change(lambda settled: self._with([], settled))
+        await self._reconfigurer.change(lambda committed: self._with([], committed))
 
-    async def on_pulse(self) -> None:
-        facts = self._register.facts
-        if (facts.retired or not facts.agreement.is_at_rest) and not self._reconfigurer.is_under_way:
+    async def on_heartbeat(self) -> None:
+        run_state = self._register.run_state
+        if (run_state.retired or not run_state.agreement.is_at_rest) and not self._reconfigurer.is_under_way:
             with contextlib.suppress(Unsure):
                 await self.complete()
 
     async def run(self) -> None:
         ctx, members = self._ctx, self._ctx.members
         while True:
-            await asyncio.sleep(ctx.beat_in(LOOK_EVERY_S))
+            await asyncio.sleep(ctx.tick_in(LOOK_EVERY_S))
             config, after_s = ctx.config, ctx.run.members.retire_after_s
             if after_s and config.is_started and hub_of(ctx, Hub.MEMBERS) == ctx.me:
                 down = peerset.ids(config.everyone & ~members.up)
@@ -96,8 +96,8 @@ class Admission:
                 self._down_since.clear()
 
     async def _retire_by_order(self, overdue: list[int]) -> None:
-        def propose(settled: Settled) -> Config:
-            config, up = settled.config, settled.votes.voters(sure=False)
+        def propose(committed: Committed) -> Config:
+            config, up = committed.config, committed.votes.voters(caught_up=False)
             gone = [peer for peer in overdue if peer in config.by_id and not peerset.has(up, peer)]
             is_wide = (up & config.voters).bit_count() >= WIDE_MARGIN * config.voters.bit_count()
             is_enough = (up & config.staying).bit_count() >= LEAST_MEMBERS
@@ -112,20 +112,20 @@ class Admission:
         self._down_since.pop(peer, None)
 
     async def _on_wish(self, wish: Wish, sender: int) -> Granted | None:
-        if not await self._rounds.join(wish):
+        if not await self._batcher.join(wish):
             return None
         config = self._ctx.config
-        return Granted(self._register.facts, config if config.version > wish.version else None)
+        return Granted(self._register.run_state, config if config.version > wish.version else None)
 
     async def _grant(self, wishes: list[Wish]) -> bool:
         with contextlib.suppress(Unsure):
-            await self._reconfigurer.change(lambda settled: self._with(wishes, settled))
+            await self._reconfigurer.change(lambda committed: self._with(wishes, committed))
             return True
         return False
 
-    def _with(self, wishes: list[Wish], settled: Settled) -> Config:
-        config, up = settled.config, settled.votes.voters(sure=True)
-        if retired := peerset.unpack(settled.facts.retired) & config.everyone:
+    def _with(self, wishes: list[Wish], committed: Committed) -> Config:
+        config, up = committed.config, committed.votes.voters(caught_up=True)
+        if retired := peerset.unpack(committed.run_state.retired) & config.everyone:
             return self._retiring(config, peerset.ids(retired))
 
         def asking(step: Step) -> dict[int, Wish]:
@@ -136,7 +136,7 @@ class Admission:
         if back := [peer for peer in asking(Step.STAY) if config.by_id[peer].leaving == Leaving.ON_EXIT]:
             config = config.changed(back, leaving=Leaving.NO)
         leaving = [peer for peer in asking(Step.LEAVE_ON_EXIT) if not config.by_id[peer].leaving]
-        if leaving and can_stay_behind(config, settled, leaving):
+        if leaving and can_stay_behind(config, committed, leaving):
             config = config.changed(leaving, leaving=Leaving.ON_EXIT)
         if gone := {peer: wish for peer, wish in asking(Step.GO).items() if config.by_id[peer].leaving}:
             evaluations = config.former_evaluations + sum(wish.evaluations for wish in gone.values())
@@ -152,8 +152,10 @@ class Admission:
         return replace(config.without(peers), retired=retired, former_evaluations=evaluations)
 
 
-def can_stay_behind(config: Config, settled: Settled, leaving: list[int]) -> bool:
+def can_stay_behind(config: Config, committed: Committed, leaving: list[int]) -> bool:
     """Enough voters must be up to take everything over, and they must be a majority of those that remain."""
-    remaining = config.staying & config.voters & ~peerset.of(set(leaving)) & ~peerset.unpack(settled.facts.retired)
-    up = remaining & settled.votes.voters(sure=False) & ~peerset.unpack(settled.votes.exiting)
+    remaining = (
+        config.staying & config.voters & ~peerset.of(set(leaving)) & ~peerset.unpack(committed.run_state.retired)
+    )
+    up = remaining & committed.votes.voters(caught_up=False) & ~peerset.unpack(committed.votes.exiting)
     return up.bit_count() >= LEAST_MEMBERS and peerset.is_majority(up, (remaining,))

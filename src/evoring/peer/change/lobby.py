@@ -15,15 +15,15 @@ from msgspec.structs import replace
 from evoring.model.errors import Unsure
 from evoring.peer.change.admission import Admission, Step
 from evoring.peer.context import Context
+from evoring.peer.membership import peerset
+from evoring.peer.membership.config import Config, Phase
+from evoring.peer.membership.failure_detector import FailureDetector
 from evoring.peer.ports import PeerStopped
 from evoring.peer.quorum.agreement import Agreement
-from evoring.peer.quorum.facts import Facts
 from evoring.peer.quorum.register import Register
-from evoring.peer.ring import peerset
-from evoring.peer.ring.config import Config, Phase
-from evoring.peer.ring.detector import Detector
-from evoring.peer.ring.rpc import ANYONE, Message, Request
-from evoring.peer.waiting import Bell, now
+from evoring.peer.quorum.run_state import RunState
+from evoring.peer.rpc.calls import ANYONE, Message, Request
+from evoring.peer.waiting import AutoResetEvent, now
 
 ASK_EVERY_S = 0.5
 ASK_S = 0.5
@@ -42,7 +42,7 @@ class Applicant(Message, frozen=True, order=True):
 class Answer(Message, frozen=True):
     """From a member, the agreed state and the applicant's id if it has one. From an applicant, whom it reports to."""
 
-    facts: Facts | None = None
+    run_state: RunState | None = None
     config: Config | None = None
     id: int | None = None
     applicant: Applicant | None = None
@@ -63,10 +63,10 @@ class Found(Request[str], frozen=True):
 
 @dataclass(frozen=True)
 class Admitted:
-    """What the next boot of this process starts from."""
+    """What the next incarnation of this process starts from."""
 
     id: int
-    facts: Facts
+    run_state: RunState
     config: Config
     nonce: int
 
@@ -77,7 +77,7 @@ class Lobby:
         ctx: Context,
         register: Register,
         admission: Admission,
-        detector: Detector,
+        detector: FailureDetector,
         seeds: Sequence[str],
         seat: str,
     ) -> None:
@@ -88,15 +88,15 @@ class Lobby:
         self._detector = detector
         address, seat_hash = ctx.members.mine.address, hashlib.blake2b(seat.encode(), digest_size=7).digest()
         self._seeds = [seed for seed in seeds if seed != address]
-        self._me = Applicant(ctx.life, address, None if ctx.me == ANYONE else ctx.me, int.from_bytes(seat_hash))
+        self._me = Applicant(ctx.session, address, None if ctx.me == ANYONE else ctx.me, int.from_bytes(seat_hash))
         self._founder = self._rumoured = self._me
         self._founder_since = now()
         self._applicants: dict[str, tuple[Applicant, float]] = {}  # by address, with when each last reported
         self._is_applying = False
         self._given: int | None = None
         self._asking: set[str] = set()
-        self._bell = Bell()
-        register.listeners.append(self._on_facts)
+        self._wake = AutoResetEvent()
+        register.listeners.append(self._on_run_state)
         ctx.rpc.serve(Apply, self._on_apply)
         ctx.rpc.serve(Found, lambda request, _: self._found(request.least_peers))
 
@@ -116,9 +116,9 @@ class Lobby:
                     ctx.spawn(self._ask(address))
             self._rumoured = self._founder
             self._count()
-            await self._bell.wait(self._round_s)
+            await self._wake.wait(self._round_s)
         self._is_applying = False
-        return Admitted(id, self._register.facts, ctx.config, self._me.nonce)
+        return Admitted(id, self._register.run_state, ctx.config, self._me.nonce)
 
     async def start(self, least_peers: int) -> None:
         if self._founder == self._me:
@@ -128,9 +128,9 @@ class Lobby:
         if refusal != "":
             raise Unsure(refusal or "the peers are still finding each other")
 
-    def _on_facts(self) -> None:
+    def _on_run_state(self) -> None:
         if self._is_applying and self._id_in(self._ctx.config) is not None:
-            self._bell.ring()
+            self._wake.set()
 
     def _id_in(self, config: Config) -> int | None:
         joined = (member.id for member in config.members if member.nonce == self._me.nonce)
@@ -143,11 +143,11 @@ class Lobby:
         self._asking.discard(address)
         if address == self._founder.address and (answer is None or answer.applicant != self._founder):
             self._report_to(self._me)
-        if answer and answer.facts and answer.config:
-            self._register.learn(answer.facts, answer.config)
+        if answer and answer.run_state and answer.config:
+            self._register.merge(answer.run_state, answer.config)
             self._given = answer.id
             if answer.id is not None:
-                self._bell.ring()
+                self._wake.set()
             elif self._me.id is not None and self._me.id >= self._ctx.config.next_id:
                 raise PeerStopped(f"this ring has never had a peer {self._me.id}; leave out --id to join as a new one")
         elif answer and answer.applicant and answer.founder:
@@ -164,7 +164,7 @@ class Lobby:
         """Only one that answers for itself is reported to, so that one that has died is forgotten."""
         if applicant < min(self._rumoured, self._founder):
             self._rumoured = applicant
-            self._bell.ring()
+            self._wake.set()
 
     def _count(self) -> None:
         since = now() - KEPT_ROUNDS * self._round_s
@@ -185,7 +185,7 @@ class Lobby:
             if ctx.me == ANYONE or not await self._admission.ask(step, applicant.id, **fields):
                 return None
             id = await self._id_of(applicant)
-        return Answer(self._register.facts, ctx.config, id)
+        return Answer(self._register.run_state, ctx.config, id)
 
     async def _id_of(self, applicant: Applicant) -> int | None:
         members = self._ctx.config.members
@@ -201,7 +201,7 @@ class Lobby:
         ctx, register = self._ctx, self._register
         self._count()
         if not ctx.config.epoch:
-            if register.facts.agreement.accepted:
+            if register.run_state.agreement.accepted:
                 return "the run has been started with all its peers, some of which have yet to answer"
             if self._founder != self._me or now() - self._founder_since < SETTLED_IN_S:
                 return "the peers are still finding each other"
@@ -211,7 +211,7 @@ class Lobby:
                 return f"{self.waiting} of the {least_peers} peers that the start waits for are there"
             config = self._first_config([self._me, *(applicant for applicant, _ in self._applicants.values())])
             ctx.log("decided", config=config)
-            register.learn(Facts(Agreement.on(config)), config)
+            register.merge(RunState(Agreement.on(config)), config)
         return "" if await register.sync() else f"the first config cannot be saved: {ctx.store.trouble}"
 
     def _first_config(self, applicants: list[Applicant]) -> Config:

@@ -16,17 +16,17 @@ from evoring.model.search import CONFIGURABLE, StopRules, configured
 from evoring.peer.change.admission import LEAST_MEMBERS, Admission, can_stay_behind
 from evoring.peer.change.lobby import Lobby
 from evoring.peer.context import Context
-from evoring.peer.quorum.facts import Facts
+from evoring.peer.membership import peerset
+from evoring.peer.membership.config import Config, Leaving, Phase
+from evoring.peer.membership.failure_detector import FailureDetector
 from evoring.peer.quorum.reconfigure import Reconfigurer
-from evoring.peer.quorum.register import Register, Settled
-from evoring.peer.ring import peerset
-from evoring.peer.ring.config import Config, Leaving, Phase
-from evoring.peer.ring.detector import Detector
+from evoring.peer.quorum.register import Committed, Register
+from evoring.peer.quorum.run_state import RunState
 from evoring.peer.waiting import now, within
 
 STRAGGLERS_S = 5.0
 ASK_AGAIN_S = 0.1
-BECOME_SURE_S = 3.0
+CATCH_UP_S = 3.0
 
 RulesPatch = dict[str, float | None]  # None removes a rule
 
@@ -39,7 +39,7 @@ class Operator:
         reconfigurer: Reconfigurer,
         admission: Admission,
         lobby: Lobby,
-        detector: Detector,
+        detector: FailureDetector,
         rule_met: Callable[[StopRules], str | None],
     ) -> None:
         self._ctx = ctx
@@ -65,21 +65,21 @@ class Operator:
     async def stop(self) -> None:
         register = self._register
         await self._require_started()
-        await register.decide(Facts(period=register.facts.period, stop_asked=True))
+        await register.decide(RunState(period=register.run_state.period, stop_asked=True))
 
     async def change_rules(self, patch: RulesPatch, confirmed: bool) -> None:
         """Peers that are done by now stay done."""
 
-        def propose(settled: Settled) -> Config:
-            config, facts = settled.config, settled.facts
-            if facts.stop_reason or not facts.awaited(config):
-                reason = facts.stop_reason or "every peer is done"
+        def propose(committed: Committed) -> Config:
+            config, run_state = committed.config, committed.run_state
+            if run_state.stop_reason or not run_state.awaited(config):
+                reason = run_state.stop_reason or "every peer is done"
                 raise Conflict(f"the run has already ended: {reason}. Once it has finished, `continue` takes it up")
             if (rules := self._patched(config, patch)) == (config.stop or self._ctx.run_file.stop):
                 return config
             if not confirmed and (met := self._rule_met(rules)):
                 raise Conflict(f"these rules would end the run at once, since {met}; confirm that if you mean it")
-            return replace(config, stop=rules, term=facts.term + 1, done=facts.done)
+            return replace(config, stop=rules, term=run_state.term + 1, done=run_state.done)
 
         self._patched(self._ctx.config, patch)
         if not self._ctx.config.members:
@@ -87,27 +87,27 @@ class Operator:
         await self._reconfigurer.change(propose)
 
     async def resume(self, patch: RulesPatch) -> None:
-        def propose(settled: Settled) -> Config:
-            config, facts = settled.config, settled.facts
+        def propose(committed: Committed) -> Config:
+            config, run_state = committed.config, committed.run_state
             rules = self._patched(config, patch)
             if config.phase != Phase.FINISHED:
-                if config.period and not facts.stop_reason and rules == config.stop:
+                if config.period and not run_state.stop_reason and rules == config.stop:
                     return config
                 raise Conflict("the run has not finished; until it has, `stop-rules` changes when it will")
             if reason := self._rule_met(rules):
                 raise Conflict(f"the run would end again at once, since {reason}; raise or remove that rule")
             going_on = replace(config, phase=Phase.RUNNING, stop=rules, done=b"")
-            return replace(going_on, term=facts.term + 1, period=facts.period + 1)
+            return replace(going_on, term=run_state.term + 1, period=run_state.period + 1)
 
         await self._require_started()
         await self._reconfigurer.change(propose)
 
     async def configure(self, settings: dict[str, Any]) -> None:
-        def propose(settled: Settled) -> Config:
-            merged = settled.config.settings | settings
+        def propose(committed: Committed) -> Config:
+            merged = committed.config.settings | settings
             if refusal := configured(self._ctx.run_file, merged).islands.refusal:
                 raise InvalidInput(refusal)
-            return replace(settled.config, settings=merged)
+            return replace(committed.config, settings=merged)
 
         for name in settings.keys() - CONFIGURABLE:
             raise InvalidInput(f"{name[:80]!r} cannot be changed in a run; these can: {', '.join(CONFIGURABLE)}")
@@ -119,12 +119,12 @@ class Operator:
         await self._reconfigurer.change(propose)
 
     async def drain(self, peers: list[int]) -> None:
-        def propose(settled: Settled) -> Config:
-            config = settled.config
+        def propose(committed: Committed) -> Config:
+            config = committed.config
             leaving = [peer for peer in self._members_among(peers) if config.by_id[peer].leaving != Leaving.DRAINED]
             if down := [peer for peer in leaving if not self._ctx.members.is_alive(peer)]:
                 raise Conflict(f"peers {_listed(down)} are down; start them, or give them up with `retire`")
-            if leaving and not can_stay_behind(config, settled, leaving):
+            if leaving and not can_stay_behind(config, committed, leaving):
                 raise Conflict(f"at least {LEAST_MEMBERS} voters, and most of those that remain, must be up and stay")
             return config.changed(leaving, leaving=Leaving.DRAINED) if leaving else config
 
@@ -132,7 +132,7 @@ class Operator:
         await self._reconfigurer.change(propose)
 
     async def retire(self, peers: list[int]) -> None:
-        """The ring may be waiting to hear from these very peers, so this is first a fact, and only then a config."""
+        """The ring may be waiting to hear from these very peers, so this goes into the run state before any config."""
         ctx, register = self._ctx, self._register
         await register.decide()
         peers = [peer for peer in self._members_among(peers) if peerset.has(register.unretired, peer)]
@@ -142,15 +142,15 @@ class Operator:
                 f"peer {_listed(up)} is up; only a peer that is down can be retired, and `drain` takes others"
             )
         await register.decide()
-        if not ctx.members.is_majority(register.keepers & ~peerset.of(peers)):
+        if not ctx.members.is_majority(register.required_voters & ~peerset.of(peers)):
             raise Conflict("no majority would be left; wait until the peers retired before have been removed")
         for peer in peers:
             ctx.log("retired", peer=peer)
-        await register.decide(Facts(retired=peerset.pack(peerset.of(peers))))
-        await within(BECOME_SURE_S, self._remove_the_retired())
+        await register.decide(RunState(retired=peerset.pack(peerset.of(peers))))
+        await within(CATCH_UP_S, self._remove_the_retired())
 
     async def _remove_the_retired(self) -> None:
-        """Otherwise the token's holder does, once the ring is sure."""
+        """Otherwise the token's holder does, once the ring has caught up."""
         while self._ctx.config.is_started and self._register.unretired != self._ctx.config.everyone:
             with contextlib.suppress(Unsure):
                 await self._admission.complete()
@@ -171,23 +171,23 @@ class Operator:
     async def _require_started(self) -> None:
         await self._register.decide()
         if not self._ctx.config.is_started:
-            raise Conflict("the run has not been started") if self._register.sure else self._register.no_majority()
+            raise Conflict("the run has not been started") if self._register.caught_up else self._register.no_majority()
 
     async def _await_everyone(self) -> None:
         """A peer that is up should see the run waiting, or it would have to report its state as lost."""
         register, ends = self._register, now() + STRAGGLERS_S
         while not self._ctx.config.is_started:
-            tally = await register.ballot(thorough=True, retry=True)
-            is_sure, is_late = register.carries(tally, sure=True), now() > ends
-            if is_sure and (is_late or not tally.answered & ~tally.answer.voters(sure=True)):
+            replies = await register.quorum_round(thorough=True, retry=True)
+            is_caught_up, is_late = register.has_quorum(replies, caught_up=True), now() > ends
+            if is_caught_up and (is_late or not replies.answered & ~replies.answer.voters(caught_up=True)):
                 return
-            if not is_sure and (is_late or register.absent()):
+            if not is_caught_up and (is_late or register.absent()):
                 raise register.no_majority()
             await asyncio.sleep(ASK_AGAIN_S)
 
 
-def _started(settled: Settled) -> Config:
-    return settled.config if settled.config.is_started else replace(settled.config, phase=Phase.RUNNING)
+def _started(committed: Committed) -> Config:
+    return committed.config if committed.config.is_started else replace(committed.config, phase=Phase.RUNNING)
 
 
 def _listed(peers: list[int]) -> str:

@@ -2,7 +2,7 @@
 
 A peer that is leaving holds no segment and is nobody's successor, so the usual repair moves what it has to peers that
 stay, and it takes nothing new. It asks to be removed once they have confirmed all of it. Its successors then adopt its
-islands (`copies/holder.py`). It exits when the previous voters are not needed any more.
+islands (`snapshots/replica.py`). It exits when the previous voters are not needed any more.
 """
 
 import asyncio
@@ -12,9 +12,9 @@ from collections.abc import Callable
 from evoring.peer.archive.repair import Repair
 from evoring.peer.change.admission import Admission, Step
 from evoring.peer.context import Context
+from evoring.peer.membership.config import Leaving
 from evoring.peer.quorum.register import Register
-from evoring.peer.ring.config import Leaving
-from evoring.peer.waiting import Bell
+from evoring.peer.waiting import AutoResetEvent
 
 LOOK_EVERY_S = 0.25
 OTHERS_SIGNALS_S = 0.5
@@ -42,8 +42,8 @@ class Tenure:
         self._has_handed_over = has_handed_over
         self._evaluations = evaluations
         self._leaves_on_exit = False
-        self._bell = Bell()
-        register.listeners.append(self._bell.ring)
+        self._wake = AutoResetEvent()
+        register.listeners.append(self._wake.set)
 
     async def run(self) -> End:
         """For a member of a started ring."""
@@ -58,9 +58,9 @@ class Tenure:
             elif member.leaving:
                 step = Step.GO if self._has_handed_over() else None
             elif not member.voter:
-                step = Step.VOTE if self._register.sure and self._has_its_segments() else None
+                step = Step.VOTE if self._register.caught_up and self._has_its_segments() else None
             else:
-                await self._bell.wait(3600)
+                await self._wake.wait(3600)
                 continue
             if step is not None:
                 asked_to_go |= step == Step.GO
@@ -77,4 +77,4 @@ class Tenure:
 
     def _has_its_segments(self) -> bool:
         spans = self._ctx.members.spans_held(self._register.copies)
-        return self._register.facts.best is None or all(map(self._repair.is_caught_up, spans))
+        return self._register.run_state.best is None or all(map(self._repair.is_caught_up, spans))

@@ -1,11 +1,11 @@
 """How the next config is agreed: single-decree Paxos, once for each epoch. This is the whole state machine.
 
-The acceptors' state is two maxima, so it is one of the run's facts. It is synced, gossiped and recovered after a
+The acceptors' state is two maxima, so it is part of the run state. It is synced, gossiped and recovered after a
 restart like the rest, and an acceptor has no logic of its own. A proposer writes a state to a quorum, reads back what
-that quorum had (`Register.settle`), and asks `advance` what to write next:
+that quorum had (`Register.read_with_writeback`), and asks `advance` what to write next:
 
 1. *carried*, if the epoch is new. Until then a quorum is a majority of the previous voters and of the present ones, so
-   that round has brought every fact across, and has told the previous voters that their epoch is over;
+   that round has brought the run state across, and has told the previous voters that their epoch is over;
 2. its promise;
 3. its proposal: the config that was last accepted, or its own if there is none;
 4. the next epoch, if nobody has promised more meanwhile.
@@ -19,8 +19,8 @@ from collections.abc import Callable
 import msgspec
 from msgspec.structs import replace
 
-from evoring.peer.ring import peerset
-from evoring.peer.ring.config import Config, Version
+from evoring.peer.membership import peerset
+from evoring.peer.membership.config import Config, Version
 
 Number = tuple[int, int]  # a count, and a random part: a proposer's disk may roll back, so no counter is unique
 

@@ -3,62 +3,64 @@
 import asyncio
 
 from evoring.peer.context import Context
-from evoring.peer.ports import BEAT_S
-from evoring.peer.quorum.facts import Champion, Facts
-from evoring.peer.quorum.register import Register, Settled
-from evoring.peer.ring.hubs import Hub, ask_hub
-from evoring.peer.ring.rpc import Message, Request
-from evoring.peer.waiting import SharedRounds, now
+from evoring.peer.ports import TICK_S
+from evoring.peer.quorum.register import Committed, Register
+from evoring.peer.quorum.run_state import Best, RunState
+from evoring.peer.rpc.calls import Message, Request
+from evoring.peer.rpc.hubs import Hub, ask_hub
+from evoring.peer.waiting import Batcher, now
 
-READ_SPACING_S = BEAT_S / 2
+READ_SPACING_S = TICK_S / 2
 FORWARD_SPACING_S = 0.01
 READ_HEDGE_S = 0.2
 REFUTE_S = 2.0
 
 
 class Reading(Message, frozen=True):
-    sure: bool
-    best: Champion | None
+    caught_up: bool
+    best: Best | None
 
 
 class ReadBest(Request[Reading], frozen=True):
-    offer: Champion | None
+    offer: Best | None
 
 
 class BestReader:
     def __init__(self, ctx: Context, register: Register) -> None:
         self._ctx = ctx
         self._register = register
-        self._reads = SharedRounds(ctx.spawn, self._read, lambda: ctx.beat_in(0.0, READ_SPACING_S))
-        self._forwarded = SharedRounds(ctx.spawn, self._forward, lambda: FORWARD_SPACING_S)
-        self._presence_changed_at = float("-inf")
+        self._reads = Batcher(ctx.spawn, self._read, lambda: ctx.tick_in(0.0, READ_SPACING_S))
+        self._forwarded = Batcher(ctx.spawn, self._forward, lambda: FORWARD_SPACING_S)
+        self._members_changed_at = float("-inf")
         ctx.members.listeners.append(self._on_change)
         ctx.rpc.serve(ReadBest, self._on_read)
 
-    async def best(self) -> Champion | None:
-        """A peer that is wrongly accused counts as down until it refutes that, so a refusal waits out such news."""
+    async def best(self) -> Best | None:
+        """A peer that is wrongly declared down counts so until it refutes that. A refusal waits out such news."""
         began = now()
-        while (reading := await self._forwarded.join(None)) is None or not reading.sure:
-            if now() - min(began, self._presence_changed_at) > REFUTE_S:
+        while (reading := await self._forwarded.join(None)) is None or not reading.caught_up:
+            if now() - min(began, self._members_changed_at) > REFUTE_S:
                 raise self._register.no_majority()
             await asyncio.sleep(READ_SPACING_S)
         return reading.best
 
     def _on_change(self, peer: int) -> None:
-        self._presence_changed_at = now()
+        self._members_changed_at = now()
 
     async def _forward(self, wishes: list[None]) -> Reading | None:
         if self._ctx.members.margin < 0:
             return None
-        reading = await ask_hub(self._ctx, Hub.BEST, ReadBest(self._register.facts.best), READ_HEDGE_S, timeout_s=4.0)
-        if reading is not None and not reading.sure and not self._ctx.health.is_overloaded:
+        reading = await ask_hub(
+            self._ctx, Hub.BEST, ReadBest(self._register.run_state.best), READ_HEDGE_S, timeout_s=4.0
+        )
+        if reading is not None and not reading.caught_up and not self._ctx.health.is_overloaded:
             reading = await self._on_read(ReadBest(None), self._ctx.me)  # the hub may be behind a bad link
         return reading
 
     async def _on_read(self, request: ReadBest, sender: int) -> Reading:
-        self._register.learn(Facts(best=request.offer))
-        settled = await self._reads.join(None)
-        return Reading(settled is not None, settled.facts.best if settled else None)
+        self._register.merge(RunState(best=request.offer))
+        committed = await self._reads.join(None)
+        return Reading(committed is not None, committed.run_state.best if committed else None)
 
-    async def _read(self, wishes: list[None]) -> Settled | None:
-        return await self._register.settle(sure=True)
+    async def _read(self, wishes: list[None]) -> Committed | None:
+        return await self._register.read_with_writeback(caught_up=True)

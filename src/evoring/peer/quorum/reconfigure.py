@@ -7,18 +7,18 @@ from msgspec.structs import replace
 
 from evoring.model.errors import Unsure
 from evoring.peer.context import Context
+from evoring.peer.membership import peerset
+from evoring.peer.membership.config import Config, Version
 from evoring.peer.quorum.agreement import Number
-from evoring.peer.quorum.facts import Facts
-from evoring.peer.quorum.register import Register, Settled
-from evoring.peer.ring import peerset
-from evoring.peer.ring.config import Config, Version
+from evoring.peer.quorum.register import Committed, Register
+from evoring.peer.quorum.run_state import RunState
 from evoring.peer.waiting import now
 
 CHANGE_S = 12.0
 BACK_OFF_S = 0.1
 ABANDONED_S = 2.0
 
-Propose = Callable[[Settled], Config]
+Propose = Callable[[Committed], Config]
 
 
 class Reconfigurer:
@@ -31,7 +31,7 @@ class Reconfigurer:
     @property
     def is_under_way(self) -> bool:
         """Here or elsewhere. A change that can wait should not outbid it."""
-        agreement, quiet_s = self._register.facts.agreement, now() - self._register.agreement_changed_at
+        agreement, quiet_s = self._register.run_state.agreement, now() - self._register.agreement_changed_at
         has_begun = not agreement.is_at_rest or agreement.promised > (0, 0)
         return self._turn.locked() or (has_begun and quiet_s < ABANDONED_S + 2 * self._ctx.health.slack_s)
 
@@ -47,34 +47,36 @@ class Reconfigurer:
             number, back_off_s = self._promise(), BACK_OFF_S * (1 + self._ctx.members.size / 100)
             while now() < deadline:
                 is_decided = mine is not None and self._ctx.config.descends_from(mine)
-                settled = await register.settle(register.facts.agreement.is_at_rest and not is_decided, sure=True)
-                if settled is None:
+                committed = await register.read_with_writeback(
+                    register.run_state.agreement.is_at_rest and not is_decided, caught_up=True
+                )
+                if committed is None:
                     raise register.no_majority()
-                state, config = settled.facts.agreement, settled.config
+                state, config = committed.run_state.agreement, committed.config
                 if state.is_at_rest and mine is not None and config.descends_from(mine):
                     return config
                 if state.is_at_rest and state.promised == number:
-                    if (wanted := propose(settled)) == config:
+                    if (wanted := propose(committed)) == config:
                         return config
-                    mine = _viable(wanted.succeeding(config), settled)
+                    mine = _viable(wanted.succeeding(config), committed)
                 if following := state.advance(number, lambda mine=mine: mine):  # type: ignore[misc]
                     if state.accepted and following.version != state.version:
                         self.last_decided = following.version
                         self._ctx.log("decided", config=state.accepted.config)
-                    register.learn(Facts(following), state.accepted.config if state.accepted else None)
+                    register.merge(RunState(following), state.accepted.config if state.accepted else None)
                 else:
                     await asyncio.sleep((back_off_s + 2 * self._ctx.health.slack_s) * (1 + self._ctx.rng.random()))
                     number, back_off_s = self._promise(), min(1.5 * back_off_s, ABANDONED_S)
         raise Unsure("other changes kept coming first; try again")
 
     def _promise(self) -> Number:
-        agreement = self._register.facts.agreement
+        agreement = self._register.run_state.agreement
         number = (agreement.promised[0] + 1, self._ctx.rng.getrandbits(62))
-        self._register.learn(Facts(replace(agreement, promised=number)))
+        self._register.merge(RunState(replace(agreement, promised=number)))
         return number
 
 
-def _viable(config: Config, settled: Settled) -> Config:
-    if not peerset.is_majority(settled.votes.voters(sure=True), (config.voters,)):
+def _viable(config: Config, committed: Committed) -> Config:
+    if not peerset.is_majority(committed.votes.voters(caught_up=True), (config.voters,)):
         raise Unsure("too few of the peers that would remain are up")
     return config

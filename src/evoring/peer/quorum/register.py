@@ -1,20 +1,21 @@
-"""The facts as a register that every peer holds a copy of (P4), with the config that they name.
+"""The run state as a register (ABD) that every peer holds a copy of (P4), with the config that they name.
 
-A *ballot* writes the asker's facts to each peer and reads that peer's in return. A peer *agrees* if:
+A *quorum round* writes the asker's run state to each peer and reads that peer's in return. A peer *agrees* if:
 
-1. it has synced the ballot's facts;
-2. it has the ballot's config, and no later one;
-3. it knows exactly the boots that the asker knew.
+1. it has synced the quorum round's run state;
+2. it has the quorum round's config, and no later one;
+3. it knows exactly the incarnations that the asker knew.
 
-A ballot *carries* if a majority of the voters agree. That is enough to write. To read, each must also be *sure*: it has
-caught up since its boot (see `catchup`), for any restart may be from an old disk.
+A round has a quorum if a majority of the voters agree. That is enough to write. To read, each must also have *caught
+up* since its start (see `recovery`), for any restart may be from an old disk.
 
 The third rule is a crash vector compared by digest. Without it a peer could confirm a write, lose its disk, catch up
-from peers that the write had not reached yet, and still count. With it, those peers know the new boot and abstain.
+from peers that the write had not reached yet, and still count. With it, those peers know the new incarnation and
+abstain.
 
-Two ballots that carry share a voter, so the later one reads whatever the earlier one wrote; `agreement` says why that
-holds across epochs. `settle` reads and then writes back, so what it returns is never less than anything that any peer
-returned before.
+Two rounds with a quorum share a voter, so the later one reads whatever the earlier one wrote; `agreement` says why
+that holds across epochs. `read_with_writeback` reads and then writes back, so what it returns is never less than
+anything that any peer returned before.
 """
 
 from collections.abc import Awaitable, Callable
@@ -26,19 +27,19 @@ from msgspec.structs import replace
 from evoring.model.errors import Unsure
 from evoring.model.search import configured
 from evoring.peer.context import Context
+from evoring.peer.membership import peerset
+from evoring.peer.membership.config import Config, Phase, Version
+from evoring.peer.membership.gossip import Gossip
+from evoring.peer.membership.members import NEWS_ROWS, MemberState
 from evoring.peer.quorum import stored
-from evoring.peer.quorum.facts import Facts
-from evoring.peer.quorum.poll import Poller, Question, Tally
-from evoring.peer.ring import peerset
-from evoring.peer.ring.config import Config, Phase, Version
-from evoring.peer.ring.members import NEWS_ROWS, Presence
-from evoring.peer.ring.news import NewsDesk
-from evoring.peer.ring.rpc import ANYONE, Message
+from evoring.peer.quorum.run_state import RunState
+from evoring.peer.rpc.calls import ANYONE, Message
+from evoring.peer.rpc.scatter_gather import Query, Replies, ScatterGather
 from evoring.peer.waiting import now
 
-SETTLE_S = 3.0
-BALLOTS_PER_SETTLE = 8
-NEW_BOOT_S = 1.0
+READ_S = 3.0
+ROUNDS_PER_READ = 8
+NEW_INCARNATION_S = 1.0
 BRING_BACK = (
     "Start them, with their disks. If those are gone, start the ids on any machine with `evoring launch --ids`, or "
     "give them up for good with `evoring retire`."
@@ -46,70 +47,70 @@ BRING_BACK = (
 
 
 class Votes(Message, frozen=True):
-    agreed: bytes = b""  # a ballot that only registers boots does not ask for rule 1
-    sure: bytes = b""
+    agreed: bytes = b""  # a quorum round that only registers incarnations does not ask for rule 1
+    caught_up: bytes = b""
     busy: bytes = b""  # peers with results that are not archived yet
     exiting: bytes = b""
-    facts: Facts | None = None  # if other than the ballot's
-    config: Config | None = None  # if later than the ballot's
-    news: list[Presence] = msgspec.field(default_factory=list)
+    run_state: RunState | None = None  # if other than the quorum round's
+    config: Config | None = None  # if later than the quorum round's
+    news: list[MemberState] = msgspec.field(default_factory=list)
 
-    def voters(self, sure: bool) -> int:
-        return peerset.unpack(self.sure if sure else self.agreed)
+    def voters(self, caught_up: bool) -> int:
+        return peerset.unpack(self.caught_up if caught_up else self.agreed)
 
 
-class Ballot(Question[Votes], frozen=True):
+class QuorumRound(Query[Votes], frozen=True):
     version: Version
-    boots_digest: int
-    news: list[Presence]
-    facts: Facts | bytes  # or only their digest, when everyone is expected to have them
-    registers_boots: bool
+    incarnations_digest: int
+    news: list[MemberState]
+    run_state: RunState | bytes  # or only their digest, when everyone is expected to have them
+    registers_incarnations: bool
 
     def combine(self, answers: list[Votes]) -> Votes:
-        facts = None
+        run_state = None
         for answer in answers:
-            if answer.facts is not None:
-                facts = answer.facts.merge(facts or answer.facts)
+            if answer.run_state is not None:
+                run_state = answer.run_state.merge(run_state or answer.run_state)
         return Votes(
             peerset.union(answer.agreed for answer in answers),
-            peerset.union(answer.sure for answer in answers),
+            peerset.union(answer.caught_up for answer in answers),
             peerset.union(answer.busy for answer in answers),
             peerset.union(answer.exiting for answer in answers),
-            facts,
+            run_state,
             max((answer.config for answer in answers if answer.config), key=lambda each: each.version, default=None),
             list(dict.fromkeys(row for answer in answers for row in answer.news))[:NEWS_ROWS],
         )
 
 
 @dataclass(frozen=True)
-class Settled:
-    facts: Facts  # synced on a majority
+class Committed:
+    run_state: RunState  # synced on a majority
     config: Config
     votes: Votes
 
 
 class Register:
-    def __init__(self, ctx: Context, poller: Poller, news: NewsDesk, is_busy: Callable[[], bool]) -> None:
-        self.facts = Facts()
-        self.last_settled = Facts()  # on a sure majority
-        self.listeners: list[Callable[[], None]] = []  # told of new facts, and when this boot is admitted
+    def __init__(self, ctx: Context, scatter: ScatterGather, gossip: Gossip, is_busy: Callable[[], bool]) -> None:
+        self.run_state = RunState()
+        self.last_committed = RunState()  # on a caught-up majority
+        self.listeners: list[Callable[[], None]] = []  # told of a new run state, and when this incarnation is admitted
         self.agreement_changed_at = now()
         self.forked = False
         self.exiting = False
         self._ctx = ctx
-        self._poller = poller
-        self._news = news
+        self._scatter = scatter
+        self._gossip = gossip
         self._is_busy = is_busy
-        self._sure_boot: int | None = None
-        self._saved = self.facts
+        self._caught_up_incarnation: int | None = None
+        self._saved = self.run_state
         self._saved_config: Config | None = None
-        self._saved_digest = self.facts.digest()
+        self._saved_digest = self.run_state.digest()
         self._only_me = peerset.pack(1 << ctx.me) if ctx.me != ANYONE else b""
-        ctx.rpc.serve(Ballot, self._on_ballot)
+        ctx.rpc.serve(QuorumRound, self._on_round)
 
     @property
-    def sure(self) -> bool:
-        return self._sure_boot == self._ctx.members.mine.boot
+    def caught_up(self) -> bool:
+        return self._caught_up_incarnation == self._ctx.members.mine.incarnation
 
     @property
     def finished(self) -> bool:
@@ -117,18 +118,18 @@ class Register:
 
     @property
     def awaited(self) -> int:
-        return self.facts.awaited(self._ctx.config)
+        return self.run_state.awaited(self._ctx.config)
 
     @property
     def unretired(self) -> int:
-        return self._ctx.config.everyone & ~peerset.unpack(self.facts.retired)
+        return self._ctx.config.everyone & ~peerset.unpack(self.run_state.retired)
 
     @property
-    def keepers(self) -> int:
+    def required_voters(self) -> int:
         """The voters that keep the best. A retired one is not waited for after a restart, so it never counts."""
         members = self._ctx.members
         voters = members.electorates[0] | members.electorates[-1]
-        unretired = voters & ~peerset.unpack(self.facts.retired)
+        unretired = voters & ~peerset.unpack(self.run_state.retired)
         return unretired if members.is_majority(unretired) else voters
 
     @property
@@ -138,8 +139,8 @@ class Register:
 
     async def load(self) -> None:
         if saved := await self._ctx.store.read(lambda connection: stored.read(connection, self._ctx.run.peers)):
-            self.learn(*saved)
-            self._saved, self._saved_digest = self.facts, self.facts.digest()
+            self.merge(*saved)
+            self._saved, self._saved_digest = self.run_state, self.run_state.digest()
 
     async def run(self) -> None:
         """Fetches any later config that a message has shown."""
@@ -149,28 +150,28 @@ class Register:
             if rpc.ahead[0] > self._ctx.config.version and not await self.exchange_with(ANYONE, rpc.ahead[1], tries=2):
                 rpc.ahead = self._ctx.config.version, ""
 
-    def admit(self, boot: int) -> None:
-        """The boot has caught up. Nothing comes of that if this peer has had to take another boot meanwhile."""
-        if boot == self._ctx.members.mine.boot and not self.sure:
-            self._sure_boot = boot
+    def admit(self, incarnation: int) -> None:
+        """This incarnation has caught up. Nothing comes of that if the peer has had to take another meanwhile."""
+        if incarnation == self._ctx.members.mine.incarnation and not self.caught_up:
+            self._caught_up_incarnation = incarnation
             self._ctx.log("voting")
             self._ctx.log("sure")
             self._tell_listeners()
 
-    def learn(self, facts: Facts, config: Config | None = None) -> None:
-        """Facts of a later epoch are ignored without its config, which this peer often has as the last proposal."""
-        ctx, before = self._ctx, self.facts.agreement
-        if facts.agreement.version <= before.version:
+    def merge(self, run_state: RunState, config: Config | None = None) -> None:
+        """The state of a later epoch is ignored without its config, which this peer often has as the last proposal."""
+        ctx, before = self._ctx, self.run_state.agreement
+        if run_state.agreement.version <= before.version:
             config = ctx.config
-        elif config is None or config.version != facts.agreement.version:
+        elif config is None or config.version != run_state.agreement.version:
             config = before.accepted.config if before.accepted else None
-            if config is None or config.version != facts.agreement.version:
+            if config is None or config.version != run_state.agreement.version:
                 return
-        merged = self.facts.merge(facts)
-        if merged == self.facts:
+        merged = self.run_state.merge(run_state)
+        if merged == self.run_state:
             return
         if config is not ctx.config:
-            merged = merged.merge(Facts(term=config.term, done=config.done, period=config.period))
+            merged = merged.merge(RunState(term=config.term, done=config.done, period=config.period))
             self._note_epoch(config)
         if config is not ctx.config or merged.agreement.carried != before.carried:
             ctx.members.follow(config, merged.agreement.electorates(config))
@@ -178,12 +179,12 @@ class Register:
             ctx.log("epoch", epoch=config.epoch, digest=config.version[1], members=len(config.members), joint=joint)
         if merged.agreement != before:
             self.agreement_changed_at = now()
-        self.facts = self._trimmed(merged)
+        self.run_state = self._trimmed(merged)
         self._tell_listeners()
 
     async def sync(self) -> bool:
         """Whether all that was known at the call is now on this disk."""
-        saved, config = self.facts, self._ctx.config
+        saved, config = self.run_state, self._ctx.config
         if saved != self._saved:
             changed = config if config is not self._saved_config and config.epoch else None
             if not await self._ctx.store.write(lambda connection: stored.write(connection, saved, changed)):
@@ -191,83 +192,87 @@ class Register:
             self._saved, self._saved_digest, self._saved_config = saved, saved.digest(), config
         return True
 
-    async def decide(self, decision: Facts | None = None) -> Facts:
+    async def decide(self, decision: RunState | None = None) -> RunState:
         """Make an operator's decision durable, or only see that a majority is there. Raises Unsure."""
-        self.learn(decision or self.facts)
-        if (settled := await self.settle()) is None:
+        self.merge(decision or self.run_state)
+        if (committed := await self.read_with_writeback()) is None:
             raise self.no_majority()
-        return settled.facts
+        return committed.run_state
 
-    async def settle(self, thorough: bool = False, sure: bool = False) -> Settled | None:
-        """Facts that a majority has synced, and that cover all that were settled before. None without a majority.
+    async def read_with_writeback(self, thorough: bool = False, caught_up: bool = False) -> Committed | None:
+        """Run state that a majority has synced, and that cover all that were settled before. None without a majority.
 
-        `thorough` also waits for the rest of the live peers. `sure` counts only sure voters.
+        `thorough` also waits for the rest of the live peers. `caught_up` counts only caught-up voters.
         """
-        deadline = now() + SETTLE_S
-        read: Facts | None = None
+        deadline = now() + READ_S
+        read: RunState | None = None
         busy = b""
-        for attempt in range(BALLOTS_PER_SETTLE):
-            written, config, electorates = self.facts, self._ctx.config, self._ctx.members.electorates
-            is_known = written == self.last_settled and written.agreement.carried
-            by_digest = sure and not thorough and attempt == 0 and is_known
-            tally = await self.ballot(sure, by_digest=by_digest, thorough=thorough, retry=attempt > 0)
-            busy = peerset.union((busy, tally.answer.busy))
+        for attempt in range(ROUNDS_PER_READ):
+            written, config, electorates = self.run_state, self._ctx.config, self._ctx.members.electorates
+            is_known = written == self.last_committed and written.agreement.carried
+            by_digest = caught_up and not thorough and attempt == 0 and is_known
+            replies = await self.quorum_round(caught_up, by_digest=by_digest, thorough=thorough, retry=attempt > 0)
+            busy = peerset.union((busy, replies.answer.busy))
             if electorates is not self._ctx.members.electorates:
                 read = None
-            elif self.carries(tally, sure):
+            elif self.has_quorum(replies, caught_up):
                 if read is None or read.agreement.version != config.version:
-                    read = written.merge(tally.answer.facts or written)
-                if written.covers(self._trimmed(read)):
-                    if self.carries(tally, sure=True):
-                        self.last_settled = self._trimmed(self.last_settled.merge(written))
-                    return Settled(written, config, replace(tally.answer, busy=busy))
-            elif now() > deadline or self._lacks_voters(tally, sure):
+                    read = written.merge(replies.answer.run_state or written)
+                if written.dominates(self._trimmed(read)):
+                    if self.has_quorum(replies, caught_up=True):
+                        self.last_committed = self._trimmed(self.last_committed.merge(written))
+                    return Committed(written, config, replace(replies.answer, busy=busy))
+            elif now() > deadline or self._lacks_voters(replies, caught_up):
                 break
         return None
 
-    async def ballot(
+    async def quorum_round(
         self,
-        sure: bool = False,
+        caught_up: bool = False,
         by_digest: bool = False,
         thorough: bool = False,
         retry: bool = False,
-        registers_boots: bool = False,
-    ) -> Tally[Votes]:
+        registers_incarnations: bool = False,
+    ) -> Replies[Votes]:
         """Nobody counts as agreeing if the voters have changed meanwhile."""
         members = self._ctx.members
-        news, electorates = members.new_boots(float("inf") if retry else NEW_BOOT_S), members.electorates
-        facts = self.facts.digest() if by_digest else self.facts
-        ballot = Ballot(members.config.version, members.boots_digest, news, facts, registers_boots)
+        news, electorates = members.new_incarnations(float("inf") if retry else NEW_INCARNATION_S), members.electorates
+        run_state = self.run_state.digest() if by_digest else self.run_state
+        quorum_round = QuorumRound(
+            members.config.version, members.incarnations_digest, news, run_state, registers_incarnations
+        )
 
-        def enough(tally: Tally[Votes]) -> bool:
-            # Once those who abstained are too many, waiting for stragglers cannot help; another ballot may.
-            abstained = tally.answered & ~tally.answer.voters(sure)
-            hopeless = members.is_majority(tally.answered) and not members.is_majority(members.up & ~abstained)
-            is_over = not thorough and (self.carries(tally, sure) or (hopeless and not registers_boots))
-            return is_over or tally.answer.config is not None
+        def enough(replies: Replies[Votes]) -> bool:
+            # Once those who abstained are too many, waiting for stragglers cannot help; another quorum round may.
+            abstained = replies.answered & ~replies.answer.voters(caught_up)
+            hopeless = members.is_majority(replies.answered) and not members.is_majority(members.up & ~abstained)
+            is_over = not thorough and (
+                self.has_quorum(replies, caught_up) or (hopeless and not registers_incarnations)
+            )
+            return is_over or replies.answer.config is not None
 
-        tally = await self._poller.poll(ballot, enough, thrifty=by_digest)
-        self.learn(tally.answer.facts or self.facts, tally.answer.config)
-        members.merge(tally.answer.news)
+        replies = await self._scatter.poll(quorum_round, enough, thrifty=by_digest)
+        self.merge(replies.answer.run_state or self.run_state, replies.answer.config)
+        members.merge(replies.answer.news)
         if electorates is not members.electorates:
-            tally.answer = replace(tally.answer, agreed=b"", sure=b"")
-        return tally
+            replies.answer = replace(replies.answer, agreed=b"", caught_up=b"")
+        return replies
 
     async def exchange_with(self, peer: int, address: str | None = None, tries: int = 4) -> bool:
-        """Give one peer the facts and take its own. Whether it answered."""
-        ballot = Ballot(self._ctx.config.version, 0, [], self.facts, False)
-        votes = await self._ctx.rpc.call(peer, ballot, 0.5, tries, address)
-        if votes is not None and votes.facts is not None:
-            self.learn(votes.facts, votes.config)
+        """Give one peer the run state and take its own. Whether it answered."""
+        quorum_round = QuorumRound(self._ctx.config.version, 0, [], self.run_state, False)
+        votes = await self._ctx.rpc.call(peer, quorum_round, 0.5, tries, address)
+        if votes is not None and votes.run_state is not None:
+            self.merge(votes.run_state, votes.config)
         return votes is not None
 
-    def carries(self, tally: Tally[Votes], sure: bool) -> bool:
-        voters = tally.answer.voters(sure)
-        return self._ctx.members.is_majority(voters & self.keepers if sure else voters)
+    def has_quorum(self, replies: Replies[Votes], caught_up: bool) -> bool:
+        voters = replies.answer.voters(caught_up)
+        return self._ctx.members.is_majority(voters & self.required_voters if caught_up else voters)
 
     def absent(self) -> list[int]:
-        """The keepers of the best that are down."""
-        return peerset.ids(self.keepers & ~self._ctx.members.up)
+        """The required voters that are down."""
+        return peerset.ids(self.required_voters & ~self._ctx.members.up)
 
     def no_majority(self) -> Unsure:
         members = self._ctx.members
@@ -286,42 +291,44 @@ class Register:
             ctx.log("forked", epoch=ctx.config.epoch, replaced_by=config.epoch)
         ctx.run = replace(configured(ctx.run_file, config.settings), stop=config.stop or ctx.run_file.stop)
 
-    def _trimmed(self, facts: Facts) -> Facts:
-        retired = peerset.unpack(facts.retired) & self._ctx.members.counted
-        return replace(facts, retired=peerset.pack(retired)) if facts.retired else facts
+    def _trimmed(self, run_state: RunState) -> RunState:
+        retired = peerset.unpack(run_state.retired) & self._ctx.members.counted
+        return replace(run_state, retired=peerset.pack(retired)) if run_state.retired else run_state
 
-    def _lacks_voters(self, tally: Tally[Votes], sure: bool) -> bool:
+    def _lacks_voters(self, replies: Replies[Votes], caught_up: bool) -> bool:
         members = self._ctx.members
-        not_caught_up = peerset.unpack(tally.answer.agreed) & ~tally.answer.voters(sure)
-        return not (members.is_majority(tally.answered) and members.is_majority(members.counted & ~not_caught_up))
+        not_caught_up = peerset.unpack(replies.answer.agreed) & ~replies.answer.voters(caught_up)
+        return not (members.is_majority(replies.answered) and members.is_majority(members.counted & ~not_caught_up))
 
-    def _on_ballot(self, ballot: Ballot, sender: int) -> Votes | Awaitable[Votes]:
-        if isinstance(ballot.facts, bytes):
-            self._ctx.members.merge(ballot.news)
-            synced = ballot.facts == self._saved_digest
-            return self._vote(ballot, synced, same_facts=synced and self.facts == self._saved)
-        self.learn(ballot.facts)
-        self._ctx.members.merge(ballot.news)
-        if self._saved.covers(ballot.facts) and not ballot.registers_boots:
-            return self._vote(ballot, True, same_facts=self.facts == ballot.facts)
-        return self._vote_once_synced(ballot, is_learned=self.facts.covers(ballot.facts))
+    def _on_round(self, quorum_round: QuorumRound, sender: int) -> Votes | Awaitable[Votes]:
+        if isinstance(quorum_round.run_state, bytes):
+            self._ctx.members.merge(quorum_round.news)
+            synced = quorum_round.run_state == self._saved_digest
+            return self._vote(quorum_round, synced, same_run_state=synced and self.run_state == self._saved)
+        self.merge(quorum_round.run_state)
+        self._ctx.members.merge(quorum_round.news)
+        if self._saved.dominates(quorum_round.run_state) and not quorum_round.registers_incarnations:
+            return self._vote(quorum_round, True, same_run_state=self.run_state == quorum_round.run_state)
+        return self._vote_once_synced(quorum_round, is_merged=self.run_state.dominates(quorum_round.run_state))
 
-    async def _vote_once_synced(self, ballot: Ballot, is_learned: bool) -> Votes:
-        synced = is_learned and await self.sync() and (not ballot.registers_boots or await self._news.save())
-        return self._vote(ballot, synced, same_facts=self.facts == ballot.facts)
+    async def _vote_once_synced(self, quorum_round: QuorumRound, is_merged: bool) -> Votes:
+        synced = (
+            is_merged and await self.sync() and (not quorum_round.registers_incarnations or await self._gossip.save())
+        )
+        return self._vote(quorum_round, synced, same_run_state=self.run_state == quorum_round.run_state)
 
-    def _vote(self, ballot: Ballot, synced: bool, same_facts: bool) -> Votes:
+    def _vote(self, quorum_round: QuorumRound, synced: bool, same_run_state: bool) -> Votes:
         members, me = self._ctx.members, self._only_me
-        same_boots = ballot.boots_digest == members.boots_digest
-        agrees = same_boots and ballot.version == members.config.version
+        same_incarnations = quorum_round.incarnations_digest == members.incarnations_digest
+        agrees = same_incarnations and quorum_round.version == members.config.version
         return Votes(
-            me if agrees and (synced or ballot.registers_boots) else b"",
-            me if agrees and synced and self.sure else b"",
+            me if agrees and (synced or quorum_round.registers_incarnations) else b"",
+            me if agrees and synced and self.caught_up else b"",
             me if self._is_busy() else b"",
             me if self.exiting else b"",
-            None if same_facts else self.facts,
-            members.config if members.config.version > ballot.version else None,
-            [] if same_boots else members.new_boots(float("inf"))[-4:],
+            None if same_run_state else self.run_state,
+            members.config if members.config.version > quorum_round.version else None,
+            [] if same_incarnations else members.new_incarnations(float("inf"))[-4:],
         )
 
     def _tell_listeners(self) -> None:

@@ -1,20 +1,20 @@
-"""The facts and the config on disk. Format 1 had no config, and kept the phase and the stop rules among its facts."""
+"""The run state and the config on disk. Format 1 had no config, and kept the phase and the stop rules itself."""
 
 import sqlite3
 
 from msgspec.structs import replace
 
 from evoring.model.search import StopRules
+from evoring.peer.membership.config import Config, Phase
 from evoring.peer.quorum.agreement import Agreement
-from evoring.peer.quorum.facts import Champion, Facts
-from evoring.peer.ring.config import Config, Phase
+from evoring.peer.quorum.run_state import Best, RunState
 from evoring.peer.storage import meta
 
-FACTS = "register"
+RUN_STATE = "register"
 CONFIG = "config"
 FORMAT_1 = "facts"
 
-Facts1 = tuple[int, Champion | None, tuple[int, int, StopRules] | None, str, bytes, bool, bytes, bool, bool]
+RunState1 = tuple[int, Best | None, tuple[int, int, StopRules] | None, str, bytes, bool, bytes, bool, bool]
 
 
 def first_running(peers: int) -> Config:
@@ -23,25 +23,25 @@ def first_running(peers: int) -> Config:
     return replace(roster, phase=Phase.RUNNING).succeeding(roster)
 
 
-def write(connection: sqlite3.Connection, facts: Facts, config: Config | None) -> bool:
-    meta.put(connection, FACTS, facts)
+def write(connection: sqlite3.Connection, run_state: RunState, config: Config | None) -> bool:
+    meta.put(connection, RUN_STATE, run_state)
     meta.delete(connection, FORMAT_1)
     if config is not None:
         meta.put(connection, CONFIG, config)
     return True
 
 
-def read(connection: sqlite3.Connection, peers: int) -> tuple[Facts, Config | None]:
+def read(connection: sqlite3.Connection, peers: int) -> tuple[RunState, Config | None]:
     """One of the two may have been lost to damage."""
-    if (old := meta.get(connection, FORMAT_1, Facts1)) is not None:
+    if (old := meta.get(connection, FORMAT_1, RunState1)) is not None:
         return _upgraded(old, peers)
-    facts, config = meta.get(connection, FACTS, Facts) or Facts(), meta.get(connection, CONFIG, Config)
-    if facts.agreement.version != (config.version if config else (0, 0)):
-        facts = replace(facts, agreement=Agreement.on(config) if config else Agreement())
-    return facts, config
+    run_state, config = meta.get(connection, RUN_STATE, RunState) or RunState(), meta.get(connection, CONFIG, Config)
+    if run_state.agreement.version != (config.version if config else (0, 0)):
+        run_state = replace(run_state, agreement=Agreement.on(config) if config else Agreement())
+    return run_state, config
 
 
-def _upgraded(old: Facts1, peers: int) -> tuple[Facts, Config | None]:
+def _upgraded(old: RunState1, peers: int) -> tuple[RunState, Config | None]:
     """Each change of the rules, and the finish, counts as an epoch, so a peer that missed one has an earlier config."""
     start, best, rules, rule_met, done, stop_asked, retired, exhausted, finished = old
     term, _, stop = rules or (0, 0, None)
@@ -49,5 +49,5 @@ def _upgraded(old: Facts1, peers: int) -> tuple[Facts, Config | None]:
     if term or finished:
         phase = Phase.FINISHED if finished else config.phase
         config = replace(config, epoch=config.epoch + term + finished, ancestors=(), phase=phase, term=term, stop=stop)
-    facts = Facts(Agreement.on(config), best, retired=retired, term=term, rule_met=rule_met, done=done)
-    return replace(facts, stop_asked=stop_asked, exhausted=exhausted), config
+    run_state = RunState(Agreement.on(config), best, retired=retired, term=term, rule_met=rule_met, done=done)
+    return replace(run_state, stop_asked=stop_asked, exhausted=exhausted), config

@@ -14,11 +14,11 @@ import msgspec
 
 from evoring.model.views import Outcome, RestartReport
 from evoring.peer.context import Context
-from evoring.peer.copies.manifest import Horizon, Life, Losses, Stamp
-from evoring.peer.evolve.state import State
+from evoring.peer.membership import peerset
 from evoring.peer.restart.survey import Copy, Heard, Surveyed, latest
-from evoring.peer.ring import peerset
-from evoring.peer.ring.rpc import ANYONE
+from evoring.peer.rpc.calls import ANYONE
+from evoring.peer.search.state import State
+from evoring.peer.snapshots.manifest import Losses, Session, Stamp, Watermark
 from evoring.peer.waiting import now
 
 COPY_LAG_S = 5.0
@@ -30,23 +30,23 @@ class Evidence:
         self.on_disk: list[Stamp] = []
         self.disk_was_damaged = False
         self.disk_is_behind = False
-        self.lacks_results = False  # by the spool, which may also be unreadable, or by this process's last boot
-        self.copies: list[Copy] = []  # of earlier lives
+        self.lacks_results = False  # by the spool, which may also be unreadable, or by this process's last incarnation
+        self.copies: list[Copy] = []  # of earlier sessions
         self.heard: list[Heard] = []
         self._ctx = ctx
         self._answered = peerset.of([ctx.me] if ctx.me != ANYONE else [])
         self._answered_at: dict[int, float] = {}
-        self._holders = 0  # who has shown a copy, of whatever life
+        self._holders = 0  # who has shown a copy, of whatever session
 
     def add(self, surveyed: Surveyed) -> None:
-        life = self._ctx.life
+        session = self._ctx.session
         answered = peerset.unpack(surveyed.answered)
         self._answered |= answered
         self._answered_at.update(dict.fromkeys((copy.holder for copy in surveyed.copies), now()))
         self._holders |= peerset.of({copy.holder for copy in surveyed.copies})
         self.copies = [copy for copy in self.copies if not peerset.has(answered, copy.holder)]
-        self.copies += [copy for copy in surveyed.copies if copy.stamp.lineage.current.life != life]
-        self.heard = latest([*self.heard, *(heard for heard in surveyed.heard if heard.version.life != life)])
+        self.copies += [copy for copy in surveyed.copies if copy.stamp.vector.current.session != session]
+        self.heard = latest([*self.heard, *(heard for heard in surveyed.heard if heard.version.session != session)])
 
     def has_just_answered(self, peer: int) -> bool:
         """A hub may reach a peer that this one's young table does not show as up yet."""
@@ -79,12 +79,12 @@ class Evidence:
 
 
 def _is_close_to(heard: Heard, stamp: Stamp) -> bool:
-    just_lags = heard.version.life == stamp.lineage.current.life and heard.time - stamp.time <= COPY_LAG_S
+    just_lags = heard.version.session == stamp.vector.current.session and heard.time - stamp.time <= COPY_LAG_S
     return just_lags or stamp.accounts_for(heard.version)
 
 
 @dataclass(frozen=True)
-class Absorbed:
+class Merged:
     stamp: Stamp
     source: Literal["disk", "copy"]
     holder: int
@@ -98,15 +98,15 @@ class Reporter:
         self._ctx = ctx
         self._state = state
         self._evidence = evidence
-        self._newest: Absorbed | None = None
-        self._absorbed: list[Stamp] = []
+        self._newest: Merged | None = None
+        self._merged: list[Stamp] = []
         self._is_first_start = False
 
-    def note_absorbed(self, stamp: Stamp, source: Literal["disk", "copy"], holder: int) -> None:
-        self._absorbed.append(stamp)
+    def note_merged(self, stamp: Stamp, source: Literal["disk", "copy"], holder: int) -> None:
+        self._merged.append(stamp)
         known = self._newest.stamp if self._newest else None
         if known is None or stamp.time > known.time or stamp.is_ahead_of(known):
-            self._newest = Absorbed(stamp, source, holder)
+            self._newest = Merged(stamp, source, holder)
 
     def report_first_start(self, disk_was_damaged: bool) -> None:
         """A damaged disk may have been the last to know that the run had begun."""
@@ -115,16 +115,16 @@ class Reporter:
 
     def report(self) -> None:
         """Log the report, if it says anything new."""
-        lineage, newest = self._state.lineage, self._newest
+        vector, newest = self._state.vector, self._newest
         outcome, message = self._judge()
         self._record_losses(outcome)
         report = RestartReport(
             outcome=outcome,
             state_time=newest.stamp.time if newest else None,
-            evaluations=lineage.evaluations - lineage.current.evaluations,
+            evaluations=vector.evaluations - vector.current.evaluations,
             message=message,
-            life=self._ctx.life,
-            lives={life.life: life.evaluations for life in lineage.earlier},
+            life=self._ctx.session,
+            lives={session.session: session.evaluations for session in vector.earlier},
             source=newest.source if newest else None,
             unreadable=self.unreadable,
         )
@@ -132,20 +132,20 @@ class Reporter:
             self.latest = report
             self._ctx.log("restart", **msgspec.structs.asdict(report), given_up=self.given_up)
 
-    def _missing(self) -> list[Life]:
-        """The lives that did work which the state lacks, unless an earlier start has said so."""
-        lives = (each.version for each in self._evidence.heard if each.version.evaluations)
-        lacking = (life for life in lives if not self._state.lineage.includes(life))
-        return [life for life in lacking if not any(stamp.accounts_for(life) for stamp in self._absorbed)]
+    def _missing(self) -> list[Session]:
+        """The sessions that did work which the state lacks, unless an earlier start has said so."""
+        sessions = (each.version for each in self._evidence.heard if each.version.evaluations)
+        lacking = (session for session in sessions if not self._state.vector.includes(session))
+        return [session for session in lacking if not any(stamp.accounts_for(session) for stamp in self._merged)]
 
     def _record_losses(self, outcome: Outcome) -> None:
-        """The counts outlive this peer's disk, since its copies and every other peer's ledger have them too."""
-        told = [stamp.losses for stamp in self._absorbed] + [heard.losses for heard in self._evidence.heard]
+        """The counts outlive this peer's disk, since its copies and every other peer's progress table have them too."""
+        told = [stamp.losses for stamp in self._merged] + [heard.losses for heard in self._evidence.heard]
         state, before = self._state, functools.reduce(Losses.merge, told, Losses())
         last = self._ctx.began if outcome in ("recovered", "lost") else before.last
         state.losses = Losses(before.recovered + (outcome == "recovered"), before.lost + (outcome == "lost"), last)
-        reported = max((stamp.reported for stamp in self._absorbed), default=Horizon())
-        state.reported = functools.reduce(Horizon.moved_past, self._missing(), reported)
+        reported = max((stamp.reported for stamp in self._merged), default=Watermark())
+        state.reported = functools.reduce(Watermark.moved_past, self._missing(), reported)
 
     def _judge(self) -> tuple[Outcome, str]:
         evidence, newest = self._evidence, self._newest
@@ -159,7 +159,7 @@ class Reporter:
                 " Its islands are refilled from the archive."
             )
         when = _clock(newest.stamp.time)
-        forks = len(self._absorbed) - 1
+        forks = len(self._merged) - 1
         merged = f" {forks} other version(s) of its history were merged in." if forks else ""
         if newest.source == "copy":
             disk = "damaged" if evidence.disk_was_damaged else "old" if evidence.on_disk else "empty"

@@ -14,22 +14,22 @@ from typing import Literal
 from evoring.model.candidate import ID_BYTES
 from evoring.model.record import Record
 from evoring.peer.context import Context
-from evoring.peer.copies.manifest import Life, Manifest, Snapshot
-from evoring.peer.copies.transfer import GetManifest, pull_records
-from evoring.peer.copies.vault import Vault
-from evoring.peer.evolve.state import State
+from evoring.peer.membership.failure_detector import FailureDetector
 from evoring.peer.ports import DiskError, Evaluator
 from evoring.peer.restart.report import Evidence, Reporter
 from evoring.peer.restart.survey import Surveyor
-from evoring.peer.ring.detector import Detector
+from evoring.peer.search.state import State
+from evoring.peer.snapshots.manifest import Manifest, Session, Snapshot
+from evoring.peer.snapshots.store import SnapshotStore
+from evoring.peer.snapshots.transfer import GetManifest, pull_records
 from evoring.peer.storage.store import Unreadable, until_readable
 from evoring.peer.waiting import now
 
-PATIENCE_S = 5.0
-PATIENCE_WITH_NOTHING_S = 8.0
-FETCH_PATIENCE_S = 8.0
-PATIENCE_PER_SLACK = 10
-PATIENCE_WITH_LIVE_HOLDERS_S = 60.0  # before a state is called lost
+WAIT_S = 5.0
+WAIT_WITH_NOTHING_S = 8.0
+FETCH_WAIT_S = 8.0
+WAIT_PER_SLACK = 10
+WAIT_WITH_LIVE_HOLDERS_S = 60.0  # before a state is called lost
 ASK_AGAIN_S = 0.3
 ASK_AGAIN_TIMES = 40
 LIKELY_HOLDERS = 10
@@ -39,22 +39,28 @@ IDS_LOGGED = 32
 
 class Restart:
     def __init__(
-        self, ctx: Context, vault: Vault, surveyor: Surveyor, detector: Detector, state: State, evaluator: Evaluator
+        self,
+        ctx: Context,
+        snapshots: SnapshotStore,
+        surveyor: Surveyor,
+        detector: FailureDetector,
+        state: State,
+        evaluator: Evaluator,
     ) -> None:
         self.evidence = Evidence(ctx)
         self.reporter = Reporter(ctx, state, self.evidence)
         self._ctx = ctx
-        self._vault = vault
+        self._snapshots = snapshots
         self._surveyor = surveyor
         self._detector = detector
         self._state = state
         self._evaluator = evaluator
-        self._absorbing = asyncio.Lock()
+        self._merging = asyncio.Lock()
         self._answered: set[int] = set()  # likely holders
-        self._torn: list[Snapshot] = []  # absorbed without some of their candidates
+        self._torn: list[Snapshot] = []  # merged without some of their candidates
 
     async def restore(self, disk_was_damaged: bool) -> None:
-        own = self._vault.of(self._ctx.me)
+        own = self._snapshots.of(self._ctx.me)
         self.evidence.on_disk = [manifest.head.stamp for manifest in own]
         self.evidence.disk_was_damaged = disk_was_damaged
         on_disk = self._ctx.spawn(self._read_disk(own))
@@ -67,17 +73,17 @@ class Restart:
         asking_nearby.cancel()
         for snapshot in await on_disk:
             if snapshot.manifest.head.stamp in self.evidence.heads():
-                await self._absorb_disk(snapshot)
+                await self._merge_disk(snapshot)
         began = now()
-        while not await self._absorb_copies():
-            has_state = own or self._state.lineage.earlier
-            if now() - began > self._patience_s(FETCH_PATIENCE_S if has_state else PATIENCE_WITH_LIVE_HOLDERS_S):
+        while not await self._merge_copies():
+            has_state = own or self._state.vector.earlier
+            if now() - began > self._wait_s(FETCH_WAIT_S if has_state else WAIT_WITH_LIVE_HOLDERS_S):
                 break
             await asyncio.sleep(ASK_AGAIN_S + self._ctx.health.slack_s)
-            await self._survey(by_myself=now() > began + FETCH_PATIENCE_S / 2)
+            await self._survey(by_myself=now() > began + FETCH_WAIT_S / 2)
         for snapshot in await on_disk:
-            if not self._state.lineage.includes(snapshot.manifest.version):
-                await self._absorb_disk(snapshot)
+            if not self._state.vector.includes(snapshot.manifest.version):
+                await self._merge_disk(snapshot)
         self._report()
 
     async def keep_asking(self) -> None:
@@ -88,35 +94,35 @@ class Restart:
             await asyncio.sleep(min(1.0 + attempt, 30.0))
             if len(self._ctx.members.alive()) > 1:
                 await self._survey(by_myself=attempt % 4 == 3)
-                async with self._absorbing:
-                    await self._absorb_copies()
+                async with self._merging:
+                    await self._merge_copies()
                     self._report()
 
-    def _patience_s(self, usual_s: float) -> float:
-        return usual_s + PATIENCE_PER_SLACK * self._ctx.health.slack_s
+    def _wait_s(self, usual_s: float) -> float:
+        return usual_s + WAIT_PER_SLACK * self._ctx.health.slack_s
 
     def _waits_for_holders(self, waited_s: float) -> bool:
         if self.evidence.on_disk or self.evidence.copies:
-            return waited_s < self._patience_s(PATIENCE_S)
+            return waited_s < self._wait_s(WAIT_S)
         may_answer = any(map(self._ctx.members.is_alive, self._unheard_holders()))
-        return waited_s < self._patience_s(PATIENCE_WITH_LIVE_HOLDERS_S if may_answer else PATIENCE_WITH_NOTHING_S)
+        return waited_s < self._wait_s(WAIT_WITH_LIVE_HOLDERS_S if may_answer else WAIT_WITH_NOTHING_S)
 
     def _unheard_holders(self) -> list[int]:
         named = [peer for stamp in self.evidence.on_disk for peer in stamp.holders]
         nearest = itertools.islice(self._ctx.members.successors(self._ctx.me), LIKELY_HOLDERS)
         return [peer for peer in dict.fromkeys([*named, *nearest]) if peer not in self._answered]
 
-    async def take_from(self, holder: int, version: Life | None) -> bool:
+    async def take_from(self, holder: int, version: Session | None) -> bool:
         """Whatever the holder has of unreadable candidates, and this version. Whether the state now covers it."""
         if self.reporter.latest is None:
             return False
         await self._mend_from(holder)
         if version is not None:
-            async with self._absorbing:
-                if not self._state.lineage.includes(version):
-                    await self._absorb_copy(holder, version)
+            async with self._merging:
+                if not self._state.vector.includes(version):
+                    await self._merge_copy(holder, version)
                     self._report()
-        return version is None or self._state.lineage.includes(version)
+        return version is None or self._state.vector.includes(version)
 
     def _report(self) -> None:
         self.evidence.disk_is_behind = self._detector.disk_is_behind
@@ -150,49 +156,51 @@ class Restart:
     async def _read_disk(self, manifests: list[Manifest]) -> list[Snapshot]:
         snapshots = []
         for manifest in manifests:
-            records = await until_readable(functools.partial(self._vault.read, self._ctx.me, sorted(manifest.refs())))
+            records = await until_readable(
+                functools.partial(self._snapshots.read, self._ctx.me, sorted(manifest.refs()))
+            )
             snapshots.append(Snapshot(manifest, {record.ref: record for record in records}))
         return snapshots
 
-    async def _absorb_disk(self, snapshot: Snapshot) -> None:
+    async def _merge_disk(self, snapshot: Snapshot) -> None:
         if snapshot.manifest.refs() - snapshot.records.keys():
             self.evidence.disk_was_damaged = True
             await self._complete(snapshot, list(dict.fromkeys(copy.holder for copy in self.evidence.copies)))
-        self._absorb(snapshot, "disk", self._ctx.me)
+        self._merge(snapshot, "disk", self._ctx.me)
         try:
             self.evidence.lacks_results |= self._state.take_salvaged(snapshot.manifest, self._evaluator.salvage()) > 0
         except DiskError:
             self.evidence.lacks_results = True
 
-    async def _absorb_copies(self) -> bool:
+    async def _merge_copies(self) -> bool:
         """Newest first. Whether the state now covers every copy whose holder is still there."""
         covered, copies = True, self.evidence.copies
         for copy in sorted(copies, key=lambda copy: sum(other.stamp.is_ahead_of(copy.stamp) for other in copies)):
-            version = copy.stamp.lineage.current
+            version = copy.stamp.vector.current
             is_there = self._ctx.members.is_alive(copy.holder) or self.evidence.has_just_answered(copy.holder)
-            if is_there and not self._state.lineage.includes(version):
-                covered &= await self._absorb_copy(copy.holder, version)
+            if is_there and not self._state.vector.includes(version):
+                covered &= await self._merge_copy(copy.holder, version)
         return covered
 
-    async def _absorb_copy(self, holder: int, version: Life) -> bool:
+    async def _merge_copy(self, holder: int, version: Session) -> bool:
         me = self._ctx.me
         records: dict[bytes, Record] = {}
-        for _ in range(MANIFEST_TRIES):  # while a twin lives, the copy moves on during the fetch
-            manifests = await self._ctx.rpc.call(holder, GetManifest(me, version.life), 1.0, tries=2)
+        for _ in range(MANIFEST_TRIES):  # while a duplicate lives, the copy moves on during the fetch
+            manifests = await self._ctx.rpc.call(holder, GetManifest(me, version.session), 1.0, tries=2)
             if not manifests:
-                return False  # perhaps a twin has replaced it; the next survey shows by what
+                return False  # perhaps a duplicate has replaced it; the next survey shows by what
             if self._ctx.rpc.ahead[0] > self._ctx.config.version:
                 return False  # the islands may be too small for it until the later config has come
             snapshot, wanted = Snapshot(manifests[0], records), manifests[0].refs() - records.keys()
             with contextlib.suppress(Unreadable):  # the holder has them too
-                on_disk = await self._vault.read(me, sorted(wanted - self._vault.lacking(me, wanted)))
+                on_disk = await self._snapshots.read(me, sorted(wanted - self._snapshots.lacking(me, wanted)))
                 records.update((record.ref, record) for record in on_disk)
             others = [copy.holder for copy in self.evidence.copies if self._ctx.members.is_alive(copy.holder)]
             if holder not in await self._complete(snapshot, list(dict.fromkeys([holder, *others]))):
                 return False
             if wanted <= records.keys():
                 break
-        self._absorb(snapshot, "copy", holder)
+        self._merge(snapshot, "copy", holder)
         return True
 
     async def _complete(self, snapshot: Snapshot, holders: list[int]) -> list[int]:
@@ -209,19 +217,22 @@ class Restart:
                 answered.append(holder)
         return answered if refs - snapshot.records.keys() else holders
 
-    def _absorb(self, snapshot: Snapshot, source: Literal["disk", "copy"], holder: int) -> None:
-        self._state.absorb(snapshot)
-        self._torn = [*(torn for torn in self._torn if not snapshot.manifest.covers(torn.manifest.version)), snapshot]
+    def _merge(self, snapshot: Snapshot, source: Literal["disk", "copy"], holder: int) -> None:
+        self._state.merge(snapshot)
+        self._torn = [
+            *(torn for torn in self._torn if not snapshot.manifest.dominates(torn.manifest.version)),
+            snapshot,
+        ]
         self._count_unreadable()
-        self.reporter.note_absorbed(snapshot.manifest.head.stamp, source, holder)
+        self.reporter.note_merged(snapshot.manifest.head.stamp, source, holder)
 
     async def _mend_from(self, holder: int) -> None:
         """A holder that was away at the start may have what was unreadable. Ask before its copy is replaced."""
         if self._torn:
-            async with self._absorbing:
+            async with self._merging:
                 for snapshot in self._torn:
                     await self._complete(snapshot, [holder])
-                    self._state.absorb_members(snapshot)
+                    self._state.merge_members(snapshot)
                 self._count_unreadable()
                 self._report()
 

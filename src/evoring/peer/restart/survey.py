@@ -3,13 +3,13 @@
 from collections.abc import Callable
 
 from evoring.peer.context import Context
-from evoring.peer.copies.manifest import Life, Losses, Stamp
-from evoring.peer.copies.vault import Vault
-from evoring.peer.quorum.poll import Poller, Question, Tally
-from evoring.peer.ring import peerset
-from evoring.peer.ring.hubs import Hub, ask_hub
-from evoring.peer.ring.rpc import Message, Request
-from evoring.peer.waiting import SharedRounds
+from evoring.peer.membership import peerset
+from evoring.peer.rpc.calls import Message, Request
+from evoring.peer.rpc.hubs import Hub, ask_hub
+from evoring.peer.rpc.scatter_gather import Query, Replies, ScatterGather
+from evoring.peer.snapshots.manifest import Losses, Session, Stamp
+from evoring.peer.snapshots.store import SnapshotStore
+from evoring.peer.waiting import Batcher
 
 
 class Copy(Message, frozen=True):
@@ -19,9 +19,9 @@ class Copy(Message, frozen=True):
 
 
 class Heard(Message, frozen=True):
-    """What one life of a peer last told the ledger."""
+    """What one session of a peer last told the progress table."""
 
-    version: Life  # with the evaluations that it had made, saved or not
+    version: Session  # with the evaluations that it had made, saved or not
     time: float  # of its last commit
     losses: Losses
 
@@ -31,7 +31,7 @@ class Findings(Message, frozen=True):
     heard: dict[int, list[Heard]]
 
 
-class FindCopies(Question[Findings], frozen=True):
+class FindCopies(Query[Findings], frozen=True):
     owners: bytes
 
     def combine(self, answers: list[Findings]) -> Findings:
@@ -53,17 +53,21 @@ class SurveyForMe(Request[Surveyed], frozen=True):
 
 
 def latest(heard: list[Heard]) -> list[Heard]:
-    """The last news of each life."""
-    return list({each.version.life: each for each in sorted(heard, key=lambda each: each.version.evaluations)}.values())
+    """The last news of each session."""
+    return list(
+        {each.version.session: each for each in sorted(heard, key=lambda each: each.version.evaluations)}.values()
+    )
 
 
 class Surveyor:
-    def __init__(self, ctx: Context, vault: Vault, poller: Poller, heard_of: Callable[[int], list[Heard]]) -> None:
+    def __init__(
+        self, ctx: Context, snapshots: SnapshotStore, scatter: ScatterGather, heard_of: Callable[[int], list[Heard]]
+    ) -> None:
         self._ctx = ctx
-        self._vault = vault
-        self._poller = poller
+        self._snapshots = snapshots
+        self._scatter = scatter
         self._heard_of = heard_of
-        self._rounds = SharedRounds(ctx.spawn, self._poll, lambda: 0.05 + ctx.members.size / 3000 + ctx.health.slack_s)
+        self._batcher = Batcher(ctx.spawn, self._poll, lambda: 0.05 + ctx.members.size / 3000 + ctx.health.slack_s)
         ctx.rpc.serve(FindCopies, self._on_find)
         ctx.rpc.serve(SurveyForMe, self._on_survey)
 
@@ -81,15 +85,15 @@ class Surveyor:
         return Surveyed(peerset.pack(1 << peer), findings.copies, findings.heard.get(me, []))
 
     async def _on_survey(self, request: SurveyForMe, sender: int) -> Surveyed:
-        tally = await self._rounds.join(sender)
-        copies = [copy for copy in tally.answer.copies if copy.owner == sender]
-        return Surveyed(peerset.pack(tally.answered), copies, tally.answer.heard.get(sender, []))
+        replies = await self._batcher.join(sender)
+        copies = [copy for copy in replies.answer.copies if copy.owner == sender]
+        return Surveyed(peerset.pack(replies.answered), copies, replies.answer.heard.get(sender, []))
 
-    async def _poll(self, owners: list[int]) -> Tally[Findings]:
-        return await self._poller.poll(FindCopies(peerset.pack(peerset.of(set(owners)))))
+    async def _poll(self, owners: list[int]) -> Replies[Findings]:
+        return await self._scatter.poll(FindCopies(peerset.pack(peerset.of(set(owners)))))
 
-    def _on_find(self, question: FindCopies, sender: int) -> Findings:
-        me, owners = self._ctx.me, peerset.unpack(question.owners)
-        held = [owner for owner in self._vault.manifests if peerset.has(owners, owner) and owner != me]
-        copies = [Copy(owner, me, manifest.head.stamp) for owner in held for manifest in self._vault.of(owner)]
+    def _on_find(self, query: FindCopies, sender: int) -> Findings:
+        me, owners = self._ctx.me, peerset.unpack(query.owners)
+        held = [owner for owner in self._snapshots.manifests if peerset.has(owners, owner) and owner != me]
+        copies = [Copy(owner, me, manifest.head.stamp) for owner in held for manifest in self._snapshots.of(owner)]
         return Findings(copies, {owner: heard for owner in peerset.ids(owners) if (heard := self._heard_of(owner))})

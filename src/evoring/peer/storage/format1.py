@@ -22,8 +22,8 @@ def upgrade(connection: sqlite3.Connection) -> None:
 
 
 def upgrade_values(connection: sqlite3.Connection) -> None:
-    if ledger := meta.get(connection, "ledger", list[Any]):
-        rows, elapsed_s, _, history = ledger
+    if progress := meta.get(connection, "ledger", list[Any]):
+        rows, elapsed_s, _, history = progress
         meta.put(connection, "ledger", [[row[:_ROW_FILL] + row[_ROW_FILL + 1 :] for row in rows], elapsed_s, history])
 
 

@@ -20,8 +20,8 @@ _TABLES = {
 
 def is_current(connection: sqlite3.Connection) -> bool:
     (found,) = connection.execute("PRAGMA user_version").fetchone()
-    version, twin = divmod(found, _TWICE - 1)
-    if version != twin:
+    version, duplicate = divmod(found, _TWICE - 1)
+    if version != duplicate:
         raise sqlite3.DatabaseError("the database's format number is damaged")
     if version > VERSION:
         raise PeerStopped(f"this folder was written by a later evoring (database format {version}); upgrade evoring")

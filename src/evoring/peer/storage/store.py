@@ -27,7 +27,7 @@ class Unreadable(Unsure):
 class Store:
     def __init__(self, disk: Disk, log: EventLog) -> None:
         self.trouble: str | None = None  # why the disk last failed, until a write succeeds
-        self.damaged = asyncio.Event()  # ends the boot, so that the database can be rebuilt
+        self.damaged = asyncio.Event()  # ends the incarnation, so that the database can be rebuilt
         self.write_s = 0.0  # how long the last write took, beyond its patience
         self._disk = disk
         self._log = log
@@ -49,14 +49,14 @@ class Store:
         """Raises Unreadable. `work` is skipped, for None, only if nothing has ever been written to this disk."""
         return await self._read(work) if self._has_tables else None
 
-    async def write(self, work: Callable[[sqlite3.Connection], T], patience_s: float = 0.0) -> T | None:
+    async def write(self, work: Callable[[sqlite3.Connection], T], commit_delay_s: float = 0.0) -> T | None:
         """What `work` gave, which must not be None, once that is synced. None if nothing was written."""
         try:
             if not self._has_tables:
                 await self._disk.write(schema.create)
                 self._has_tables = True
-            due = now() + patience_s
-            result = await self._disk.write(work, patience_s=patience_s)
+            due = now() + commit_delay_s
+            result = await self._disk.write(work, commit_delay_s=commit_delay_s)
         except (DiskError, DiskDamaged) as error:
             self._note(error)
             return None
@@ -67,14 +67,14 @@ class Store:
         """None if there is no such key. Raises Unreadable."""
         return await self.read(lambda connection: meta.get(connection, key, kind))
 
-    async def put(self, key: str, value: object, patience_s: float = 0.0) -> bool:
+    async def put(self, key: str, value: object, commit_delay_s: float = 0.0) -> bool:
         """`value` must not change afterwards."""
 
         def work(connection: sqlite3.Connection) -> bool:
             meta.put(connection, key, value)
             return True
 
-        return bool(await self.write(work, patience_s))
+        return bool(await self.write(work, commit_delay_s))
 
     async def _read(self, work: Callable[[sqlite3.Connection], T]) -> T:
         try:

@@ -9,7 +9,7 @@ from collections import Counter
 from collections.abc import Iterator
 from typing import NamedTuple
 
-from evoring.peer.ring import peerset
+from evoring.peer.membership import peerset
 from evoring.proving.check.facts import SETTLE_S, Facts
 from evoring.proving.check.machines import Process
 from evoring.proving.check.verdict import Breach, Verdict, verdict

@@ -10,8 +10,8 @@ from typing import NamedTuple
 
 import msgspec
 
-from evoring.peer.ring import peerset
-from evoring.peer.ring.config import Config, Version
+from evoring.peer.membership import peerset
+from evoring.peer.membership.config import Config, Version
 from evoring.proving.check.machines import Machines, Process
 from evoring.proving.history import Event, History
 

@@ -8,8 +8,8 @@ from math import inf
 from operator import attrgetter
 
 from evoring.model.errors import InvalidInput
-from evoring.peer.ring import peerset
-from evoring.peer.ring.config import Config, Phase
+from evoring.peer.membership import peerset
+from evoring.peer.membership.config import Config, Phase
 from evoring.proving.check.conditions import HARMLESS, Conditions
 from evoring.proving.check.epochs import Epochs, Ids
 from evoring.proving.check.machines import Machines, Process

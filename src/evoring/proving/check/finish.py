@@ -8,8 +8,8 @@ from collections.abc import Iterator
 from itertools import pairwise
 from math import inf
 
-from evoring.peer.ring import peerset
-from evoring.peer.ring.config import Config
+from evoring.peer.membership import peerset
+from evoring.peer.membership.config import Config
 from evoring.proving.check.conditions import HARMLESS
 from evoring.proving.check.facts import SETTLE_S, Facts
 from evoring.proving.check.machines import Process

@@ -4,8 +4,8 @@ from collections.abc import Iterator
 from math import inf
 
 from evoring.peer.change.admission import WIDE_MARGIN
-from evoring.peer.ring import peerset
-from evoring.peer.ring.config import Config, Leaving
+from evoring.peer.membership import peerset
+from evoring.peer.membership.config import Config, Leaving
 from evoring.proving.check.epochs import Epoch
 from evoring.proving.check.facts import QUIET_S, SETTLE_S, Facts
 from evoring.proving.check.finish import in_reach_of

@@ -9,7 +9,7 @@ from itertools import pairwise
 from math import inf
 from operator import attrgetter
 
-from evoring.peer.ring import peerset
+from evoring.peer.membership import peerset
 from evoring.proving.check.facts import Facts
 from evoring.proving.check.machines import Process
 from evoring.proving.history import Event

@@ -8,7 +8,7 @@ from math import ceil, inf
 
 import msgspec
 
-from evoring.peer.ring.placement import LOOK_AHEAD, hosts_first
+from evoring.peer.membership.placement import LOOK_AHEAD, hosts_first
 from evoring.proving.check.archive import WINDOW_S
 from evoring.proving.check.facts import Facts
 from evoring.proving.check.goodput import Window

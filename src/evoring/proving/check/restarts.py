@@ -9,7 +9,7 @@ from itertools import pairwise
 from math import inf
 from typing import NamedTuple
 
-from evoring.peer.copies.manifest import LIVES_KEPT
+from evoring.peer.snapshots.manifest import SESSIONS_KEPT
 from evoring.proving.check.conditions import CANNOT_SAVE
 from evoring.proving.check.facts import Facts
 from evoring.proving.check.machines import Process
@@ -47,7 +47,7 @@ def restarts(facts: Facts) -> Iterator[tuple[Process, Event, list[Rollback]]]:
                 counts = {earlier: held(report, earlier) for earlier in had}
                 # A report with no room for more lives leaves out the oldest, whose work is in the state all the same.
                 named = (earlier.begin for earlier, n in counts.items() if n is not None)
-                horizon = next(named, facts.began) if len(report.fields["lives"]) >= LIVES_KEPT else facts.began
+                horizon = next(named, facts.began) if len(report.fields["lives"]) >= SESSIONS_KEPT else facts.began
                 holds = {e: had[e] if n is None and e.begin < horizon else n or 0 for e, n in counts.items()}
                 yield process, report, [Rollback(e, holds[e], had[e]) for e in had if holds[e] < had[e]]
             had = (had if holds is None else holds) | {process: len(process.evaluations)}

@@ -8,9 +8,9 @@ from typing import Any
 import msgspec
 
 from evoring.model.search import StopRules
-from evoring.peer.finish.ending import EXHAUSTED
-from evoring.peer.ring import peerset
-from evoring.peer.ring.config import Config, Phase
+from evoring.peer.membership import peerset
+from evoring.peer.membership.config import Config, Phase
+from evoring.peer.termination.finish import EXHAUSTED
 from evoring.proving.check.facts import Facts
 from evoring.proving.check.machines import Process
 from evoring.proving.check.verdict import Breach, Verdict, verdict

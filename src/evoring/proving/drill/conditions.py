@@ -147,7 +147,7 @@ class FaultyDisk:
     def read(self, work: Callable[[sqlite3.Connection], T]) -> asyncio.Future[T]:
         return self._refusal(writes=False) or self._real.read(work)
 
-    def write(self, work: Callable[[sqlite3.Connection], T], *, patience_s: float = 0.0) -> asyncio.Future[T]:
+    def write(self, work: Callable[[sqlite3.Connection], T], *, commit_delay_s: float = 0.0) -> asyncio.Future[T]:
         plight, asked = self._plight(), time.monotonic()
 
         def slowly(connection: sqlite3.Connection) -> T:
@@ -160,7 +160,9 @@ class FaultyDisk:
             return work(connection)
 
         is_slow = plight.sync_s or plight.disk_stalled
-        return self._refusal(writes=True) or self._real.write(slowly if is_slow else work, patience_s=patience_s)
+        return self._refusal(writes=True) or self._real.write(
+            slowly if is_slow else work, commit_delay_s=commit_delay_s
+        )
 
     async def rebuild(self, salvage: Callable[[sqlite3.Connection, sqlite3.Connection], None]) -> None:
         await (self._refusal(writes=False) or self._refusal(writes=True) or self._real.rebuild(salvage))

@@ -102,8 +102,8 @@ class Disk:
     def read(self, work: Callable[[sqlite3.Connection], T]) -> asyncio.Future[T]:
         return self._enqueue(work, False, 0.0)
 
-    def write(self, work: Callable[[sqlite3.Connection], T], *, patience_s: float = 0.0) -> asyncio.Future[T]:
-        return self._enqueue(work, True, patience_s)
+    def write(self, work: Callable[[sqlite3.Connection], T], *, commit_delay_s: float = 0.0) -> asyncio.Future[T]:
+        return self._enqueue(work, True, commit_delay_s)
 
     async def rebuild(self, salvage: Callable[[sqlite3.Connection, sqlite3.Connection], None]) -> None:
         def replace(old: sqlite3.Connection) -> None:
@@ -125,11 +125,11 @@ class Disk:
             with contextlib.suppress(sqlite3.Error):
                 self._medium.connection.execute("COMMIT" if keep_unsynced else "ROLLBACK")
 
-    def _enqueue(self, work: Work, writes: bool, patience_s: float) -> asyncio.Future[Any]:
+    def _enqueue(self, work: Work, writes: bool, commit_delay_s: float) -> asyncio.Future[Any]:
         future = self._loop.create_future()
         if not self._cut:
             self._queue.append((work, writes, future))
-            if (due := self._loop.clock.now + patience_s + HAND_OVER_S) < self._due:
+            if (due := self._loop.clock.now + commit_delay_s + HAND_OVER_S) < self._due:
                 self._due = due
                 self._arm()
         return future

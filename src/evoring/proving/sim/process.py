@@ -91,7 +91,7 @@ class Process:
             self._fail(error)
 
     def known_addresses(self) -> list[str]:
-        return [*self._join, *(row.address for row in (self.peer.boot.ctx.members.table() if self.peer else ()))]
+        return [*self._join, *(row.address for row in (self.peer.node.ctx.members.table() if self.peer else ()))]
 
     def shut_down(self, leave_within_s: float = 0.0) -> None:
         """SIGTERM. Before the peer exists it ends the process."""

@@ -7,9 +7,9 @@ from typing import Any
 
 import msgspec
 
-from evoring.peer.ring import peerset
-from evoring.peer.ring.config import Config
-from evoring.peer.ring.rpc import Envelope, Request, reply_decoder, request_decoder
+from evoring.peer.membership import peerset
+from evoring.peer.membership.config import Config
+from evoring.peer.rpc.calls import Envelope, Request, reply_decoder, request_decoder
 from evoring.proving import history
 from evoring.proving.check.epochs import decided_in
 from evoring.proving.sim.world import Simulation

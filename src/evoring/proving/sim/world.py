@@ -23,8 +23,8 @@ from evoring.proving.scenario import Scenario
 from evoring.proving.schedule import Action, expand
 from evoring.proving.sim.loop import Stuck
 from evoring.proving.sim.machine import Machine
+from evoring.proving.sim.nemesis import Nemesis
 from evoring.proving.sim.network import Tap
-from evoring.proving.sim.saboteur import Saboteur
 from evoring.proving.sim.stage import Stage
 from evoring.proving.sim.watchdog import watching
 
@@ -102,7 +102,7 @@ class _World:
         self._stage = stage
         self._machines = [Machine(stage, id) for id in range(stage.scenario.ring.places)]
         self._clients = Clients(stage.scenario, self._request, stage.history.add, stage.now)
-        self._saboteur = Saboteur(stage, self._machines, self._clients)
+        self._nemesis = Nemesis(stage, self._machines, self._clients)
         self._zero_s = 0.0
 
     def play(self) -> Simulation:
@@ -144,7 +144,7 @@ class _World:
         for machine in self._machines[: scenario.ring.peers]:
             if scenario.ring.aged_archive_mb:
                 aged.fill(machine.medium.connection, scenario, machine.id)
-            machine.launch(self._saboteur.join_list(), "intact" if scenario.ring.aged_archive_mb else "empty")
+            machine.launch(self._nemesis.join_list(), "intact" if scenario.ring.aged_archive_mb else "empty")
         await asyncio.sleep(1.5 * scenario.machines.launch_s)
         start = scenario.ring.start_argument, START_WITHIN_S, range(scenario.ring.peers)
         if scenario.ring.started and isinstance(refusal := await self._clients.insist("start", *start), Exception):
@@ -153,7 +153,7 @@ class _World:
         self._zero_s = stage.now()
         if scenario.warm_up:
             self._mark("measure_from")
-        self._saboteur.heal_at = self._zero_s + scenario.duration_s
+        self._nemesis.heal_at = self._zero_s + scenario.duration_s
         stage.loop.create_task(self._clients.load(scenario.duration_s))
         stage.loop.create_task(self._sample_usage())
         await self._follow(expand(scenario))
@@ -172,15 +172,15 @@ class _World:
 
     async def _follow(self, actions: Sequence[Action]) -> None:
         stage = self._stage
-        stage.loop.call_at(self._saboteur.heal_at, self._mark, "measure_until")
-        stage.loop.call_at(self._saboteur.heal_at, self._mark, "calm")
-        stage.loop.call_at(self._saboteur.heal_at + RESCUE_AFTER_HEAL_S, self._saboteur.rescue_the_stranded)
+        stage.loop.call_at(self._nemesis.heal_at, self._mark, "measure_until")
+        stage.loop.call_at(self._nemesis.heal_at, self._mark, "calm")
+        stage.loop.call_at(self._nemesis.heal_at + RESCUE_AFTER_HEAL_S, self._nemesis.rescue_the_stranded)
         if (rejoin_s := describe.mass_rejoin_s(stage.scenario, actions)) is not None:
             stage.loop.call_later(rejoin_s, self._mark, "mass_rejoin")
         for action in actions:
             if (wait_s := self._zero_s + action.at_s - self._stage.now()) > 0:
                 await asyncio.sleep(wait_s)
-            self._saboteur.apply(action)
+            self._nemesis.apply(action)
 
     async def _sample_usage(self) -> None:
         stage = self._stage

@@ -1,0 +1,38 @@
+"""Every peer keeps a copy of the best entry, so that it outlives all of its usual holders."""
+
+import asyncio
+import contextlib
+
+from evoring.model.errors import NotFound, Unsure
+from evoring.model.record import Record
+from evoring.peer.archive.lookup import Lookup
+from evoring.peer.archive.store import ArchiveStore
+from evoring.peer.context import Context
+from evoring.peer.quorum.register import Register
+from evoring.peer.storage.archive import Retention
+from evoring.peer.storage.store import until_readable
+
+KEY = "best"
+
+
+async def keep_the_best(ctx: Context, register: Register, lookup: Lookup, archive: ArchiveStore) -> None:
+    kept = lookup.best_record = await until_readable(lambda: ctx.store.get(KEY, Record))
+    while True:
+        # Spread out, so that in a large ring records in quick succession cost one fetch and no holder is swamped.
+        await asyncio.sleep(ctx.tick_in(ctx.rng.uniform(1.0, 2.0 + ctx.members.size / 20)))
+        best = register.run_state.best
+        if best is None:
+            continue
+        if kept is None or (kept.fitness * ctx.sign, kept.id) < (best.score, best.id):
+            with contextlib.suppress(NotFound, Unsure):
+                fetched = await lookup.fetch(best.id, ctx.members.others(1))
+                kept = lookup.best_record = fetched or await lookup.fetch_found(best.id, await lookup.find(best.id))
+                await ctx.store.put(KEY, kept, commit_delay_s=2.0)
+        if (
+            kept
+            and kept.id == best.id
+            and ctx.members.owner_of(kept.id) == ctx.me
+            and ctx.members.stays(ctx.me)
+            and archive.score(kept.id) is None
+        ):
+            await archive.put([kept], {kept.id: Retention.LEADER})  # repair takes it from here

@@ -1,0 +1,275 @@
+"""The entries on this peer's disk, with an index in memory. The index shows only what is synced.
+
+A leader that the floor has passed is *displaced*. It belongs to no segment any more, so nobody lists or repairs it,
+but it can still be read until its room is needed.
+"""
+
+import asyncio
+import bisect
+import contextlib
+import functools
+import sqlite3
+import struct
+from collections import Counter
+from collections.abc import Callable, Iterator, Mapping, Sequence
+from typing import NamedTuple
+
+from evoring.model.record import Record
+from evoring.peer.archive.budget import charge
+from evoring.peer.context import Context
+from evoring.peer.membership.config import Span
+from evoring.peer.quorum.register import Register
+from evoring.peer.quorum.run_state import Floor
+from evoring.peer.storage import archive, schema
+from evoring.peer.storage.archive import Retention
+from evoring.peer.storage.store import until_readable
+from evoring.peer.waiting import AutoResetEvent
+
+Rank = tuple[float, bytes]  # score, id
+
+BUCKETS = 16
+SCRUB_AFTER_S = 3.0  # the restart comes first
+SCRUB_BATCH = 32
+SCRUB_PAUSE_S = 0.1
+SCRUB_EVERY_S = 6 * 3600.0
+
+
+class Label(NamedTuple):
+    score: float
+    id: bytes
+    size_bytes: int
+    retention: Retention
+
+
+def bucket_of(id: bytes) -> int:
+    return id[-1] % BUCKETS
+
+
+class Segment:
+    """The entries of one segment of the key space, which all belong on the same peers."""
+
+    def __init__(self) -> None:
+        self.entries: dict[bytes, Label] = {}
+        self.unarchived: dict[bytes, Label] = {}
+        self.digests = [0] * BUCKETS
+        self.pinned_bytes = 0
+
+    def add(self, label: Label) -> None:
+        self.entries[label.id] = label
+        if label.retention < Retention.ARCHIVED:
+            self.unarchived[label.id] = label
+        self._count(label, +1)
+
+    def remove(self, label: Label) -> None:
+        del self.entries[label.id]
+        self.unarchived.pop(label.id, None)
+        self._count(label, -1)
+
+    def _count(self, label: Label, change: int) -> None:
+        odd = int.from_bytes(struct.pack("<Bd", label.retention, label.score)) * 2 + 1
+        self.digests[bucket_of(label.id)] ^= int.from_bytes(label.id[7:15]) * odd % (2**61 - 1)
+        self.pinned_bytes += change * label.size_bytes * (label.retention > Retention.LEADER)
+
+
+class ArchiveStore:
+    def __init__(self, ctx: Context, register: Register) -> None:
+        self.segments: dict[Span, Segment] = {}
+        self.ranking: list[Label] = []  # of all segments, worst first
+        self.size_bytes = 0  # with the displaced, and those being written
+        self.largest_bytes = charge(0)  # of any entry in this incarnation
+        self.arriving: Counter[bytes] = Counter()  # being fetched or written, so neither asked for again nor dropped
+        self.damaged: list[Label] = []  # for `Lookup` to fetch again
+        self.found_damage = AutoResetEvent()
+        self._ctx = ctx
+        self._register = register
+        self._labels: dict[bytes, Label] = {}
+        self._displaced: dict[bytes, Label] = {}  # the longest displaced first
+        self._floor = Floor().rank
+        self._config = ctx.config
+        register.listeners += [self._follow_the_config, self._follow_the_floor]
+
+    def label(self, id: bytes) -> Label | None:
+        return self._labels.get(id)
+
+    def score(self, id: bytes) -> float | None:
+        label = self._labels.get(id)
+        return label.score if label else None
+
+    def segment_of(self, id: bytes) -> Segment:
+        return self.segments.get(self._config.span_of(id)) or Segment()
+
+    def first_that_fit(self, ids: Sequence[bytes], room_bytes: int) -> list[bytes]:
+        """At least one, if any is here."""
+        chosen = []
+        for id in ids:
+            if room_bytes > 0 and (label := self._labels.get(id)):
+                chosen.append(id)
+                room_bytes -= label.size_bytes
+        return chosen
+
+    def lacks(self, score: float, id: bytes) -> bool:
+        held = self._labels.get(id)
+        return held is None or held.score < score
+
+    def is_displaced(self, label: Label) -> bool:
+        return label.retention == Retention.LEADER and label[:2] < self._floor
+
+    def top(self, count: int) -> list[Label]:
+        return self.ranking[: -count - 1 : -1]
+
+    @contextlib.contextmanager
+    def expecting(self, ids: Sequence[bytes]) -> Iterator[None]:
+        self.arriving.update(ids)
+        try:
+            yield
+        finally:
+            self.arriving -= Counter(ids)
+
+    async def load(self) -> None:
+        for label in sorted(map(self._from_disk, await self._ctx.store.read(archive.labels) or [])):
+            self._add(label)
+
+    async def put(
+        self, records: Sequence[Record], retentions: Mapping[bytes, Retention], commit_delay_s: float = 0.0
+    ) -> bool:
+        """Whether each, or a better evaluation of it, is now synced here."""
+        if not all(record.is_intact() for record in records):
+            return False
+
+        def work(connection: sqlite3.Connection) -> list[archive.Label]:
+            return [archive.put(connection, each, self._ctx.sign, retentions[each.id]) for each in records]
+
+        with self.expecting([record.id for record in records]):
+            size_bytes = sum(charge(len(record.body)) for record in records)
+            evicted = self._to_evict(size_bytes)
+            self.size_bytes += size_bytes
+            stored = await self._write(evicted, work, commit_delay_s)
+            self.size_bytes -= size_bytes
+            for label in stored or ():
+                self._add(self._from_disk(label))
+        self._make_room()
+        return stored is not None
+
+    async def promote(self, ids: Sequence[bytes], retention: Retention, commit_delay_s: float = 0.0) -> list[bytes]:
+        """Those that are now synced here with at least this retention."""
+        if lower := [id for id in ids if id in self._labels and self._labels[id].retention < retention]:
+            with self.expecting(lower):
+                promoted = await self._ctx.store.write(lambda c: archive.promote(c, lower, retention), commit_delay_s)
+                for label in filter(None, map(self._labels.get, promoted or ())):
+                    self._add(label._replace(retention=max(retention, label.retention)))
+        return [id for id in ids if id in self._labels and self._labels[id].retention >= retention]
+
+    async def get(self, ids: Sequence[bytes]) -> list[Record]:
+        """Those that are here and intact. A damaged one is forgotten, so that it is fetched again."""
+        held = [self._labels[id] for id in ids if id in self._labels]
+
+        def work(connection: sqlite3.Connection) -> list[Record | None]:
+            return [archive.get(connection, label.id) for label in held]
+
+        records = await self._ctx.store.read(work) if held else []
+        for label, record in zip(held, records or (), strict=False):
+            if record is None and self._labels.get(label.id) is label:
+                self._forget(label)
+                self.damaged.append(label)
+                self.found_damage.set()
+        return [record for record in records or () if record]
+
+    async def drop(self, labels: Sequence[Label]) -> None:
+        """Only those that have not changed since."""
+        unchanged = [label for label in labels if self._labels.get(label.id) == label]
+        await self._write([label for label in unchanged if label.id not in self.arriving], lambda connection: [])
+
+    async def scrub(self) -> None:
+        """Read everything, best first, so that damage is found while other copies exist."""
+        await asyncio.sleep(SCRUB_AFTER_S)
+        while True:
+            ids = [label.id for label in reversed(self.ranking)]
+            for start in range(0, len(ids), SCRUB_BATCH):
+                await until_readable(functools.partial(self.get, ids[start : start + SCRUB_BATCH]))
+                await asyncio.sleep(SCRUB_PAUSE_S)
+            await until_readable(lambda: self._ctx.store.read(schema.verify))
+            await asyncio.sleep(SCRUB_EVERY_S)
+
+    async def _write(
+        self,
+        dropped: list[Label],
+        work: Callable[[sqlite3.Connection], list[archive.Label]],
+        commit_delay_s: float = 0.0,
+    ) -> list[archive.Label] | None:
+        """Forgets before it deletes, so that nothing is confirmed on a copy that is about to go."""
+
+        def delete_first(connection: sqlite3.Connection) -> list[archive.Label]:
+            archive.delete(connection, [label.id for label in dropped])
+            return work(connection)
+
+        for label in dropped:
+            self._forget(label)
+        stored = await self._ctx.store.write(delete_first, commit_delay_s)
+        for label in dropped if stored is None else ():
+            if label.id not in self._labels and label.id not in self.arriving:
+                self._add(label)
+        return stored
+
+    def _to_evict(self, needed_bytes: int) -> list[Label]:
+        """On a disk that is full, what is written has to take the pages of what is deleted."""
+        over_bytes = self.size_bytes + needed_bytes - self._ctx.run.archive.disk_mb * 1e6
+        if self._ctx.store.trouble:
+            over_bytes = max(over_bytes, 2 * needed_bytes)
+        evicted = []
+        for label in self._displaced.values():
+            if over_bytes <= 0:
+                break
+            if label.id not in self.arriving:
+                evicted.append(label)
+                over_bytes -= label.size_bytes
+        return evicted
+
+    def _follow_the_config(self) -> None:
+        if self._config is not self._ctx.config:
+            self._config = self._ctx.config
+            for span in [span for span in self.segments if span not in self._config.spans]:
+                for label in self.segments.pop(span).entries.values():
+                    self._segment_for(label.id).add(label)
+            self._make_room()
+
+    def _segment_for(self, id: bytes) -> Segment:
+        span = self._config.span_of(id)
+        return self.segments.get(span) or self.segments.setdefault(span, Segment())
+
+    def _follow_the_floor(self) -> None:
+        before, self._floor = self._floor, self._register.run_state.floor.rank
+        start, end = (bisect.bisect_left(self.ranking, rank) for rank in (before, self._floor))
+        for label in filter(self.is_displaced, self.ranking[start:end]):
+            self._add(label)
+        if start < end:
+            self._make_room()
+
+    def _make_room(self) -> None:
+        if evicted := self._to_evict(0):
+            self._ctx.spawn(self.drop(evicted))
+
+    def _from_disk(self, stored: archive.Label) -> Label:
+        id, fitness, size_bytes, retention = stored
+        return Label(fitness * self._ctx.sign + 0.0, id, charge(size_bytes), retention)
+
+    def _add(self, label: Label) -> None:
+        if before := self._labels.get(label.id):
+            self._forget(before)
+        self._labels[label.id] = label
+        self.size_bytes += label.size_bytes
+        self.largest_bytes = max(self.largest_bytes, label.size_bytes)
+        if self.is_displaced(label):
+            self._displaced[label.id] = label
+        else:
+            self._segment_for(label.id).add(label)
+            bisect.insort(self.ranking, label)
+
+    def _forget(self, label: Label) -> None:
+        del self._labels[label.id]
+        self.size_bytes -= label.size_bytes
+        if self._displaced.pop(label.id, None) is None:
+            span = self._config.span_of(label.id)
+            self.segments[span].remove(label)
+            del self.ranking[bisect.bisect_left(self.ranking, label)]
+            if not self.segments[span].entries:
+                del self.segments[span]

@@ -1,0 +1,1 @@
+"""Who is where and who is up: placement, calls between peers, membership and failure detection."""

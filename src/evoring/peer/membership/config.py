@@ -1,0 +1,177 @@
+"""The one value that the peers agree on: who is a member, which keys each holds, and how the search runs.
+
+A config never changes. Each names the one before it, and is derived from it by one of the methods here.
+"""
+
+import bisect
+import enum
+import functools
+import hashlib
+import heapq
+import itertools
+from collections.abc import Container, Iterable, Sequence
+from typing import Any
+
+import msgspec
+from msgspec.structs import replace
+
+from evoring.model.search import StopRules
+from evoring.peer.membership import peerset, placement
+
+KEYS = 1 << 64
+ANCESTORS_KEPT = 32
+WIDEST_SHARES = 2.0  # a wider segment is evened out with its neighbours
+EVEN_SHARES = 1.5
+
+Span = tuple[int, int]  # a segment's first key, and the next segment's
+Version = tuple[int, int]  # an epoch, and a digest of its config
+
+
+class Phase(enum.IntEnum):
+    WAITING = 0
+    RUNNING = 1
+    FINISHED = 2
+
+
+class Leaving(enum.IntEnum):
+    NO = 0
+    ON_EXIT = 1  # asked for by one process, and called off if the peer starts again
+    DRAINED = 2  # asked for by an operator
+
+
+class Member(msgspec.Struct, array_like=True, frozen=True, gc=False):
+    id: int
+    first_key: int  # its segment ends where the next member's begins; one that is leaving has none
+    voter: bool = False
+    leaving: Leaving = Leaving.NO
+    seat: int = 0  # a hash of its machine and folder, by which a wiped peer finds its id again
+    nonce: int = 0  # of the process that joined, which therefore knows that it has no past
+
+
+class Config(msgspec.Struct, array_like=True, frozen=True, dict=True):
+    members: tuple[Member, ...]  # clockwise, from the lowest key
+    next_id: int
+    epoch: int = 0
+    ring: int = 0  # random, if the ring was founded without the run file's roster
+    ancestors: tuple[int, ...] = ()  # digests of the latest configs before this one
+    previous_voters: bytes = b""
+    reserved: bytes = b""  # ids of the run file's roster that have not joined yet
+    phase: Phase = Phase.WAITING
+    period: int = 0  # grows when a finished run is continued
+    term: int = 0  # grows then, and when the stop rules change
+    done: bytes = b""  # when the term began
+    stop: StopRules | None = None  # None: the run file's
+    settings: dict[str, Any] = {}  # those that replace the run file's, by dotted name
+    retired: tuple[int, ...] = ()  # the latest that an operator gave up on
+    former_evaluations: int = 0  # of peers that are members no longer
+
+    @classmethod
+    def of_roster(cls, peers: int) -> "Config":
+        order = placement.ring_order(peers)
+        return cls(tuple(Member(id, -(-at * KEYS // peers), voter=True) for at, id in enumerate(order)), peers)
+
+    @property
+    def is_started(self) -> bool:
+        return self.phase != Phase.WAITING
+
+    @functools.cached_property
+    def version(self) -> Version:
+        digest = hashlib.blake2b(msgspec.msgpack.encode(self, order="deterministic"), digest_size=4).digest()
+        return self.epoch, int.from_bytes(digest) if self.epoch else 0
+
+    @functools.cached_property
+    def by_id(self) -> dict[int, Member]:
+        return {member.id: member for member in self.members}
+
+    @functools.cached_property
+    def everyone(self) -> int:
+        return peerset.of(self.by_id)
+
+    @functools.cached_property
+    def voters(self) -> int:
+        return peerset.of(member.id for member in self.members if member.voter)
+
+    @functools.cached_property
+    def staying(self) -> int:
+        return peerset.of(member.id for member in self.members if not member.leaving)
+
+    @functools.cached_property
+    def spans(self) -> dict[Span, int]:
+        """The segments in order, each with the position of its usual owner."""
+        owners = [(member.first_key, at) for at, member in enumerate(self.members) if not member.leaving]
+        return {(key, owners[(index + 1) % len(owners)][0]): at for index, (key, at) in enumerate(owners)}
+
+    @functools.cached_property
+    def _span_list(self) -> list[Span]:
+        return list(self.spans)
+
+    def span_of(self, id: bytes) -> Span:
+        return self._span_list[bisect.bisect(self._span_list, (int.from_bytes(id[:8]), KEYS)) - 1]
+
+    def is_former(self, peer: int) -> bool:
+        return peer < self.next_id and peer not in self.by_id and not peerset.has(peerset.unpack(self.reserved), peer)
+
+    def descends_from(self, other: "Config") -> bool | None:
+        """Or is that very one. None if it is too far back to tell."""
+        line, back = (self.version[1], *reversed(self.ancestors)), self.epoch - other.epoch
+        return None if back >= len(line) else back >= 0 and line[back] == other.version[1]
+
+    def succeeding(self, before: "Config") -> "Config":
+        """This one, made from `before` by the methods below, as the config of the next epoch."""
+        ancestors = (*before.ancestors, before.version[1])[-ANCESTORS_KEPT:]
+        return replace(self, epoch=before.epoch + 1, ancestors=ancestors, previous_voters=peerset.pack(before.voters))
+
+    def joined(self, newcomers: Iterable[tuple[int | None, int, int]]) -> "Config":
+        """Each is a wanted id, a seat and a nonce. It takes half of the widest segment, so little else moves."""
+        reserved, next_id, members = peerset.unpack(self.reserved), self.next_id, list(self.members)
+        widest = [(-_width(span), span[0]) for span in self.spans]
+        heapq.heapify(widest)
+        for id, seat, nonce in newcomers:
+            if id is None or not peerset.has(reserved, id):
+                id, next_id = next_id, next_id + 1
+            reserved &= ~(1 << id)
+            if widest:
+                less_width, key = heapq.heappop(widest)
+                middle = (key - less_width // 2) % KEYS
+                heapq.heappush(widest, (less_width // 2, key))
+                heapq.heappush(widest, (less_width // 2, middle))
+            else:
+                middle, widest = 0, [(-KEYS, 0)]
+            members.append(Member(id, middle, seat=seat, nonce=nonce))
+        return replace(self._with(members), reserved=peerset.pack(reserved), next_id=next_id)
+
+    def changed(self, ids: Container[int], **fields: Any) -> "Config":
+        return self._with([replace(each, **fields) if each.id in ids else each for each in self.members])
+
+    def without(self, ids: Container[int]) -> "Config":
+        return self._with([member for member in self.members if member.id not in ids])
+
+    def _with(self, members: list[Member]) -> "Config":
+        members.sort(key=_clockwise)
+        staying = [member for member in members if not member.leaving]
+        keys = dict(zip((each.id for each in staying), _evened([each.first_key for each in staying]), strict=True))
+        moved = (replace(each, first_key=keys[each.id]) if each.id in keys else each for each in members)
+        return replace(self, members=tuple(sorted(moved, key=_clockwise)))
+
+
+def _clockwise(member: Member) -> tuple[int, int]:
+    return member.first_key, member.id
+
+
+def _width(span: Span) -> int:
+    return (span[1] - span[0] - 1) % KEYS + 1
+
+
+def _evened(first_keys: Sequence[int]) -> list[int]:
+    """Spreads each segment that is too wide over as few of the next ones as it takes. Their order stays."""
+    # A peer that comes back from leaving may find its key taken.
+    keys, count = list(itertools.accumulate(first_keys, lambda before, key: max(key, before + 1))), len(first_keys)
+    for at in range(count):
+        length, width = 1, _width((keys[at], keys[(at + 1) % count]))
+        if width > WIDEST_SHARES * KEYS / count:
+            while length < count and width > EVEN_SHARES * length * KEYS / count:
+                length += 1
+                width = _width((keys[at], keys[(at + length) % count]))
+            for step in range(1, length):
+                keys[(at + step) % count] = (keys[at] + step * width // length) % KEYS
+    return keys

@@ -1,0 +1,253 @@
+"""This peer's view of the members: each peer's incarnation and address, and whether it can be reached.
+
+Rows merge by (incarnation, version), so news may come in any order. An odd version declares a peer down, and only
+that peer makes it even again. Besides, a peer is *silent* if this peer alone cannot reach it. A wrong view
+costs time and spare copies, never an answer.
+
+The ring's order is the config's. After it come the peers that the last change has removed, while their votes still
+count, and this peer if it is no member.
+"""
+
+import hashlib
+import heapq
+import itertools
+import struct
+from collections import deque
+from collections.abc import Callable, Container, Iterable, Iterator
+from random import Random
+
+import msgspec
+
+from evoring.peer.membership import peerset, placement
+from evoring.peer.membership.config import Config, Span
+from evoring.peer.waiting import now
+
+TIE_BREAK_BITS = 24
+BUCKETS = 32
+NEWS_ROWS = 10  # what fits in a datagram beside a quorum round
+
+
+class MemberState(msgspec.Struct, array_like=True, frozen=True, gc=False):
+    peer: int
+    incarnation: int
+    version: int
+    address: str
+    host: str
+
+    @property
+    def up(self) -> bool:
+        return self.version % 2 == 0
+
+    def declared_down(self) -> "MemberState":
+        return msgspec.structs.replace(self, version=self.version | 1)
+
+
+class Members:
+    def __init__(self, config: Config, me: int, address: str, host: str, rng: Random, copies: int) -> None:
+        self.me = me
+        self.up = 0  # the live peers, as a mask
+        self.rows: dict[int, MemberState] = {}
+        self.silent: dict[int, None] = {}
+        self.suspects: set[int] = set()  # alive as far as anyone knows, but being checked
+        self.listeners: list[Callable[[int], None]] = []  # told of a peer that came, went, restarted or began to leave
+        self.on_contradiction: Callable[[MemberState], None] = lambda row: None  # another row for this very peer
+        self.on_doubt: Callable[[int], None] = lambda peer: None
+        self._rng = rng
+        self._copies = copies
+        self._is_alive: set[int] = set()
+        self._holds: set[int] = set()  # alive, and not leaving
+        self._alive: list[int] | None = None
+        self._distant_holders: dict[int, int] | None = None
+        self._many_hosts: bool | None = None
+        self._new_incarnations: deque[tuple[float, int]] = deque(maxlen=NEWS_ROWS)
+        self.mine = MemberState(me, 0, 0, address, host)
+        self.follow(config, (config.voters,))
+
+    def follow(self, config: Config, electorates: tuple[int, ...]) -> None:
+        self.config = config
+        self.electorates = electorates
+        self.counted = config.everyone | electorates[-1]
+        self.order = list(dict.fromkeys([*config.by_id, *peerset.ids(self.counted & ~config.everyone), self.me]))
+        self.positions = {peer: at for at, peer in enumerate(self.order)}
+        self.size = len(self.order)
+        self.digest = 0  # of all rows
+        self.digests = [0] * BUCKETS  # of the rows of every 32nd peer
+        self.incarnations_digest = 0  # of the incarnations alone: the crash vector, as quorum rounds compare it
+        known, self.rows = self.rows, {peer: row for peer, row in self.rows.items() if peer in self.positions}
+        self.silent = {peer: None for peer in self.silent if peer in self.rows}
+        for row in self.rows.values():
+            self._toggle(row)
+        self._forget_what_is_derived()
+        for peer in [peer for peer in known if self._update(peer)]:
+            self._tell_listeners(peer)
+
+    def is_alive(self, peer: int) -> bool:
+        return peer in self._is_alive
+
+    def stays(self, peer: int) -> bool:
+        return peerset.has(self.config.staying, peer)
+
+    def alive(self) -> list[int]:
+        if self._alive is None:
+            self._alive = sorted(self._is_alive)
+        return self._alive
+
+    def is_majority(self, peers: int) -> bool:
+        return peerset.is_majority(peers, self.electorates)
+
+    @property
+    def margin(self) -> int:
+        """How many more voters can fail before the majority is gone. Below zero, it is."""
+        return min((self.up & voters).bit_count() - voters.bit_count() // 2 - 1 for voters in self.electorates)
+
+    def incarnation_of(self, peer: int) -> int:
+        row = self.rows.get(peer)
+        return row.incarnation if row else 0
+
+    def table(self) -> list[MemberState]:
+        return list(self.rows.values())
+
+    def differences(self, digests: list[int]) -> list[MemberState]:
+        """The rows of each bucket in which another peer's table differs."""
+        return [row for row in self.rows.values() if digests[row.peer % BUCKETS] != self.digests[row.peer % BUCKETS]]
+
+    def new_incarnations(self, within_s: float) -> list[MemberState]:
+        """The latest few incarnations that this peer has learned of, which others may not know yet."""
+        since = now() - within_s
+        return [row for when, peer in self._new_incarnations if when >= since and (row := self.rows.get(peer))]
+
+    def clockwise(self, position: int) -> Iterator[int]:
+        """The live peers from a position, once round."""
+        return self._walk(position, self._is_alive)
+
+    def distance(self, position: int, peer: int) -> int:
+        """How many places clockwise from a position the peer sits."""
+        return (self.positions[peer] - position) % self.size
+
+    def staying(self, position: int) -> Iterator[int]:
+        """The live peers from a position that are not leaving."""
+        return self._walk(position, self._holds)
+
+    def position_of(self, id: bytes) -> int:
+        """Of the usual owner of a candidate."""
+        return self.config.spans[self.config.span_of(id)]
+
+    def owner_of(self, id: bytes) -> int:
+        return next(self.staying(self.position_of(id)), self.me)
+
+    def spans_held(self, copies: int) -> list[Span]:
+        """This peer's segment, and the ones before it of which it is a usual holder."""
+        spans, here = self.config.spans, self.positions[self.me]
+        nearest = heapq.nsmallest(copies, spans, key=lambda span: (here - spans[span]) % self.size)
+        return nearest if self.me in self._holds else []
+
+    def holders(self, position: int) -> Iterator[int]:
+        """The successor list: live peers clockwise, but among the nearest few those on a new host come first."""
+        walk = self.staying(position)
+        first = list(itertools.islice(walk, self._copies + placement.LOOK_AHEAD))
+        if len(first) > 1 and self._has_many_hosts():
+            first = placement.hosts_first(first, self._host)
+            if self._host(first[0]) == self._host(first[1]):
+                if self._distant_holders is None:
+                    self._distant_holders = placement.distant_holders(list(self.staying(0)), self._host, self._copies)
+                if first[0] in self._distant_holders:
+                    first.insert(1, self._distant_holders[first[0]])
+        return itertools.chain(first, (peer for peer in walk if peer not in first))
+
+    def successors(self, peer: int) -> Iterator[int]:
+        return (other for other in self.holders(self.positions[peer]) if other != peer)
+
+    def next_alive(self) -> int:
+        """The first live peer after this one, which is this one if it is alone."""
+        return next(self.clockwise(self.positions[self.me] + 1))
+
+    def others(self, count: int) -> list[int]:
+        """Up to `count` live peers, at random."""
+        alive = self.alive()
+        return [peer for peer in self._rng.sample(alive, min(len(alive), count + 1)) if peer != self.me][:count]
+
+    def renumber(self, above: int) -> None:
+        """Take an incarnation number higher than `above`. The random part keeps two starts from one old disk apart.
+
+        A newcomer's first is above -1. No earlier incarnation can have voted, so it stays out of the crash vector.
+        """
+        incarnation = ((above >> TIE_BREAK_BITS) + 1 << TIE_BREAK_BITS) | self._rng.getrandbits(TIE_BREAK_BITS)
+        self.mine = msgspec.structs.replace(self.mine, incarnation=incarnation, version=0)
+        self._replace(self.mine)
+
+    def refute(self, verdict: MemberState) -> None:
+        self.mine = msgspec.structs.replace(self.mine, version=(verdict.version | 1) + 1)
+        self._replace(self.mine)
+
+    def merge(self, rows: Iterable[MemberState]) -> None:
+        for row in rows:
+            known = self.rows.get(row.peer)
+            if row == known or row.peer not in self.positions:
+                continue
+            if row.peer == self.me:
+                self.on_contradiction(row)
+            elif known is None or (row.incarnation, row.version) > (known.incarnation, known.version):
+                self._replace(row)
+
+    def set_silent(self, peer: int, silent: bool) -> None:
+        if silent != (peer in self.silent) and peer in self.rows:
+            if silent:
+                self.silent[peer] = None
+            else:
+                del self.silent[peer]
+            if self._update(peer):
+                self._tell_listeners(peer)
+
+    def _walk(self, position: int, among: Container[int]) -> Iterator[int]:
+        order = self.order
+        return (peer for step in range(len(order)) if (peer := order[(position + step) % len(order)]) in among)
+
+    def _host(self, peer: int) -> str:
+        return self.rows[peer].host
+
+    def _has_many_hosts(self) -> bool:
+        if self._many_hosts is None:
+            self._many_hosts = any(self._host(peer) != self.mine.host for peer in self._holds)
+        return self._many_hosts
+
+    def _replace(self, row: MemberState) -> None:
+        old, self.rows[row.peer] = self.rows.get(row.peer), row
+        for each in (old, row) if old else (row,):
+            self._toggle(each)
+        if restarted := old is None or old.incarnation != row.incarnation:
+            self.silent.pop(row.peer, None)
+            self._new_incarnations.extend([(now(), row.peer)] if row.incarnation >> TIE_BREAK_BITS else [])
+            self._forget_what_is_derived()
+        if self._update(row.peer) or restarted or row.peer == self.me:
+            self._tell_listeners(row.peer)
+
+    def _toggle(self, row: MemberState) -> None:
+        if peerset.has(self.counted, row.peer):
+            mark = _mark(row.peer, row.incarnation)
+            versioned = mark * (2 * row.version + 1) & (1 << 64) - 1
+            self.digest ^= versioned
+            self.digests[row.peer % BUCKETS] ^= versioned
+            self.incarnations_digest ^= mark if row.incarnation >> TIE_BREAK_BITS else 0
+
+    def _update(self, peer: int) -> bool:
+        """Whether it has changed."""
+        alive = peer in self.rows and self.rows[peer].up and peer not in self.silent
+        holds = alive and self.stays(peer)
+        if (alive, holds) == (peer in self._is_alive, peer in self._holds):
+            return False
+        for peers, is_in in ((self._is_alive, alive), (self._holds, holds)):
+            (peers.add if is_in else peers.discard)(peer)
+        self.up = self.up & ~(1 << peer) | alive << peer
+        self._forget_what_is_derived()
+        return True
+
+    def _forget_what_is_derived(self) -> None:
+        self._alive = self._distant_holders = self._many_hosts = None
+
+    def _tell_listeners(self, peer: int) -> None:
+        for listener in self.listeners:
+            listener(peer)
+
+
+def _mark(peer: int, incarnation: int) -> int:
+    return int.from_bytes(hashlib.blake2b(struct.pack("<QQ", peer, incarnation), digest_size=8).digest())

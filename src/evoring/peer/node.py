@@ -1,0 +1,165 @@
+"""Assembles the parts of one node. All the wiring is here."""
+
+import math
+from collections.abc import Sequence
+
+from evoring.model.search import Run
+from evoring.peer.archive.leaderboard import Leaderboard
+from evoring.peer.archive.listing import Listing
+from evoring.peer.archive.lookup import Lookup
+from evoring.peer.archive.outbox import Outbox
+from evoring.peer.archive.promotion import Promoter
+from evoring.peer.archive.repair import Repair
+from evoring.peer.archive.store import ArchiveStore
+from evoring.peer.archive.writes import Writer
+from evoring.peer.change.admission import Admission
+from evoring.peer.change.lobby import Lobby
+from evoring.peer.change.operator import Operator
+from evoring.peer.change.tenure import Tenure
+from evoring.peer.context import Context
+from evoring.peer.membership.failure_detector import FailureDetector
+from evoring.peer.membership.gossip import Gossip
+from evoring.peer.ports import Evaluator, Ports
+from evoring.peer.quorum.best import BestReader
+from evoring.peer.quorum.reconfigure import Reconfigurer
+from evoring.peer.quorum.recovery import Recovery
+from evoring.peer.quorum.register import Register
+from evoring.peer.restart.restore import Restart
+from evoring.peer.restart.survey import Surveyor
+from evoring.peer.rpc.scatter_gather import ScatterGather
+from evoring.peer.search.breeder import Breeder
+from evoring.peer.search.claims import Claims
+from evoring.peer.search.failures import Failures
+from evoring.peer.search.migration import Migration
+from evoring.peer.search.state import State
+from evoring.peer.search.verifier import Verifier
+from evoring.peer.snapshots.replica import SnapshotReplica
+from evoring.peer.snapshots.replicator import Replicator
+from evoring.peer.snapshots.store import SnapshotStore
+from evoring.peer.termination.finish import Termination
+from evoring.peer.termination.progress import ProgressTable
+from evoring.peer.termination.quota import Quota
+from evoring.peer.termination.reporter import ProgressReporter
+from evoring.peer.termination.token import TokenRing
+from evoring.peer.waiting import AutoResetEvent, now
+
+
+class Node:
+    def __init__(self, run: Run, me: int, ports: Ports, seeds: Sequence[str]) -> None:
+        """A few parts need one that is made after them, and look it up when they call it."""
+        ctx = self.ctx = Context(run, me, ports)
+        self.gossip = Gossip(ctx)
+        self.detector = FailureDetector(ctx, self.gossip, seeds)
+
+        scatter = ScatterGather(ctx)
+        self.register = Register(ctx, scatter, self.gossip, lambda: self._is_busy())
+        self.recovery = Recovery(ctx, self.register, self.detector)
+        self.best = BestReader(ctx, self.register)
+        self.reconfigurer = Reconfigurer(ctx, self.register)
+
+        self.archive = ArchiveStore(ctx, self.register)
+        self.outbox = Outbox(ctx, self.register)
+        self.writer = Writer(ctx, self.archive, self.register)
+        self.repair = Repair(ctx, self.archive, self.register, self.writer)
+        self.lookup = Lookup(ctx, self.archive, self.register, scatter, self.repair)
+        self.listing = Listing(ctx, self.archive, self.outbox, self.register, scatter)
+        self.leaderboard = Leaderboard(ctx, self.register, self.listing)
+
+        self.progress: ProgressTable = ProgressTable(
+            ctx, lambda: self.progress_reporter.own_row(), self._on_progress_merged
+        )
+        self.promoter = Promoter(
+            ctx,
+            self.archive,
+            self.register,
+            self.writer,
+            self.repair,
+            self.leaderboard,
+            lambda: self.progress.elapsed_s,
+        )
+        self.token = TokenRing(ctx, self.progress, self.register, self._on_heartbeat)
+
+        self.state = State(ctx, self.outbox)
+        self.snapshots = SnapshotStore(ctx)
+        surveyor = Surveyor(ctx, self.snapshots, scatter, self.progress.heard_of)
+        self.restart = Restart(ctx, self.snapshots, surveyor, self.detector, self.state, ports.evaluator)
+        self.replicator = Replicator(ctx, self.snapshots, self.state.snapshot, self.restart.take_from)
+        self.replica = SnapshotReplica(ctx, self.snapshots, self.replicator, self.state.adopt)
+
+        self.claims = Claims(ctx, self.progress.settled_claims)
+        self._wire_the_search(ports.evaluator)
+        self._wire_the_changes(seeds, ports.seat)
+        self.progress_reporter = ProgressReporter(
+            ctx,
+            self.progress,
+            self.token,
+            self.register,
+            self.state,
+            self.breeder,
+            self.replicator,
+            self.restart.reporter,
+            self.repair,
+            self.termination,
+            self.claims.known,
+        )
+
+        self.loaded = False
+        self.serving = False
+        self.evolving = False
+        self.evaluates_until = math.inf  # if it is leaving
+
+    def _wire_the_search(self, evaluator: Evaluator) -> None:
+        """The ending looks at the breeder, and the breeder asks the ending, so some links are looked up late."""
+        ctx, state, register, wake = self.ctx, self.state, self.register, AutoResetEvent()
+
+        def look() -> None:
+            self.termination.look()
+
+        def follow_the_settings() -> None:
+            state.islands.configure(ctx.run.islands)
+            evaluator.timeout_s = ctx.run.problem.timeout_s
+
+        def has_ever_worked() -> bool:
+            return bool(register.run_state.best or state.islands.records or state.infeasible)
+
+        register.listeners.append(follow_the_settings)
+        ctx.members.listeners.append(lambda peer: wake.set() if peer == ctx.me else None)
+        self.migration = Migration(ctx, state, self.archive, self.writer, self.leaderboard, look)
+        self.failures = Failures(ctx, wake, has_ever_worked, self.progress.note_failure)
+        verifier = Verifier(
+            ctx, evaluator, state, register, lambda: self.breeder.has_room(), self.progress.note_failure
+        )
+        parts = self.replicator, self.migration, self.failures, verifier
+        self.breeder: Breeder = Breeder(ctx, evaluator, state, *parts, wake, lambda: self.termination.allowance(), look)
+        quota = Quota(ctx, self.progress, self.claims)
+        self.termination: Termination = Termination(
+            ctx, register, self.progress, state, self.breeder, self.migration, self.replicator, quota, self.reconfigurer
+        )
+
+    def _wire_the_changes(self, seeds: Sequence[str], seat: str) -> None:
+        ctx, register, reconfigurer = self.ctx, self.register, self.reconfigurer
+        admission = self.admission = Admission(ctx, register, reconfigurer, self.progress.evaluations_of)
+        self.lobby = Lobby(ctx, register, admission, self.detector, seeds, seat)
+        self.tenure = Tenure(ctx, register, admission, self.repair, self._hand_over, lambda: self.state.evaluations)
+        self.operator = Operator(
+            ctx, register, reconfigurer, admission, self.lobby, self.detector, self.termination.rule_met
+        )
+
+    def _on_progress_merged(self) -> None:
+        self.claims.settle()
+        self.termination.look()
+
+    def _is_busy(self) -> bool:
+        return self.termination.is_busy() or self.promoter.is_busy or self.replica.has_orphans
+
+    def _on_heartbeat(self) -> None:
+        self.ctx.spawn(self.termination.on_heartbeat())
+        self.ctx.spawn(self.admission.on_heartbeat())
+
+    def _hand_over(self) -> bool:
+        """Stops the search. Whether peers that stay have confirmed all that this one holds."""
+        if not self.evolving:
+            return False
+        self.breeder.pause()
+        is_working = bool(self.outbox) or (self.breeder.is_evaluating and now() < self.evaluates_until)
+        return not is_working and all(part.has_handed_over() for part in (self.replicator, self.replica, self.repair))

@@ -1,0 +1,132 @@
+"""How an incarnation *catches up*, so that its vote counts in a read.
+
+It needs one quorum round that began after the incarnation was known to the asker. That quorum round both registers the
+incarnation and reads the run state. Normally it has a quorum of caught-up peers. A hub holds the quorum round, once for
+all who are waiting.
+
+When a majority has restarted together, no such quorum round has a quorum. An old disk looks like a good one, so the
+only peer that still has a value may be among the absent. The incarnation has then caught up only once every unretired
+voter has answered.
+
+Answers add up over time, since a large ring is never all up at once. Meanwhile the value may move to a peer that has
+answered already, from one that then loses its disk. So unless all agreed to one quorum round, each has to answer twice.
+"""
+
+import asyncio
+import itertools
+
+from evoring.peer.context import Context
+from evoring.peer.membership import peerset
+from evoring.peer.membership.config import Config, Version
+from evoring.peer.membership.failure_detector import FailureDetector
+from evoring.peer.membership.members import MemberState
+from evoring.peer.quorum.register import Register, Votes
+from evoring.peer.quorum.run_state import RunState
+from evoring.peer.rpc.calls import Message, Request
+from evoring.peer.rpc.hubs import Hub, ask_hub
+from evoring.peer.rpc.scatter_gather import DIRECT_PEERS, Replies
+from evoring.peer.waiting import AutoResetEvent, Batcher, now
+
+RETRY_S = (0.05, 0.1, 0.2, 0.4, 0.5, 0.5, 0.5, 0.5, 1.0)
+LONGEST_WAIT_S = 60.0
+
+
+class RecoveryReply(Message, frozen=True):
+    answered: bytes
+    agreed: bytes
+    carried: bool  # among caught-up peers
+    run_state: RunState
+    config: Config | None  # if later than the asker's
+    members: list[MemberState]  # where the asker's table differs
+    incarnation: int  # the asker's, as the hub knew it
+
+
+class Recover(Request[RecoveryReply], frozen=True):
+    mine: MemberState
+    version: Version
+    digests: list[int]
+
+
+class Recovery:
+    def __init__(self, ctx: Context, register: Register, detector: FailureDetector) -> None:
+        self.has_caught_up = asyncio.Event()  # in this session
+        self.saw_waiting = False  # while caught up
+        self._ctx = ctx
+        self._register = register
+        self._detector = detector
+        self._answered = 0  # in this pass
+        self._changed = AutoResetEvent()
+        self._batcher = Batcher(ctx.spawn, self._hold_round, lambda: 0.1 + ctx.members.size / 3000 + ctx.health.slack_s)
+        ctx.rpc.serve(Recover, self._on_request)
+        ctx.members.listeners.append(lambda peer: self._changed.set())
+        register.listeners.append(self._changed.set)
+
+    @property
+    def _unheard(self) -> int:
+        return self._register.required_voters & ~self._answered
+
+    async def run(self) -> None:
+        await self._detector.joined.wait()
+        while True:
+            if not self._register.caught_up:
+                await self._recover(self._ctx.members.mine.incarnation)
+            else:
+                await self._changed.wait(3600)
+
+    async def _recover(self, incarnation: int) -> None:
+        members, register = self._ctx.members, self._register
+        agreed = attempt = 0
+        self._answered, is_second_pass = 1 << self._ctx.me, False
+        while not register.caught_up and members.mine.incarnation == incarnation:
+            if members.margin >= 0 and (reply := await self._ask()) and reply.incarnation == incarnation:
+                agreed |= peerset.unpack(reply.agreed)
+                self._answered |= peerset.unpack(reply.answered)
+                all_agreed = not register.required_voters & ~peerset.unpack(reply.agreed)
+                heard_all = members.is_majority(agreed) and not self._unheard
+                if (reply.carried or all_agreed or (heard_all and is_second_pass)) and await register.sync():
+                    self.saw_waiting |= not members.config.is_started and register.run_state.agreement.accepted is None
+                    register.admit(incarnation)
+                    self.has_caught_up.set()
+                elif heard_all and not is_second_pass:
+                    self._answered, is_second_pass, attempt = 1 << self._ctx.me, True, 0
+                    continue
+            wait_s = RETRY_S[min(attempt, len(RETRY_S) - 1)] * (1 + members.size / 300)
+            await asyncio.sleep(wait_s + 2 * self._ctx.health.slack_s * self._ctx.rng.random())
+            if members.is_majority(agreed) and self._unheard.bit_count() <= members.size // 10 + 1:
+                await self._await_the_unheard(min(attempt**2 / 4, LONGEST_WAIT_S) * (1 + members.size / 300))
+            attempt += 1
+
+    async def _await_the_unheard(self, wait_s: float) -> None:
+        """They may stay away for days, which is too long to keep the hub busy. Or the hub may not reach them."""
+        ends = now() + wait_s
+        while self._unheard and not self._register.caught_up and now() < ends:
+            present = peerset.ids(self._unheard & self._ctx.members.up)[:DIRECT_PEERS]
+            answered = await asyncio.gather(*(self._register.exchange_with(peer) for peer in present))
+            self._answered |= peerset.of(itertools.compress(present, answered))
+            if self._unheard:
+                await self._changed.wait(ends - now())
+
+    async def _ask(self) -> RecoveryReply | None:
+        members = self._ctx.members
+        request = Recover(members.mine, members.config.version, list(members.digests))
+        if reply := await ask_hub(self._ctx, Hub.RECOVERY, request, 1.0 + members.size / 300, timeout_s=6.0):
+            self._register.merge(reply.run_state, reply.config)
+            members.merge(reply.members)
+        return (
+            reply if reply and self._register.run_state.agreement.version >= reply.run_state.agreement.version else None
+        )
+
+    async def _on_request(self, request: Recover, sender: int) -> RecoveryReply:
+        members = self._ctx.members
+        members.merge([request.mine])
+        incarnation = members.incarnation_of(sender)
+        replies, carried = await self._batcher.join(None)
+        config = members.config if members.config.version > request.version else None
+        run_state, rows = self._register.run_state, members.differences(request.digests)
+        return RecoveryReply(
+            peerset.pack(replies.answered), replies.answer.agreed, carried, run_state, config, rows, incarnation
+        )
+
+    async def _hold_round(self, wishes: list[None]) -> tuple[Replies[Votes], bool]:
+        replies = await self._register.quorum_round(caught_up=True, retry=True, registers_incarnations=True)
+        return replies, self._register.has_quorum(replies, caught_up=True)

@@ -1,0 +1,87 @@
+"""The state of a run that all peers share. It is a join-semilattice: it only grows, and merges in any order.
+
+A peer that has missed a change of the stop rules may conclude from the old ones that the run should stop, or that it is
+done. So such conclusions count only in the *term* in which they were drawn, and a stop only until the run is continued.
+"""
+
+import hashlib
+import math
+
+import msgspec
+
+from evoring.peer.membership import peerset
+from evoring.peer.membership.config import Config, Phase
+from evoring.peer.quorum.agreement import Agreement
+from evoring.peer.rpc.calls import Message
+
+
+class Best(Message, frozen=True, order=True):
+    """The best entry that is known to have all its copies."""
+
+    score: float
+    id: bytes
+    structure: bytes  # so that the best can be named even when its holders are gone
+
+
+class Floor(Message, frozen=True, order=True):
+    """The rank of the last leader. A result below it is not kept, since enough better ones have all their copies."""
+
+    score: float = -math.inf
+    id: bytes = b""
+    leaders: int = 0  # at least so many entries are at or above it
+    disk_mb: float = 0.0  # the budget that had room for no more, if that is why it was raised
+
+    @property
+    def rank(self) -> tuple[float, bytes]:
+        return self.score, self.id
+
+
+class RunState(Message, frozen=True):
+    agreement: Agreement = Agreement()
+    best: Best | None = None
+    floor: Floor = Floor()
+    retired: bytes = b""  # members that an operator has given up on, until a config has removed them
+    term: int = 0
+    rule_met: str = ""
+    done: bytes = b""
+    period: int = 0
+    stop_asked: bool = False
+    exhausted: bool = False  # no peer could find a new structure
+
+    @property
+    def best_rank(self) -> tuple[float, bytes]:
+        return (self.best.score, self.best.id) if self.best else Floor().rank
+
+    @property
+    def stop_reason(self) -> str:
+        return self.rule_met or ("an operator asked for the stop" if self.stop_asked else "")
+
+    def merge(self, other: "RunState") -> "RunState":
+        if other == self:
+            return self
+        term, period = max(self.term, other.term), max(self.period, other.period)
+        in_term = [run_state for run_state in (self, other) if run_state.term == term]
+        in_period = [run_state for run_state in (self, other) if run_state.period == period]
+        return RunState(
+            self.agreement.merge(other.agreement),
+            max(filter(None, (self.best, other.best)), default=None),
+            max(self.floor, other.floor),
+            peerset.union((self.retired, other.retired)),
+            term,
+            max(run_state.rule_met for run_state in in_term),
+            peerset.union(run_state.done for run_state in in_term),
+            period,
+            any(run_state.stop_asked for run_state in in_period),
+            any(run_state.exhausted for run_state in in_period),
+        )
+
+    def dominates(self, other: "RunState") -> bool:
+        return self.merge(other) == self
+
+    def digest(self) -> bytes:
+        return hashlib.blake2b(msgspec.msgpack.encode(self), digest_size=12).digest()
+
+    def awaited(self, config: Config) -> int:
+        """The members that are neither done nor retired."""
+        is_over = config.phase == Phase.FINISHED
+        return 0 if is_over else config.everyone & ~peerset.unpack(self.retired) & ~peerset.unpack(self.done)

@@ -1,1 +1,0 @@
-"""Who is where and who is up: placement, calls between peers, presence and failure detection."""

@@ -1,0 +1,1 @@
+"""Calls between peers: to one, to a hub, and to all."""

@@ -1,0 +1,278 @@
+"""Typed calls between peers, over a network that may lose, repeat or reorder them.
+
+Each part declares its requests beside the code that serves them; a request's class name is its name on the
+wire. Every handler must be safe to run twice. A call that gets no answer gives None: that is a result, not an error.
+Every timeout is lengthened by the slack (see `health`).
+
+Every message names its sender's config. One from a later config is the cue to fetch that. One from another ring, which
+was founded apart with the same run file, is dropped.
+"""
+
+import asyncio
+import functools
+import typing
+from collections import Counter
+from collections.abc import Awaitable, Callable, Container, Iterable
+from random import Random
+from typing import Any, ClassVar, Generic, Literal, TypeVar
+
+import msgspec
+
+from evoring.model.errors import Unsure
+from evoring.peer.membership.config import Version
+from evoring.peer.membership.members import Members
+from evoring.peer.ports import DATAGRAM_PAYLOAD_BYTES, Network
+from evoring.peer.rpc.health import Health
+from evoring.peer.waiting import AutoResetEvent, Spawn, now, resolve
+
+Reply = TypeVar("Reply")
+Traffic = Literal["deltas", "repair", "archive", "control"]
+
+MAX_HANDLERS_WAITING = 4096  # of each kind, so that a flood of one keeps no other out
+ANYONE = -1
+
+
+class Message(msgspec.Struct, array_like=True, frozen=True):
+    pass
+
+
+class Request(Message, Generic[Reply], frozen=True):
+    traffic: ClassVar[Traffic] = "control"
+
+
+Asked = TypeVar("Asked", bound=Request[Any])
+
+
+class Envelope(Message, frozen=True):
+    kind: str  # empty in a reply
+    call: int  # 0 if no reply is wanted
+    sender: int
+    receiver: int  # an address may have passed to another peer
+    reply_to: str
+    ring: int
+    version: Version
+    sent_ms: int  # by the caller's clock; a reply adds the time that its handler took
+    body: msgspec.Raw
+
+
+@functools.cache
+def reply_decoder(kind: type[Request[Any]]) -> Callable[[msgspec.Raw], Any]:
+    (reply_type,) = typing.get_args(kind.__orig_bases__[0])  # type: ignore[attr-defined]
+    return msgspec.msgpack.Decoder(reply_type).decode
+
+
+@functools.cache
+def request_decoder(kind: type[Request[Any]]) -> Callable[[msgspec.Raw], Any]:
+    return msgspec.msgpack.Decoder(kind).decode
+
+
+def raw(value: object) -> msgspec.Raw:
+    return msgspec.Raw(_encode(value))
+
+
+def transfer_timeout_s(size_bytes: int) -> float:
+    """Generous, because calls to a peer end as soon as it is found to be down."""
+    return 5.0 + size_bytes / 200_000
+
+
+class _Call:
+    __slots__ = ("address", "body", "future", "kind", "peer", "sent", "timeout_s", "timer", "tries")
+    address: str
+    body: msgspec.Raw
+    future: asyncio.Future[Any]
+    kind: type[Request[Any]]
+    peer: int
+    sent: float
+    timeout_s: float
+    timer: asyncio.TimerHandle
+    tries: int
+
+
+class Rpc:
+    def __init__(self, network: Network, members: Members, health: Health, spawn: Spawn[None], rng: Random) -> None:
+        self.kinds: dict[str, type[Request[Any]]] = {}
+        self.sent_bytes: dict[str, int] = dict.fromkeys(typing.get_args(Traffic), 0)
+        self.sent_messages = 0
+        self.on_sign_of_life: Callable[[int], None] = lambda peer: None  # from a peer believed down
+        self.ahead: tuple[Version, str] = ((0, 0), "")  # the latest config heard of, and an address that has it
+        self.is_behind = AutoResetEvent()
+        self.other_ring: str | None = None  # an address in it
+        self._ring: int | None = None
+        self._network = network
+        self._members = members
+        self._health = health
+        self._spawn = spawn
+        self._handlers: dict[type[Request[Any]], Callable[[Any, int], Any]] = {}
+        self._handlers_waiting: Counter[type[Request[Any]]] = Counter()
+        self._in_hand: set[int] = set()  # others' calls
+        self._calls: dict[int, _Call] = {}
+        self._last_call = self._first_call = rng.getrandbits(
+            62
+        )  # so that a reply to an earlier incarnation matches nothing
+        self._open = False
+        members.listeners.append(self._abandon_calls_to)
+
+    def serve(self, kind: type[Asked], handler: Callable[[Asked, int], object]) -> None:
+        """`handler(request, sender)` gives the reply, or an awaitable of it. None sends no reply."""
+        self.kinds[kind.__name__] = kind
+        self._handlers[kind] = handler
+
+    def open(self, hung_up: Callable[[str], None], only: Container[type[Request[Any]]] | None = None) -> None:
+        self.kinds = {name: kind for name, kind in self.kinds.items() if only is None or kind in only}
+        self._open = True
+        self._network.attach(self._receive, lambda address: hung_up(address) if self._open else None)
+
+    def close(self) -> None:
+        self._open = False
+        for call in self._calls.values():
+            call.timer.cancel()
+        self._calls.clear()
+
+    def call(
+        self, peer: int, request: Request[Reply], timeout_s: float, tries: int = 1, address: str | None = None
+    ) -> asyncio.Future[Reply | None]:
+        """Send up to `tries` times, `timeout_s` apart.
+
+        Patience is counted in tries, not read off the clock, so a peer that was paused does not wake up to find
+        that everyone has timed out.
+        """
+        future: asyncio.Future[Reply | None] = asyncio.get_running_loop().create_future()
+        if address is None:
+            if peer == self._members.me:
+                self._handle(request, peer, 0, functools.partial(resolve, future))
+                return future
+            if (row := self._members.rows.get(peer)) is None:
+                future.set_result(None)
+                return future
+            address = row.address
+        self._last_call += 1
+        call = self._calls[self._last_call] = _Call()
+        call.peer, call.address, call.kind, call.future = peer, address, type(request), future
+        call.timeout_s, call.tries = timeout_s, tries
+        call.body = raw(request)
+        self._try(self._last_call)
+        return future
+
+    def ask(self, peer: int, request: Request[Reply], timeout_s: float, then: Callable[[Reply | None], None]) -> None:
+        """A call whose outcome goes to a callback, in a later turn of the loop, unless the node has stopped by then."""
+        self.call(peer, request, timeout_s).add_done_callback(lambda call: then(call.result()) if self._open else None)
+
+    def tell(self, peers: Iterable[int], request: Request[None]) -> None:
+        """Send once to each of the other peers, wanting no reply."""
+        payload = self._wrap(type(request).__name__, 0, ANYONE, 0, request)
+        for peer in peers:
+            if peer != self._members.me and (row := self._members.rows.get(peer)):
+                self._send(row.address, payload, request.traffic)
+
+    def _try(self, number: int) -> None:
+        call = self._calls[number]
+        call.tries -= 1
+        call.sent = now()
+        call.timer = call.future.get_loop().call_later(call.timeout_s, self._allow_slack, number)
+        payload = self._wrap(call.kind.__name__, number, call.peer, round(call.sent * 1000), call.body)
+        self._send(call.address, payload, call.kind.traffic)
+
+    def _allow_slack(self, number: int) -> None:
+        """The slack is that of now, since a load may have begun after the call."""
+        call = self._calls[number]
+        call.timer = call.future.get_loop().call_later(self._health.slack_s, self._time_out, number)
+
+    def _time_out(self, number: int) -> None:
+        call = self._calls[number]
+        is_wanted = not call.future.done()
+        if is_wanted and call.peer != ANYONE and self._members.is_alive(call.peer):
+            self._health.note_timeout(call.peer)
+            if not call.tries and not self._health.has_answered(call.peer, call.sent):
+                self._members.on_doubt(call.peer)
+        if call.tries and is_wanted:
+            self._try(number)
+        else:
+            self._end(number, None)
+
+    def _abandon_calls_to(self, peer: int) -> None:
+        if not self._members.is_alive(peer):
+            for number in [number for number, call in self._calls.items() if call.peer == peer]:
+                self._end(number, None)
+
+    def _end(self, number: int, reply: object) -> None:
+        call = self._calls.pop(number)
+        call.timer.cancel()
+        resolve(call.future, reply)
+
+    def _wrap(self, kind: str, call: int, receiver: int, sent_ms: int, body: object) -> bytes:
+        reply_to = self._network.address if kind and call else ""
+        config = self._members.config
+        return _encode((kind, call, self._members.me, receiver, reply_to, config.ring, config.version, sent_ms, body))
+
+    def _send(self, address: str, payload: bytes, traffic: Traffic) -> None:
+        self.sent_bytes[traffic] += len(payload)
+        self.sent_messages += 1
+        self._network.send(address, payload)
+
+    def _receive(self, payload: bytes) -> None:
+        if not self._open:
+            return
+        envelope = _decode_envelope(payload)
+        if envelope.receiver not in (ANYONE, self._members.me) or not self._is_of_this_ring(envelope):
+            return
+        if not envelope.kind:
+            # A reply that comes too late for its call tells the most about the load. One from an address that the
+            # table does not have says nothing of the one that it has.
+            call, row = self._calls.get(envelope.call), self._members.rows.get(envelope.sender)
+            is_mine = self._first_call < envelope.call <= self._last_call and len(payload) <= DATAGRAM_PAYLOAD_BYTES
+            if is_mine and row and (call is None or call.address == row.address):
+                self._health.note_answer(envelope.sender, now() - envelope.sent_ms / 1000)
+            if call is not None:
+                self._end(envelope.call, reply_decoder(call.kind)(envelope.body))
+        elif (kind := self.kinds.get(envelope.kind)) is not None and envelope.call not in self._in_hand:
+            reply = functools.partial(self._reply, envelope, now(), kind.traffic)
+            self._handle(request_decoder(kind)(envelope.body), envelope.sender, envelope.call, reply)
+        if not self._members.is_alive(envelope.sender):
+            self.on_sign_of_life(envelope.sender)
+
+    def _is_of_this_ring(self, envelope: Envelope) -> bool:
+        """A peer that knows of no started ring keeps to the first that it hears, so that it joins no two."""
+        config = self._members.config
+        if envelope.version == config.version or not envelope.version[0]:
+            return True
+        call, row = self._calls.get(envelope.call), self._members.rows.get(envelope.sender)
+        address = envelope.reply_to or (call.address if call else row.address if row else None)
+        if config.epoch or self._ring is None:
+            self._ring = config.ring if config.epoch else envelope.ring
+        if envelope.ring != self._ring:
+            self.other_ring = address or self.other_ring
+        elif envelope.version > config.version and envelope.version >= self.ahead[0] and address:
+            self.ahead = envelope.version, address
+            self.is_behind.set()
+        return envelope.ring == self._ring
+
+    def _reply(self, to: Envelope, received: float, traffic: Traffic, reply: object) -> None:
+        if to.call and reply is not None and self._open:
+            sent_ms = to.sent_ms + int((now() - received) * 1000)
+            self._send(to.reply_to, self._wrap("", to.call, to.sender, sent_ms, reply), traffic)
+
+    def _handle(self, request: Request[Any], sender: int, call: int, reply: Callable[[Any], None]) -> None:
+        kind = type(request)
+        if self._handlers_waiting[kind] >= MAX_HANDLERS_WAITING:
+            reply(None)
+        elif hasattr(result := self._handlers[kind](request, sender), "__await__"):
+            self._handlers_waiting[kind] += 1
+            if call:
+                self._in_hand.add(call)  # so that a retry does not start the work again
+            self._spawn(self._reply_later(kind, call, result, reply))
+        else:
+            reply(result)
+
+    async def _reply_later(
+        self, kind: type[Request[Any]], call: int, result: Awaitable[object], reply: Callable[[Any], None]
+    ) -> None:
+        try:
+            reply(await result)
+        except Unsure:  # a failed read, for one: silence is the only answer that claims nothing
+            reply(None)
+        self._handlers_waiting[kind] -= 1
+        self._in_hand.discard(call)
+
+
+_encode = msgspec.msgpack.Encoder().encode
+_decode_envelope = msgspec.msgpack.Decoder(Envelope).decode

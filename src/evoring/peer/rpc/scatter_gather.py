@@ -1,0 +1,143 @@
+"""One peer asks all, through a tree two levels deep.
+
+Asking 600 peers directly overflows the asker's receive buffer. So the peers are cut into about sqrt(n) groups, and
+one of each relays the query and combines the answers. A set of replies carries the *set* of those who answered, so an
+answer that comes by two routes counts once. Whoever is still missing is asked again in a new wave, with other
+relays and twice the patience.
+"""
+
+import asyncio
+import math
+from collections.abc import Callable
+from dataclasses import dataclass
+from typing import Any, Generic, TypeVar
+
+import msgspec
+
+from evoring.model.errors import Unsure
+from evoring.peer.context import Context
+from evoring.peer.membership import peerset
+from evoring.peer.rpc.calls import Message, Request, raw, reply_decoder, request_decoder
+from evoring.peer.waiting import OVERLOADED, AutoResetEvent, in_turn, now
+
+Answer = TypeVar("Answer")
+
+DIRECT_PEERS = 32
+CHEAP_POLL_PEERS = 8
+SEARCHES = 2  # at once
+WAVES_S = (0.15, 0.3, 0.6, 1.5)
+WAVES_FOR_STRAGGLERS = 2  # once a majority has answered
+
+
+class Query(Request[Answer], frozen=True):
+    def combine(self, answers: list[Answer]) -> Answer:
+        """Must not depend on order or on repeats."""
+        raise NotImplementedError
+
+
+class Relayed(Message, frozen=True):
+    answered: bytes
+    answer: msgspec.Raw
+
+
+class Relay(Request[Relayed], frozen=True):
+    kind: str
+    query: msgspec.Raw
+    peers: list[int]
+    wait_s: float
+
+
+@dataclass
+class Replies(Generic[Answer]):
+    answered: int
+    answer: Answer
+    silent: int = 0  # the members that did not answer; all of them, if the asker may not know who they are
+
+
+class ScatterGather:
+    def __init__(self, ctx: Context) -> None:
+        self._ctx = ctx
+        self._searches = asyncio.Semaphore(SEARCHES)
+        ctx.rpc.serve(Relay, self._relay)
+
+    async def poll(
+        self,
+        query: Query[Answer],
+        enough: Callable[[Replies[Answer]], bool] = lambda replies: False,
+        thrifty: bool = False,
+    ) -> Replies[Answer]:
+        """Ask every live peer, this one included. Ends early once the set of replies is `enough`.
+
+        If `thrifty`, the first wave asks only a majority and a margin.
+        """
+        members = self._ctx.members
+        replies, everyone = Replies(0, query.combine([])), members.config.everyone
+        arrived: list[tuple[int, Answer]] = []
+        wake = AutoResetEvent()
+
+        def count(answered: int, answer: Answer) -> None:
+            arrived.append((answered, answer))
+            wake.set()
+
+        for wave, usual_s in enumerate(WAVES_S):
+            wait_s = usual_s + 2 * self._ctx.health.slack_s
+            missing = [peer for peer in members.alive() if not replies.answered >> peer & 1]
+            if not missing or (wave >= WAVES_FOR_STRAGGLERS and members.is_majority(replies.answered)):
+                break
+            if thrifty and wave == 0:
+                first = self._ctx.rng.randrange(len(missing))
+                voters = members.config.voters & ~peerset.of(members.suspects)
+                trusted = [peer for peer in missing[first:] + missing[:first] if voters >> peer & 1]
+                missing = trusted[: members.config.voters.bit_count() * 6 // 10 + 2]
+            awaited = peerset.of(missing)
+            self._ask(query, missing, wait_s, count)
+            ends = now() + 1.5 * wait_s
+            while awaited & ~replies.answered and await wake.wait(ends - now()):
+                replies.answer = query.combine([replies.answer, *(answer for _, answer in arrived)])
+                for answered, _ in arrived:
+                    replies.answered |= answered
+                arrived.clear()
+                if enough(replies):
+                    return replies
+        is_behind = self._ctx.rpc.ahead[0] > members.config.version
+        replies.silent = (everyone | members.config.everyone) & (-1 if is_behind else ~replies.answered)
+        return replies
+
+    async def search(self, query: Query[Answer], enough: Callable[[Replies[Answer]], bool]) -> Replies[Answer]:
+        """A poll that any peer may want at any time, and so the first work to be shed. Raises Unsure."""
+        if self._ctx.members.size <= CHEAP_POLL_PEERS:
+            return await self.poll(query, enough)
+        async with in_turn(self._searches):
+            if self._ctx.health.is_overloaded:
+                raise Unsure(OVERLOADED)
+            return await self.poll(query, enough)
+
+    def _ask(self, query: Query[Answer], peers: list[int], wait_s: float, count: Callable[[int, Answer], None]) -> None:
+        rpc, members = self._ctx.rpc, self._ctx.members
+        timeout_s = wait_s + 2 * WAVES_S[-1]  # an answer to an early wave still counts in a later one
+
+        def ask_directly(peer: int) -> None:
+            rpc.ask(peer, query, timeout_s, lambda answer: None if answer is None else count(1 << peer, answer))
+
+        def count_relayed(reply: Relayed | None) -> None:
+            if reply is not None:
+                count(peerset.unpack(reply.answered), reply_decoder(type(query))(reply.answer))
+
+        if len(peers) <= DIRECT_PEERS:
+            for peer in peers:
+                ask_directly(peer)
+            return
+        encoded, size = raw(query), math.isqrt(len(peers)) + 1
+        for start in range(0, len(peers), size):
+            group = peers[start : start + size]
+            relay = self._ctx.rng.choice([peer for peer in group if peer not in members.suspects] or group)
+            request = Relay(type(query).__name__, encoded, group, wait_s)
+            rpc.ask(relay, request, timeout_s, count_relayed)
+
+    async def _relay(self, request: Relay, sender: int) -> Relayed:
+        rpc = self._ctx.rpc
+        query: Query[Any] = request_decoder(rpc.kinds[request.kind])(request.query)
+        calls = {peer: rpc.call(peer, query, request.wait_s / 2, tries=2) for peer in request.peers}
+        await asyncio.wait(calls.values(), timeout=request.wait_s)
+        answers = {peer: call.result() for peer, call in calls.items() if call.done() and call.result() is not None}
+        return Relayed(peerset.pack(peerset.of(answers)), raw(query.combine(list(answers.values()))))

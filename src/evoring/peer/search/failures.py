@@ -1,0 +1,126 @@
+"""What a peer does about evaluations that fail.
+
+If many fail in a row and nothing has ever succeeded, the problem is broken, and the peer stops with the error.
+Otherwise something that it needs is out for a while, perhaps on every machine at once. Stopping would end the whole
+ring, so the peer tries one job at a time, ever less often, until one succeeds.
+
+A structure that failed counts as known. That is a loss only if the search space runs out, so it is tried again then.
+"""
+
+import asyncio
+import math
+from collections.abc import Awaitable, Callable
+
+from evoring.peer.context import Context
+from evoring.peer.ports import WITHDRAWN, Failed, PeerStopped
+from evoring.peer.snapshots.manifest import Waiting
+from evoring.peer.waiting import AutoResetEvent
+
+KEY = "failed"
+TOO_MANY_IN_A_ROW = 50
+LONGEST_REST_S = 30.0
+RETRY_AFTER_S = (0.5, 1.0, 3.0)
+KEPT_BYTES = 1_000_000
+SAVE_EVERY_S = 30.0
+
+
+class Failures:
+    def __init__(
+        self, ctx: Context, wake: AutoResetEvent, has_ever_worked: Callable[[], bool], publish: Callable[[str], None]
+    ) -> None:
+        self.in_a_row = 0
+        self.to_retry: dict[bytes, tuple[Waiting, int]] = {}  # by id, with the number of retries so far
+        self.due: list[Waiting] = []
+        self._ctx = ctx
+        self._wake = wake
+        self._has_ever_worked = has_ever_worked
+        self._publish = publish
+        self._last: Failed | None = None
+        self._rests = 0
+        self._resting = self._retrying = self._unsaved = False
+
+    @property
+    def are_many(self) -> bool:
+        return self.in_a_row >= TOO_MANY_IN_A_ROW
+
+    @property
+    def room(self) -> float:
+        """How many jobs may be under way."""
+        return (0 if self._resting else 1) if self.are_many else math.inf
+
+    async def load(self) -> None:
+        self.to_retry = await self._ctx.store.get(KEY, dict[bytes, tuple[Waiting, int]]) or {}
+
+    async def save(self, after_s: float = 0.0) -> None:
+        await asyncio.sleep(after_s)
+        if self._unsaved:
+            self._unsaved = False
+            await self._ctx.store.put(KEY, dict(self.to_retry))
+
+    def note(self, waiting: Waiting | None, failure: Failed) -> None:
+        """Without a child, it is a failure of breeding or of starting an evaluator."""
+        if failure.error == WITHDRAWN:
+            return
+        self.log(waiting.id if waiting else None, failure)
+        if waiting and self._keep_for_retry(waiting):
+            return  # it failed before, so it says nothing new about the problem
+        self.in_a_row += 1
+        self._last = failure
+        if not self.are_many:
+            self._rests = 0
+        elif not self._resting:
+            self._resting = True
+            self._ctx.spawn(self._rest())
+
+    def note_success(self, id: bytes) -> None:
+        self.in_a_row = 0
+        if self.to_retry.pop(id, None):
+            self._save_soon()
+
+    def log(self, id: bytes | None, failure: Failed) -> None:
+        """Alone, for a client's structure: its failure says nothing about the problem."""
+        self._ctx.log("evaluation_failed", id=id and id.hex(), error=failure.error, traceback=failure.traceback)
+        self._publish(failure.error)
+
+    def retry(self, evaluation_works: Callable[[], Awaitable[bool]]) -> None:
+        """Call when there is nothing else to evaluate."""
+        if self.to_retry and not self.due and not self._retrying:
+            self._retrying = True
+            self._ctx.spawn(self._make_due(evaluation_works))
+
+    def stop_if_hopeless(self, after: int = TOO_MANY_IN_A_ROW) -> None:
+        if self._last is not None and self.in_a_row >= after and not self._has_ever_worked():
+            raise PeerStopped(
+                f"the last {self.in_a_row} evaluations all failed, so this peer stops. The last error:\n"
+                f"{self._last.traceback or self._last.error}"
+            )
+
+    def _keep_for_retry(self, waiting: Waiting) -> int:
+        """Which retry this was. Its parents are not kept."""
+        retries = self.to_retry.pop(waiting.id, (waiting, -1))[1] + 1
+        if retries < len(RETRY_AFTER_S):
+            self.to_retry[waiting.id] = Waiting(0, waiting.id, waiting.structure, (), waiting.island), retries
+        while len(self.to_retry) > KEPT_BYTES // (len(waiting.structure) + 100):
+            del self.to_retry[next(iter(self.to_retry))]
+        self._save_soon()
+        return retries
+
+    def _save_soon(self) -> None:
+        if not self._unsaved:
+            self._unsaved = True
+            self._ctx.spawn(self.save(SAVE_EVERY_S))
+
+    async def _make_due(self, evaluation_works: Callable[[], Awaitable[bool]]) -> None:
+        """No retry is spent on an outage that still lasts."""
+        pause_s = RETRY_AFTER_S[min((retries for _, retries in self.to_retry.values()), default=0)]
+        await asyncio.sleep(pause_s)
+        while not await evaluation_works():
+            await asyncio.sleep(pause_s := min(2 * pause_s, LONGEST_REST_S))
+        self.due, self._retrying = [waiting for waiting, _ in self.to_retry.values()], False
+        self._wake.set()
+
+    async def _rest(self) -> None:
+        self._rests += 1
+        await asyncio.sleep(min(self._rests**2 / 2, LONGEST_REST_S))
+        self._resting = False
+        self._wake.set()

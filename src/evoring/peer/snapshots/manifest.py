@@ -1,0 +1,185 @@
+"""One version of a peer's island state, and how versions relate.
+
+Each process of a peer is a *session*. A state descends from a line of sessions, and from several lines if histories
+have forked and been merged. One version *covers* another if it holds all of its work; if neither covers the other, they
+are a fork. The version vector is a version vector, cut to the last few sessions.
+
+That partial order is the only one among versions. Incarnation numbers and clocks do not rank sessions, since a backup
+can bring back any incarnation number and a clock can be set.
+
+Earlier sessions lie beyond a *watermark*, and count as covered. A session that starts alone from an old disk takes a
+low incarnation id although it is recent. So a session is beyond the watermark only if both its incarnation number and
+its time say so. A clock that is ahead can at worst make a version be merged twice.
+"""
+
+from typing import NamedTuple
+
+import msgspec
+
+from evoring.model.record import REF_BYTES, Record
+from evoring.peer.quorum.run_state import Floor
+from evoring.peer.rpc.calls import Message
+
+SESSIONS_KEPT = 16
+EMPTY_SLOT = bytes(REF_BYTES)
+_STRIDE_BYTES = 32 * REF_BYTES
+
+
+class Session(Message, frozen=True):
+    session: int
+    incarnation: int
+    step: int  # grows with every commit
+    evaluations: int  # made in this session
+    began: int = 0  # Unix seconds, and no earlier than the sessions that it descends from
+
+
+class Watermark(Message, frozen=True, order=True):
+    began: int = 0
+    incarnation: int = 0
+    evaluations: int = 0  # of the sessions beyond it
+
+    def hides(self, session: Session) -> bool:
+        return session.incarnation <= self.incarnation and session.began <= self.began
+
+    def moved_past(self, session: Session) -> "Watermark":
+        return Watermark(
+            max(self.began, session.began),
+            max(self.incarnation, session.incarnation),
+            self.evaluations + session.evaluations,
+        )
+
+
+class VersionVector(Message, frozen=True):
+    current: Session
+    earlier: tuple[Session, ...] = ()  # oldest first
+    watermark: Watermark = Watermark()
+
+    @property
+    def evaluations(self) -> int:
+        return self.watermark.evaluations + sum(session.evaluations for session in (*self.earlier, self.current))
+
+    def includes(self, other: Session) -> bool:
+        for session in (self.current, *self.earlier):
+            if session.session == other.session:
+                return session.step >= other.step and session.evaluations >= other.evaluations
+        return self.watermark.hides(other)
+
+    def merge(self, other: "VersionVector") -> "VersionVector":
+        """Keep the current session, and descend from `other` too, whose own must not lie beyond the watermark."""
+        watermark = max(self.watermark, other.watermark)
+        by_step = sorted((*self.earlier, *other.earlier, other.current), key=lambda session: session.step)
+        latest = {session.session: session for session in by_step if session.session != self.current.session}
+        sessions = sorted(latest.values(), key=lambda session: (session.began, session.incarnation))
+        sessions = [session for session in sessions if not watermark.hides(session) or session is other.current]
+        for session in sessions[:-SESSIONS_KEPT]:
+            watermark = watermark.moved_past(session)
+        return VersionVector(self.current, tuple(sessions[-SESSIONS_KEPT:]), watermark)
+
+
+class Waiting(Message, frozen=True):
+    """A child that has been bred but not evaluated."""
+
+    number: int  # of its job and its claim; grows within a session
+    id: bytes
+    structure: bytes
+    parents: tuple[bytes, ...]  # refs
+    island: int
+    restarts: int = 0  # of the peer, while this child was the next to be evaluated
+
+
+class Losses(Message, frozen=True, gc=False):
+    """How many of a peer's starts, in the whole run, have reported a loss of work."""
+
+    recovered: int = 0
+    lost: int = 0
+    last: int = 0  # Unix seconds
+
+    def merge(self, other: "Losses") -> "Losses":
+        return Losses(max(self.recovered, other.recovered), max(self.lost, other.lost), max(self.last, other.last))
+
+
+class Stamp(Message, frozen=True):
+    vector: VersionVector
+    time: float  # wall clock, when this was the peer's current state
+    holders: tuple[int, ...]  # who it was being copied to
+    losses: Losses = Losses()
+    reported: Watermark = Watermark()  # whatever the state lacks of the sessions beyond this has been reported as lost
+
+    def is_ahead_of(self, other: "Stamp") -> bool:
+        version = other.vector.current
+        return self.vector.current != version and self.vector.includes(version)
+
+    def accounts_for(self, session: Session) -> bool:
+        """Whether that session's work is in this state, or is known to be lost."""
+        return not session.evaluations or self.vector.includes(session) or self.reported.hides(session)
+
+
+class Head(Message, frozen=True):
+    stamp: Stamp
+    failures: int
+    outbox: tuple[bytes, ...]  # refs
+    waiting: tuple[Waiting, ...]
+    outsiders: tuple[bytes, ...]  # refs of the outbox, of waiting children's parents and of references, on no island
+    last_job: int = 0  # a job with a higher number began after this version
+    infeasible: int = 0
+    references: tuple[tuple[bytes, ...], ...] = ()  # refs; these and `accepted` are the `Baseline`
+    accepted: tuple[bytes, ...] = ()
+    population: int = 0  # slots for each island; 0: the run file's
+    cut: Floor | None = None  # of the outbox
+
+
+class Manifest(Message, frozen=True):
+    head: Head
+    slots: bytes  # each member's ref, island after island; any beyond its end are empty
+
+    @property
+    def version(self) -> Session:
+        return self.head.stamp.vector.current
+
+    def dominates(self, version: Session) -> bool:
+        return self.head.stamp.vector.includes(version)
+
+    def ref_in(self, slot: int) -> bytes:
+        return self.slots[slot * REF_BYTES : (slot + 1) * REF_BYTES] or EMPTY_SLOT
+
+    def members(self) -> list[bytes]:
+        return [self.slots[start : start + REF_BYTES] for start in range(0, len(self.slots), REF_BYTES)]
+
+    def refs(self) -> set[bytes]:
+        return {*self.members(), *self.head.outsiders} - {EMPTY_SLOT}
+
+    def changes_since(self, base: "Manifest") -> "Changes":
+        """Compares bytes in strides, so the cost is that of the changes and hardly that of the population."""
+        old, new = base.slots.ljust(len(self.slots), b"\0"), self.slots.ljust(len(base.slots), b"\0")
+        slots = {
+            start // REF_BYTES: new[start : start + REF_BYTES]
+            for stride in range(0, len(new), _STRIDE_BYTES)
+            if old[stride : stride + _STRIDE_BYTES] != new[stride : stride + _STRIDE_BYTES]
+            for start in range(stride, stride + _STRIDE_BYTES, REF_BYTES)
+            if old[start : start + REF_BYTES] != new[start : start + REF_BYTES]
+        }
+        before = {*map(base.ref_in, slots), *base.head.outsiders, EMPTY_SLOT}
+        after = {*slots.values(), *self.head.outsiders, EMPTY_SLOT}
+        return Changes(slots, after - before, before - after)
+
+    def changed(self, head: Head, slots: dict[int, bytes]) -> "Manifest":
+        packed = bytearray(self.slots.ljust((max(slots, default=-1) + 1) * REF_BYTES, b"\0"))
+        for slot, ref in slots.items():
+            packed[slot * REF_BYTES : (slot + 1) * REF_BYTES] = ref
+        return Manifest(head, bytes(packed))
+
+
+class Changes(NamedTuple):
+    slots: dict[int, bytes]
+    gained: set[bytes]
+    lost: set[bytes]
+
+
+class Snapshot(msgspec.Struct, frozen=True):
+    """A manifest with its candidates. Nothing in it changes."""
+
+    manifest: Manifest
+    records: dict[bytes, Record]  # by ref
+    settled_claims: int = (
+        0  # every claim of this incarnation with a lower number has its result in here, or was refused
+    )

@@ -1,0 +1,143 @@
+"""The island states on this disk: this peer's own, and copies of others'.
+
+A manifest is stored in one transaction with the last candidates that it lacked, and only then are the manifests that
+it covers deleted, with the candidates that nothing refers to. So an incomplete copy never replaces a complete one.
+Forks stay side by side. Callers change one owner's state one at a time.
+"""
+
+import sqlite3
+from collections.abc import Container, Sequence
+from typing import NamedTuple
+
+from evoring.model.record import Record
+from evoring.peer.context import Context
+from evoring.peer.snapshots.manifest import Head, Manifest, Session
+from evoring.peer.storage import blobs, meta
+
+
+class Plan(NamedTuple):
+    owner: int
+    new: Manifest | None
+    kept: list[Manifest]
+    lacking: set[bytes]
+    unwanted: set[bytes]
+    damage_seen: int  # when the plan was made
+
+
+class SnapshotStore:
+    def __init__(self, ctx: Context) -> None:
+        self.manifests: dict[int, dict[int, Manifest]] = {}  # by owner and session
+        self._ctx = ctx
+        self._refs: dict[int, set[bytes]] = {}
+        self._tidy: set[int] = set()  # owners with one manifest, and exactly its candidates
+        self._damage_seen = 0
+
+    async def load(self) -> None:
+        self.manifests, self._refs = await self._ctx.store.read(_read_everything) or ({}, {})
+
+    def of(self, owner: int) -> list[Manifest]:
+        return list(self.manifests.get(owner, {}).values())
+
+    def unfinished(self) -> list[int]:
+        """Owners with candidates but no manifest: a first copy that was cut short."""
+        return [owner for owner in self._refs if owner not in self.manifests]
+
+    def lacking(self, owner: int, refs: set[bytes]) -> set[bytes]:
+        return refs - self._refs.get(owner, set())
+
+    async def read(self, owner: int, refs: Sequence[bytes], room_bytes: float = float("inf")) -> list[Record]:
+        """Those that are intact, until `room_bytes` is used. The damaged are forgotten, to be fetched again."""
+
+        def work(connection: sqlite3.Connection) -> tuple[list[Record], list[bytes]]:
+            records, damaged, room = [], [], room_bytes
+            for ref in refs:
+                if room <= 0:
+                    break
+                if record := blobs.get(connection, owner, ref):
+                    records.append(record)
+                    room -= len(record.body)
+                else:
+                    damaged.append(ref)
+            return records, damaged
+
+        records, unread = (await self._ctx.store.read(work) if refs else None) or ([], [])
+        if damaged := self._refs.get(owner, set()).intersection(unread):
+            self._refs[owner] -= damaged
+            self._tidy.discard(owner)
+            self._damage_seen += 1
+        return records
+
+    async def stage(self, owner: int, records: Sequence[Record]) -> bool:
+        """Store candidates ahead of their manifest."""
+
+        def work(connection: sqlite3.Connection) -> bool:
+            blobs.put(connection, owner, records)
+            return True
+
+        if not await self._ctx.store.write(work):
+            return False
+        self._refs.setdefault(owner, set()).update(record.ref for record in records)
+        self._tidy.discard(owner)
+        return True
+
+    def plan(self, owner: int, manifest: Manifest) -> Plan:
+        """What it takes to store a manifest, in place of those that it covers."""
+        held = self.of(owner)
+        kept = [other for other in held if not manifest.dominates(other.version)]
+        if owner in self._tidy and not kept:
+            changes = manifest.changes_since(held[0])
+            return Plan(owner, manifest, [], changes.gained, changes.lost, self._damage_seen)
+        return self._plan_in_full(owner, manifest, kept)
+
+    async def discard(self, owner: int, versions: Container[Session]) -> bool:
+        kept = [manifest for manifest in self.of(owner) if manifest.version not in versions]
+        return await self.save(self._plan_in_full(owner, None, kept), (), commit_delay_s=1.0)
+
+    def _plan_in_full(self, owner: int, new: Manifest | None, kept: list[Manifest]) -> Plan:
+        here, needed = self._refs.get(owner, set()), new.refs() if new else set()
+        unwanted = here.difference(needed, *(each.refs() for each in kept))
+        return Plan(owner, new, kept, needed - here, unwanted, self._damage_seen)
+
+    async def save(self, plan: Plan, records: Sequence[Record], commit_delay_s: float = 0.0) -> bool:
+        owner, new, kept, lacking, unwanted, _ = plan
+        before = self.manifests.get(owner, {})
+        after = {manifest.version.session: manifest for manifest in ([*kept, new] if new else kept)}
+        records = [record for record in records if record.ref in lacking]
+
+        def work(connection: sqlite3.Connection) -> bool:
+            blobs.delete(connection, owner, unwanted)  # first, so that the new ones take over their pages
+            blobs.put(connection, owner, records)
+            for session in before.keys() - after.keys():
+                meta.delete(connection, f"head/{owner}/{session}")
+                meta.delete(connection, f"slots/{owner}/{session}")
+            if new is not None:
+                session = new.version.session
+                meta.put(connection, f"head/{owner}/{session}", new.head)
+                if session not in before or before[session].slots != new.slots:
+                    meta.put(connection, f"slots/{owner}/{session}", new.slots)
+            return True
+
+        if not await self._ctx.store.write(work, commit_delay_s):
+            return False
+        refs = self._refs.setdefault(owner, set())
+        refs -= unwanted
+        refs.update(record.ref for record in records)
+        self.manifests[owner] = after
+        if new and not kept and lacking <= refs and plan.damage_seen == self._damage_seen:
+            self._tidy.add(owner)
+        else:
+            self._tidy.discard(owner)
+        if not after:
+            del self.manifests[owner], self._refs[owner]
+        return True
+
+
+def _read_everything(connection: sqlite3.Connection) -> tuple[dict[int, dict[int, Manifest]], dict[int, set[bytes]]]:
+    manifests: dict[int, dict[int, Manifest]] = {}
+    for key in meta.keys(connection, "head/"):
+        head = meta.get(connection, key, Head)
+        slots = meta.get(connection, key.replace("head/", "slots/"), bytes)
+        if slots is not None:  # or a rebuild could not save them
+            _, owner, session = key.split("/")
+            manifests.setdefault(int(owner), {})[int(session)] = Manifest(head, slots)
+    return manifests, blobs.inventory(connection)

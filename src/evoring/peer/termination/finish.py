@@ -1,0 +1,229 @@
+"""Stop rules, this peer's done report, and the declaration that the run is finished (P5, P7).
+
+A peer is done when a stop rule is met, nothing is in flight, its outbox is empty and its state is saved, here or on a
+holder. Only a change of the rules that it had missed wakes it again. Migrants never do, so acknowledgements do the job
+of Safra's message counts. When every peer is done or retired, the token's holder proposes a config in which the run is
+finished, if nobody has results left. So a join and the finish cannot both win.
+"""
+
+import asyncio
+import contextlib
+import math
+
+from msgspec.structs import replace
+
+from evoring.model.errors import Unsure
+from evoring.model.search import StopRules
+from evoring.peer.context import Context
+from evoring.peer.membership import peerset
+from evoring.peer.membership.config import Config, Phase
+from evoring.peer.quorum.reconfigure import Reconfigurer
+from evoring.peer.quorum.register import Committed, Register
+from evoring.peer.quorum.run_state import RunState
+from evoring.peer.search.breeder import Breeder
+from evoring.peer.search.migration import Migration
+from evoring.peer.search.state import State
+from evoring.peer.snapshots.replicator import Replicator
+from evoring.peer.termination.progress import ProgressTable
+from evoring.peer.termination.quota import Quota
+from evoring.peer.termination.token import lap_s
+from evoring.peer.waiting import AutoResetEvent, now, within
+
+LOOK_EVERY_S = 1.0
+FLUSH_S = 2.0
+PROMOTION_PAUSES_S = (0.03, 0.1, 0.3, 0.0)
+FAILURES_AT_THE_END = 5
+EXHAUSTED = "the search space has run out: no new structure could be bred"
+
+
+class Termination:
+    def __init__(
+        self,
+        ctx: Context,
+        register: Register,
+        progress: ProgressTable,
+        state: State,
+        breeder: Breeder,
+        migration: Migration,
+        replicator: Replicator,
+        quota: Quota,
+        reconfigurer: Reconfigurer,
+    ) -> None:
+        self._ctx = ctx
+        self._register = register
+        self._progress = progress
+        self._state = state
+        self._breeder = breeder
+        self._migration = migration
+        self._replicator = replicator
+        self.quota = quota
+        self._all_stuck_since = math.inf
+        self._announced: str | None = None
+        self._reconfigurer = reconfigurer
+        self._wake = AutoResetEvent()
+        self._finished = AutoResetEvent()
+        register.listeners += [self.look, self._finished.set]
+
+    @property
+    def rules(self) -> StopRules:
+        return self._ctx.run.stop
+
+    @property
+    def done(self) -> bool:
+        return peerset.has(peerset.unpack(self._register.run_state.done), self._ctx.me)
+
+    def reason(self) -> str | None:
+        """Why this peer begins no more evaluations."""
+        run_state, limit = self._register.run_state, self.rules.evaluations_per_peer
+        if run_state.stop_reason:
+            return run_state.stop_reason
+        if not peerset.has(self._register.awaited, self._ctx.me):
+            return "this peer is done or retired"
+        if limit is not None and self._state.evaluations >= limit:
+            return f"this peer has made its {limit:,} evaluations"
+        return EXHAUSTED if run_state.exhausted and self._breeder.is_stuck else None
+
+    def rule_met(self, rules: StopRules) -> str | None:
+        """Why these rules would end the run now."""
+        counts = (self._progress.evaluations_of(peer) for peer in self._ctx.config.by_id)
+        if rules.evaluations_per_peer and min(counts) >= rules.evaluations_per_peer:
+            return f"every peer has made {rules.evaluations_per_peer:,} evaluations"
+        return self._ring_wide_reason(rules)
+
+    def look(self) -> None:
+        self._apply_ring_wide_rules()
+        if self.reason() or self._announced:
+            self._wake.set()
+
+    async def run(self) -> None:
+        """From when the islands are restored. A peer that learns that it was done before winds down all the same."""
+        register = self._register
+        while True:
+            self._migration.takes_migrants = True
+            await self._wind_down()
+            self._migration.takes_migrants = False
+            self._ctx.log("done", reason=self.reason())
+            register.merge(RunState(term=register.run_state.term, done=peerset.pack(1 << self._ctx.me)))
+            await within(FLUSH_S, register.sync())
+            while self.done or register.finished:
+                await self._wake.wait(3600)
+
+    async def on_heartbeat(self) -> None:
+        """Spreads the run state, gathers done reports, and finishes the run if it can."""
+        register = self._register
+        await register.read_with_writeback(thorough=True)
+        for pause_s in PROMOTION_PAUSES_S:  # the peers have just learned that it is time to archive the leaders
+            if (
+                register.finished
+                or register.awaited
+                or not (committed := await register.read_with_writeback(thorough=True, caught_up=True))
+            ):
+                return
+            if _finished(committed) is not committed.config and not self._reconfigurer.is_under_way:
+                with contextlib.suppress(Unsure):
+                    await self._reconfigurer.change(_finished)
+            await asyncio.sleep(pause_s)
+
+    async def follow_the_phase(self, finished: asyncio.Event) -> None:
+        register = self._register
+        while True:
+            while not register.finished:
+                await self._finished.wait(3600)
+            self._progress.set_running(False)
+            self._ctx.log("finished", declared=self._reconfigurer.last_decided == self._ctx.config.version)
+            period = self._ctx.config.period
+            await within(FLUSH_S, register.sync())  # if no disk has it, a restarted ring finishes again
+            finished.set()
+            while register.finished and self._ctx.config.period == period:
+                await self._finished.wait(3600)
+            finished.clear()
+            self._progress.set_running(True)
+            self._ctx.log("continued")
+            self._wake.set()
+
+    async def _wind_down(self) -> None:
+        """Waits for a reason to stop, and then until this peer is ready to be done."""
+        while True:
+            self._apply_ring_wide_rules()
+            self._note_exhaustion()
+            reason = self.reason()
+            if reason != self._announced:
+                self._announced = reason
+                if reason:
+                    self._ctx.log("stopping", reason=reason)
+                    self._breeder.withdraw()
+                else:
+                    self._breeder.feed()
+            if reason and await self._is_ready_to_be_done():
+                return
+            await self._wake.wait(self._ctx.tick_in(LOOK_EVERY_S))
+
+    async def _is_ready_to_be_done(self) -> bool:
+        if self.is_busy():
+            return False
+        self._breeder.failures.stop_if_hopeless(FAILURES_AT_THE_END)
+        if self.done:
+            return True
+        await within(FLUSH_S, self._replicator.flush())
+        # Some disk must know why, or after a power cut this peer would go back to work.
+        if not (await within(FLUSH_S, self._register.sync()) or await self._register.read_with_writeback()):
+            return False
+        return not self._replicator.has_unsaved_results and self.reason() is not None and not self.is_busy()
+
+    def is_busy(self) -> bool:
+        return bool(self._state.outbox) or self._breeder.in_flight
+
+    def allowance(self) -> float:
+        if self.reason() or not self._ctx.members.stays(self._ctx.me):
+            return 0
+        rules, made = self.rules, self._state.evaluations
+        own = (rules.evaluations_per_peer or math.inf) - made
+        return (
+            min(own, self.quota.allowance(rules.evaluations, made, self._breeder.slots)) if rules.evaluations else own
+        )
+
+    def renew_quota(self) -> None:
+        """For the holder of the token."""
+        breeder = self._breeder
+        if (budget := self.rules.evaluations) is not None:
+            before = self.allowance()
+            self.quota.renew(budget, self._state.evaluations, breeder.begun, breeder.rate)
+            if self.allowance() > before:
+                breeder.feed()
+
+    def _apply_ring_wide_rules(self) -> None:
+        run_state = self._register.run_state
+        if (
+            self._ctx.config.phase == Phase.RUNNING
+            and not run_state.stop_reason
+            and (reason := self._ring_wide_reason(self.rules))
+        ):
+            self._register.merge(RunState(term=run_state.term, rule_met=reason))
+
+    def _note_exhaustion(self) -> None:
+        """Rows are up to a lap old, so they have to agree for longer than that."""
+        peers = self._ctx.members.size
+        awaited = peerset.ids(self._register.awaited) if self._breeder.is_stuck else []
+        if not awaited or not all(map(self._progress.is_stuck, awaited)):
+            self._all_stuck_since = math.inf
+        elif now() - self._all_stuck_since > 2 * lap_s(peers):
+            self._register.merge(RunState(period=self._register.run_state.period, exhausted=True))
+        else:
+            self._all_stuck_since = min(self._all_stuck_since, now())
+
+    def _ring_wide_reason(self, rules: StopRules) -> str | None:
+        best = self._register.run_state.best
+        if rules.target_fitness is not None and best and best.score >= rules.target_fitness * self._ctx.sign:
+            return f"the target fitness of {rules.target_fitness:g} was reached"
+        made = max(self._progress.others_evaluations + self._state.evaluations, self.quota.spent)
+        if rules.evaluations and made >= rules.evaluations:
+            return f"the ring has made its {rules.evaluations:,} evaluations"
+        if rules.duration_s and self._progress.elapsed_s >= rules.duration_s:
+            return f"the run has lasted its {rules.duration_s:,g} s"
+        return None
+
+
+def _finished(committed: Committed) -> Config:
+    config = committed.config
+    is_over = config.phase == Phase.RUNNING and not committed.run_state.awaited(config) and not committed.votes.busy
+    return replace(config, phase=Phase.FINISHED) if is_over else config

@@ -1,0 +1,199 @@
+"""The progress table: each peer's progress, and the time run so far. Progress tables merge in any order.
+
+Nothing here is needed for a right answer; what is (done, retired, the stop, the best) is in the register's run state.
+"""
+
+import typing
+from collections import deque
+from collections.abc import Callable
+
+from evoring.model.views import Cause, Outcome
+from evoring.peer.context import Context
+from evoring.peer.restart.survey import Heard
+from evoring.peer.rpc.calls import Message
+from evoring.peer.snapshots.manifest import Losses, Session
+from evoring.peer.waiting import now
+
+KEY = "ledger"
+OUTCOMES: tuple[Outcome, ...] = typing.get_args(Outcome)
+HISTORY_SAMPLES = 300
+RATE_WINDOW_S = 60.0
+CAUSES = 5
+CAUSE_CHARACTERS = 300
+DISPLACED_SESSIONS = 4
+REPORTED_S = 60.0
+
+
+class Row(Message, frozen=True, gc=False):
+    peer: int
+    incarnation: int
+    tick: int  # grows within an incarnation
+    session: int
+    step: int  # of the last commit
+    time: int  # Unix seconds, of that commit
+    evaluations: int
+    failures: int
+    settled_claims: int
+    missing_copies: int
+    disk_fails: bool
+    outcome: int  # index into OUTCOMES
+    started: int  # Unix seconds
+    evaluations_fail: bool
+    stuck: bool  # it finds no new structure
+    infeasible: int = 0
+    forgets_ids: bool = False
+    reserved: int = 0  # this and `rate` are its `Quota`
+    rate: int = 0
+    made: int = 0  # evaluations of this session, saved or not
+    losses: Losses = Losses()
+    waits: bool = False  # for its state to be saved
+
+
+class Sample(Message, frozen=True):
+    elapsed_s: float
+    evaluations: int
+    best_score: float | None
+
+
+class ProgressSnapshot(Message, frozen=True):
+    """A progress table as it is sent and saved. The token's has no history, and no displaced rows."""
+
+    rows: list[Row]
+    elapsed_s: float
+    history: list[Sample]
+    causes: tuple[Cause, ...] = ()
+    displaced: tuple[Row, ...] = ()
+
+
+class ProgressTable:
+    def __init__(self, ctx: Context, own_row: Callable[[], Row | None], on_merged: Callable[[], None]) -> None:
+        self.rows: dict[int, Row] = {}
+        self.history: list[Sample] = []
+        self.others_evaluations = 0
+        self.causes: tuple[Cause, ...] = ()  # of the latest failures, newest first
+        self._displaced: dict[int, dict[int, Row]] = {}  # by peer and session
+        self._displaced_at: dict[int, float] = {}
+        self._ctx = ctx
+        self._own_row = own_row
+        self._on_merged = on_merged
+        self._elapsed_s = 0.0
+        self._running_since: float | None = None
+        self._recent: deque[tuple[float, int]] = deque()
+
+    @property
+    def elapsed_s(self) -> float:
+        """Counted by each peer's monotonic clock, so time during which the whole ring was down is left out."""
+        return self._elapsed_s + (0.0 if self._running_since is None else now() - self._running_since)
+
+    @property
+    def evaluations_per_minute(self) -> float:
+        if len(self._recent) < 2 or self._recent[-1][0] <= self._recent[0][0]:
+            # Too soon after a start for a rate of its own, so the run's average.
+            return 60 * sum(row.evaluations for row in self.rows.values()) / max(self.elapsed_s, 1.0)
+        (began, before), (_, after) = self._recent[0], self._recent[-1]
+        return max(0.0, 60 * (after - before) / (self._recent[-1][0] - began))
+
+    def set_running(self, running: bool) -> None:
+        self._elapsed_s, self._running_since = self.elapsed_s, now() if running else None
+
+    def heard_of(self, peer: int) -> list[Heard]:
+        rows = (self.rows.get(peer), *self._displaced.get(peer, {}).values())
+        return [
+            Heard(Session(r.session, r.incarnation, r.step, r.made, r.started), r.time, r.losses) for r in rows if r
+        ]
+
+    def evaluations_of(self, peer: int) -> int:
+        return self.rows[peer].evaluations if peer in self.rows else 0
+
+    def is_stuck(self, peer: int) -> bool:
+        return peer in self.rows and self.rows[peer].stuck
+
+    def settled_claims(self, peer: int) -> tuple[int, int]:
+        row = self.rows.get(peer)
+        return (row.incarnation, row.settled_claims) if row else (0, 0)
+
+    def snapshot(self, with_history: bool = False) -> ProgressSnapshot:
+        if row := self._own_row():
+            self.rows[row.peer] = row
+        if not with_history:
+            return ProgressSnapshot(list(self.rows.values()), self.elapsed_s, [], self.causes)
+        displaced = tuple(row for sessions in self._displaced.values() for row in sessions.values())
+        return ProgressSnapshot(list(self.rows.values()), self.elapsed_s, list(self.history), self.causes, displaced)
+
+    def merge(self, snapshot: ProgressSnapshot) -> None:
+        rows = self.rows
+        for row in snapshot.rows:
+            known = rows.get(row.peer)
+            if (
+                known is None
+                or row.incarnation > known.incarnation
+                or (row.incarnation == known.incarnation and row.tick > known.tick)
+            ):
+                rows[row.peer] = row
+                if known is not None and row.session != known.session:
+                    self._displace(known)
+                elif row.peer in self._displaced and self._has_reported(row.peer):
+                    del self._displaced[row.peer]
+            elif row.session != known.session:
+                self._displace(row)
+        for row in snapshot.displaced:
+            self._displace(row)
+        if own := self._own_row():
+            rows[own.peer] = own
+        config = self._ctx.config
+        for peer in filter(config.is_former, rows.keys() - config.by_id.keys()):
+            del rows[peer]
+        self._displaced = {peer: sessions for peer, sessions in self._displaced.items() if peer in rows}
+        total = config.former_evaluations + sum(row.evaluations for row in rows.values())
+        self.others_evaluations = total - (rows[self._ctx.me].evaluations if self._ctx.me in rows else 0)
+        self._elapsed_s += max(0.0, snapshot.elapsed_s - self.elapsed_s)
+        if snapshot.causes != self.causes:
+            self._merge_causes(snapshot.causes)
+        if snapshot.history:
+            self._merge_history(snapshot.history)
+        self._on_merged()
+
+    def note_failure(self, error: str) -> None:
+        self._merge_causes((Cause(error[:CAUSE_CHARACTERS], self._ctx.me, self._ctx.wall_clock()),))
+
+    def _merge_causes(self, causes: tuple[Cause, ...]) -> None:
+        latest = {each.error: each for each in sorted((*self.causes, *causes), key=lambda each: each.time)}
+        self.causes = tuple(sorted(latest.values(), key=lambda each: -each.time)[:CAUSES])
+
+    def _displace(self, row: Row) -> None:
+        """Either session may be the later, as a backup can bring any incarnation. Only the peer's state can tell."""
+        sessions = self._displaced.setdefault(row.peer, {})
+        if row.session not in sessions or row.made > sessions[row.session].made:
+            sessions[row.session] = row
+            self._displaced_at[row.peer] = now()
+        if len(sessions) > DISPLACED_SESSIONS:
+            del sessions[next(iter(sessions))]
+
+    def _has_reported(self, peer: int) -> bool:
+        """Asked when its present session makes progress. A backup's roster shows it as up too, but not for long."""
+        return self._ctx.members.is_alive(peer) and now() - self._displaced_at[peer] > REPORTED_S
+
+    def record_sample(self, evaluations: int, best_score: float | None) -> None:
+        self._recent.append((now(), evaluations))
+        while now() - self._recent[0][0] > RATE_WINDOW_S and len(self._recent) > 2:
+            self._recent.popleft()
+        sample = Sample(self.elapsed_s, evaluations, best_score)
+        if len(self.history) > 1 and sample.elapsed_s - self.history[-2].elapsed_s < sample.elapsed_s / HISTORY_SAMPLES:
+            self.history[-1] = sample
+        else:
+            self.history.append(sample)
+        if len(self.history) > 2 * HISTORY_SAMPLES:
+            self._merge_history([])
+
+    async def load(self) -> None:
+        if snapshot := await self._ctx.store.get(KEY, ProgressSnapshot):
+            self.merge(snapshot)
+
+    async def save(self, commit_delay_s: float = 0.0) -> None:
+        await self._ctx.store.put(KEY, self.snapshot(with_history=True), commit_delay_s)
+
+    def _merge_history(self, other: list[Sample]) -> None:
+        """Keeps one sample in each of HISTORY_SAMPLES equal spans of the run."""
+        samples = sorted([*self.history, *other], key=lambda sample: sample.elapsed_s)
+        span_s = samples[-1].elapsed_s / HISTORY_SAMPLES or 1.0
+        self.history = list({int(sample.elapsed_s / span_s): sample for sample in samples}.values())

@@ -1,0 +1,109 @@
+"""Writes this peer's own row of the progress table, and samples the run's progress for the charts."""
+
+import asyncio
+import itertools
+
+from evoring.peer.archive.repair import Repair
+from evoring.peer.context import Context
+from evoring.peer.quorum.register import Register
+from evoring.peer.restart.report import Reporter
+from evoring.peer.search.breeder import Breeder
+from evoring.peer.search.known import KnownIds
+from evoring.peer.search.state import State
+from evoring.peer.snapshots.replicator import Replicator
+from evoring.peer.termination.finish import Termination
+from evoring.peer.termination.progress import OUTCOMES, ProgressTable, Row
+from evoring.peer.termination.token import TokenRing
+
+SAMPLE_EVERY_S = 2.0
+SAMPLES_PER_SAVE = 10
+
+
+class ProgressReporter:
+    def __init__(
+        self,
+        ctx: Context,
+        progress: ProgressTable,
+        token: TokenRing,
+        register: Register,
+        state: State,
+        breeder: Breeder,
+        replicator: Replicator,
+        reporter: Reporter,
+        repair: Repair,
+        termination: Termination,
+        known: KnownIds,
+    ) -> None:
+        self._ctx = ctx
+        self._progress = progress
+        self._token = token
+        self._register = register
+        self._state = state
+        self._breeder = breeder
+        self._replicator = replicator
+        self._reporter = reporter
+        self._repair = repair
+        self._termination = termination
+        self._known = known
+        self._ticks = itertools.count()
+        self._is_restored = False
+
+    @property
+    def evaluations(self) -> int:
+        """Ring-wide, as far as this peer has heard."""
+        own = self._progress.rows.get(self._ctx.me)
+        mine = own.evaluations if own and not self._is_restored else self._state.evaluations
+        return self._progress.others_evaluations + mine
+
+    async def run(self) -> None:
+        """From when the islands are restored."""
+        progress = self._progress
+        self._is_restored = True
+        for turn in itertools.count(1):
+            await asyncio.sleep(self._ctx.tick_in(SAMPLE_EVERY_S))
+            last = progress.history[-1] if progress.history else None
+            if not (self._register.finished and last and last.best_score == self._token.best_score):
+                progress.record_sample(self.evaluations, self._token.best_score)
+            if turn % SAMPLES_PER_SAVE == 0 or (turn < SAMPLES_PER_SAVE and turn % 2 == 0):
+                self._ctx.spawn(progress.save(commit_delay_s=SAMPLE_EVERY_S))
+
+    async def close(self) -> None:
+        run_state = self._register.run_state
+        if self._register.finished and run_state.best:
+            self._progress.record_sample(self.evaluations, run_state.best.score)
+        await self._progress.save()
+
+    def own_row(self) -> Row | None:
+        ctx, state, breeder, report = self._ctx, self._state, self._breeder, self._reporter.latest
+        if report is None or not self._is_restored:
+            return None
+        saved = self._replicator.committed.manifest if self._replicator.committed else None
+        # Being stuck outlasts a restart, or under churn the peers would never all be stuck at once.
+        last = self._progress.rows.get(ctx.me)
+        was_stuck = last is not None and last.stuck and last.evaluations == state.evaluations
+        if self._token.held:
+            self._termination.renew_quota()
+        return Row(
+            peer=ctx.me,
+            incarnation=ctx.members.mine.incarnation,
+            tick=next(self._ticks),
+            session=ctx.session,
+            step=saved.version.step if saved else 0,
+            time=int(saved.head.stamp.time) if saved else ctx.began,
+            evaluations=state.evaluations,
+            failures=state.failures,
+            settled_claims=self._replicator.settled_claims,
+            missing_copies=self._repair.missing_copies(),
+            disk_fails=ctx.store.trouble is not None,
+            outcome=OUTCOMES.index(report.outcome),
+            started=ctx.began,
+            evaluations_fail=breeder.failures.are_many,
+            stuck=breeder.is_stuck or (was_stuck and not breeder.is_evaluating),
+            made=state.vector.current.evaluations,
+            losses=state.losses,
+            waits=breeder.waits_for_a_save,
+            infeasible=state.infeasible,
+            forgets_ids=self._known.forgetting,
+            reserved=self._termination.quota.reserved,
+            rate=self._termination.quota.rate,
+        )

@@ -1,0 +1,251 @@
+"""The token, which carries the progress table round the ring and whose holder may finish the run (P6).
+
+The token only decides *who does the work*; every decision still needs a majority. So a second token is harmless, and
+a lost one can be replaced eagerly:
+
+- A peer that passed the token sends it again when its successor goes down. A copy that is behind is dropped by the
+  first peer that has seen the token travel further.
+- The holder broadcasts a heartbeat. When heartbeats stop, a peer makes a new generation, unless one that sits before it
+  on the ring answers and so takes that on (the bully rule). Each asks only a few, so silence costs a peer a few calls,
+  where a token of its own would cost a broadcast and a poll. The highest identity wins, and a lower token is merged
+  into the progress table of the peer that stops it.
+"""
+
+import asyncio
+import itertools
+from collections.abc import Callable
+
+from evoring.peer.context import Context
+from evoring.peer.quorum.register import Register
+from evoring.peer.quorum.run_state import RunState
+from evoring.peer.rpc.calls import Message, Request
+from evoring.peer.termination.progress import ProgressSnapshot, ProgressTable
+from evoring.peer.waiting import AutoResetEvent, first_successes, now, within
+
+LAP_S = 1.5
+HOP_S = 0.01  # at least, so that in a large ring a lap is longer and each peer's share of the bytes stays the same
+PASS_S = 0.5
+HEARTBEAT_S = 1.5
+SILENCE_S = 4.5
+DEFER_S = 0.35
+DEFER_HEDGE_S = 0.1
+DEFER_TO_PEERS = 8
+DEFER_WITHIN_S = 6.0
+MAX_PASS_S = 2.0
+
+Identity = tuple[int, int, int]  # generation, and the peer and incarnation that made it
+
+
+class Mark(Message, frozen=True):
+    identity: Identity
+    travel: int  # ring positions, whether their peers were up or not
+    hops: int
+    heartbeats: int
+
+
+class Token(Request[bool], frozen=True):
+    mark: Mark
+    snapshot: ProgressSnapshot
+    run_state: RunState
+
+
+class Heartbeat(Request[None], frozen=True):
+    mark: Mark
+    best_score: float | None  # the last that was settled
+
+
+class Defer(Request[bool], frozen=True):
+    """Will you see to it that there is a token, and one that is no lower than this?"""
+
+    identity: Identity
+
+
+class Exchange(Request[ProgressSnapshot], frozen=True):
+    """For a peer that the token has not visited: it has just started, or sits behind a bad link."""
+
+    snapshot: ProgressSnapshot
+
+
+def lap_s(peers: int) -> float:
+    return max(LAP_S, HOP_S * peers)
+
+
+class TokenRing:
+    def __init__(
+        self, ctx: Context, progress: ProgressTable, register: Register, on_heartbeat: Callable[[], None]
+    ) -> None:
+        self.on_heartbeat = on_heartbeat  # the holder's duty
+        self.seen = Mark((0, 0, 0), 0, 0, 0)  # the newest sign of the highest token
+        self.last_holder: int | None = None
+        self.last_seen: float | None = None  # wall clock
+        self.best_score: float | None = None
+        self.held: Mark | None = None
+        self._ctx = ctx
+        self._progress = progress
+        self._register = register
+        self._visited = self.seen  # the token when it was last here
+        self._passed_to: int | None = None
+        self._heard_at = self._heartbeat_at = self._visited_at = now()
+        self._arrived = AutoResetEvent()
+        self._all_done = False
+        register.listeners.append(self._on_run_state)
+        ctx.members.listeners.append(self._on_change)
+        ctx.rpc.serve(Token, self._on_token)
+        ctx.rpc.serve(Heartbeat, self._on_heartbeat)
+        ctx.rpc.serve(Exchange, self._on_exchange)
+
+    @property
+    def silence_s(self) -> float:
+        return now() - self._heard_at
+
+    @property
+    def _lap_s(self) -> float:
+        return lap_s(len(self._ctx.members.alive()))
+
+    async def run(self) -> None:
+        self._ctx.rpc.serve(Defer, self._on_defer)
+        self._ctx.spawn(self._watch())
+        self._ctx.spawn(self._keep_in_touch())
+        while True:
+            await self._arrived.wait(3600)
+            if (arrived := self.held) is None:
+                continue
+            hold_ends = now() + self._lap_s / len(self._ctx.members.alive())
+            mark = self._heartbeat_if_due(arrived)
+            await asyncio.sleep(hold_ends - now())
+            await self._pass(mark, arrived)
+
+    async def _pass(self, mark: Mark, arrived: Mark) -> None:
+        """Gives way if another token arrives meanwhile, or if this one turns out to have gone on."""
+        members = self._ctx.members
+        here, tried = members.positions[self._ctx.me], set[int]()
+        while self.held is arrived and mark.identity == self.seen.identity and not (tried and self._is_ahead(mark)):
+            willing = (p for p in members.clockwise(here + 1) if p not in tried and p not in members.suspects)
+            peer = next(willing, self._ctx.me)
+            distance = members.distance(here + 1, peer) + 1
+            onward = Mark(mark.identity, mark.travel + distance, mark.hops + 1, mark.heartbeats)
+            token = Token(onward, self._progress.snapshot(), self._register.run_state)
+            if await self._ctx.rpc.call(peer, token, min(PASS_S * (1 + len(tried)), MAX_PASS_S)):
+                self._passed_to, self._visited = peer, max(self._visited, mark, key=_progress)
+                break
+            tried.add(peer)
+            mark = self._heartbeat_if_due(mark)
+        if self.held is arrived:
+            self.held = None
+
+    def _is_ahead(self, mark: Mark) -> bool:
+        return _progress(self.seen) > _progress(mark)
+
+    def _heartbeat_if_due(self, mark: Mark) -> Mark:
+        if (
+            now() - self._heartbeat_at < HEARTBEAT_S + self._ctx.health.slack_s / 2
+            or mark.identity != self.seen.identity
+        ):
+            return mark
+        mark = Mark(mark.identity, mark.travel, mark.hops, max(mark.heartbeats, self.seen.heartbeats) + 1)
+        self._see(mark, self._ctx.me)
+        self._ctx.log("token_pulse", generation=mark.identity[0], hops=mark.hops)
+        self._ctx.spawn(self._heartbeat(mark))
+        return mark
+
+    async def _heartbeat(self, mark: Mark) -> None:
+        await asyncio.sleep(self._ctx.tick_in(0.0))
+        best = self._register.last_committed.best
+        self._note_best(best.score if best else None)
+        self._ctx.rpc.tell(self._ctx.members.alive(), Heartbeat(mark, self.best_score))
+        self.on_heartbeat()
+
+    def _on_token(self, token: Token, sender: int) -> bool:
+        self._register.merge(token.run_state)
+        self._progress.merge(token.snapshot)
+        self._visited_at = now()
+        if token.mark.identity >= self.seen.identity and _progress(token.mark) > _progress(self._visited):
+            self._take(token.mark)
+        return True
+
+    def _take(self, mark: Mark) -> None:
+        self._see(mark, self._ctx.me)
+        self.held = self._visited = mark
+        self._passed_to = None
+        self._arrived.set()
+
+    def _on_heartbeat(self, heartbeat: Heartbeat, sender: int) -> None:
+        self._note_best(heartbeat.best_score)
+        if heartbeat.mark.identity >= self.seen.identity:
+            self._see(heartbeat.mark, sender)
+
+    def _note_best(self, score: float | None) -> None:
+        self.best_score = max((each for each in (score, self.best_score) if each is not None), default=None)
+
+    def _see(self, mark: Mark, holder: int) -> None:
+        if (mark.identity, mark.heartbeats) > (self.seen.identity, self.seen.heartbeats):
+            self._heartbeat_at = now()
+        elif _progress(mark) <= _progress(self.seen):
+            return
+        self.seen, self.last_holder, self.last_seen = mark, holder, self._ctx.wall_clock()
+        self._heard_at = now()
+
+    def _on_run_state(self) -> None:
+        """A holder that learns of the last done report need not wait for its next heartbeat."""
+        run_state, was_done = self._register.run_state, self._all_done
+        self._all_done = not run_state.awaited(self._ctx.config)
+        if self._all_done and not was_done and self.held and not self._register.finished:
+            self.on_heartbeat()
+
+    def _on_change(self, peer: int) -> None:
+        if peer == self._passed_to and self.held is None and _progress(self.seen) <= _progress(self._visited):
+            self.held, self._passed_to = self._visited, None
+            self._arrived.set()
+
+    async def _watch(self) -> None:
+        while True:
+            await asyncio.sleep(max(HEARTBEAT_S, SILENCE_S - self.silence_s))
+            heard_at = self._heard_at
+            if self.silence_s >= SILENCE_S - 1e-3 and self._ctx.config.is_started:
+                # Also lets a peer that was paused read the heartbeats that are waiting for it.
+                await asyncio.sleep(DEFER_HEDGE_S + self._ctx.health.slack_s)
+                if self._heard_at == heard_at and not await self._defer() and self._heard_at == heard_at:
+                    self._make("token_replaced")
+
+    async def _defer(self) -> bool:
+        ctx = self._ctx
+        before = list(itertools.takewhile(lambda peer: peer != ctx.me, ctx.members.clockwise(0)))
+        peers = dict.fromkeys([*before[-1:], *ctx.rng.sample(before, min(len(before), DEFER_TO_PEERS))])
+
+        async def ask(peer: int) -> bool | None:
+            return await ctx.rpc.call(peer, Defer(self.seen.identity), DEFER_S, ctx.health.tries(2)) or None
+
+        return bool(await within(DEFER_WITHIN_S, first_successes(map(ctx.spawn, map(ask, peers)), 1, DEFER_HEDGE_S)))
+
+    def _on_defer(self, request: Defer, sender: int) -> bool:
+        return self._ctx.config.is_started and self.seen.identity >= request.identity
+
+    def make_first(self) -> None:
+        """For the peer that starts the run, so that the progress table need not wait for a timer."""
+        if self.last_holder is None:
+            self._make("token_made")
+
+    def _make(self, event: str) -> None:
+        generation = self.seen.identity[0] + 1
+        identity = (generation, self._ctx.me, self._ctx.members.mine.incarnation)
+        self._take(Mark(identity, self._ctx.members.positions[self._ctx.me], 0, 0))
+        self._heartbeat_at = float("-inf")
+        self._ctx.log(event, generation=generation)
+
+    async def _keep_in_touch(self) -> None:
+        has_history = False
+        while True:
+            if not has_history or now() - self._visited_at > 3 * self._lap_s:
+                for peer in self._ctx.members.others(1):
+                    if snapshot := await self._ctx.rpc.call(peer, Exchange(self._progress.snapshot()), 2.0):
+                        self._progress.merge(snapshot)
+                        has_history = True
+            await asyncio.sleep(2 * self._lap_s if has_history else 1.0 + self._ctx.health.slack_s)
+
+    def _on_exchange(self, request: Exchange, sender: int) -> ProgressSnapshot:
+        self._progress.merge(request.snapshot)
+        return self._progress.snapshot(with_history=True)
+
+
+def _progress(mark: Mark) -> tuple[Identity, int]:
+    return mark.identity, mark.travel
