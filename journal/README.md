@@ -18,6 +18,7 @@ pitch search through crashes and passed every check. `evoring bench` prints its 
 | | [Bad disks](bad-disks.md) | A failed read raises; evaluate only while some disk saves |
 | | [The leaderboard](leaderboard.md) | Two classes in one store; a floor that a hub raises |
 | | [Congestion](congestion.md) | A window of bytes on archive entries |
+| | [Overload](overload.md) | Timeouts follow measured round trips; no fall-back costs O(N) for every peer |
 | | [Token termination](token-termination.md) | Durable done reports, gathered by the token's holder |
 | | [One fitness](one-fitness.md) | Results in doubt wait for a second evaluation |
 | | [The budget](budget.md) | Reservations that only the token's holder changes |

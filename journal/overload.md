@@ -62,3 +62,19 @@ Each was switched off in turn, with the rest in place.
 I expected the structural changes and shedding to be the cure. They are not enough: without the slack the ring still collapses.
 Shedding earns its place only under a load that the ring could never bear. With the slack in the calls, but reads
 still on fixed deadlines and free to poll, a ring of 70 went on answering 1% of them: one unguarded fall-back keeps the loop alive.
+
+## On real processes
+
+`studies/overload/drill.sh`, with a slept cost. The full-size runs had a 32-core machine to themselves, two drills at a time on 14 cores
+each, with weights of 2 KB. The others are single runs on 6 cores of a machine that was busy with other work.
+
+| Case | 0.2.0 | Now |
+|---|---|---|
+| 480 empty peers launched on 14 cores, three runs | No figures: the harness had not ended after 150 s | All vote within 50 s, of which booting takes 30 to 40 s. One or two tokens; 84, 0 and 0 false accusations. |
+| 200 launched on 6 cores | Not started after 120 s; 2 peers ever voted | All vote within 20 s; one token |
+| 140 peers, 1,000 reads a second, cut one way for 8 s, three runs | No figures, as above | 61 to 77% answered in the 10 s with the cut, at least 97% in the next, then all. A time limit cut the audits short. |
+| 100 peers, 600 reads a second, on 6 cores | 2% answered after the heal; the run never finished | Finished, but shed up to a quarter of the reads in later bursts, which the checker counts as a breach |
+| 30 of 120 return at once, on 6 cores | Recovered within 20 s; 81 MB of disk a peer | Recovered within 10 s; 62 MB |
+
+Not run on real processes: 120 of 480 returning, and 40% loss. The simulator does not show the fall to 68% of the cores that real loss
+caused in 0.2.0, so nothing here shows that it is cured. It does show the accusations falling from 480 to 1.
