@@ -24,7 +24,7 @@ class Story:
         for peer in range(peers):
             self.launch(0, peer, "empty")
             self.report(0.5, peer, "new")
-            self.recovery(0.5, peer)
+            self.catch_up(0.5, peer)
 
     def add(self, item):
         self.history.add(item)

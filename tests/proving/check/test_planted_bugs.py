@@ -209,9 +209,9 @@ def reading_the_best_without_the_write_back(patch):
     async def read_only(reader, wishes):
         register, ctx = reader._register, reader._ctx
         ballot = QuorumRound(ctx.config.version, ctx.members.incarnations_digest, [], RunState(), False)
-        tally = await register._scatter.poll(ballot, lambda tally: register.has_quorum(tally, sure=True))
+        tally = await register._scatter.poll(ballot, lambda tally: register.has_quorum(tally, caught_up=True))
         settled = Committed(tally.answer.run_state or RunState(), ctx.config, tally.answer)
-        return settled if register.has_quorum(tally, sure=True) else None
+        return settled if register.has_quorum(tally, caught_up=True) else None
 
     patch(BestReader, "_read", read_only)
 
@@ -222,14 +222,14 @@ def voting_before_catching_up(patch):
 
     def vote_at_once(register, *arguments, **keywords):
         votes = vote(register, *arguments, **keywords)
-        return replace(votes, sure=votes.agreed)
+        return replace(votes, caught_up=votes.agreed)
 
     patch(Register, "_vote", vote_at_once)
 
 
 @bug("P4", "one-late", "although earlier")
 def reading_the_best_from_voters_that_are_not_sure(patch):
-    patch(Votes, "voters", lambda votes, sure: peerset.unpack(votes.agreed))
+    patch(Votes, "voters", lambda votes, caught_up: peerset.unpack(votes.agreed))
 
 
 def declare_when(patch, is_time):
@@ -379,7 +379,7 @@ def never_evicting(patch):
 def giving_way_to_any_later_twin(patch):
     async def give_way(detector, row):
         if await detector._is_live(row):
-            detector.twin = row
+            detector.duplicate = row
             detector.duplicate_found.set()
 
     patch(FailureDetector, "_check_duplicate", give_way)
@@ -398,9 +398,11 @@ def rebuilding_a_sound_database(patch):
 
 @bug("progress", "one-gone", "the last `retire` got 503")
 def needing_a_sure_majority_to_retire(patch):
-    settle = Register.settle
+    settle = Register.read_with_writeback
     patch(
-        Register, "read_with_writeback", lambda register, thorough=False, sure=False: settle(register, thorough, True)
+        Register,
+        "read_with_writeback",
+        lambda register, thorough=False, caught_up=False: settle(register, thorough, True),
     )
 
 
