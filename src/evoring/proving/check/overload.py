@@ -30,6 +30,9 @@ def _abnormal(facts: Facts, begin: float, end: float) -> Iterator[Breach]:
     for name in ("peer_down", "token_replaced", "voting"):
         if events := [event for event in facts.events(name) if begin < event.time < end]:
             yield facts.breach(events[0].time, events[0].peer, f"logged {name} {late}, the first of {len(events)}")
+    members = filter(None, (facts.serving(peer, begin, end) for peer in facts.members(begin)))
+    if silent := [process.peer for process in members if begin < end <= process.first("voting")]:
+        yield facts.breach(begin, silent[0], f"had no vote {late}, the first of {len(silent)}")
     reads = [call for call in facts.calls("best", "top", "get") if begin < call.begin and call.end < end]
     reads = [call for call in reads if facts.serving(call.peer, call.begin, call.end)]
     failed = [call for call in reads if call.status not in (OK, 404)]
