@@ -18,6 +18,7 @@ from evoring.proving.check.verdict import Breach, Verdict, verdict
 from evoring.proving.history import Call, Evaluation, Holdings, Listing
 
 BEHIND_S = 5.0
+LEAST_WAIT_S = 1.5  # a shorter verification excuses nothing
 ENTRY_BYTES = 400  # at most, besides its weights
 LEAST_ENTRY_BYTES = 4096  # what the smallest entry counts for
 LEADERS_SHARE = 0.5  # of a segment's budget, at least
@@ -131,7 +132,7 @@ class _Truth:
     def ranks_due(self, call: Call, results: list[Evaluation]) -> int:
         """As many of the best as fit into the leaders' least share of each segment, unless some have been lost."""
         facts = self._facts
-        if not facts.is_calm(call.begin - QUIET_S, call.end):
+        if not facts.is_calm(call.begin - QUIET_S, call.end) or self._awaits_verification(call):
             return 0
         # What had no room in the ring as it once was is gone for good.
         times = [time for time in (facts.began, *facts.epochs.moves, call.end) if time <= call.end]
@@ -148,6 +149,15 @@ class _Truth:
             owed += [facts.score(result)] * self.is_owed(result, call)
         due = min(len(owed), self.size)
         return 0 if due > call.exact_to and self._has_lost_a_leader(call) else due
+
+    def _awaits_verification(self, call: Call) -> bool:
+        """A result that others must first evaluate again holds up its peer's later ones, and the answer says so."""
+        facts = self._facts
+        for event in facts.events("fitness_verified"):
+            ends = [each.end for each in facts.shown[event.fields["id"]] if each.peer == event.peer]
+            if min(ends, default=inf) + LEAST_WAIT_S < min(call.end, event.time) and call.begin < event.time + BEHIND_S:
+                return True
+        return False
 
     def _has_lost_a_leader(self, call: Call) -> bool:
         """Nothing can take its place, if the floor has let go of those below it."""
