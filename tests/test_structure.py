@@ -22,8 +22,8 @@ FUNCTION_LINES = 70
 PACKAGES = ["model", "peer", "web", "client", "host", "launch", "results", "pitch", "proving", "cli", "optimize"]
 PEER_PARTS = [
     "ports", "waiting", "storage", "membership.peerset", "membership.placement", "membership.config",
-    "membership.members", "rpc.health", "rpc.calls", "context", "rpc", "membership", "quorum", "archive", "snapshots",
-    "search", "restart", "termination", "change", "node", "lifecycle", "status", "peer", "api",
+    "membership.members", "rpc.health", "rpc.calls", "context", "history", "rpc", "membership", "quorum", "archive",
+    "snapshots", "search", "restart", "termination", "change", "node", "lifecycle", "status", "peer", "api",
 ]  # fmt: skip
 
 # All that protocol code may use. The running loop is its clock, and the rest of the world comes through its ports.

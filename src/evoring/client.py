@@ -12,6 +12,7 @@ from evoring.model import views
 from evoring.model.candidate import Structure, canonical, parse_id
 from evoring.model.errors import Conflict, EvaluationFailed, EvoringError, InvalidInput, NoRoom, NotFound, Unsure
 from evoring.model.files import load_run
+from evoring.model.history import History, Store
 from evoring.model.search import Run, StopRules
 from evoring.web.access import viewing_key
 from evoring.web.link import Endpoint, Link, Request
@@ -134,6 +135,24 @@ class Client:
 
     def ring(self) -> views.Ring:
         return self._read("/v1/ring", views.Ring)
+
+    def failures(self) -> views.Failures:
+        """The failed evaluations of all peers, by cause."""
+        return self._read("/v1/failures", views.Failures)
+
+    def history(self) -> History:
+        """Iterate it for every evaluation, streaming. Afterwards its `notes` say what is missing."""
+        total, members = self.status().evaluations, sorted(self.ring().members, key=lambda each: each.id)
+
+        def store(peer: int) -> Store:
+            path = f"/v1/peers/{peer}/history"
+            return Store(
+                f"peer {peer}",
+                lambda: self._read(path, views.HistoryFiles).names,
+                lambda name: self._call(Request("GET", f"{path}?file={name}")),
+            )
+
+        return History([store(each.id) for each in members], {each.id: each.evaluations for each in members}, total)
 
     def this_peer(self) -> views.ThisPeer:
         return self._read("/v1/peer", views.ThisPeer)

@@ -4,6 +4,7 @@ export.json       the manifest
 archive.csv       every entry of the archive, best first
 1/, 2/, ...       the best candidates by rank: structure.json, weights.bin, and what the problem adds
 average/          for pitch, several networks as one model
+reevaluated/      for a noisy fitness, the leader that did best when they were evaluated again
 """
 
 import hashlib
@@ -20,6 +21,7 @@ FORMAT = 1
 MANIFEST = "export.json"
 WEIGHTS = "weights.bin"
 AVERAGE = "average"
+REEVALUATED = "reevaluated"
 _TOLERANCE = 1e-5  # another BLAS kernel moves a float32 result in about its seventh digit
 
 
@@ -51,6 +53,19 @@ class Averaged(msgspec.Struct):
     assessment: dict[str, float]
 
 
+class Reevaluated(msgspec.Struct, frozen=True):
+    """A leader that was evaluated again, several times if it did well, because the fitness is noisy."""
+
+    id: str
+    mean: float  # of the repeats alone
+    standard_error: float | None  # of the mean; None with one repeat
+    repeats: int
+    failures: int
+    archived_rank: int
+    archived_fitness: float
+    structure: Structure
+
+
 class Manifest(msgspec.Struct):
     """It holds no secret and no token."""
 
@@ -63,6 +78,7 @@ class Manifest(msgspec.Struct):
     format: int = FORMAT
     exact_to: int | None = None  # this many of the candidates are the true best; older exports do not say
     average: Averaged | None = None
+    reevaluated: list[Reevaluated] = []  # a ranking of its own, the best first
 
 
 class _Version(msgspec.Struct):
@@ -70,9 +86,7 @@ class _Version(msgspec.Struct):
 
 
 def write_candidate(export: Path, rank: int, candidate: Candidate) -> Exported:
-    folder = export / str(rank)
-    digest = write_weights(folder, candidate.weights)
-    (folder / "structure.json").write_bytes(_readable(candidate.structure))
+    digest = write_files(export / str(rank), candidate)
     return Exported(
         rank,
         candidate.id,
@@ -83,6 +97,12 @@ def write_candidate(export: Path, rank: int, candidate: Candidate) -> Exported:
         digest,
         origin=candidate.origin,
     )
+
+
+def write_files(folder: Path, candidate: Candidate) -> str:
+    digest = write_weights(folder, candidate.weights)
+    (folder / "structure.json").write_bytes(_readable(candidate.structure))
+    return digest
 
 
 def read_candidate(export: Path, entry: Exported) -> Candidate:

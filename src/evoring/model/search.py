@@ -63,6 +63,10 @@ class ArchiveSettings(Section, frozen=True):
     disk_mb: Annotated[float, Meta(gt=0, le=1e9)] = 200.0  # a peer's share; spare copies may take as much again
 
 
+class HistorySettings(Section, frozen=True):
+    disk_mb: Annotated[float, Meta(ge=0.01, le=1e9)] = 200.0  # on each peer; beyond it the oldest rows are deleted
+
+
 class MemberSettings(Section, frozen=True, omit_defaults=True):
     retire_after_s: Annotated[float, Meta(ge=0, le=1e12)] = 0.0  # a standing order for peers that are down; 0: none
 
@@ -79,6 +83,7 @@ class Search(Section, frozen=True):
     islands: IslandSettings = field(default_factory=IslandSettings)
     archive: ArchiveSettings = field(default_factory=ArchiveSettings)
     members: MemberSettings = field(default_factory=MemberSettings)
+    history: HistorySettings = field(default_factory=HistorySettings)
     stop: StopRules = field(default_factory=StopRules)
 
 

@@ -113,6 +113,7 @@ ObstacleKind = Literal[
     "few_copies",
     "disk",
     "failing",
+    "slow",
     "forgetting",
     "no_room",
     "refilling",
@@ -132,11 +133,30 @@ class Obstacle(View, frozen=True):
 
 
 class Cause(View, frozen=True):
-    """The last time that an evaluation failed in this way. That peer's event log has the traceback."""
+    """The last time that an evaluation failed in this way. Errors that differ only in their numbers are one cause."""
 
     error: str
     peer: int
     time: float
+
+
+class Failure(Cause, frozen=True):
+    """A cause in full. The traceback and the example are those of its last time."""
+
+    count: int
+    peers: dict[int, int]  # the count of each
+    traceback: str = ""
+    id: str | None = None  # None if breeding failed, or starting an evaluator
+    structure: Structure = None  # also None if it is large
+
+
+class Failures(View, frozen=True):
+    causes: list[Failure]  # the most frequent first
+    unreachable: list[int]  # whose failures are not counted
+
+
+class HistoryFiles(View, frozen=True):
+    names: list[str]
 
 
 class Status(View, frozen=True):
@@ -193,6 +213,11 @@ class Member(View, frozen=True):
     times_lost: int = 0
     last_loss: float | None = None  # Unix time of the last such start
     role: Literal["joining", "active", "draining"] = "active"
+    failures: int = 0
+    failing_share: float = 0.0  # of about its last 50 evaluations
+    cost_s: float | None = None  # typical of those
+    version: str | None = None  # of evoring
+    code: str | None = None  # a hash of the problem's source files, once an evaluation has succeeded
 
 
 class Sample(View, frozen=True):

@@ -14,7 +14,7 @@ from evoring.model.candidate import Metrics, Origin, Structure, parse_id, struct
 from evoring.model.errors import Conflict, EvaluationFailed, EvoringError, InvalidInput, NotFound, Unsure
 from evoring.model.record import Record
 from evoring.model.search import StopRules
-from evoring.peer import status
+from evoring.peer import history, status
 from evoring.peer.archive.listing import LOWEST, Entry
 from evoring.peer.archive.lookup import Summary
 from evoring.peer.change.operator import RulesPatch
@@ -213,6 +213,11 @@ class PeerApi:
         best = await within(STATUS_BEST_S, _caught(self.best())) if read_best else None
         ranked = views.Ranked(best.id, best.fitness) if isinstance(best, views.Best) else None
         return status.of_ring(self.node, ranked, best_refused=isinstance(best, Unsure))
+
+    @_sheddable
+    @_in_the_node
+    async def history(self, peer: int, pattern: str, with_contents: bool) -> dict[str, bytes]:
+        return await history.find_at(self.member.ctx, peer, history.FindHistory(pattern, with_contents))
 
     async def this_peer(self) -> views.ThisPeer:
         return status.of_peer(self.node)

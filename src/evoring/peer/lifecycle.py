@@ -5,6 +5,7 @@ import contextlib
 from collections.abc import Callable
 
 from evoring.model.errors import Unsure
+from evoring.peer import history
 from evoring.peer.archive.best_copy import keep_the_best
 from evoring.peer.change.lobby import Admitted, Apply, Found
 from evoring.peer.change.tenure import End
@@ -22,6 +23,7 @@ RUN_STATE_S = 0.5
 ANSWERS_S = 0.05
 DRAIN_S = 1.0
 FLUSH_S = 3.0
+HISTORY_S = 60.0
 
 
 class Lifecycle:
@@ -140,6 +142,7 @@ class Lifecycle:
             ctx.spawn(self._remember_the_id())
         if await node.tenure.run() == End.LEFT:
             ctx.log("left", epoch=ctx.config.epoch)
+            await within(HISTORY_S, history.hand_over(ctx))
             return self.is_over.set()
         ctx.log("removed", epoch=ctx.config.epoch)
         return self._go_on_as(await node.lobby.apply())

@@ -4,6 +4,7 @@ import math
 from collections.abc import Sequence
 
 from evoring.model.search import Run
+from evoring.peer import history
 from evoring.peer.archive.leaderboard import Leaderboard
 from evoring.peer.archive.listing import Listing
 from evoring.peer.archive.lookup import Lookup
@@ -89,6 +90,7 @@ class Node:
         self.claims = Claims(ctx, self.progress.settled_claims)
         self._wire_the_search(ports.evaluator)
         self._wire_the_changes(seeds, ports.seat)
+        history.serve(ctx)
         self.progress_reporter = ProgressReporter(
             ctx,
             self.progress,

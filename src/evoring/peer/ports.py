@@ -7,7 +7,7 @@ only tells people when something happened, and sets the tick.
 import asyncio
 import sqlite3
 from collections.abc import Callable, Collection, Sequence
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 from random import Random
 from typing import Protocol, TypeVar
 
@@ -15,6 +15,7 @@ import msgspec
 
 from evoring.model.errors import EvoringError
 from evoring.model.record import Record
+from evoring.model.vitals import Build, Vitals
 
 T = TypeVar("T")
 
@@ -161,6 +162,25 @@ class EventLog(Protocol):
         """Append one event, with the time. Never raises."""
 
 
+class History:
+    """This peer's evaluations and failures, for people; see `model.history`. This one keeps none."""
+
+    def add(self, job: Evaluate, output: Evaluated | Failed, number: int) -> None:
+        """Never blocks and never raises, and nor does the next."""
+
+    def add_failure(self, peer: int, id: bytes | None, structure: bytes | None, failure: Failed) -> None: ...
+
+    def vitals(self) -> tuple[Vitals, Build]:
+        return Vitals(), Build()
+
+    async def find(self, pattern: str, with_contents: bool) -> dict[str, bytes]:
+        """The files whose names match a glob, in order. Raises Unsure, as does the next."""
+        return {}
+
+    async def keep(self, name: str, content: bytes) -> bool:
+        return False
+
+
 class PeerStopped(EvoringError):
     """The peer cannot go on: a duplicate outranks it, every evaluation fails, or its fitness is not the run's."""
 
@@ -174,3 +194,4 @@ class Ports:
     wall_clock: Callable[[], float]
     log: EventLog
     seat: str = ""  # names this machine and data folder, and outlasts the folder's contents
+    history: History = field(default_factory=History)

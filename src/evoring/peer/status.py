@@ -3,7 +3,7 @@
 from collections.abc import Iterator
 from typing import Literal
 
-from evoring.model import views
+from evoring.model import views, vitals
 from evoring.peer.archive.budget import budget_of
 from evoring.peer.membership import peerset
 from evoring.peer.node import Node
@@ -85,6 +85,8 @@ def of_members(node: Node) -> views.Ring:
 
     def member(peer: int) -> views.Member:
         member_state, row = members.rows.get(peer), rows.get(peer)
+        signs = row.vitals if row else vitals.Vitals()
+        build = node.progress.builds.get(signs.build, vitals.Build())
         return views.Member(
             id=peer,
             address=member_state.address if member_state else None,
@@ -99,6 +101,11 @@ def of_members(node: Node) -> views.Ring:
             times_lost=row.losses.lost if row else 0,
             last_loss=(row.losses.last or None) if row else None,
             role="draining" if not members.stays(peer) else "active" if members.config.by_id[peer].voter else "joining",
+            failures=row.failures if row else 0,
+            failing_share=signs.failing_percent / 100,
+            cost_s=signs.cost_ms / 1000 or None,
+            version=build.version,
+            code=build.code,
         )
 
     history = [
@@ -167,11 +174,8 @@ def _obstacles(node: Node, best_refused: bool) -> Iterator[views.Obstacle]:
             "Peers have stopped evaluating, since neither their own disks nor their successors' can save the work."
         )
         yield views.Obstacle("unsaved", message, waiting, "Free space, or mend the disks. They go on by themselves.")
-    if failing := [
-        row.peer for row in node.progress.rows.values() if row.evaluations_fail and members.is_alive(row.peer)
-    ]:
-        remedy = "Mend the cause; they keep trying. `evaluation_failed` in their event logs has the traceback."
-        yield views.Obstacle("failing", "On some peers every evaluation fails.", failing, remedy)
+    live = [row for row in node.progress.rows.values() if members.is_alive(row.peer)]
+    yield from vitals.outliers({r.peer: r.vitals for r in live}, [r.peer for r in live if r.evaluations_fail])
     if forgetting := [row.peer for row in node.progress.rows.values() if row.forgets_ids]:
         message = "The oldest ids are being forgotten, so their structures may be evaluated again."
         yield views.Obstacle("forgetting", message, forgetting, "More peers remember more. No result is wrong for it.")

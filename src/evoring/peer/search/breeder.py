@@ -70,8 +70,8 @@ class Breeder:
         self._on_progress = on_progress
         self._tried = IdSet(512)  # spares the owners of popular structures
         self._breeding: dict[int, tuple[int, tuple[Record, ...]]] = {}  # by job: island and parents
-        self._evaluating: dict[int, Child] = {}
-        self._submitted: dict[int, tuple[bytes, asyncio.Future[Record | Failed]]] = {}
+        self._evaluating: dict[int, tuple[Evaluate, Child]] = {}
+        self._submitted: dict[int, tuple[Evaluate, asyncio.Future[Record | Failed]]] = {}
         self._held: deque[Evaluated | Failed] = deque()  # the first is in doubt
         self._unsent: list[Job] = []
         self._turns = itertools.count()
@@ -135,14 +135,14 @@ class Breeder:
 
     def submit(self, id: bytes, structure: bytes) -> asyncio.Future[Record | Failed]:
         """Evaluate for a client, ahead of everything else."""
-        job = self._state.new_number()
-        self._submitted[job] = id, asyncio.get_running_loop().create_future()
-        self._evaluator.submit([Evaluate(job, id, structure, (), True, self._ctx.me)])
-        return self._submitted[job][1]
+        order = Evaluate(self._state.new_number(), id, structure, (), True, self._ctx.me)
+        self._submitted[order.job] = order, asyncio.get_running_loop().create_future()
+        self._evaluator.submit([order])
+        return self._submitted[order.job][1]
 
     def withdraw_submit(self, id: bytes) -> None:
         """Unless it has begun."""
-        self._evaluator.withdraw([job for job, (submitted, _) in self._submitted.items() if submitted == id])
+        self._evaluator.withdraw([job for job, (order, _) in self._submitted.items() if order.id == id])
 
     def withdraw(self) -> None:
         """Give up the children that have not begun."""
@@ -224,7 +224,7 @@ class Breeder:
             # The claim settles as known, or the next peer that breeds this structure would go down as often.
             self._ctx.spawn(self._ask_owner(self._claim_for(child)))
             error = f"the peer went down {waiting.restarts + 1} times before this evaluation could end"
-            self.failures.log(waiting.id, Failed(waiting.number, error, "", 0.0))
+            self.failures.log(waiting, Failed(waiting.number, error, "", 0.0))
             return
         child.waiting = msgspec.structs.replace(waiting, restarts=waiting.restarts + 1)
         self._blamed = child
@@ -305,8 +305,9 @@ class Breeder:
 
     def _begin(self, child: Child) -> None:
         waiting, child.turn = child.waiting, next(self._turns)
-        self._evaluating[waiting.number] = child
-        self._unsent.append(Evaluate(waiting.number, waiting.id, waiting.structure, child.parents, False, self._ctx.me))
+        order = Evaluate(waiting.number, waiting.id, waiting.structure, child.parents, False, self._ctx.me)
+        self._evaluating[order.job] = order, child
+        self._unsent.append(order)
 
     async def _ask_owner(self, claim: Claim) -> Verdict:
         """A claim that nobody answers counts as granted: better a repeat than an idle evaluator."""
@@ -326,13 +327,13 @@ class Breeder:
         evaluations = self._state.evaluations
         while self._held and not self._is_verifying:
             output = self._held[0]
-            if (parents := self._parents_of(output.job)) is None:
+            if (order := self._order_of(output.job)) is None:
                 self._state.outbox.unverified.pop(self._held.popleft().job, None)  # a job of an earlier incarnation
             elif isinstance(output, Evaluated) and self._verifier.doubts(output):
                 self._is_verifying = True
-                self._ctx.spawn(self._verify(output, parents))
+                self._ctx.spawn(self._verify(output, order))
             else:
-                self._on_evaluated(self._held.popleft(), parents)
+                self._on_evaluated(self._held.popleft(), order)
         for output in self._held:
             if isinstance(output, Evaluated):
                 self._state.outbox.unverified.setdefault(output.job, (output.record, now()))
@@ -341,38 +342,36 @@ class Breeder:
         self.failures.stop_if_hopeless()
         self._on_progress()
 
-    def _parents_of(self, job: int) -> tuple[Record, ...] | None:
-        if job in self._evaluating:
-            return self._evaluating[job].parents
-        if job in self._verifier.jobs:
-            return self._verifier.jobs[job][0][1:]
-        return () if job in self._submitted else None
+    def _order_of(self, job: int) -> Evaluate | None:
+        begun = self._evaluating.get(job) or self._verifier.jobs.get(job) or self._submitted.get(job)
+        return begun[0] if begun else None
 
-    async def _verify(self, result: Evaluated, parents: tuple[Record, ...]) -> None:
+    async def _verify(self, result: Evaluated, order: Evaluate) -> None:
         self._replicator.commit()  # of the doubt, which the verifier notes before this can begin
-        stands = await self._verifier.verify(result, parents, submitted=result.job in self._submitted)
+        stands = await self._verifier.verify(result, order.parents, submitted=result.job in self._submitted)
         self._held.popleft()
         self._is_verifying = False
-        self._on_evaluated(result if stands else Failed(result.job, CHANGED, "", result.seconds), parents)
+        self._on_evaluated(result if stands else Failed(result.job, CHANGED, "", result.seconds), order)
         self._replicator.changed()
         self._release()
         self.feed()
 
-    def _on_evaluated(self, output: Evaluated | Failed, parents: tuple[Record, ...]) -> None:
+    def _on_evaluated(self, output: Evaluated | Failed, order: Evaluate) -> None:
         state, is_check = self._state, self._verifier.jobs.pop(output.job, None) is not None
-        child, submit = self._evaluating.pop(output.job, None), self._submitted.pop(output.job, None)
+        (_, child), submit = self._evaluating.pop(output.job, (None, None)), self._submitted.pop(output.job, None)
         was_held = state.outbox.unverified.pop(output.job, None) is not None
         was_made = isinstance(output, Evaluated) or (output.began and output.error != WITHDRAWN)
         if was_made:
             state.count_evaluation(output)
+            self._ctx.history.add(order, output, state.evaluations)
         if isinstance(output, Evaluated):
-            self._verifier.admit(output, parents)
+            self._verifier.admit(output, order.parents)
             state.outbox.post(output.record, late=was_held)
             if is_check:
                 state.islands.add_migrant(output.record)
         if submit:
             if was_made and isinstance(output, Failed) and not output.infeasible:
-                self.failures.log(submit[0], output)
+                self.failures.log(order, output)
             resolve(submit[1], output.record if isinstance(output, Evaluated) else output)
         elif child and was_made:
             self._on_result(child, output)

@@ -12,7 +12,7 @@ import math
 from collections.abc import Awaitable, Callable
 
 from evoring.peer.context import Context
-from evoring.peer.ports import WITHDRAWN, Failed, PeerStopped
+from evoring.peer.ports import WITHDRAWN, Evaluate, Failed, PeerStopped
 from evoring.peer.snapshots.manifest import Waiting
 from evoring.peer.waiting import AutoResetEvent
 
@@ -61,7 +61,7 @@ class Failures:
         """Without a child, it is a failure of breeding or of starting an evaluator."""
         if failure.error == WITHDRAWN:
             return
-        self.log(waiting.id if waiting else None, failure)
+        self.log(waiting, failure)
         if waiting and self._keep_for_retry(waiting):
             return  # it failed before, so it says nothing new about the problem
         self.in_a_row += 1
@@ -77,9 +77,11 @@ class Failures:
         if self.to_retry.pop(id, None):
             self._save_soon()
 
-    def log(self, id: bytes | None, failure: Failed) -> None:
+    def log(self, job: Waiting | Evaluate | None, failure: Failed) -> None:
         """Alone, for a client's structure: its failure says nothing about the problem."""
+        id, structure = (job.id, job.structure) if job else (None, None)
         self._ctx.log("evaluation_failed", id=id and id.hex(), error=failure.error, traceback=failure.traceback)
+        self._ctx.history.add_failure(self._ctx.me, id, structure, failure)
         self._publish(failure.error)
 
     def retry(self, evaluation_works: Callable[[], Awaitable[bool]]) -> None:

@@ -56,7 +56,7 @@ class Verifier:
         has_room: Callable[[], bool],
         publish: Callable[[str], None],
     ) -> None:
-        self.jobs: dict[int, tuple[Reference, asyncio.Future[Evaluated | Failed]]] = {}  # until they are counted
+        self.jobs: dict[int, tuple[Evaluate, asyncio.Future[Evaluated | Failed]]] = {}  # until they are counted
         self._ctx = ctx
         self._evaluator = evaluator
         self._state = state
@@ -151,8 +151,8 @@ class Verifier:
 
     def _evaluate(self, reference: Reference, setup: bytes = b"") -> asyncio.Future[Evaluated | Failed]:
         job, record = self._state.new_number(), reference[0]
-        self.jobs[job] = reference, asyncio.get_running_loop().create_future()
         order = Evaluate(job, record.id, record.open().structure, reference[1:], True, self._ctx.me, record, setup)
+        self.jobs[job] = order, asyncio.get_running_loop().create_future()
         self._evaluator.submit([order])
         return self.jobs[job][1]
 

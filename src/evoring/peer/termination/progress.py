@@ -7,7 +7,11 @@ import typing
 from collections import deque
 from collections.abc import Callable
 
+import msgspec
+
+from evoring.model.causes import HEADLINE_CHARACTERS, latest
 from evoring.model.views import Cause, Outcome
+from evoring.model.vitals import Build, Vitals
 from evoring.peer.context import Context
 from evoring.peer.restart.survey import Heard
 from evoring.peer.rpc.calls import Message
@@ -19,7 +23,6 @@ OUTCOMES: tuple[Outcome, ...] = typing.get_args(Outcome)
 HISTORY_SAMPLES = 300
 RATE_WINDOW_S = 60.0
 CAUSES = 5
-CAUSE_CHARACTERS = 300
 DISPLACED_SESSIONS = 4
 REPORTED_S = 60.0
 
@@ -47,6 +50,7 @@ class Row(Message, frozen=True, gc=False):
     made: int = 0  # evaluations of this session, saved or not
     losses: Losses = Losses()
     waits: bool = False  # for its state to be saved
+    vitals: Vitals = Vitals()
 
 
 class Sample(Message, frozen=True):
@@ -63,6 +67,7 @@ class ProgressSnapshot(Message, frozen=True):
     history: list[Sample]
     causes: tuple[Cause, ...] = ()
     displaced: tuple[Row, ...] = ()
+    builds: dict[int, Build] = msgspec.field(default_factory=dict)  # those that the rows name
 
 
 class ProgressTable:
@@ -71,6 +76,7 @@ class ProgressTable:
         self.history: list[Sample] = []
         self.others_evaluations = 0
         self.causes: tuple[Cause, ...] = ()  # of the latest failures, newest first
+        self.builds: dict[int, Build] = {}
         self._displaced: dict[int, dict[int, Row]] = {}  # by peer and session
         self._displaced_at: dict[int, float] = {}
         self._ctx = ctx
@@ -115,13 +121,15 @@ class ProgressTable:
     def snapshot(self, with_history: bool = False) -> ProgressSnapshot:
         if row := self._own_row():
             self.rows[row.peer] = row
+        rows, named = list(self.rows.values()), {row.vitals.build for row in self.rows.values()}
+        self.builds = {key: build for key, build in self.builds.items() if key in named}
         if not with_history:
-            return ProgressSnapshot(list(self.rows.values()), self.elapsed_s, [], self.causes)
+            return ProgressSnapshot(rows, self.elapsed_s, [], self.causes, (), self.builds)
         displaced = tuple(row for sessions in self._displaced.values() for row in sessions.values())
-        return ProgressSnapshot(list(self.rows.values()), self.elapsed_s, list(self.history), self.causes, displaced)
+        return ProgressSnapshot(rows, self.elapsed_s, list(self.history), self.causes, displaced, self.builds)
 
     def merge(self, snapshot: ProgressSnapshot) -> None:
-        rows = self.rows
+        rows, self.builds = self.rows, self.builds | snapshot.builds
         for row in snapshot.rows:
             known = rows.get(row.peer)
             if (
@@ -154,11 +162,10 @@ class ProgressTable:
         self._on_merged()
 
     def note_failure(self, error: str) -> None:
-        self._merge_causes((Cause(error[:CAUSE_CHARACTERS], self._ctx.me, self._ctx.wall_clock()),))
+        self._merge_causes((Cause(error[:HEADLINE_CHARACTERS], self._ctx.me, self._ctx.wall_clock()),))
 
     def _merge_causes(self, causes: tuple[Cause, ...]) -> None:
-        latest = {each.error: each for each in sorted((*self.causes, *causes), key=lambda each: each.time)}
-        self.causes = tuple(sorted(latest.values(), key=lambda each: -each.time)[:CAUSES])
+        self.causes = tuple(latest((*self.causes, *causes))[:CAUSES])
 
     def _displace(self, row: Row) -> None:
         """Either session may be the later, as a backup can bring any incarnation. Only the peer's state can tell."""

@@ -83,6 +83,8 @@ class ProgressReporter:
         was_stuck = last is not None and last.stuck and last.evaluations == state.evaluations
         if self._token.held:
             self._termination.renew_quota()
+        vitals, build = ctx.history.vitals()
+        self._progress.builds = self._progress.builds | {vitals.build: build}
         return Row(
             peer=ctx.me,
             incarnation=ctx.members.mine.incarnation,
@@ -106,4 +108,5 @@ class ProgressReporter:
             forgets_ids=self._known.forgetting,
             reserved=self._termination.quota.reserved,
             rate=self._termination.quota.rate,
+            vitals=vitals,
         )

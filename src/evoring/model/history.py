@@ -1,0 +1,183 @@
+"""The history: a row for every evaluation, without weights, in files on the peer that made it.
+
+    PEER-MILLISECONDS.jsonl.gz       a segment of that peer's rows; the one being written lacks the .gz
+    PEER-MILLISECONDS.failures.json  its failures by cause, which outlast the rows
+    PEER-0.rotated                   empty: its oldest segments were deleted for room
+
+A file's name is unique in the run, so copies of it on several peers count once.
+"""
+
+import gzip
+import re
+import zlib
+from collections import defaultdict, deque
+from collections.abc import Callable, Iterable, Iterator, Mapping
+from concurrent.futures import Future, ThreadPoolExecutor
+from contextlib import suppress
+from typing import Literal, NamedTuple, TypeVar
+
+import msgspec
+
+from evoring.model.candidate import Metrics
+from evoring.model.errors import NotFound, Unsure
+
+A = TypeVar("A")
+T = TypeVar("T")
+Purpose = Literal["search", "submit", "check"]
+
+SEGMENT, FAILURES, ROTATED = ".jsonl.gz", ".failures.json", ".rotated"
+NAME = re.compile(r"([0-9]{1,10})-[0-9]{1,16}(\.jsonl\.gz|\.failures\.json|\.rotated)")
+READ_AHEAD = 6
+
+
+class Evaluation(msgspec.Struct, frozen=True, omit_defaults=True, gc=False):
+    """A line of a segment."""
+
+    peer: int
+    number: int  # that peer's count of evaluations; a restart from an older state repeats some
+    id: str
+    time: float  # when it began: Unix seconds, by that peer's clock
+    cost_s: float
+    parents: tuple[str, ...]
+    structure_json: msgspec.Raw = msgspec.field(name="structure")
+    fitness: float | None = None
+    metrics: Metrics = {}
+    outcome: Literal["ok", "failed", "infeasible"] = "ok"
+    error: str | None = None
+    purpose: Purpose = "search"  # a check repeats an evaluation, to verify that the peers' fitness functions agree
+
+    @property
+    def structure(self) -> object:
+        return msgspec.json.decode(self.structure_json)
+
+
+class Store(NamedTuple):
+    """A peer or a folder that holds files. Both calls raise Unsure, and `read` NotFound."""
+
+    label: str
+    names: Callable[[], list[str]]
+    read: Callable[[str], bytes]
+
+
+class History:
+    """Every row that can be read, peer by peer. Once it has been iterated, `notes` says what is missing."""
+
+    def __init__(self, stores: Iterable[Store], counts: Mapping[int, int], total: int) -> None:
+        """`counts` are the members' evaluations. `total` includes those of peers that have left."""
+        self.rows = self.missing = 0
+        self.notes: list[str] = []
+        self._stores, self._counts, self._total = list(stores), counts, total
+
+    def __iter__(self) -> Iterator[Evaluation]:
+        for batch in self.batches():
+            yield from batch
+
+    def batches(self) -> Iterator[list[Evaluation]]:
+        self.rows, self.missing, self.notes = 0, 0, []
+        holders = self._catalogue()
+        segments = sorted((name for name in holders if name.endswith(SEGMENT)), key=_numbers_in)
+        spans: dict[int, list[tuple[int, int]]] = defaultdict(list)
+        for name, content in _ahead(lambda name: _fetch(name, holders[name]), segments):
+            if content is None:
+                self.notes.append(f"{name}, of {holders[name][0].label}, could not be read")
+            elif batch := _decode(content):
+                self.rows += len(batch)
+                spans[batch[0].peer] += _spans(batch)
+                yield batch
+        self._account(spans, rotated={_numbers_in(name)[0] for name in holders if name.endswith(ROTATED)})
+
+    def _catalogue(self) -> dict[str, list[Store]]:
+        holders: dict[str, list[Store]] = defaultdict(list)
+        silent = []
+        for store, names in _ahead(_names, self._stores):
+            silent += [store.label] * (names is None)
+            for name in names or ():
+                holders[name].append(store)
+        if silent:
+            self.notes.append(f"could not read {_some(silent)}")
+        return holders
+
+    def _account(self, spans: Mapping[int, list[tuple[int, int]]], rotated: set[int]) -> None:
+        gaps: dict[str, dict[int, int]] = defaultdict(dict)
+        for peer, count in self._counts.items():
+            own = spans.get(peer, [])
+            head = min([count + 1, *(first for first, _ in own)]) - 1
+            if peer in rotated:
+                gaps["were rotated away"][peer] = head
+            else:
+                gaps["are on a disk that was wiped, replaced or not read"][peer] = head
+            gaps["were lost with a crash or a failing disk"][peer] = count - head - _covered(own, count)
+        for reason, by_peer in gaps.items():
+            if rows := sum(by_peer.values()):
+                self.missing += rows
+                self.notes.append(f"{rows:,} rows {reason}: {_some([f'peer {p}' for p in by_peer if by_peer[p]])}")
+        left = sum(_covered(spans[peer], self._total) for peer in spans.keys() - self._counts.keys())
+        if (rows := self._total - sum(self._counts.values()) - left) > 0:
+            self.missing += rows
+            self.notes.append(f"{rows:,} rows are of peers that have left the ring or were retired")
+
+
+def _numbers_in(name: str) -> tuple[int, ...]:
+    return tuple(map(int, name.partition(".")[0].split("-")))
+
+
+def _names(store: Store) -> list[str] | None:
+    with suppress(Unsure):
+        return store.names()
+    return None
+
+
+def _fetch(name: str, holders: list[Store]) -> bytes | None:
+    for store in holders:
+        with suppress(Unsure, NotFound, gzip.BadGzipFile, EOFError, zlib.error):
+            return gzip.decompress(store.read(name))
+    return None
+
+
+def _decode(content: bytes) -> list[Evaluation]:
+    """A crash or a full disk may have torn a line."""
+    batch = []
+    for line in content.splitlines():
+        try:
+            batch.append(_decode_line(line))
+        except (msgspec.DecodeError, UnicodeError):
+            continue
+    return batch
+
+
+def _spans(batch: list[Evaluation]) -> Iterator[tuple[int, int]]:
+    """Runs of consecutive numbers, each as its first and last."""
+    first = last = batch[0].number
+    for row in batch[1:]:
+        if row.number != last + 1:
+            yield first, last
+            first = row.number
+        last = row.number
+    yield first, last
+
+
+def _covered(spans: list[tuple[int, int]], up_to: int) -> int:
+    covered = reached = 0
+    for first, last in sorted(spans):
+        covered += max(0, min(last, up_to) - max(reached, first - 1))
+        reached = max(reached, last)
+    return covered
+
+
+def _ahead(work: Callable[[A], T], items: Iterable[A]) -> Iterator[tuple[A, T]]:
+    """In order, with a few under way and no more in memory."""
+    with ThreadPoolExecutor(READ_AHEAD) as pool:
+        begun: deque[tuple[A, Future[T]]] = deque()
+        for item in items:
+            begun.append((item, pool.submit(work, item)))
+            if len(begun) > READ_AHEAD:
+                first, result = begun.popleft()
+                yield first, result.result()
+        yield from ((item, result.result()) for item, result in begun)
+
+
+def _some(labels: list[str], shown: int = 12) -> str:
+    return ", ".join(labels[:shown]) + f" and {len(labels) - shown:,} more" * (len(labels) > shown)
+
+
+_decode_line = msgspec.json.Decoder(Evaluation).decode

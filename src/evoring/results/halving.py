@@ -1,0 +1,47 @@
+"""Successive halving: which of several noisy candidates has the highest mean, for a fixed number of samples.
+
+Each round has an equal share of the budget and drops the worse half, so most samples go to the closest contest.
+"""
+
+import math
+import statistics
+from collections.abc import Callable
+from dataclasses import dataclass, field
+
+
+@dataclass
+class Arm:
+    index: int
+    scores: list[float] = field(default_factory=list)
+    failures: int = 0
+
+    @property
+    def mean(self) -> float:
+        return statistics.fmean(self.scores) if self.scores else -math.inf
+
+    @property
+    def standard_error(self) -> float | None:
+        return statistics.stdev(self.scores) / math.sqrt(len(self.scores)) if len(self.scores) > 1 else None
+
+
+def field_for(budget: int) -> int:
+    """The most candidates of which each gets a sample in the first round."""
+    return max(min(budget // rounds, 2**rounds) for rounds in range(1, budget.bit_length() + 1))
+
+
+def successive_halving(count: int, budget: int, sample: Callable[[list[int]], list[float | None]]) -> list[Arm]:
+    """Best first: by the round reached, then by mean. `sample` gives a score for each index, or None for a failure."""
+    alive = [Arm(index) for index in range(count)]
+    dropped: list[Arm] = []
+    for rounds_left in range(max(1, math.ceil(math.log2(count))), 0, -1):
+        turns = alive * max(1, budget // rounds_left // len(alive))
+        for arm, score in zip(turns, sample([arm.index for arm in turns]), strict=True):
+            if score is None:
+                arm.failures += 1
+            else:
+                arm.scores.append(score)
+        budget -= len(turns)
+        alive.sort(key=lambda arm: -arm.mean)
+        half = math.ceil(len(alive) / 2)
+        alive, dropped = alive[:half], alive[half:] + dropped
+    return alive + dropped

@@ -1,0 +1,96 @@
+"""Evaluating the leaders again, in this machine's evaluator processes, when the fitness is noisy.
+
+The archived fitness of a leader is a lucky draw, and so takes no part in its mean. Nothing goes back to the ring.
+"""
+
+import asyncio
+import itertools
+import tempfile
+from collections.abc import Callable, Sequence
+from contextlib import ExitStack, closing
+from pathlib import Path
+
+import msgspec
+from msgspec.structs import replace
+
+from evoring.host.evaluator.child import WorkerProcess
+from evoring.host.evaluator.pool import WorkerPool
+from evoring.host.evaluator.probe import check_identity
+from evoring.host.evaluator.seeding import without_seeds
+from evoring.host.resources import allowed_cores
+from evoring.model.candidate import Candidate, canonical
+from evoring.model.errors import EvaluationFailed, InvalidInput, NotFound
+from evoring.model.export import Reevaluated
+from evoring.model.search import Run
+from evoring.peer.ports import Evaluate, Evaluated, Failed, Output
+from evoring.results.halving import field_for, successive_halving
+
+
+def reevaluate(
+    run: Run, leaders: Sequence[Candidate], budget: int, workers: int | None, report: Callable[[str], None]
+) -> list[Reevaluated]:
+    """The best first. `leaders` are in the archive's order; as many take part as the budget of evaluations allows."""
+    leaders = leaders[: field_for(budget)]
+    _check(leaders)
+    sign, numbers, errors = run.problem.sign, itertools.count(), list[str]()
+    with asyncio.Runner() as runner, ExitStack() as held:
+        workers = min(workers or max(1, allowed_cores() // run.problem.threads), budget)
+        pool = runner.run(_pool(run, workers, held))
+
+        def sample(indices: list[int]) -> list[float | None]:
+            report(f"evaluating {len(set(indices)):,} leaders again, {len(indices):,} evaluations in this round")
+            outputs = runner.run(_evaluate(pool, [_job(next(numbers), leaders[index]) for index in indices]))
+            errors.extend(each.error for each in outputs if isinstance(each, Failed))
+            return [each.record.fitness * sign if isinstance(each, Evaluated) else None for each in outputs]
+
+        arms = [arm for arm in successive_halving(len(leaders), budget, sample) if arm.scores]
+    if not arms:
+        raise EvaluationFailed(f"no leader could be evaluated again: {errors[-1]}")
+    if errors:
+        report(f"{len(errors):,} evaluations gave no fitness, and are in no mean. The last: {errors[-1]}")
+    return [
+        Reevaluated(
+            id=leaders[arm.index].id,
+            mean=arm.mean * sign + 0.0,
+            standard_error=arm.standard_error,
+            repeats=len(arm.scores),
+            failures=arm.failures,
+            archived_rank=arm.index + 1,
+            archived_fitness=leaders[arm.index].fitness,
+            structure=leaders[arm.index].structure,
+        )
+        for arm in arms
+    ]
+
+
+def _check(leaders: Sequence[Candidate]) -> None:
+    if not leaders:
+        raise NotFound("the archive is empty, so there is nothing to evaluate again")
+    for each in leaders:
+        if any(parent.encode() in canonical(each.structure) for parent in each.parents):
+            raise InvalidInput(f"{each.id} inherits from a parent, so its evaluation cannot be repeated without it")
+
+
+def _job(number: int, candidate: Candidate) -> Evaluate:
+    return Evaluate(number, bytes.fromhex(candidate.id), msgspec.json.encode(candidate.structure), ())
+
+
+async def _pool(run: Run, workers: int, held: ExitStack) -> WorkerPool:
+    settings, identity = replace(run.problem, seed_from=""), without_seeds(run.identity)
+    spool = Path(held.enter_context(tempfile.TemporaryDirectory()))
+    processes = [held.enter_context(closing(WorkerProcess(settings, {}))) for _ in range(workers)]
+    for process in processes:
+        check_identity(process.wait_until_loaded(), identity)
+    return held.enter_context(closing(WorkerPool(processes, identity, spool)))
+
+
+async def _evaluate(pool: WorkerPool, jobs: list[Evaluate]) -> list[Output]:
+    """In the order of the jobs, and without their weights."""
+    outputs: dict[int, Output] = {}
+    pool.submit(jobs)
+    while len(outputs) < len(jobs):
+        for each in await pool.outputs():
+            if isinstance(each, Evaluated):
+                each = replace(each, record=replace(each.record, body=b""))
+            outputs[each.job] = each
+    return [outputs[job.job] for job in jobs]

@@ -1,0 +1,69 @@
+"""The routes of the history and of failures. Any peer fetches another's files for a client."""
+
+import asyncio
+from collections.abc import Awaitable, Callable
+from contextlib import suppress
+from typing import TYPE_CHECKING
+
+from evoring.model import causes, views
+from evoring.model.errors import InvalidInput, NotFound, Unsure
+from evoring.model.history import FAILURES, NAME
+from evoring.web import limits
+from evoring.web.budget import Budget
+
+if TYPE_CHECKING:
+    from evoring.peer.api import PeerApi
+
+FRESH_S = 2.0  # and longer in a large ring
+FRESH_PER_PEER_S = 0.02
+PEERS_AT_ONCE = 32
+GATHER_S = 10.0
+
+
+class HistoryReader:
+    def __init__(self, api: "PeerApi", budget: Budget) -> None:
+        self._api = api
+        self._budget = budget
+        self._gathering: asyncio.Task[views.Failures] | None = None
+        self._stale_at = 0.0
+
+    async def names(self, peer: int) -> views.HistoryFiles:
+        return views.HistoryFiles(list(await self._find(peer, "*", with_contents=False)))
+
+    async def file(self, peer: int, name: str) -> bytes:
+        if not NAME.fullmatch(name):
+            raise InvalidInput(f"{name[:80]!r} is not the name of a file of the history")
+        if (content := (await self._find(peer, name, with_contents=True)).get(name)) is None:
+            raise NotFound(f"peer {peer} does not have {name}")
+        return content
+
+    async def failures(self) -> views.Failures:
+        """Clients share a gathering, since each asks every peer."""
+        clock = asyncio.get_running_loop().time
+        if self._gathering is None or (self._gathering.done() and clock() > self._stale_at):
+            self._stale_at = 0.0
+            self._gathering = asyncio.create_task(self._gather(clock))
+        return await asyncio.shield(self._gathering)
+
+    async def _gather(self, clock: Callable[[], float]) -> views.Failures:
+        status = await self._api.status(read_best=False)
+        tables: dict[str, bytes] = {}
+        unheard, waiting = set(status.members), iter(status.members)
+
+        async def ask_in_turn() -> None:
+            for peer in waiting:
+                with suppress(Unsure):
+                    tables.update(await self._find(peer, f"*{FAILURES}", with_contents=True))
+                    unheard.remove(peer)
+
+        with suppress(TimeoutError):
+            askers: list[Awaitable[None]] = [ask_in_turn() for _ in range(PEERS_AT_ONCE)]
+            await asyncio.wait_for(asyncio.gather(*askers), GATHER_S)
+        self._stale_at = clock() + FRESH_S + FRESH_PER_PEER_S * len(status.members)
+        with self._budget.timing():
+            return causes.gathered(tables, status.failure_causes, sorted(unheard))
+
+    async def _find(self, peer: int, pattern: str, with_contents: bool) -> dict[str, bytes]:
+        found = await self._api.history(peer, pattern, with_contents)
+        self._budget.charge(limits.LOOKUP_PRICE_S + sum(map(len, found.values())) * limits.BYTE_PRICE_S)
+        return found
