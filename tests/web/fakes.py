@@ -175,6 +175,10 @@ class FakeApi:
         await self._note("islands")
         return views.Islands([self._ranked()])
 
+    async def history(self, peer, pattern, with_contents):
+        await self._note("history", peer, pattern, with_contents)
+        return {}
+
     async def ring(self):
         await self._note("ring")
         return views.Ring(self.members, self.history)
