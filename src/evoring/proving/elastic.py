@@ -47,7 +47,7 @@ class _Changes:
         changes += [fault for _ in range(rng.randint(1, 6)) for fault in rng.choice(chosen)()]
         trouble = [self._trouble_at(change.at_s) for change in changes if rng.random() < 0.3]
         # These victims exist only in a run that has been going for a while.
-        kept = [fault for fault in self._kept if (ring.started and peers > 2) or not _needs_a_run(fault)]
+        kept = [fault for fault in self._kept if (ring.started and roster == peers > 2) or not _needs_a_run(fault)]
         search = replace(base.search, members=MemberSettings(rng.choice((0.0, 0.0, 0.0, 3.0, 12.0))))
         everything = (*kept, *changes, *trouble)
         return replace(base, name=f"elastic-{base.seed}", ring=ring, search=search, faults=everything)
@@ -80,7 +80,7 @@ class _Changes:
 
     def _start(self) -> list[Fault]:
         at_s = self._at_s() if self._rng.random() < 0.5 else self._within(self._rng.uniform(0, 3))
-        return [faults.Start(at_s=at_s, victims=self._some())]
+        return [faults.Start(at_s=at_s, victims=self._some(range(self._peers) if self._rng.random() < 0.8 else ()))]
 
     def _join(self) -> list[Fault]:
         spare = range(self._peers, self._places) if self._rng.random() < 0.8 else ()

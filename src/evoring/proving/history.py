@@ -94,6 +94,7 @@ class Launch(Item, frozen=True):
     copied_at: float | None = None  # when an old disk was copied
     host: str = ""
     events: str = ""  # this process's own event log, relative to the file that holds this item; `load` reads it
+    join: tuple[int, ...] = ()  # the places at its join addresses
 
 
 class Exit(Item, frozen=True):

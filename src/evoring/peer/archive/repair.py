@@ -33,6 +33,7 @@ RING_START_S = 15.0
 PULL_BYTES = 800_000
 PULL_ENTRIES = 32
 PULL_TURN_S = 4.0
+BEHIND_S = 15.0
 SPARE_BUDGETS = 2  # spare copies go when all entries take this many times `archive.disk_mb`
 
 
@@ -78,7 +79,7 @@ class Repair:
         self._confirmed: dict[tuple[Span, int], Confirmation] = {}  # by segment and peer
         self._offering: set[tuple[Span, int]] = set()
         self._refusing: dict[Span, set[int]] = {}  # by segment: peers whose disks are full, or too slow to answer
-        self._behind: dict[Span, bool] = {}
+        self._behind_until: dict[Span, float] = {}  # unless it is offered again: the supplier may be gone
         self._ring_due = now() + RING_START_S
         self._offers_due = now() + 2 * LOOK_EVERY_S
         self._config = ctx.config
@@ -100,7 +101,7 @@ class Repair:
 
     def is_caught_up(self, span: Span) -> bool:
         """Whether this incarnation has had time to be offered the segment, and lacks nothing that it was offered."""
-        return self._register.caught_up and now() >= self._offers_due and not self._behind.get(span)
+        return self._register.caught_up and now() >= max(self._offers_due, self._behind_until.get(span, 0.0))
 
     def has_handed_over(self) -> bool:
         """Whether all that is here is confirmed on enough other peers."""
@@ -152,7 +153,7 @@ class Repair:
         if self._config is not self._ctx.config:
             self._config = config = self._ctx.config
             self._refusing = {span: peers for span, peers in self._refusing.items() if span in config.spans}
-            self._behind = {span: behind for span, behind in self._behind.items() if span in config.spans}
+            self._behind_until = {span: until for span, until in self._behind_until.items() if span in config.spans}
             if (held := self._ctx.members.spans_held(self._register.copies)) != self._held:
                 self._held, self._offers_due = held, now() + 2 * LOOK_EVERY_S
             self._wake.set()
@@ -235,7 +236,7 @@ class Repair:
             return OTHER_CONFIG
         mine = self._archive.segments.get(offer.segment) or Segment()
         buckets = [bucket for bucket in range(BUCKETS) if mine.digests[bucket] != offer.digests[bucket]]
-        self._behind[offer.segment] = bool(buckets)
+        self._behind_until[offer.segment] = now() + BEHIND_S * bool(buckets)
         if not buckets:
             return 0
         if self._ctx.store.has_just_failed:
@@ -263,7 +264,7 @@ class Repair:
             ids = [label.id for label in listed if label.retention == retention]
             if len(await self._archive.promote(ids, retention)) < len(ids):
                 return CANNOT_STORE if self._ctx.store.trouble else len(ids)
-        self._behind[offer.segment] = bool(lacking)
+        self._behind_until[offer.segment] = now() + BEHIND_S * bool(lacking)
         return len(lacking)
 
     def _is_wanted(self, label: Label) -> bool:

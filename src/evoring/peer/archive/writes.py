@@ -77,7 +77,8 @@ class Writer:
         request = Coordinate(record, submitted)
 
         async def through(peer: int) -> list[int] | None:
-            return await self._ctx.rpc.call(peer, request, transfer_timeout_s(len(record.body))) or None
+            holders = await self._ctx.rpc.call(peer, request, transfer_timeout_s(len(record.body)))
+            return holders if holders and len(holders) >= self._register.copies else None  # it may know a smaller ring
 
         owner = self._ctx.members.owner_of(record.id)
         coordinators = [self._ctx.me] if owner in (self._ctx.me, *self._ctx.members.suspects) else [owner, self._ctx.me]

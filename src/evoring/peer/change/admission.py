@@ -141,8 +141,8 @@ class Admission:
         if gone := {peer: wish for peer, wish in asking(Step.GO).items() if config.by_id[peer].leaving}:
             evaluations = config.former_evaluations + sum(wish.evaluations for wish in gone.values())
             config = replace(config.without(gone), former_evaluations=evaluations)
-        known = {member.nonce for member in config.members}
-        joining = {wish.nonce: wish for wish in wishes if wish.step == Step.JOIN and wish.nonce not in known}
+        taken = {member.seat for member in config.members}
+        joining = {wish.seat: wish for wish in wishes if wish.step == Step.JOIN and wish.seat not in taken}
         newcomers = [(wish.peer, wish.seat, wish.nonce) for wish in joining.values() if wish.peer not in config.by_id]
         return config.joined(newcomers[: limits.PEERS - len(config.members)]) if newcomers else config
 

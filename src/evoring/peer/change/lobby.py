@@ -17,7 +17,6 @@ from evoring.peer.change.admission import Admission, Step
 from evoring.peer.context import Context
 from evoring.peer.membership import peerset
 from evoring.peer.membership.config import Config, Phase
-from evoring.peer.membership.failure_detector import FailureDetector
 from evoring.peer.ports import PeerStopped
 from evoring.peer.quorum.agreement import Agreement
 from evoring.peer.quorum.register import Register
@@ -77,7 +76,6 @@ class Lobby:
         ctx: Context,
         register: Register,
         admission: Admission,
-        detector: FailureDetector,
         seeds: Sequence[str],
         seat: str,
     ) -> None:
@@ -85,8 +83,8 @@ class Lobby:
         self._ctx = ctx
         self._register = register
         self._admission = admission
-        self._detector = detector
-        address, seat_hash = ctx.members.mine.address, hashlib.blake2b(seat.encode(), digest_size=7).digest()
+        address = ctx.members.mine.address
+        seat_hash = hashlib.blake2b((seat or address).encode(), digest_size=7).digest()
         self._seeds = [seed for seed in seeds if seed != address]
         self._me = Applicant(ctx.session, address, None if ctx.me == ANYONE else ctx.me, int.from_bytes(seat_hash))
         self._founder = self._rumoured = self._me
@@ -110,7 +108,8 @@ class Lobby:
         while (id := self._id_in(ctx.config)) is None:
             known = [*self._seeds, *(row.address for row in ctx.members.table() if row.peer != ctx.me)]
             asked = ctx.rng.sample(known, min(len(known), 1 if ctx.config.epoch else SEEDS_AT_ONCE))
-            for address in dict.fromkeys([self._founder.address, self._rumoured.address, *asked]):
+            caller = [ctx.rpc.last_caller] if ctx.rpc.last_caller else []  # the join addresses may all have moved
+            for address in dict.fromkeys([self._founder.address, self._rumoured.address, *asked, *caller]):
                 if address != self._me.address and address not in self._asking:
                     self._asking.add(address)
                     ctx.spawn(self._ask(address))
@@ -178,24 +177,19 @@ class Lobby:
             self._applicants[applicant.address] = applicant, now()
             self._hear_of(min(applicant, request.founder))
             return Answer(applicant=self._me, founder=self._founder, waiting=self.waiting)
-        if (id := await self._id_of(applicant)) is None:
+        if (id := self._id_of(applicant)) is None:
             fields = {"seat": applicant.seat, "nonce": applicant.nonce}
             is_unknown = applicant.id is not None and applicant.id >= ctx.config.next_id
             step = Step.VOTE if is_unknown else Step.JOIN  # which changes nothing, and only brings the latest config
             if ctx.me == ANYONE or not await self._admission.ask(step, applicant.id, **fields):
                 return None
-            id = await self._id_of(applicant)
+            id = self._id_of(applicant)
         return Answer(self._register.run_state, ctx.config, id)
 
-    async def _id_of(self, applicant: Applicant) -> int | None:
+    def _id_of(self, applicant: Applicant) -> int | None:
         members = self._ctx.config.members
-        for member in members:
-            if member.nonce == applicant.nonce or member.id == applicant.id:
-                return member.id
-        for member in [member for member in members if member.seat == applicant.seat]:
-            if self._ctx.me != ANYONE and not await self._detector.anyone_reaches(member.id):
-                return member.id
-        return None
+        named = (member.id for member in members if member.nonce == applicant.nonce or member.id == applicant.id)
+        return next(named, next((member.id for member in members if member.seat == applicant.seat), None))
 
     async def _found(self, least_peers: int) -> str:
         ctx, register = self._ctx, self._register
@@ -217,7 +211,7 @@ class Lobby:
     def _first_config(self, applicants: list[Applicant]) -> Config:
         roster = self._ctx.config
         empty = Config((), roster.next_id, reserved=peerset.pack(roster.everyone))
-        one_of_each = {each.nonce if each.id is None else each.id: each for each in reversed(applicants)}
+        one_of_each = {each.seat if each.id is None else each.id: each for each in reversed(applicants)}
         config = empty.joined((each.id, each.seat, each.nonce) for each in reversed(one_of_each.values()))
         founder = [member.id for member in config.members if member.nonce == self._me.nonce]
         ring = self._ctx.rng.randrange(1, 1 << 32)

@@ -22,6 +22,7 @@ PING_S = 0.35
 PINGS_BEFORE_SILENT = 5
 WITNESSES = 4
 SEEDS_AT_ONCE = 4
+SEEDS_ASKED = 16
 CHECKS_WHEN_OVERLOADED = 2
 
 
@@ -73,8 +74,6 @@ class FailureDetector:
         self._incarnation_on_disk = await self._gossip.load()
         self._renumber(-1 if is_newcomer else self._incarnation_on_disk)
         await self._gossip.save()
-        if self._members.is_majority(1 << self._ctx.me):
-            self.joined.set()
 
     def hung_up(self, address: str) -> None:
         for row in self._members.table():
@@ -84,6 +83,10 @@ class FailureDetector:
     async def anyone_reaches(self, peer: int) -> bool:
         row = self._members.rows.get(peer)
         return peer == self._ctx.me or (row is not None and await self._is_live(row))
+
+    async def ask_seeds(self) -> None:
+        seeds = self._ctx.rng.sample(self._seeds, min(len(self._seeds), SEEDS_ASKED))
+        await asyncio.gather(*(self._greet(ANYONE, seed) for seed in seeds))
 
     async def run(self) -> None:
         self._ctx.spawn(self._look_for_the_absent())
@@ -109,6 +112,8 @@ class FailureDetector:
         """Absent peers are probed for ever, so that splits heal. A random peer's digest shows missed news."""
         rng, members = self._ctx.rng, self._members
         for turn in itertools.count():
+            if members.is_majority(1 << self._ctx.me):
+                self.joined.set()
             lonely = not self.joined.is_set() or members.margin < 0
             if lonely or turn % 3 == 0:
                 self._greet_seeds(everyone=not self.joined.is_set())

@@ -83,7 +83,8 @@ class Recovery:
                 self._answered |= peerset.unpack(reply.answered)
                 all_agreed = not register.required_voters & ~peerset.unpack(reply.agreed)
                 heard_all = members.is_majority(agreed) and not self._unheard
-                if (reply.carried or all_agreed or (heard_all and is_second_pass)) and await register.sync():
+                is_complete = all_agreed or (heard_all and is_second_pass)
+                if (reply.carried or (is_complete and await self._is_latest())) and await register.sync():
                     self.saw_waiting |= not members.config.is_started and register.run_state.agreement.accepted is None
                     register.admit(incarnation)
                     self.has_caught_up.set()
@@ -95,6 +96,12 @@ class Recovery:
             if members.is_majority(agreed) and self._unheard.bit_count() <= members.size // 10 + 1:
                 await self._await_the_unheard(min(attempt**2 / 4, LONGEST_WAIT_S) * (1 + members.size / 300))
             attempt += 1
+
+    async def _is_latest(self) -> bool:
+        """The ring may have grown past these voters, who have all lost that. Only a join address can then tell."""
+        version = self._ctx.config.version
+        await self._detector.ask_seeds()
+        return max(self._ctx.rpc.ahead[0], self._ctx.config.version) == version
 
     async def _await_the_unheard(self, wait_s: float) -> None:
         """They may stay away for days, which is too long to keep the hub busy. Or the hub may not reach them."""

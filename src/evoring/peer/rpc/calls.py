@@ -97,6 +97,7 @@ class Rpc:
         self.ahead: tuple[Version, str] = ((0, 0), "")  # the latest config heard of, and an address that has it
         self.is_behind = AutoResetEvent()
         self.other_ring: str | None = None  # an address in it
+        self.last_caller: str | None = None  # in a started ring
         self._ring: int | None = None
         self._network = network
         self._members = members
@@ -215,6 +216,8 @@ class Rpc:
         envelope = _decode_envelope(payload)
         if envelope.receiver not in (ANYONE, self._members.me) or not self._is_of_this_ring(envelope):
             return
+        if envelope.reply_to and envelope.version[0]:
+            self.last_caller = envelope.reply_to
         if not envelope.kind:
             # A reply that comes too late for its call tells the most about the load. One from an address that the
             # table does not have says nothing of the one that it has.

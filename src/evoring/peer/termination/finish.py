@@ -195,6 +195,7 @@ class Termination:
         run_state = self._register.run_state
         if (
             self._ctx.config.phase == Phase.RUNNING
+            and self._ctx.me in self._ctx.config.by_id  # or its evaluations would count twice
             and not run_state.stop_reason
             and (reason := self._ring_wide_reason(self.rules))
         ):

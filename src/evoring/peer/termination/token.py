@@ -32,13 +32,14 @@ DEFER_HEDGE_S = 0.1
 DEFER_TO_PEERS = 8
 DEFER_WITHIN_S = 6.0
 MAX_PASS_S = 2.0
+LAP = 1 << 16  # more positions than a ring has
 
 Identity = tuple[int, int, int]  # generation, and the peer and incarnation that made it
 
 
 class Mark(Message, frozen=True):
     identity: Identity
-    travel: int  # ring positions, whether their peers were up or not
+    travel: int  # laps and position, so that two copies compare rightly even if the ring changed between them
     hops: int
     heartbeats: int
 
@@ -118,12 +119,18 @@ class TokenRing:
     async def _pass(self, mark: Mark, arrived: Mark) -> None:
         """Gives way if another token arrives meanwhile, or if this one turns out to have gone on."""
         members = self._ctx.members
-        here, tried = members.positions[self._ctx.me], set[int]()
+        tried = set[int]()
         while self.held is arrived and mark.identity == self.seen.identity and not (tried and self._is_ahead(mark)):
+            here = members.positions[self._ctx.me]
             willing = (p for p in members.clockwise(here + 1) if p not in tried and p not in members.suspects)
             peer = next(willing, self._ctx.me)
-            distance = members.distance(here + 1, peer) + 1
-            onward = Mark(mark.identity, mark.travel + distance, mark.hops + 1, mark.heartbeats)
+            there = members.positions[peer]
+            onward = Mark(
+                mark.identity,
+                (mark.travel // LAP + (there <= mark.travel % LAP)) * LAP + there,
+                mark.hops + 1,
+                mark.heartbeats,
+            )
             token = Token(onward, self._progress.snapshot(), self._register.run_state)
             if await self._ctx.rpc.call(peer, token, min(PASS_S * (1 + len(tried)), MAX_PASS_S)):
                 self._passed_to, self._visited = peer, max(self._visited, mark, key=_progress)

@@ -10,7 +10,7 @@ from evoring.proving.check.facts import Facts
 from evoring.proving.check.finish import check_ending, check_partitions
 from evoring.proving.check.leaders import check_leaders
 from evoring.proving.check.measures import Measures, measure
-from evoring.proving.check.members import check_members, check_separation
+from evoring.proving.check.members import check_members, check_separation, is_one_ring
 from evoring.proving.check.progress import check_progress
 from evoring.proving.check.restarts import check_restarts
 from evoring.proving.check.rules import check_rules
@@ -40,6 +40,5 @@ _CHECKS = (
 
 def check(history: History) -> Report:
     facts = Facts(history)
-    is_one_ring = len({each.config.ring for each in facts.epochs.decided.values()}) < 2
-    checks = _CHECKS if is_one_ring else (check_separation, check_answers)
+    checks = _CHECKS if is_one_ring(facts) else (check_separation, check_answers)
     return Report(facts.began, tuple(each(facts) for each in checks), tuple(history.all(NotApplied)))

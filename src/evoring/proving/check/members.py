@@ -6,7 +6,7 @@ from math import inf
 from evoring.peer.change.admission import WIDE_MARGIN
 from evoring.peer.membership import peerset
 from evoring.peer.membership.config import Config, Leaving
-from evoring.proving.check.epochs import Epoch
+from evoring.proving.check.epochs import Epoch, version_in
 from evoring.proving.check.facts import QUIET_S, SETTLE_S, Facts
 from evoring.proving.check.finish import in_reach_of
 from evoring.proving.check.quorum import can_read, is_lost
@@ -16,7 +16,12 @@ FEWEST_MEMBERS = 3
 
 
 def check_members(facts: Facts) -> Verdict:
-    breaches = [*_forks(facts), *_unasked_retirements(facts), *_former_members_in_status(facts)]
+    breaches = [
+        *_forks(facts),
+        *(breach for breach, _ in _revivals(facts)),
+        *_unasked_retirements(facts),
+        *_former_members_in_status(facts),
+    ]
     for epoch in facts.epochs.decided.values():
         breaches += [*_decided_by_few(facts, epoch), *_unasked_leaving(facts, epoch), *_ids_given(facts, epoch)]
     audit = facts.mark("audit")
@@ -32,9 +37,14 @@ def check_members(facts: Facts) -> Verdict:
     )
 
 
+def is_one_ring(facts: Facts) -> bool:
+    rings = {each.config.ring for each in facts.epochs.decided.values()}
+    return len(rings) < 2 and not any(could_not_know for _, could_not_know in _revivals(facts))
+
+
 def check_separation(facts: Facts) -> Verdict:
-    """Rings that were started apart are as many runs, of which the promises say nothing. They must never mix."""
-    breaches = []
+    """The promises say nothing of two rings, but one that was started apart must never mix with the other."""
+    breaches = [breach for breach, could_not_know in _revivals(facts) if not could_not_know]
     for process in facts.machines.processes:
         if len({config.ring for _, config in facts.epochs.followed(process)}) > 1:
             breaches.append(facts.breach(process.begin, process.peer, "was a member of two rings"))
@@ -44,8 +54,31 @@ def check_separation(facts: Facts) -> Verdict:
             knew = other.first("epoch") < time - QUIET_S and facts.machines.running(other.peer, time - QUIET_S, time)
             if knew is other and facts.conditions.clear(founder, other.peer, time - QUIET_S, time):
                 breaches.append(facts.breach(time, founder, f"started a second ring, with peer {other.peer} in reach"))
-    summary = f"{len(foundings)} rings, so nothing else was judged"
+    summary = "two rings were started, or an old one revived, so the promises were not judged"
     return verdict("members", "rings that were started apart never mix", breaches, exercised=True, summary=summary)
+
+
+def _revivals(facts: Facts) -> Iterator[tuple[Breach, bool]]:
+    """A process that catches up among voters whom others had replaced before its launch, and whether it had to.
+
+    It had to if all of them had lost that with their disks, or been retired, and no join address knew better.
+    """
+    epochs = facts.epochs
+    carried = {version_in(e): e.time for e in reversed(facts.events("epoch")) if not e.fields["joint"]}
+    for event in facts.events("sure"):
+        process = facts.machines.that_logged(event.peer, event.pid, event.time)
+        old, agreed = epochs.known(process, event.time), epochs.at(event.time)
+        later = (each for each in _ancestors(facts, agreed) if each.epoch > old.epoch and each.voters != old.voters)
+        since = min((carried.get(each.version, inf) for each in later), default=inf)
+        if since < process.begin and (old.ring == agreed.ring or not old.epoch):
+            voters = facts.places(old.voters, event.time)
+            is_blank = all(is_lost(facts, peer, facts.began, since + SETTLE_S, event.time) for peer in voters)
+            seeds = (
+                peer for peer in process.launch.join if facts.reachable(event.peer, peer, process.begin, event.time)
+            )
+            told = any(not is_lost(facts, peer, facts.began, since + SETTLE_S, event.time) for peer in seeds)
+            message = f"revived epoch {old.epoch}, whose voters had been replaced at {facts.when(since)}"
+            yield facts.breach(event.time, event.peer, message), is_blank and not told
 
 
 def _forks(facts: Facts) -> Iterator[Breach]:

@@ -120,8 +120,10 @@ def _is_newcomer(facts: Facts, process: Process) -> bool:
     """Its id was given to it after its launch, or to an earlier process that never began to search."""
     earlier = (each for each in facts.machines.lives_of(process) if each.begin < process.begin)
     config = facts.epochs.known(process, process.first("restart"))
-    has_joined = process.id in config.by_id and config.by_id[process.id].nonce != 0
-    return has_joined and not any("restart" in each.events for each in earlier)
+    if process.id not in config.by_id or not (nonce := config.by_id[process.id].nonce):
+        return False
+    is_its_own = any(event.fields["life"] == nonce for event in process.events.get("applying", ()))
+    return is_its_own or not any("started" in each.events for each in earlier)
 
 
 def _has_the_run(facts: Facts, process: Process, report: Event) -> int | None:
@@ -142,6 +144,8 @@ def _age_s(facts: Facts, rollback: Rollback, successor: Process) -> float:
 
 def _fault(facts: Facts, process: Process, report: Event, rollback: Rollback) -> str | None:
     """Why a state that is too old, or none at all, is not acceptable here; None if it is."""
+    if facts.epochs.removed_at(process) <= report.time:
+        return None  # others have adopted its islands, and it resumes none
     peer, outcome, since = process.peer, report.fields["outcome"], rollback.since
     crash = min(rollback.process.end, process.begin)
     saved = since, since + FRESH_S + facts.conditions.stalled_s(peer, since, crash)

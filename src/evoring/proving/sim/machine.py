@@ -38,7 +38,8 @@ class Machine:
 
     def new_address(self) -> str:
         self._addresses += 1
-        return f"10.{self.id // 256}.{self.id % 256}.{self._addresses}:7000"
+        self._stage.places[address := f"10.{self.id // 256}.{self.id % 256}.{self._addresses}:7000"] = self.id
+        return address
 
     def launch(self, join: Sequence[str], disk: history.DiskState, copied_at: float | None = None) -> None:
         self._powered, self.is_spare, self.has_left = True, False, False
@@ -67,7 +68,9 @@ class Machine:
     def _spawn(self, process: Process, disk: history.DiskState, copied_at: float | None) -> None:
         process.loop.pauses = self.pauses
         self.processes.append(process)
-        self._stage.history.add(history.Launch(self._stage.now(), self.id, process.pid, disk, copied_at, self.host))
+        stage = self._stage
+        join = tuple(stage.places[address] for address in process.join if address in stage.places)
+        stage.history.add(history.Launch(stage.now(), self.id, process.pid, disk, copied_at, self.host, join=join))
 
     def take_down(self, how: history.Ending) -> None:
         """Ends a twin too. The next launch finds the disk of the older process."""

@@ -30,7 +30,10 @@ class Nemesis:
     def join_list(self) -> list[str]:
         """What an operator would pass: the first few peers, and two that are up."""
         up = [machine for machine in self._machines if machine.processes]
-        chosen = [*self._machines[:JOIN_SEEDS], *self._rng.sample(up, min(2, len(up)))]
+        chosen = [
+            *self._machines[: min(JOIN_SEEDS, self._stage.scenario.ring.peers)],
+            *self._rng.sample(up, min(2, len(up))),
+        ]
         return list(dict.fromkeys(machine.address for machine in chosen))
 
     def rescue_the_stranded(self) -> None:

@@ -42,7 +42,7 @@ class Process:
         self.medium = medium
         self.address = address
         self.peer: Peer | None = None  # until the interpreter has started
-        self._join = join
+        self.join = join
         self._id = id  # as on its command line
         self._stage = stage
         self._place = place
@@ -62,7 +62,7 @@ class Process:
         evaluator = Evaluator(self._problem(), self.medium, self.loop, stage.scenario.machines.burnt)
         rng, seat = stage.rng(f"peer/{self.pid}"), f"{place.host}:/data/{place.id}"
         ports = Ports(self._socket, self._disk, evaluator, rng, place.wall_clock, self._log, seat)
-        self.peer = Peer(stage.run, self._id, ports, self._join)
+        self.peer = Peer(stage.run, self._id, ports, self.join)
         self._api = PeerApi(self.peer)
         self.loop.create_task(self.peer.run()).add_done_callback(self._returned)
 
@@ -91,7 +91,7 @@ class Process:
             self._fail(error)
 
     def known_addresses(self) -> list[str]:
-        return [*self._join, *(row.address for row in (self.peer.node.ctx.members.table() if self.peer else ()))]
+        return [*self.join, *(row.address for row in (self.peer.node.ctx.members.table() if self.peer else ()))]
 
     def shut_down(self, leave_within_s: float = 0.0) -> None:
         """SIGTERM. Before the peer exists it ends the process."""

@@ -22,6 +22,7 @@ class Stage:
         self.errors: list[str] = []
         self.network = Network(self.clock, scenario.machines, scenario.ring.places, self.rng("network"), tap)
         self.pids = 0
+        self.places: dict[str, int] = {}  # by address
         cores = scenario.machines.cores
         self.cores = Cores(cores, self.clock.new_loop(lambda error: self.fail("the cores", error))) if cores else None
         search = scenario.search
