@@ -313,7 +313,7 @@ def keeping_256_results_while_cut_off(patch):
     patch(Outbox, "post", post_and_trim)
 
 
-@bug("P8", "many-ties", "that lacks")
+@bug("P8", "tiny-budget", "that lacks")
 def answering_top_from_a_ranking_10_s_old(patch):
     top, answers = Leaderboard.top, {}
 

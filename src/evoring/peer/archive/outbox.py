@@ -33,6 +33,7 @@ class Outbox:
         self._ctx = ctx
         self._register = register
         self._posted_at: dict[bytes, float] = {}
+        self._crowded_out: list[tuple[Rank, float]] = []  # with when each was posted
         self._watched: dict[bytes, tuple[Record, set[int]]] = {}  # with the holders that have not failed since
         self._floor = Floor()
         ctx.members.listeners.append(self._on_change)
@@ -80,10 +81,10 @@ class Outbox:
             cut, self.cut = self.cut, None
             self._register.merge(RunState(floor=cut))
         dropped = [rank for rank in ranks if rank < least]
-        # Those that crowd out a contender are as late as it was, or a rising search would never be overdue.
-        if since := [self._posted_at[id] for score, id in dropped if (score, id) >= floor]:
-            oldest = min(since)
-            self._posted_at = {id: min(oldest, posted_at) for id, posted_at in self._posted_at.items()}
+        # One that is crowded out stays due until the floor passes it, or a rising search would never be overdue.
+        crowded_out = [*self._crowded_out, *((rank, self._posted_at[rank[1]]) for rank in dropped)]
+        overdue = max([floor, *(rank for rank, since in crowded_out if since < now() - OVERDUE_S)])
+        self._crowded_out = [(rank, since) for rank, since in crowded_out if rank >= overdue]
         for _, id in dropped:
             self.remove(id)
         return bool(dropped)
@@ -92,8 +93,8 @@ class Outbox:
         """No list is exact from this rank down."""
         due = now() - OVERDUE_S
         waiting = [*((self.records[id], since) for id, since in self._posted_at.items()), *self.unverified.values()]
-        overdue = (record for record, since in waiting if since < due)
-        return max(map(self.rank, overdue), default=Floor().rank)
+        ranks = [*((self.rank(record), since) for record, since in waiting), *self._crowded_out]
+        return max((rank for rank, since in ranks if since < due), default=Floor().rank)
 
     def _on_change(self, peer: int) -> None:
         for record, holders in [each for each in self._watched.values() if peer in each[1]]:
