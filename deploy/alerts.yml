@@ -57,13 +57,22 @@ groups:
 
       - alert: EvoringNoMajority
         expr: >
-          2 * max by (run) (evoring_ring_peers{state="up"}) <= max by (run) (evoring_ring_peers{state="all"})
+          max by (run) (evoring_ring_margin) < 0
           and max by (run) (evoring_ring_state{state="running"}) == 1
         for: 2m
         labels:
           severity: critical
         annotations:
           summary: No scraped peer of run {{ $labels.run }} reaches a majority, so the best cannot be read.
+
+      - alert: EvoringThinMargin
+        # Peers that are gone can be retired only while a majority is left.
+        expr: min by (run) (evoring_ring_obstacles{kind="thin_margin"}) > 0
+        for: 10m
+        labels:
+          severity: warning
+        annotations:
+          summary: Run {{ $labels.run }} is close to losing its majority; bring peers back, retire them or add some.
 
       - alert: EvoringPeersUnheard
         # After most peers have restarted at once, the rest are needed however few they are.

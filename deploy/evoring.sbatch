@@ -1,8 +1,11 @@
 #!/usr/bin/env bash
 # Runs a ring as a job array, one task for each machine, so that Slurm can requeue any of them alone:
 #
-#     sbatch --array=0-74 --cpus-per-task=8 --time=1-00:00:00 deploy/evoring.sbatch RUN.toml DIR 75
-#     evoring start --dir DIR --wait 3600
+#     sbatch --array=0-74 --cpus-per-task=8 --time=1-00:00:00 deploy/evoring.sbatch RUN.toml DIR
+#     evoring start --dir DIR --min-peers 60 --wait 3600
+#
+# Each task is one peer, and joins when it gets its node. To add machines, submit further indices: --array=75-99.
+# With MACHINES after DIR, the tasks share out the ids of `evoring init --peers N` instead.
 #
 # DIR must be on a file system that every node sees and that supports locks. The peers find each other through it,
 # and a task that is requeued on another node resumes from it. Further arguments go to `evoring launch`.
@@ -16,14 +19,17 @@
 #SBATCH --signal=B:USR1@120
 set -uo pipefail
 
-usage="usage: sbatch --array=0-LAST evoring.sbatch RUN.toml DIR MACHINES [OPTION...]"
-run_file=${1:?$usage} folder=${2:?$usage} machines=${3:?$usage}
-shift 3
+usage="usage: sbatch --array=0-LAST evoring.sbatch RUN.toml DIR [MACHINES] [OPTION...]"
+run_file=${1:?$usage} folder=${2:?$usage}
+shift 2
+if [[ ${1-} =~ ^[0-9]+$ ]]; then
+    set -- --machines "$@"
+fi
 
 # The default grace of 20 s fits within Slurm's default KillWait of 30 s. Slurm does not requeue a task that exits
 # by itself, so the launcher's patience must outlast a file server's restart.
 evoring launch "$run_file" --dir "$folder" --host "${EVORING_HOST:-$SLURMD_NODENAME}" --port 0 --http-port 0 \
-    --machine "${SLURM_ARRAY_TASK_ID:?$usage}" --machines "$machines" --exit-when-finished \
+    --machine "${SLURM_ARRAY_TASK_ID:?$usage}" --exit-when-finished \
     --patience-s "${EVORING_PATIENCE_S:-900}" "$@" &
 launcher=$!
 

@@ -52,7 +52,7 @@ def main(
         try:
             for second in range(seconds):
                 time.sleep(1)
-                pids = {peer: where.pid for peer, where in ring.all_whereabouts().items() if where.pid}
+                pids = {int(peer): where.pid for peer, where in ring.all_whereabouts().items() if where.pid}
                 family = procfs.Family()
                 for peer, pid in pids.items():
                     memory[peer] = max(memory[peer], procfs.memory_bytes(family.of(pid))[0])

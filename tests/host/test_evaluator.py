@@ -29,14 +29,14 @@ PID = "Result(os.getpid())"
 
 @contextlib.contextmanager
 def a_pool(tmp_path, workers=1, **options):
-    processes = [WorkerProcess(settings(**options), {"EVORING_PEER": "7"}) for _ in range(workers)]
+    processes = [WorkerProcess(settings(**options), {"EVORING_PEER": "-1"}) for _ in range(workers)]
     identities = [process.wait_until_loaded() for process in processes]
     with contextlib.closing(WorkerPool(processes, identities[0], tmp_path / "spool")) as pool:
         yield pool
 
 
 def job(number, code, parents=(), urgent=False):
-    return Evaluate(number, structure_id(code), msgspec.json.encode(code), tuple(parents), urgent)
+    return Evaluate(number, structure_id(code), msgspec.json.encode(code), tuple(parents), urgent, peer=7)
 
 
 def parent(n, size=1000):

@@ -66,8 +66,8 @@ def evoring(*arguments, code=0, **options):
     return done
 
 
-def ask(*arguments):
-    return json.loads(evoring(*arguments, "--json").stdout)
+def ask(*arguments, **options):
+    return json.loads(evoring(*arguments, "--json", **options).stdout)
 
 
 def refusal(*arguments):
@@ -100,18 +100,28 @@ def contents(folder):
 class Ring:
     """Peers started by hand, which stay down until the test starts them again."""
 
-    def __init__(self, folder, search, peers):
+    def __init__(self, folder, search, peers, env=None):
         self.folder, self.run_file = folder, folder / "run.toml"
-        evoring("init", search, "--peers", peers, "--out", self.run_file)
+        evoring("init", search, *(("--peers", peers) if peers else ()), "--out", self.run_file, env=env)
         self.run = load_run(self.run_file)
         self.ids = range(peers)
+        self._roster = peers
         self._held = ExitStack()
-        self.listen = [self.free_address() for _ in self.ids]
-        self.http = [self.free_address() for _ in self.ids]
-        self.clients = [self._held.enter_context(Client(self.run, address)) for address in self.http]
-        self.anyone = self._held.enter_context(Client(self.run, self.http, patience_s=30))
-        self.at = [self.run_file, *(word for address in self.http for word in ("--at", address))]
+        self.listen, self.http, self.clients = [], [], []
+        self.add(peers)
         self.processes = {}
+
+    def add(self, count):
+        """Room for more processes. Those beyond the run file's count are given no id, so theirs may be any."""
+        added = range(len(self.listen), len(self.listen) + count)
+        for _ in added:
+            self.listen.append(self.free_address())
+            self.http.append(self.free_address())
+            self.clients.append(self._held.enter_context(Client(self.run, self.http[-1])))
+        if self.http:
+            self.anyone = self._held.enter_context(Client(self.run, self.http, patience_s=30))
+        self.at = [self.run_file, *(word for address in self.http for word in ("--at", address))]
+        return added
 
     def free_address(self):
         return f"127.0.0.1:{reserve('127.0.0.1', 0, self._held)}"
@@ -122,17 +132,18 @@ class Ring:
     def command(self, peer):
         join = tuple(address for other, address in enumerate(self.listen) if other != peer)
         options = ("--events", str(self.folder / f"events-{peer}.jsonl"))  # so that they outlive the disk
-        return PeerCommand(self.run_file, peer, self.data(peer), self.listen[peer], self.http[peer], join, options)
+        id = peer if peer < self._roster else None
+        return PeerCommand(self.run_file, id, self.data(peer), self.listen[peer], self.http[peer], join, options)
 
-    def spawn(self, command, name):
-        process = spawn(command, self.folder / f"{name}.log")
+    def spawn(self, command, name, env=None):
+        process = spawn(command, self.folder / f"{name}.log", env)
         self._held.callback(process.wait)
         self._held.callback(process.kill)
         return process
 
-    def boot(self, *peers):
+    def boot(self, *peers, env=None):
         for peer in peers:
-            self.processes[peer] = self.spawn(self.command(peer), f"peer-{peer}")
+            self.processes[peer] = self.spawn(self.command(peer), f"peer-{peer}", env)
 
     def start(self):
         self.boot(*self.ids)

@@ -13,6 +13,7 @@ from tests.ring.harness import ask, evoring, refusal, until, write_search
 def test_a_rolling_restart_loses_nothing(tmp_path, new_ring):
     ring = new_ring(write_search(tmp_path), 4)
     ring.start()
+    until(lambda: any(ring.events(peer, "archived") for peer in ring.ids), "an acknowledgement to put at risk")
     for peer in ring.ids:
         ring.await_evaluations(peer, 10)
         before, best = ring.evaluations(peer), until(ring.anyone.best, "a best")

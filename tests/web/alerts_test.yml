@@ -5,8 +5,8 @@ tests:
     interval: 1m
     input_series:
       - {series: 'evoring_ring_state{run="r",state="running"}', values: 1x40}
-      - {series: 'evoring_ring_peers{run="r",state="all"}', values: 600x40}
-      - {series: 'evoring_ring_peers{run="r",state="up"}', values: 301x40}
+      - {series: 'evoring_ring_margin{run="r"}', values: 0x40}
+      - {series: 'evoring_ring_obstacles{run="r",kind="thin_margin"}', values: 1x5 0 1x5 0x28}
       - {series: 'evoring_ring_token_age_seconds{run="r",instance="a"}', values: 2x40}
       - {series: 'evoring_ring_token_age_seconds{run="r",instance="cut off"}', values: 0+60x40}
       - {series: 'evoring_peer_missing_copies{run="r"}', values: 9x2 0 9x2 0 9x2 0 0x28}
@@ -18,8 +18,8 @@ tests:
     interval: 1m
     input_series:
       - {series: 'evoring_ring_state{run="r",state="running"}', values: 1x80}
-      - {series: 'evoring_ring_peers{run="r",state="all"}', values: 600x80}
-      - {series: 'evoring_ring_peers{run="r",state="up"}', values: 300x40 600x39}
+      - {series: 'evoring_ring_margin{run="r"}', values: -1x40 299x39}
+      - {series: 'evoring_ring_obstacles{run="r",kind="thin_margin"}', values: 1x40 0x39}
       - {series: 'evoring_ring_token_age_seconds{run="r"}', values: 0+60x40 1x39}
       - {series: 'evoring_peer_missing_copies{run="r"}', values: 9x40 0x39}
       - {series: 'evoring_ring_missing_copies{run="r"}', values: 9x40 0x39}
@@ -33,6 +33,7 @@ tests:
           - {labels: '{alertname="EvoringRingCopiesMissing"}', value: 1}
           - {labels: '{alertname="EvoringTokenMissing"}', value: 1}
           - {labels: '{alertname="EvoringNoMajority"}', value: 1}
+          - {labels: '{alertname="EvoringThinMargin"}', value: 1}
       - {expr: ALERTS, eval_time: 70m, exp_samples: []}
 
   - name: a token never seen is missing only while the run is running

@@ -1,37 +1,75 @@
 """Commands that steer a run. Each is durable once it has answered, and safe to repeat."""
 
-from contextlib import suppress
-from typing import Literal
+import sys
+import time
+import tomllib
+from contextlib import redirect_stdout, suppress
+from dataclasses import dataclass
+from typing import Annotated, Any, Literal
 
-import msgspec
+from cyclopts import Parameter, validators
 
 from evoring.cli import words
 from evoring.cli.target import ANY, Json, RunFile, Target, with_operand
-from evoring.cli.terminal import print_json, say
+from evoring.cli.terminal import print_json, say, warn
 from evoring.client import Client
-from evoring.model.errors import EvoringError, InvalidInput, Unsure
+from evoring.launch.share import parse_ids, spell_ids
+from evoring.model import limits
+from evoring.model.errors import InvalidInput, Unsure
 from evoring.model.files import convert
 from evoring.model.search import StopRules
+from evoring.model.views import Status
 
-START_WAIT_S = 15.0  # peers that were launched a moment ago need a few seconds
+USUAL_WAIT_S = 15.0  # peers that were launched a moment ago need a few seconds, and so may another change
+LOOK_S = 1.0
 STARTED = {  # by the state before
     "waiting": "The run has started.",
     "running": "The run had been started already.",
-    "finished": "The run has finished, and cannot be started again.",
+    "finished": "The run has finished. `evoring continue` takes it up again.",
 }
 
 Rule = Literal["evaluations", "evaluations_per_peer", "duration_s", "target_fitness"]
 
 
-def start(run_file: RunFile = None, /, *, target: Target = ANY, json: Json = False) -> None:
+@Parameter(name="*")
+@dataclass(frozen=True)
+class RuleChanges:
+    evaluations: Annotated[int | None, Parameter(help="Stop after this many, ring-wide.")] = None
+    evaluations_per_peer: Annotated[int | None, Parameter(help="Stop each peer after this many.")] = None
+    duration_s: Annotated[float | None, Parameter(help="Stop after running for this long in all.")] = None
+    target_fitness: Annotated[float | None, Parameter(help="Stop once the best is at least this good.")] = None
+    remove: Annotated[
+        tuple[Rule, ...], Parameter(help="Drop a rule. Rules that are neither given nor removed stay as they are.")
+    ] = ()
+
+    def patch(self) -> dict[str, float | None]:
+        given = {name: value for name in StopRules.__struct_fields__ if (value := getattr(self, name)) is not None}
+        convert(given, StopRules, "stop rules")
+        if both := given.keys() & set(self.remove):
+            raise InvalidInput(f"{min(both)} is both given and removed")
+        return {**dict.fromkeys(self.remove), **given}
+
+
+NO_CHANGES = RuleChanges()
+
+
+def start(
+    run_file: RunFile = None, /, *, min_peers: int | None = None, target: Target = ANY, json: Json = False
+) -> None:
+    """
+    Parameters
+    ----------
+    min_peers
+        Begin with the peers that are there, once there are this many. Default: all that `init --peers` counted.
+    """
     states: list[str] = []
 
     def begin(client: Client) -> None:
         if not states:  # a later look could see the effect of our own request
             states.append(client.status().state)
-        client.start()
+        client.start(min_peers)
 
-    target.insist(run_file, begin, START_WAIT_S)
+    target.insist(run_file, begin, USUAL_WAIT_S)
     print_json({"started": True}) if json else say(STARTED[states[0]])
 
 
@@ -52,77 +90,135 @@ def retire(run_file: RunFile = None, peer: str | None = None, /, *, target: Targ
     Parameters
     ----------
     peer
-        The id of a peer that is down, or a list such as 8-15,40. The run can then finish without them.
+        The id of a peer that is down, or a list such as 8-15,40. They stop being members.
     """
-    from evoring.launch.share import parse_ids, spell_ids
-
     run_file, peer = with_operand(run_file, peer, "the PEER's id")
+    ids = parse_ids(peer, limits.IDS, open_length=0)
     with target.connect(run_file) as client:
-        ids = parse_ids(peer, client.run.peers, open_length=0)
-        for each in ids:
-            client.retire(each)
+        client.retire(*ids)
     print_json({"retired": ids}) if json else say(f"Retired: {spell_ids(ids)}.")
 
 
-def stop_rules(
+def drain(
     run_file: RunFile = None,
+    peer: str | None = None,
     /,
     *,
-    evaluations: int | None = None,
-    evaluations_per_peer: int | None = None,
-    duration_s: float | None = None,
-    target_fitness: float | None = None,
-    remove: tuple[Rule, ...] = (),
+    until_left: bool = False,
     target: Target = ANY,
     json: Json = False,
 ) -> None:
     """
     Parameters
     ----------
-    evaluations
-        Stop after this many, ring-wide.
-    evaluations_per_peer
-        Stop each peer after this many.
-    duration_s
-        Stop after running for this long in all.
-    target_fitness
-        Stop once the best is at least this good.
-    remove
-        Drop a rule. Rules that are neither given nor removed stay as they are.
+    peer
+        The id of a peer that is up, or a list such as 8-15,40.
+    until_left
+        Return only when they have left, and their machines can be switched off.
     """
-    values = (evaluations, evaluations_per_peer, duration_s, target_fitness)
-    given = {name: value for name, value in zip(StopRules.__struct_fields__, values, strict=True) if value is not None}
-    convert(given, StopRules, "stop rules")
-    if both := given.keys() & set(remove):
-        raise InvalidInput(f"{min(both)} is both given and removed")
-    changes: dict[str, float | None] = {**dict.fromkeys(remove), **given}
+    run_file, peer = with_operand(run_file, peer, "the PEER's id")
+    ids = parse_ids(peer, limits.IDS, open_length=0)
+    target.insist(run_file, lambda client: client.drain(*ids), USUAL_WAIT_S)
+    if until_left:
+        _await_leaving(run_file, target, ids)
+    told = "Left: {}." if until_left else "Leaving: {}. They exit once they have handed everything over."
+    print_json({"left" if until_left else "leaving": ids}) if json else say(told.format(spell_ids(ids)))
+
+
+def _await_leaving(run_file: str | None, target: Target, ids: list[int]) -> None:
+    def status_since(client: Client) -> Status:
+        client.drain(*ids)  # harmless by now, and it brings a peer that lags up to date
+        return client.status()
+
+    told: list[int] = []
+    while True:
+        status = target.insist(run_file, status_since, USUAL_WAIT_S)
+        if not set(ids) & set(status.members):
+            return
+        if (down := sorted(set(ids) & set(status.down))) and told != down:
+            warn(f"waiting for {words.named(told := down)}, now down; start them again, or `retire` them")
+        time.sleep(LOOK_S)
+
+
+def stop_rules(
+    run_file: RunFile = None,
+    /,
+    *,
+    changes: RuleChanges = NO_CHANGES,
+    confirm: bool = False,
+    target: Target = ANY,
+    json: Json = False,
+) -> None:
+    """
+    Parameters
+    ----------
+    confirm
+        Accept rules that end the run at once.
+    """
+    patch = changes.patch()
 
     def read_or_change(client: Client) -> StopRules:
-        known = client.status().stop
-        return _change_anywhere(client, target.addresses(), changes) if changes else known
+        return client.change_stop_rules(patch, confirm=confirm) if patch else client.status().stop
 
     current = target.insist(run_file, read_or_change)
     print_json(current) if json else say(f"The run stops {words.rules(current)}.")
 
 
-def _change_anywhere(client: Client, addresses: list[str], changes: dict[str, float | None]) -> StopRules:
-    """Begins with the peer that has just answered, so that the error is a live peer's."""
-    errors: list[EvoringError] = []
-    for address in dict.fromkeys([client.address, *addresses]):
-        try:
-            with Client(client.run, address) as peer:
-                return _change_at(peer, changes)
-        except (Unsure, InvalidInput) as error:
-            errors.append(error)
-    raise errors[0]
+def continue_run(
+    run_file: RunFile = None,
+    /,
+    *,
+    changes: RuleChanges = NO_CHANGES,
+    evaluators: Annotated[int, Parameter(validator=validators.Number(gte=1))] = 1,
+    target: Target = ANY,
+    json: Json = False,
+) -> None:
+    """Take up a finished run again.
+
+    The rules count from the run's beginning, so raise or remove the one that ended it. If the peers of
+    `evoring run` have exited, this starts them and stays until the run has finished again.
+
+    Parameters
+    ----------
+    evaluators
+        Evaluator processes for each peer that this command starts.
+    """
+    patch = changes.patch()
+    if (folder := target.stopped_folder()) and not folder.launched.exists() and folder.memory.exists():
+        from evoring.cli.run import go_on  # slow to import
+
+        with redirect_stdout(sys.stderr if json else sys.stdout):
+            rules = go_on(folder, patch, evaluators)
+        if json:
+            print_json(rules)
+        return
+    rules = target.insist(run_file, lambda client: client.continue_run(patch), USUAL_WAIT_S)
+    print_json(rules) if json else say(f"The run goes on. It stops {words.rules(rules)}.")
 
 
-def _change_at(peer: Client, changes: dict[str, float | None]) -> StopRules:
-    """All the rules are replaced, so those of a peer that has missed a change would undo it."""
-    has_caught_up, status = peer.this_peer().voting, peer.status()
-    if not has_caught_up or any(each.kind == "no_majority" for each in status.obstacles):
-        advice = [words.advice(each) for each in status.obstacles if each.kind in words.UNSURE]
-        raise Unsure("\n".join([f"{peer.address} has not caught up, and may not know the newest rules", *advice]))
-    changed = msgspec.structs.replace(status.stop, **changes)
-    peer.set_stop_rules(changed)
-    return changed
+def configure(*arguments: str, target: Target = ANY, json: Json = False) -> None:
+    """
+    Parameters
+    ----------
+    arguments
+        The run file, unless --dir is given, and any number of KEY=VALUE, such as islands.population=400. The keys
+        are islands.*, archive.size, archive.disk_mb, problem.timeout_s and members.retire_after_s.
+    """
+    files = [each for each in arguments if each.endswith(".toml") or "=" not in each]
+    if len(files) > 1 or (files and target.dir and not files[0].endswith(".toml")):
+        raise InvalidInput(f"a setting is written KEY=VALUE, not {files[-1]!r}")
+    settings = dict(_setting(each) for each in arguments if each not in files)
+
+    def read_or_change(client: Client) -> dict[str, Any]:
+        return client.configure(settings) if settings else client.status().settings
+
+    changed = target.insist(files[0] if files else None, read_or_change, USUAL_WAIT_S if settings else 0.0)
+    print_json(changed) if json else say(f"Changed from the run file: {words.settings(changed) or 'nothing'}.")
+
+
+def _setting(text: str) -> tuple[str, Any]:
+    key, _, value = text.partition("=")
+    try:
+        return key.strip(), tomllib.loads(f"value = {value}")["value"]
+    except ValueError:
+        return key.strip(), value  # the ring says what the key takes

@@ -38,7 +38,7 @@ def export(
         How many of the best candidates to write, with their weights.
     """
     run, out = target.load_run(run_file), destination(out)
-    if disks := stopped_disks(target, run.peers, data):
+    if disks := stopped_disks(target, data):
         collected = from_disks(run, disks, weights_needed(run, top))
     else:
         with target.connect(run_file, usual_wait_s=10.0) as client:
@@ -63,10 +63,10 @@ def export(
         warn(note)
 
 
-def stopped_disks(target: Target, peers: int, given: tuple[Path, ...]) -> list[Path]:
+def stopped_disks(target: Target, given: tuple[Path, ...]) -> list[Path]:
     """The folders to read in place of asking the ring, if any."""
     if not given and (folder := target.stopped_folder()):
-        return [folder.data(peer) for peer in range(peers)]
+        return folder.all_data()
     return list(given)
 
 

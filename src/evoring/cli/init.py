@@ -11,7 +11,7 @@ from evoring.model.files import load_run, load_search, refuse_existing, write_ru
 from evoring.model.search import Run, Search
 
 
-def init(search_file: Path, /, *, peers: int, out: Path = Path("run.toml")) -> None:
+def init(search_file: Path, /, *, peers: int | None = None, out: Path = Path("run.toml")) -> None:
     """
     Parameters
     ----------
@@ -19,7 +19,7 @@ def init(search_file: Path, /, *, peers: int, out: Path = Path("run.toml")) -> N
         The search. Its problem is loaded once here, to record its version and data, and one candidate is evaluated,
         to learn its size.
     peers
-        How many peers the ring has. This never changes.
+        How many ids to set aside, from 0, for `--id`. Without it, peers get their ids when they join.
     out
         Where to write the run file. An existing file is never replaced.
     """
@@ -27,9 +27,8 @@ def init(search_file: Path, /, *, peers: int, out: Path = Path("run.toml")) -> N
     refuse_existing(out)
     run = new_run(search, peers)
     write_run(run, out)
-    say(
-        f"Wrote {out}: run {run.run_id} of {peers} peers. Keep it private; `evoring client-file` makes one to hand out."
-    )
+    size = f" of {peers} peers" if peers else ""
+    say(f"Wrote {out}: run {run.run_id}{size}. Keep it private; `evoring client-file` makes one to hand out.")
     say(describe(run, evaluators=1))
 
 
@@ -46,7 +45,7 @@ def client_file(run_file: Path, /, *, out: Path) -> None:
     say(f"Wrote {out}. It has the api_token and not the peers' secret.")
 
 
-def new_run(search: Search, peers: int) -> Run:
+def new_run(search: Search, peers: int | None) -> Run:
     from evoring.host.evaluator.probe import problem_identity
     from evoring.results.trial import sample_sizes
 

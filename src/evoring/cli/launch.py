@@ -1,9 +1,10 @@
 """`evoring launch`."""
 
+import dataclasses
 import ipaddress
 import socket
 import time
-from collections.abc import Callable
+from collections.abc import Callable, Sequence
 from contextlib import ExitStack, suppress
 from pathlib import Path
 from typing import Annotated
@@ -12,13 +13,16 @@ from cyclopts import Parameter, validators
 from msgspec.structs import replace
 
 from evoring.cli.terminal import say, warn
+from evoring.host.premises import LINGER_S
 from evoring.host.resources import allowed_cores
 from evoring.launch import resume
+from evoring.launch.addresses import address as spell_address
 from evoring.launch.addresses import reserve
-from evoring.launch.folder import RingFolder
+from evoring.launch.folder import PeerName, RingFolder
 from evoring.launch.share import even_share, parse_ids, room_for, spell_ids
 from evoring.launch.supervisor import PATIENCE_S, Plan, Supervisor, refusal_of
-from evoring.model.errors import EvoringError, InvalidInput
+from evoring.model import limits
+from evoring.model.errors import Conflict, EvoringError, InvalidInput
 from evoring.model.files import load_run, write_run
 from evoring.model.search import Run
 
@@ -42,10 +46,15 @@ def launch(
     http_port: Port = 8000,
     evaluators: Annotated[int | None, Parameter(validator=validators.Number(gte=1))] = None,
     exit_when_finished: bool = False,
+    linger_s: Seconds = LINGER_S,
+    leave_on_exit: bool = False,
     grace_s: Seconds = 20.0,
     patience_s: Seconds | None = None,
 ) -> None:
-    """
+    """Keep this machine's peers running.
+
+    Without --machines or --ids that is one peer, with an evaluator for each core, which gets its id from the ring.
+
     Parameters
     ----------
     run_file
@@ -55,7 +64,8 @@ def launch(
     host
         The name or address at which other machines reach this one.
     machine
-        This machine's number, from 0. It takes an even share of the ids.
+        This machine's number, from 0. With --machines, it takes an even share of the run file's ids. By itself it
+        says which peer of a shared folder to run; by default that is one that nobody else runs, or a new one.
     machines
         How many machines share the ids.
     ids
@@ -70,8 +80,12 @@ def launch(
         Evaluator processes for each peer. Default: the allowed cores, shared out.
     exit_when_finished
         Exit once the run has finished, as a batch job should.
+    linger_s
+        How long after the finish, the first time. Give longer to a finished ring that you start for `evoring continue`.
+    leave_on_exit
+        On SIGTERM or Ctrl-C, hand everything over and leave the ring, if there is time and a ring to stay behind.
     grace_s
-        How long peers get to save after SIGTERM or Ctrl-C.
+        How long peers get to save, or to leave, after SIGTERM or Ctrl-C.
     patience_s
         How long to keep trying while nothing can be started; inf for ever. Default: 10 for peers that refuse to run,
         and none for a wrong run file, folder or address. Once a peer has run, it is always tried again.
@@ -83,14 +97,15 @@ def launch(
         if not run.secret:
             raise InvalidInput(f"{run_file} is a client's file; peers need the run file that has the `secret`")
         share = _share(run.peers, machine, machines, ids, max(1, cores // run.problem.threads))
-        if port and http_port and abs(port - http_port) < len(share):
-            raise InvalidInput(f"--port and --http-port must be at least {len(share)} apart, for {len(share)} peers")
+        if port and http_port and abs(port - http_port) < (count := len(share) or 1):
+            raise InvalidInput(f"--port and --http-port must be at least {count} apart, for {count} peers")
         folder, address = RingFolder(dir), _address(host)
-        each = evaluators or max(1, cores // len(share) // run.problem.threads)
-        plan = Plan(
-            folder, run.run_id, share, address, port, http_port, join, each, exit_when_finished, grace_s, patience
-        )
         _install(run, folder)
+        share = share or [_pick(folder, spell_address(address, port), held)]
+        each = evaluators or max(1, cores // len(share) // run.problem.threads)
+        options = ("--linger-s", str(linger_s), "--grace-s", str(grace_s), *["--leave-on-exit"] * leave_on_exit)
+        plan = Plan(folder, run.run_id, share, address, port, http_port, join, each, exit_when_finished, grace_s)
+        plan = dataclasses.replace(plan, patience_s=patience, options=options)
         held.enter_context(folder.claim(share))
         _announce(run, plan, cores)
         return Supervisor(plan, warn, say)
@@ -118,7 +133,8 @@ def _retrying(prepare: Callable[[ExitStack], Supervisor], held: ExitStack, patie
 
 def _announce(run: Run, plan: Plan, cores: int) -> None:
     share, address = plan.peers, plan.host
-    who = f"Peers {spell_ids(share)} at {address}, each" if len(share) > 1 else f"Peer {share[0]} at {address},"
+    ids = [peer for peer in share if isinstance(peer, int)]
+    who = f"Peers {spell_ids(ids)} at {address}, each" if len(share) > 1 else f"Peer {share[0]} at {address},"
     say(f"{who} with {plan.evaluators * run.problem.threads} of this machine's {cores} allowed cores.")
     if len(share) > cores:
         warn(f"{len(share)} peers share {cores} cores, so each evaluates more slowly")
@@ -126,12 +142,28 @@ def _announce(run: Run, plan: Plan, cores: int) -> None:
         warn(warning)
 
 
-def _share(peers: int, machine: int | None, machines: int | None, ids: str | None, cores: int) -> list[int]:
+def _share(peers: int, machine: int | None, machines: int | None, ids: str | None, cores: int) -> Sequence[PeerName]:
+    """Empty if the folder is to say which peer runs here."""
     if ids is not None and machine is None and machines is None:
-        return parse_ids(ids, peers, open_length=cores)
-    if ids is None and machine is not None and machines is not None:
+        return parse_ids(ids, peers if peers and "-," in f"{ids.strip()}," else limits.IDS, open_length=cores)
+    if ids is not None or (machine is None and machines is not None):
+        raise InvalidInput("say which peers run here: --machine K --machines M, or --ids LIST, or neither")
+    if machine is None:
+        return []
+    if machines is not None:
         return even_share(machine, machines, peers)
-    raise InvalidInput("say which peers run here: either --machine K --machines M, or --ids LIST")
+    if not 0 <= machine < limits.IDS:
+        raise InvalidInput(f"--machine is from 0 to {limits.IDS - 1}, not {machine}")
+    return [f"m{machine}"]
+
+
+def _pick(folder: RingFolder, listen: str, held: ExitStack) -> str:
+    name, lock = folder.pick()
+    held.enter_context(lock)
+    for other, where in folder.all_whereabouts().items():
+        if other != name and where.listen == listen and where.is_here() and folder.is_running(other):
+            raise Conflict(f"{folder.path} is in use: another launcher looks after peer {other}, at {listen}")
+    return name
 
 
 def _address(host: str) -> str:

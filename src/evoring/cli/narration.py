@@ -14,6 +14,10 @@ REPEAT_AFTER_S = 600.0
 _LINES = {
     "listening": "Listening for peers at {peers} and for clients at {clients}.",
     "short_of_room": "Warning: {message}.",
+    "applying": "Looking for a ring to join. If none has been started, `evoring start` does that.",
+    "joined": "Joined the ring.",
+    "removed": "This id is a member no longer. Joining as a new peer.",
+    "left": "Has handed everything over and left the ring.",
     "voting": "Caught up with the ring.",
     "restart": "{message}",
     "started": "The run has been started.",
@@ -21,6 +25,7 @@ _LINES = {
     "stopping": "Finishing up: {reason}.",
     "done": "Done. The run ends when every peer is.",
     "finished": "The run has finished.",
+    "continued": "The run goes on.",
 }
 _RECURRING = {
     "evaluation_failed": "Warning: an evaluation failed (the event log has each failure): {error}",
@@ -31,13 +36,15 @@ _RECURRING = {
 
 
 class Narrator:
-    def __init__(self, peer: int, clock: Callable[[], float] = time.monotonic) -> None:
-        self._peer = peer
+    def __init__(self, peer: int | None, clock: Callable[[], float] = time.monotonic) -> None:
+        self._peer: object = peer
         self._clock = clock
         self._quiet_until: dict[str, float] = {}
 
     def __call__(self, event: str, fields: Mapping[str, object]) -> None:
-        if event in _LINES:
+        if event == "boot":
+            self._peer = fields["peer"]
+        elif event in _LINES:
             self._tell(_LINES[event].format_map(fields))
         elif event in _RECURRING and (now := self._clock()) >= self._quiet_until.get(event, now):
             self._quiet_until[event] = now + REPEAT_AFTER_S
@@ -47,7 +54,8 @@ class Narrator:
         """A paused terminal or a pipe that nobody reads loses the line, since waiting would stop the heartbeats."""
         if sys.stderr is None:  # it was closed, and its number may now be the database's
             return
-        line = f"{time.strftime('%Y-%m-%d %H:%M:%S')} peer {self._peer}: {plain(' '.join(text.split()))}"
+        who = "peer" if self._peer is None else f"peer {self._peer}"
+        line = f"{time.strftime('%Y-%m-%d %H:%M:%S')} {who}: {plain(' '.join(text.split()))}"
         with suppress(OSError):
             if select.select([], [sys.stderr], [], 0)[1]:
                 os.write(sys.stderr.fileno(), line.encode("ascii", "backslashreplace")[: select.PIPE_BUF - 1] + b"\n")

@@ -38,7 +38,7 @@ def plot(
     is_pitch = run.problem.is_pitch
     if log and not is_pitch:
         raise InvalidInput(f"--log is for the pitch problem, and this run's is {run.problem.factory}")
-    if disks := stopped_disks(target, run.peers, data):
+    if disks := stopped_disks(target, data):
         history = history_from_disks(run, disks)
         best, weights = next(((c.fitness, c.weights) for c in from_disks(run, disks, 1).candidates), (None, b""))
     else:

@@ -1,6 +1,7 @@
 """`evoring run`."""
 
 import time
+from collections.abc import Mapping
 from pathlib import Path
 from typing import Annotated
 
@@ -13,6 +14,7 @@ from evoring.cli.init import new_run
 from evoring.cli.reading import repeat_assumptions
 from evoring.cli.terminal import say, warn
 from evoring.client import Client, dashboard_link
+from evoring.host.folder import EVENTS, id_in
 from evoring.host.footprint import describe
 from evoring.launch import resume
 from evoring.launch.folder import RingFolder
@@ -69,25 +71,31 @@ def run(
         resume.refuse_changes(folder, the_run, search, peers)
     else:
         the_run = _create(folder, search, peers, evaluators)
-    plan = Plan(folder, the_run.run_id, list(range(the_run.peers)), evaluators=evaluators)
+    plan = Plan(folder, the_run.run_id, folder.remaining(the_run), evaluators=evaluators)
     with folder.claim(plan.peers):
         if search and search.problem != the_run.problem:  # in what may change, such as where the project lies
             write_run(replace(the_run, problem=search.problem), folder.run_file, update=True)
         if resuming:
             repeat_assumptions(folder.load_run().problem)
-        ended = resuming and not folder.any_running() and FinishedRing.open(the_run, folder)
-        say(f"{'Resuming the' if resuming else 'Starting a'} ring of {the_run.peers} in {dir}. Ctrl-C pauses it.")
+        has_same_rules = not search or not (told := resume.told(folder)) or told.stop == search.stop
+        ended = resuming and has_same_rules and not folder.any_running() and FinishedRing.open(the_run, folder)
+        say(f"{'Resuming the' if resuming else 'Starting a'} ring of {len(plan.peers)} in {dir}. Ctrl-C pauses it.")
         if not resuming:
             say(describe(the_run, evaluators))
         for warning in room_for(the_run, folder, plan.peers, evaluators):
             warn(warning)
-        try:
-            _see_through(plan, the_run, search.stop if search else None, keep_serving)
-        except KeyboardInterrupt:
-            say("The peers have stopped. The same command starts them again where they were.")
-            raise
+        _see_through(plan, the_run, search.stop if search else None, keep_serving)
         if ended:
-            say(f"The run in {dir} had finished before. Give another folder to search again.")
+            say(f"The run in {dir} had finished before. `evoring continue --dir {dir}` takes it further.")
+
+
+def go_on(folder: RingFolder, changes: Mapping[str, float | None], evaluators: int) -> StopRules:
+    """Start the peers of a finished ring, continue the run and see it through. Gives the rules that ended it."""
+    the_run = folder.load_run()
+    plan = Plan(folder, the_run.run_id, folder.remaining(the_run), evaluators=evaluators)
+    with folder.claim(plan.peers):
+        say(f"Continuing the ring of {len(plan.peers)} in {folder.path}. Ctrl-C pauses it.")
+        return _see_through(plan, the_run, None, keep_serving=False, changes=changes).stop
 
 
 def _create(folder: RingFolder, search: Search | None, peers: int | None, evaluators: int) -> Run:
@@ -104,18 +112,29 @@ def _create(folder: RingFolder, search: Search | None, peers: int | None, evalua
     return created
 
 
-def _see_through(plan: Plan, the_run: Run, stop: StopRules | None, keep_serving: bool) -> None:
+def _see_through(
+    plan: Plan,
+    the_run: Run,
+    stop: StopRules | None,
+    keep_serving: bool,
+    changes: Mapping[str, float | None] | None = None,
+) -> Status:
     supervisor = Supervisor(plan, warn, say)
     ring = LocalRing(plan.folder, the_run, supervisor, warn)
-    with supervisor.running():
-        with Board() as board:
-            progress = _Progress(board)
-            ring.follow(stop, progress.show, progress.wait)
-        with ring.connect(patience_s=30.0) as client:
-            _conclude(client, plan.folder)
-            if keep_serving:
-                say(f"Serving until Ctrl-C: {dashboard_link(the_run, client.address)}")
-                supervisor.idle.wait()
+    try:
+        with supervisor.running():
+            with Board() as board:
+                progress = _Progress(board)
+                ring.follow(stop, progress.show, progress.wait, changes)
+            with ring.connect(patience_s=30.0) as client:
+                _conclude(client, status := client.status(), plan.folder)
+                if keep_serving:
+                    say(f"Serving until Ctrl-C: {dashboard_link(the_run, client.address)}")
+                    supervisor.idle.wait()
+    except KeyboardInterrupt:
+        say(f"The peers have stopped. `evoring run --dir {plan.folder.path}` starts them again where they were.")
+        raise
+    return status
 
 
 class _Progress:
@@ -136,12 +155,11 @@ class _Progress:
             self._board.show_text(f"Waiting for the peers ({reason})")
 
 
-def _conclude(client: Client, folder: RingFolder) -> None:
-    status = client.status()
+def _conclude(client: Client, status: Status, folder: RingFolder) -> None:
     say(f"{words.headline(status)} {words.progress(status)}.")
     if causes := words.failures(status):
-        log = folder.data(status.failure_causes[0].peer) / "events.jsonl"
-        say(f"Failures   {causes}\n{'':<11}Tracebacks are in {log}")
+        logs = [data / EVENTS for data in folder.all_data() if id_in(data) == status.failure_causes[0].peer]
+        say(f"Failures   {causes}" + "".join(f"\n{'':<11}Tracebacks are in {log}" for log in logs))
     if losses := words.losses(client.ring().members):
         warn(f"during the run, {losses}")
     try:

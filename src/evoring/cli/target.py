@@ -50,9 +50,9 @@ class Target:
             return list(self.at)
         if not self.dir:
             raise InvalidInput("say where a peer is: --at HOST:PORT (its --http address), or --dir DIR")
-        if addresses := [where.http for where in RingFolder(self.dir).all_whereabouts().values()]:
+        if addresses := [where.http for where in RingFolder(self.dir).all_whereabouts().values() if not where.left]:
             return addresses
-        raise Unsure(f"no peer has been started in {self.dir}")
+        raise Unsure(f"no peer has been started in {self.dir}, or all there have left the ring")
 
     @contextmanager
     def connect(self, run_file: str | None, usual_wait_s: float = 0.0) -> Iterator[Client]:

@@ -2,6 +2,7 @@
 
 import json
 import time
+from collections.abc import Mapping
 
 import msgspec
 
@@ -20,6 +21,8 @@ def report(status: Status, members: list[Member], link: str) -> str:
         "Ends": _end(status),
         "Best": _best(status),
         "Peers": _peers(status),
+        "Members": _members(status),
+        "Changed": settings(status.settings),
         "Failures": failures(status),
         "Restarts": losses(members) or "no peer lost work in this run",
         "Copies": _copies(status),
@@ -138,8 +141,20 @@ def _best(status: Status) -> str:
 
 
 def _peers(status: Status) -> str:
-    lists = {"down": status.absent, "retired": status.retired}
-    return f"{status.up} of {status.peers} up" + "".join(f"; {name}: {_ids(ids)}" for name, ids in lists.items() if ids)
+    lists = {"down": status.absent, "joining": status.joining, "leaving": status.leaving, "retired": status.retired}
+    listed = "".join(f"; {name}: {_ids(list(ids))}" for name, ids in lists.items() if ids)
+    return f"{status.up} of {status.peers} up{listed}"
+
+
+def _members(status: Status) -> str:
+    if not status.epoch:
+        return ""
+    margin = f"a majority outlasts {status.margin} more down" if status.margin >= 0 else "no majority is up"
+    return f"{_ids(list(status.members))} (epoch {status.epoch}); {margin}"
+
+
+def settings(changed: Mapping[str, object]) -> str:
+    return ", ".join(f"{name} = {json.dumps(value)}" for name, value in sorted(changed.items()))
 
 
 def losses(members: list[Member]) -> str:

@@ -20,7 +20,7 @@ SYNC_EVERY_S = 5.0
 RETRY_S = 1.0
 WRITE_WAIT_S = 0.05
 HUNG_S = 3.0
-MILESTONES = frozenset({"boot", "restart", "done", "finished", "retired", "disk_rebuilt", "unsaved"})
+MILESTONES = frozenset({"boot", "restart", "done", "finished", "retired", "joined", "left", "disk_rebuilt", "unsaved"})
 
 Witness = Callable[[str, Mapping[str, object]], None]
 

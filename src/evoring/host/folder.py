@@ -2,7 +2,8 @@
 
 The lock is a flock on the folder itself, so it ends with the process and leaves nothing behind. Whose folder it is
 stands in the name of an empty file. Such a file appears atomically, needs no data block on a full disk, and has no
-content that damage could turn into somebody else's.
+content that damage could turn into somebody else's. A folder has one for each id that its peer has had, and one for
+`new` if it began without.
 """
 
 import contextlib
@@ -25,17 +26,17 @@ WRONG_PATH = (
     *(errno.ENOENT, errno.EEXIST, errno.ENOTDIR, errno.EISDIR, errno.ENXIO),
 )  # any other error may pass
 
-_LABEL = re.compile(r"evoring-v(?P<version>\d+)\.(?:peer-(?P<peer>\d+)\.run-(?P<run>.*)|.*)", re.ASCII)
+_LABEL = re.compile(r"evoring-v(?P<version>\d+)\.(?:peer-(?P<peer>\d+|new)\.run-(?P<run>.*)|.*)", re.ASCII)
 
 
 class DataFolder:
     """Locks and checks a folder that exists. Changes nothing until `claim`."""
 
-    def __init__(self, path: Path, run_id: str, peer: int) -> None:
+    def __init__(self, path: Path, run_id: str, peer: int | None) -> None:
         self.path = path.absolute()
         self.is_fresh = True
+        self.peer = peer  # if none is given, the last that the folder has had
         self._run = quote(run_id, safe="")[:200]
-        self._peer = peer
         self._lock: int | None = None
         try:
             self._lock_and_check()
@@ -53,12 +54,17 @@ class DataFolder:
             self._lock_and_check()
         with contextlib.suppress(PermissionError):  # another user's folder, or a file system without modes
             self.path.chmod(self.path.stat().st_mode & ~0o077)
-        label = self.path / f"evoring-v{FORMAT_VERSION}.peer-{self._peer}.run-{self._run}"
-        if not label.exists():
+        if not self._label(self.peer).exists():
             for parent in self.path.parents:  # any of them may be new, whoever made it
                 with contextlib.suppress(OSError):  # such as one that this user may enter but not read
                     sync_folder(parent)
-            label.touch(0o600)
+            self._label(self.peer).touch(0o600)
+            sync_folder(self.path)
+
+    def note_id(self, peer: int) -> None:
+        """For an id that the ring has given. The database has it too, so a failure does no harm."""
+        with contextlib.suppress(OSError):
+            self._label(peer).touch(0o600)
             sync_folder(self.path)
 
     def close(self) -> None:
@@ -66,13 +72,21 @@ class DataFolder:
             os.close(self._lock)
             self._lock = None
 
+    def _label(self, peer: int | None) -> Path:
+        return self.path / f"evoring-v{FORMAT_VERSION}.peer-{'new' if peer is None else peer}.run-{self._run}"
+
     def _lock_and_check(self) -> None:
         self._lock = os.open(self.path, os.O_RDONLY | os.O_DIRECTORY)  # closed on exec, so no worker holds it
         try:
             fcntl.flock(self._lock, fcntl.LOCK_EX | fcntl.LOCK_NB)
-            for label in filter(None, map(_LABEL.fullmatch, os.listdir(self.path))):
+            labels = _labels(self.path)
+            for label in labels:
                 self._check(label)
                 self.is_fresh = False
+            if ids := _ids(labels):
+                self.peer = ids[-1] if self.peer is None else self.peer
+                if self.peer not in ids:
+                    raise InvalidInput(f"the data folder {self.path} belongs to peer {ids[-1]}, not peer {self.peer}")
         except BlockingIOError:
             self.close()
             raise InvalidInput(f"the data folder {self.path} is in use by a peer that is running") from None
@@ -85,11 +99,24 @@ class DataFolder:
             fault = f"has format {label['version']}, and this version of evoring reads format {FORMAT_VERSION}"
         elif label["run"] != self._run:
             fault = f"belongs to another run ({unquote(label['run'])!r}, not {unquote(self._run)!r})"
-        elif int(label["peer"]) != self._peer:
-            fault = f"belongs to peer {label['peer']}, not peer {self._peer}"
         else:
             return
         raise InvalidInput(f"the data folder {self.path} {fault}")
+
+
+def id_in(path: Path) -> int | None:
+    """The last id of the peer whose folder this is."""
+    with contextlib.suppress(OSError):
+        return max(_ids(_labels(path)), default=None)
+    return None
+
+
+def _labels(path: Path) -> list[re.Match[str]]:
+    return list(filter(None, map(_LABEL.fullmatch, os.listdir(path))))
+
+
+def _ids(labels: list[re.Match[str]]) -> list[int]:
+    return sorted(int(label["peer"]) for label in labels if label["peer"] not in (None, "new"))
 
 
 def sync_folder(path: Path) -> None:

@@ -26,6 +26,7 @@ SPOOL_BYTES = 67e6  # an evaluator's latest results, at their limit
 SPOOLED_CANDIDATES = 1000
 PAGE_SLACK = 1.1
 NOTABLE_SHARE = 0.25
+OPEN_RING_PEERS = 10  # for a run file that gives no count
 
 
 @dataclass(frozen=True)
@@ -40,7 +41,7 @@ class Need:
 
 def disk_need(run: Run, evaluators: int) -> Need:
     islands = _members(run) * run.candidate_bytes
-    copies, cached = (1 + min(count, run.peers - 1) for count in (COPIES, COPIES + CACHED_OWNERS))
+    copies, cached = (1 + min(count, _peers(run) - 1) for count in (COPIES, COPIES + CACHED_OWNERS))
     archive = 2e6 * run.archive.disk_mb  # with its spare copies
     spools = evaluators * min(SPOOL_BYTES, SPOOLED_CANDIDATES * run.candidate_bytes)
     most = PAGE_SLACK * (cached * islands + archive) + spools + LOGS_BYTES
@@ -51,19 +52,23 @@ def memory_need(run: Run, evaluators: int) -> Need:
     each = run.candidate_bytes + MEMBER_BYTES
     least = PEER_BYTES + evaluators * run.evaluator_bytes + _members(run) * each
     # A restart holds the islands twice over for a moment, and a peer keeps the leaders that it found.
-    others = _members(run) + _leaders(run) / run.peers + evaluators * BUFFERED_CANDIDATES
+    others = _members(run) + _leaders(run) / _peers(run) + evaluators * BUFFERED_CANDIDATES
     return Need(least, least + TABLES_BYTES + others * each, _leaders(run) * each)
+
+
+def _peers(run: Run) -> int:
+    return run.peers or OPEN_RING_PEERS
 
 
 def _members(run: Run) -> int:
     """A short run does not fill its islands."""
-    shares = (run.stop.evaluations_per_peer, run.stop.evaluations and math.ceil(run.stop.evaluations / run.peers))
+    shares = (run.stop.evaluations_per_peer, run.stop.evaluations and math.ceil(run.stop.evaluations / _peers(run)))
     return min([run.islands.count * run.islands.population, *filter(None, shares)])
 
 
 def _leaders(run: Run) -> int:
-    totals = (run.stop.evaluations, run.stop.evaluations_per_peer and run.stop.evaluations_per_peer * run.peers)
-    return min([Budget(run.archive, run.peers).leaders, *filter(None, totals)])
+    totals = (run.stop.evaluations, run.stop.evaluations_per_peer and run.stop.evaluations_per_peer * _peers(run))
+    return min([Budget(run.archive, _peers(run)).leaders, *filter(None, totals)])
 
 
 def check_room(run: Run, folders: list[Path], evaluators: int) -> list[str]:
@@ -107,7 +112,7 @@ def describe(run: Run, evaluators: int) -> str:
             f"A long partition can add {spell_bytes(disk.outbox)} of disk and {spell_bytes(memory.outbox)} of memory, "
             "in proportion to archive.size."
         )
-    budget = Budget(run.archive, run.peers)
+    budget = Budget(run.archive, _peers(run))
     if (fitting := budget.leaders_that_fit(run.candidate_bytes)) < _leaders(run):
         lines.append(
             f"Only the best {fitting:,} or so will fit, not the {budget.leaders:,} of archive.size; "

@@ -5,6 +5,7 @@ import contextlib
 import gc
 import importlib
 import signal
+import threading
 import time
 from collections.abc import Callable, Coroutine
 from random import Random
@@ -18,7 +19,7 @@ from evoring.host.folder import DATABASE, EVENTS, SPOOL, WRONG_PATH
 from evoring.host.network.addresses import Address
 from evoring.host.network.handshake import Handshake, Refused
 from evoring.host.network.transport import SocketNetwork, open_network
-from evoring.host.premises import PeerOptions, Premises
+from evoring.host.premises import LINGER_S, PeerOptions, Premises
 from evoring.host.upkeep import compact_heap, watch_for_spinning
 from evoring.model.errors import InvalidInput, Unsure
 from evoring.model.search import Run
@@ -27,7 +28,7 @@ from evoring.peer.peer import Peer
 from evoring.peer.ports import Ports
 
 HTTP_DELAY_S = 0.25
-LINGER_S = 5.0  # after the finish, so that the others learn of it
+LOOK_S = 0.25
 SHUTDOWN_S = 15.0
 
 
@@ -48,7 +49,8 @@ class Lifetime:
         mode = 0o644 if options.events else 0o600  # a log that is put elsewhere is often for others to collect
         self._log = EventFile(options.events or premises.folder.path / EVENTS, witness=witness, mode=mode)
 
-    async def run(self) -> None:
+    async def run(self) -> bool:
+        """Whether the peer has left the ring."""
         loop = asyncio.get_running_loop()
         for signal_number in (signal.SIGTERM, signal.SIGINT):
             loop.add_signal_handler(signal_number, self._told_to_exit.set)
@@ -60,7 +62,7 @@ class Lifetime:
             )
             await _first_of(self._qualify(network.handshake), self._told_to_exit.wait())
             if self._told_to_exit.is_set():
-                return
+                return False
             # Nothing stored has changed up to here.
             held.callback(self._log.close)
             self._claim_storage()
@@ -70,15 +72,23 @@ class Lifetime:
             held.push_async_callback(disk.close)
             await _first_of(self._refuse_if_locked(disk), self._told_to_exit.wait())
             if self._told_to_exit.is_set():
-                return
+                return False
             pool = WorkerPool(self._premises.workers, self._run.identity, folder.path / SPOOL)
             held.callback(pool.close)
-            ports = self._adapt(Ports(network, disk, pool, Random(), time.time, self._log))
-            peer = Peer(self._run, self._options.id, ports, self._options.join)
+            seat = f"{network.host}:{folder.path}"
+            ports = self._adapt(Ports(network, disk, pool, Random(), time.time, self._log_and_label, seat))
+            peer = Peer(self._run, folder.peer, ports, self._options.join)
             gc.freeze()
             http = Address(*self._premises.http.getsockname()[:2])
             self._log("listening", peers=network.address, clients=str(http))
             await self._serve(peer, network)
+            return peer.has_left
+
+    def _log_and_label(self, event: str, /, **fields: object) -> None:
+        folder = self._premises.folder
+        if event == "boot" and fields["peer"] != folder.peer:  # on a thread, as the disk may hang
+            threading.Thread(target=folder.note_id, args=(fields["peer"],), daemon=True).start()
+        self._log(event, **fields)
 
     async def _qualify(self, handshake: Handshake) -> None:
         """Knock at the ring while the workers load the problem."""
@@ -120,8 +130,9 @@ class Lifetime:
                 self._linger_after_finish(peer),
             )
         finally:
-            peer.shut_down()
-            if not (await asyncio.wait([running], timeout=SHUTDOWN_S))[0]:
+            leave_within_s = self._options.leave_within_s if self._told_to_exit.is_set() else 0.0
+            peer.shut_down(leave_within_s)
+            if not (await asyncio.wait([running], timeout=leave_within_s + SHUTDOWN_S))[0]:
                 raise Unsure(f"the peer could not save its state within {SHUTDOWN_S:g} s; is its disk stuck?")
             running.result()
 
@@ -152,8 +163,15 @@ class Lifetime:
     async def _linger_after_finish(self, peer: Peer) -> None:
         if not self._options.exit_when_finished:
             await _forever()
-        await peer.finished.wait()
-        await asyncio.sleep(LINGER_S)
+        linger_s = self._options.linger_s
+        while True:
+            await peer.finished.wait()
+            ends = time.monotonic() + linger_s
+            while peer.finished.is_set():  # until the run is continued
+                if time.monotonic() >= ends:
+                    return
+                await asyncio.sleep(LOOK_S)
+            linger_s = LINGER_S
 
     def _log_bug(self, loop: asyncio.AbstractEventLoop, context: dict[str, Any]) -> None:
         self._log("internal_error", message=context["message"], error=repr(context.get("exception")))

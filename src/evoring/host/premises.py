@@ -9,17 +9,19 @@ from socket import socket
 from evoring.host.evaluator.child import WorkerProcess
 from evoring.host.folder import DataFolder
 from evoring.host.network.sockets import Endpoint, listen_on, open_endpoint
+from evoring.model import limits
 from evoring.model.errors import InvalidInput, Unsure
 from evoring.model.search import Run
 
 EVALUATORS = 1024
+LINGER_S = 5.0  # after the finish, so that the others learn of it
 
 
 @dataclass(frozen=True, kw_only=True)
 class PeerOptions:
     """The options of `evoring peer`."""
 
-    id: int
+    id: int | None = None
     data: Path
     listen: str
     http: str
@@ -30,6 +32,8 @@ class PeerOptions:
     evaluators: int = 1
     machine: str | None = None
     exit_when_finished: bool = False
+    linger_s: float = LINGER_S
+    leave_within_s: float = 0.0  # after SIGTERM; 0: it stays a member
 
 
 @dataclass(frozen=True)
@@ -45,10 +49,15 @@ def take_premises(run: Run, options: PeerOptions, held: ExitStack) -> Premises:
     _check(run, options)
     folder = DataFolder(options.data, run.run_id, options.id)
     held.callback(folder.close)
+    if folder.is_fresh and not (options.join or options.last_seen) and (options.id or 0) >= run.peers > 0:
+        raise InvalidInput(f"--id must be 0 to {run.peers - 1}, not {options.id}, unless --join leads to a larger ring")
     endpoint = open_endpoint(options.listen, options.advertise, options.join)
     held.callback(endpoint.close)
     http = held.enter_context(listen_on(options.http, "--http"))
-    environment = {"EVORING_PEER": str(options.id), "EVORING_PEER_PID": str(os.getpid())}
+    environment = {
+        "EVORING_PEER": str(-1 if folder.peer is None else folder.peer),
+        "EVORING_PEER_PID": str(os.getpid()),
+    }
     workers = []
     for _ in range(options.evaluators):
         try:
@@ -62,8 +71,8 @@ def take_premises(run: Run, options: PeerOptions, held: ExitStack) -> Premises:
 def _check(run: Run, options: PeerOptions) -> None:
     if not run.secret:
         raise InvalidInput("this run file has no secret, so it is a client's copy; a peer needs the whole run file")
-    if not 0 <= options.id < run.peers:
-        raise InvalidInput(f"--id must be 0 to {run.peers - 1} in a run of {run.peers} peers, not {options.id}")
+    if options.id is not None and not 0 <= options.id < limits.IDS:
+        raise InvalidInput(f"--id must be 0 to {limits.IDS - 1}, not {options.id}")
     if not 1 <= options.evaluators <= EVALUATORS:
         raise InvalidInput(f"--evaluators must be 1 to {EVALUATORS}, not {options.evaluators}")
     if options.machine is not None and not (0 < len(options.machine) <= 64 and options.machine.isprintable()):

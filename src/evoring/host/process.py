@@ -28,9 +28,10 @@ def run_peer(
     options: PeerOptions,
     adapt: "Callable[[Ports], Ports]" = lambda ports: ports,
     witness: Witness | None = None,
-) -> None:
-    """Returns after SIGTERM or SIGINT. Raises Unsure if another start may help, any other EvoringError if not.
+) -> bool:
+    """Returns after SIGTERM or SIGINT, or once the peer has left the ring, and says whether it has.
 
+    Raises Unsure if another start may help, any other EvoringError if not.
     `adapt` may wrap the ports, as a drill does to inject faults. It is called inside the running loop.
     """
     for signal_number in (signal.SIGTERM, signal.SIGINT):
@@ -50,4 +51,4 @@ def run_peer(
             if witness:
                 witness("short_of_room", {"message": warning})
 
-        uvloop.run(Lifetime(run, options, premises, adapt, witness).run())
+        return uvloop.run(Lifetime(run, options, premises, adapt, witness).run())

@@ -8,18 +8,19 @@ from evoring.model.search import Run, Search
 from evoring.web.tls import certificate_for
 
 
-def create_run(search: Search, peers: int, identity: dict[str, str]) -> Run:
-    """Bind a search to a roster, with a fresh id and fresh keys."""
-    if not 1 <= peers <= limits.PEERS:
+def create_run(search: Search, peers: int | None, identity: dict[str, str]) -> Run:
+    """Bind a search to a fresh id and fresh keys. Without `peers` it has no roster, and every peer joins."""
+    if peers is not None and not 1 <= peers <= limits.PEERS:
         raise InvalidInput(f"a ring has 1 to {limits.PEERS} peers, not {peers}")
     run_id, secret = secrets.token_hex(16), secrets.token_hex(32)
     return Run(
         problem=search.problem,
         islands=search.islands,
         archive=search.archive,
+        members=search.members,
         stop=search.stop,
         run_id=run_id,
-        peers=peers,
+        peers=peers or 0,
         secret=secret,
         api_token=secrets.token_hex(32),
         certificate=certificate_for(secret, run_id),

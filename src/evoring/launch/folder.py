@@ -10,16 +10,21 @@
     peer-I.log           what it printed
     targets/peer-I.json  its address for Prometheus, until the run has finished
 
+I is the id that the launcher was given. A peer that gets its id from the ring is m0, m1 and so on instead, and
+peer-mK.launcher is locked by the launcher that has picked it.
+
 Locks die with their process, so a kill leaves nothing to clean up, and a process id is trusted only while its
 lock is held. Machines may share the folder; their peers then find each other through it.
 """
 
 import fcntl
+import itertools
 import os
 import re
 import socket
 import zlib
-from contextlib import suppress
+from collections.abc import Sequence
+from contextlib import ExitStack, suppress
 from dataclasses import dataclass
 from pathlib import Path
 from typing import BinaryIO
@@ -27,11 +32,14 @@ from typing import BinaryIO
 import msgspec
 
 from evoring.host.network.addresses import parse_address
+from evoring.model import limits
 from evoring.model.errors import Conflict, InvalidInput
 from evoring.model.files import load_run, write_private
 from evoring.model.search import Run
 
 FORMAT = 1
+
+PeerName = int | str
 
 
 def boot_id() -> str:
@@ -46,6 +54,7 @@ class Whereabouts(msgspec.Struct, frozen=True):
     pid: int | None = None
     format: int = FORMAT
     boot: str = ""  # of that machine
+    left: bool = False  # it has left the ring since
 
     def is_here(self) -> bool:
         """On this machine since it last booted, so that `pid` means something."""
@@ -68,21 +77,33 @@ class RingFolder:
     def launched(self) -> Path:
         return self.path / "launched"
 
-    def data(self, peer: int) -> Path:
+    def data(self, peer: PeerName) -> Path:
         """The peer's present folder."""
         takeovers = self._takeovers(peer)
         return self.path / (f"peer-{peer}.{takeovers}" if takeovers else f"peer-{peer}")
 
-    def _takeovers(self, peer: int) -> int:
+    def _takeovers(self, peer: PeerName) -> int:
         with suppress(FileNotFoundError, NotADirectoryError):
             matches = map(re.compile(rf"peer-{peer}\.([1-9][0-9]*)").fullmatch, os.listdir(self.path))
             return max((int(match[1]) for match in matches if match), default=0)
         return 0
 
-    def log(self, peer: int) -> Path:
+    def all_data(self) -> list[Path]:
+        """Of every peer that has been started here, a member or not."""
+        with suppress(FileNotFoundError, NotADirectoryError):
+            matches = map(re.compile(r"peer-(m?[0-9]+)(\.[0-9]+)?").fullmatch, os.listdir(self.path))
+            names = {_name(match[1]) for match in matches if match}
+            return [self.data(name) for name in sorted(names, key=_number)]
+        return []
+
+    def remaining(self, run: Run) -> list[PeerName]:
+        """The peers of a ring that stays on this machine, but for those that have left it."""
+        return [peer for peer in range(run.peers) if not ((where := self.whereabouts(peer)) and where.left)]
+
+    def log(self, peer: PeerName) -> Path:
         return self.path / f"peer-{peer}.log"
 
-    def target(self, peer: int) -> Path:
+    def target(self, peer: PeerName) -> Path:
         return self.path / "targets" / f"peer-{peer}.json"
 
     def load_run(self) -> Run:
@@ -96,29 +117,29 @@ class RingFolder:
         except OSError as error:
             raise InvalidInput(f"cannot make the folder {self.path}: {error.strerror}") from None
 
-    def whereabouts(self, peer: int, strict: bool = False) -> Whereabouts | None:
+    def whereabouts(self, peer: PeerName, strict: bool = False) -> Whereabouts | None:
         """A hint, written again at each start, so a missing or damaged one is no error. `strict`: a failed read is."""
         with suppress(FileNotFoundError if strict else OSError, msgspec.DecodeError):
             return msgspec.json.decode((self.path / f"peer-{peer}.json").read_bytes(), type=Whereabouts)
         return None
 
-    def all_whereabouts(self, strict: bool = False) -> dict[int, Whereabouts]:
+    def all_whereabouts(self, strict: bool = False) -> dict[PeerName, Whereabouts]:
         """By peer, the latest start first."""
         found = []
         with suppress(FileNotFoundError if strict else OSError):
-            matches = map(re.compile(r"peer-([0-9]+)\.json").fullmatch, os.listdir(self.path))
-            peers = [int(match[1]) for match in matches if match]
+            matches = map(re.compile(r"peer-(m?[0-9]+)\.json").fullmatch, os.listdir(self.path))
+            peers = [_name(match[1]) for match in matches if match]
             found = [(peer, where) for peer in peers if (where := self.whereabouts(peer, strict))]
         return dict(sorted(found, key=lambda item: -item[1].since))
 
-    def record(self, peer: int, where: Whereabouts) -> None:
+    def record(self, peer: PeerName, where: Whereabouts) -> None:
         path = self.path / f"peer-{peer}.json"
         try:
             write_private(path, msgspec.json.encode(where), overwrite=True)
         except OSError:  # a peer can run on a full disk, but must not be taken for the process before it
             path.unlink(missing_ok=True)
 
-    def publish_target(self, peer: int, run_id: str, http: str) -> None:
+    def publish_target(self, peer: PeerName, run_id: str, http: str) -> None:
         """In the format of Prometheus's file-based discovery. The instance keeps its name wherever the peer moves."""
         scheme = "http" if parse_address(http).is_loopback else "https"
         labels = {"__scheme__": scheme, "run": run_id, "instance": f"{run_id[:8]}/peer-{peer}"}
@@ -128,7 +149,7 @@ class RingFolder:
             draft.write_bytes(msgspec.json.encode([{"targets": [http], "labels": labels}]))
             draft.replace(self.target(peer))
 
-    def claim(self, peers: list[int]) -> BinaryIO:
+    def claim(self, peers: Sequence[PeerName]) -> BinaryIO:
         """Become this machine's only launcher of these peers, until the returned file is closed.
 
         A lock of another machine, or of this one before it rebooted, may have outlived its process. So each has bytes
@@ -141,7 +162,7 @@ class RingFolder:
             raise InvalidInput(f"cannot write in {self.path}: {error.strerror}") from None
         for peer in peers:
             try:
-                fcntl.lockf(file, fcntl.LOCK_EX | fcntl.LOCK_NB, 1, first_byte + peer)
+                fcntl.lockf(file, fcntl.LOCK_EX | fcntl.LOCK_NB, 1, first_byte + _number(peer))
             except (BlockingIOError, PermissionError):
                 file.close()
                 raise Conflict(
@@ -153,7 +174,26 @@ class RingFolder:
                 raise InvalidInput(f"cannot lock files in {self.path}: {error.strerror}") from None
         return file
 
-    def is_running(self, peer: int) -> bool:
+    def pick(self) -> tuple[str, BinaryIO]:
+        """A name for a peer that has no id, which is this launcher's until the returned file is closed.
+
+        It is that of a peer that nobody looks after, if there is one: a member before one that has left, and this
+        machine's own before another's. So whichever machine comes next takes the place of one that has gone.
+        """
+        known = {name: where for name, where in self.all_whereabouts(strict=True).items() if isinstance(name, str)}
+        here = socket.gethostname()
+        used = sorted(known, key=lambda name: (known[name].left, known[name].machine != here, _number(name)))
+        unused = (name for number in itertools.count() if (name := f"m{number}") not in known)
+        for name in itertools.chain(used, unused):
+            if not self.is_running(name) or (name in known and known[name].is_here()):
+                file = (self.path / f"peer-{name}.launcher").open("ab")
+                with suppress(BlockingIOError), ExitStack() as attempt:
+                    fcntl.flock(attempt.enter_context(file), fcntl.LOCK_EX | fcntl.LOCK_NB)
+                    attempt.pop_all()
+                    return name, file
+        raise AssertionError("the names do not end")
+
+    def is_running(self, peer: PeerName) -> bool:
         """Whether a process that a launcher started for this peer still holds its lock."""
         try:
             with lock_file(self.data(peer)).open("rb") as file:
@@ -164,6 +204,14 @@ class RingFolder:
 
     def any_running(self) -> bool:
         return any(map(self.is_running, self.all_whereabouts()))
+
+
+def _name(text: str) -> PeerName:
+    return int(text) if text.isdigit() else text
+
+
+def _number(peer: PeerName) -> int:
+    return peer if isinstance(peer, int) else limits.IDS + int(peer[1:])
 
 
 def lock_file(data: Path) -> Path:

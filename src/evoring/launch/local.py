@@ -2,10 +2,13 @@
 
 import math
 import time
-from collections.abc import Callable
+from collections.abc import Callable, Mapping
 from contextlib import suppress
 
+import msgspec
+
 from evoring.client import Client
+from evoring.host.folder import id_in
 from evoring.launch import resume
 from evoring.launch.folder import RingFolder
 from evoring.launch.share import spell_ids
@@ -33,9 +36,16 @@ class LocalRing:
         return Client(self._run, addresses, timeout_s=ANSWER_TIMEOUT_S, patience_s=patience_s)
 
     def follow(
-        self, stop: StopRules | None, show: Callable[[Client, Status], None], wait: Callable[[str], None]
+        self,
+        stop: StopRules | None,
+        show: Callable[[Client, Status], None],
+        wait: Callable[[str], None],
+        go_on: Mapping[str, float | None] | None = None,
     ) -> None:
-        """Start the run if it is new, apply `stop` if it has changed, and return once the run has finished."""
+        """Start the run if it is new, apply `stop` if it has changed, and return once the run has finished.
+
+        With `go_on`, a finished run is first continued, with those changes to its rules.
+        """
         began = time.monotonic()
         while True:
             time.sleep(min(POLL_S, FIRST_POLL_S + (time.monotonic() - began) / 100))  # a short run must not wait long
@@ -47,9 +57,14 @@ class LocalRing:
                     if status.state == "waiting":
                         self._start(client, stop, status.retired)
                         continue
-                    self._apply(client, stop)
+                    if go_on is not None:
+                        client.continue_run(go_on)
+                        go_on = None
+                        continue
+                    if self._apply(client, stop, status):
+                        continue
                     if status.state == "finished":
-                        self._await_spread([peer for peer in status.retired if peer in status.down])
+                        self._await_spread(status)
                         return
                     show(client, status)
             except (Unsure, InvalidInput) as error:  # the latter: another run has taken the port of a dead peer
@@ -65,7 +80,8 @@ class LocalRing:
     def _notice_silent(self, status: Status) -> None:
         """A process that hangs is not replaced, and the ring's own advice is meant for machines that are gone."""
         now, folder = time.monotonic(), self._folder
-        self._down_since = {peer: self._down_since.get(peer, now) for peer in status.absent}
+        down = [peer for peer in range(self._run.peers) if status.absent and _id_of(folder, peer) in status.absent]
+        self._down_since = {peer: self._down_since.get(peer, now) for peer in down}
         for peer, since in self._down_since.items():
             if now - since > SILENT_S and folder.is_running(peer) and (where := folder.whereabouts(peer)):
                 self._down_since[peer] = math.inf
@@ -85,7 +101,7 @@ class LocalRing:
                 f"lost. Restore the peers' folders, or delete {self._folder.memory} to begin it again from nothing"
             )
         if stop not in (None, self._run.stop):
-            client.set_stop_rules(stop)
+            client.set_stop_rules(stop, confirm=True)
         resume.remember(self._folder, stop or self._run.stop)
         while True:
             with suppress(Unsure), self.connect() as again:
@@ -94,23 +110,33 @@ class LocalRing:
             self._raise_refusal()
             time.sleep(POLL_S)
 
-    def _apply(self, client: Client, stop: StopRules | None) -> None:
+    def _apply(self, client: Client, stop: StopRules | None, status: Status) -> bool:
+        """Whether anything has changed. To have edited the file is taken as confirming it."""
         told = resume.told(self._folder)
         applied = told.stop if told else self._run.stop
-        if stop is not None and stop != applied:
-            try:
+        if stop is None or stop == applied:
+            if not told:  # someone else ran `evoring start`
+                resume.remember(self._folder, applied)
+            return False
+        try:
+            if status.state == "finished":
+                client.continue_run(msgspec.structs.asdict(stop))
+                self._report("the run had finished, and goes on under its new stop rules")
+            else:
                 client.set_stop_rules(stop, confirm=True)
                 self._report("the search file's new stop rules now apply; peers that were done stay done")
-            except Conflict as error:
-                self._report(f"the search file's new stop rules come too late, as {error}")
-            resume.remember(self._folder, stop)
-        elif not told:  # someone else ran `evoring start`
-            resume.remember(self._folder, applied)
+        except Conflict as error:
+            if status.state != "finished":  # it is about to be
+                return False
+            self._report(f"the new stop rules change nothing: {error}")
+        resume.remember(self._folder, stop)
+        return True
 
-    def _await_spread(self, gone: list[int]) -> None:
-        """Let every peer save that the run has finished before it is stopped."""
+    def _await_spread(self, status: Status) -> None:
+        """Let every member save that the run has finished before it is stopped."""
+        former = [peer for peer in range(self._run.peers) if _id_of(self._folder, peer) not in status.members]
         deadline = time.monotonic() + SPREAD_PATIENCE_S
-        while time.monotonic() < deadline and not self._everyone(_has_finished, gone):
+        while time.monotonic() < deadline and not self._everyone(_has_finished, former):
             time.sleep(POLL_S)
 
     def _everyone(self, holds: Callable[[Client], bool], but: list[int]) -> bool:
@@ -122,6 +148,11 @@ class LocalRing:
                         return False
             return len(places) + len(but) >= self._run.peers
         return False
+
+
+def _id_of(folder: RingFolder, peer: int) -> int:
+    """One that came back after it was retired has another."""
+    return id_in(folder.data(peer)) or peer
 
 
 def _has_finished(peer: Client) -> bool:

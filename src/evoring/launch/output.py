@@ -22,6 +22,7 @@ class Output:
     def __init__(self, log: Path, events: Path) -> None:
         self._log, self._events = log, events
         self._log_start, self._events_read = _size(log), _size(events)
+        self._events_start = self._events_read
         self._began = time.monotonic()
         self._next_look = self._began + SOONEST_LOOK_S
 
@@ -42,6 +43,10 @@ class Output:
     def saw_finish(self) -> bool:
         """A peer exits with 0 after the finish, but also after a SIGTERM."""
         return '"event":"finished"' in _tail(self._events, 0)
+
+    def saw_leaving(self) -> bool:
+        start = self._events_start if _size(self._events) >= self._events_start else 0  # or it was rotated
+        return '"event":"left"' in _tail(self._events, start)
 
     def _restart_reports(self) -> list[str]:
         """A first start is no news."""

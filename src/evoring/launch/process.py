@@ -12,7 +12,7 @@ class PeerCommand:
     """The arguments of `evoring peer`."""
 
     run_file: Path
-    id: int
+    id: int | None
     data: Path
     listen: str
     http: str
@@ -22,7 +22,8 @@ class PeerCommand:
     def argv(self) -> list[str]:
         return [
             *(sys.executable, "-P", "-m", "evoring", "peer", str(self.run_file.absolute())),
-            *("--id", str(self.id), "--data", str(self.data.absolute())),
+            *(() if self.id is None else ("--id", str(self.id))),
+            *("--data", str(self.data.absolute())),
             *("--listen", self.listen, "--http", self.http),
             *(word for address in self.join for word in ("--join", address)),
             *self.options,

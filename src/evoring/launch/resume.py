@@ -39,14 +39,16 @@ def refuse_changes(folder: RingFolder, run: Run, search: Search | None, peers: i
     if changes:
         raise InvalidInput(
             f"{folder.path} holds another run: {'; '.join(changes)}. "
-            "Only the stop rules can change; give a new --dir to begin a new run"
+            "Only the stop rules may change in the file. `evoring configure` changes some settings of a running ring; "
+            "give a new --dir to begin a new run"
         )
 
 
 def _fixed_part(search: Search) -> dict[str, Any]:
     problem = msgspec.structs.replace(search.problem, directory="", noisy=False, tolerance=0.0)
     sections = {"problem": problem, "islands": search.islands, "archive": search.archive}
-    return {name: msgspec.to_builtins(section) for name, section in sections.items()}
+    members = {"members": msgspec.structs.asdict(search.members)}
+    return {name: msgspec.to_builtins(section) for name, section in sections.items()} | members
 
 
 def _differences(name: str, old: Any, new: Any) -> Iterator[str]:

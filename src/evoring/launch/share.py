@@ -1,10 +1,12 @@
 """Which peers of a ring run on this machine."""
 
 import re
+from collections.abc import Sequence
 
 from evoring.host.footprint import check_room
 from evoring.host.resources import allowed_cores
-from evoring.launch.folder import RingFolder
+from evoring.launch.folder import PeerName, RingFolder
+from evoring.model import limits
 from evoring.model.errors import InvalidInput
 from evoring.model.search import Run, Search
 
@@ -14,13 +16,15 @@ def local_peers(search: Search) -> int:
     return max(3, allowed_cores() // search.problem.threads)
 
 
-def room_for(run: Run, folder: RingFolder, peers: list[int], evaluators: int) -> list[str]:
+def room_for(run: Run, folder: RingFolder, peers: Sequence[PeerName], evaluators: int) -> list[str]:
     """As `check_room`, for those of these peers that are not yet taking their share."""
     return check_room(run, [folder.data(peer) for peer in peers if not folder.is_running(peer)], evaluators)
 
 
 def even_share(machine: int, machines: int, peers: int) -> list[int]:
     """Every id falls to exactly one machine, whatever their cores."""
+    if not peers:
+        raise InvalidInput("this run file sets no ids aside, so leave out --machines")
     if not 1 <= machines <= peers:
         raise InvalidInput(f"--machines is from 1 to the run's {peers} peers, not {machines}")
     if not 0 <= machine < machines:
@@ -40,6 +44,8 @@ def parse_ids(text: str, peers: int, open_length: int) -> list[int]:
         if not first <= last < peers:
             raise InvalidInput(f"{part.strip()} names no peer of this run, whose ids go from 0 to {peers - 1}")
         ids.update(range(first, last + 1))
+        if len(ids) > limits.PEERS:
+            raise InvalidInput(f"{text[:80]} names more than the {limits.PEERS} peers that a ring can have")
     return sorted(ids)
 
 

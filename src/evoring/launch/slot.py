@@ -12,7 +12,7 @@ from msgspec.structs import replace
 
 from evoring.host.folder import EVENTS
 from evoring.launch.addresses import address, port_of, reserve
-from evoring.launch.folder import RingFolder, Whereabouts, boot_id
+from evoring.launch.folder import PeerName, RingFolder, Whereabouts, boot_id
 from evoring.launch.output import Output
 from evoring.launch.process import PeerCommand, spawn
 from evoring.launch.retry import Backoff, Refusals
@@ -22,7 +22,9 @@ ADOPTED_LOOK_S = 10.0  # its lock has the last word, as a pid can outlive its pr
 
 
 class Slot:
-    def __init__(self, folder: RingFolder, peer: int, host: str, ports: tuple[int, int], patience_s: float) -> None:
+    def __init__(
+        self, folder: RingFolder, peer: PeerName, host: str, ports: tuple[int, int], patience_s: float
+    ) -> None:
         """`ports` are for peers and for HTTP; 0 asks for a free one."""
         self.peer = peer
         self.data = folder.data(peer)
@@ -72,9 +74,21 @@ class Slot:
         assert self.where
         folder, log = self._folder, self._folder.log(self.peer)
         self.output = Output(log, self.data / EVENTS)
-        command = PeerCommand(folder.run_file, self.peer, self.data, self.where.listen, self.where.http, join, options)
+        id = self.peer if isinstance(self.peer, int) else None
+        command = PeerCommand(folder.run_file, id, self.data, self.where.listen, self.where.http, join, options)
         self.child = spawn(command, log, keep_fds=[lock.fileno()])
         folder.record(self.peer, replace(self.where, pid=self.child.pid))
+
+    def has_left_unseen(self) -> bool:
+        """For a process that was adopted, whose exit status nobody gets."""
+        return self._adopted is not None and not self.pid() and self.output.saw_leaving()
+
+    def note_leaving(self) -> None:
+        self.ended = True
+        with suppress(OSError):
+            if self.where:
+                self._folder.record(self.peer, replace(self.where, left=True, pid=None))
+            self._folder.target(self.peer).unlink()
 
     def pause(self, settles: bool = True) -> float:
         """Put off the next start, and say by how many seconds. `settles`: a long life earns a start at once."""

@@ -7,19 +7,20 @@ ones that still run and starts the rest.
 import resource
 import signal
 import time
-from collections.abc import Callable, Iterator
+from collections.abc import Callable, Iterator, Sequence
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import ExitStack, contextmanager, suppress
 from dataclasses import dataclass
 from threading import Event, Thread
 from typing import BinaryIO
 
-from evoring.launch.folder import RingFolder
+from evoring.launch.folder import PeerName, RingFolder
 from evoring.launch.slot import Slot
 from evoring.launch.takeover import await_vacancy
 from evoring.model.errors import EvoringError
 
 EXIT_REFUSED = 2
+EXIT_LEFT = 3
 REPLACED = ("a newer process runs as peer", "another process runs as peer")  # how the message of that refusal begins
 PATIENCE_S = 10.0
 TICK_S = 0.1
@@ -31,7 +32,7 @@ STOP_SIGNALS = (signal.SIGINT, signal.SIGTERM)
 class Plan:
     folder: RingFolder
     run_id: str
-    peers: list[int]
+    peers: Sequence[PeerName]
     host: str = "127.0.0.1"
     port: int = 0  # of the first peer, and counting up; 0: free ones
     http_port: int = 0
@@ -40,12 +41,13 @@ class Plan:
     exit_when_finished: bool = False
     grace_s: float = 20.0
     patience_s: float = PATIENCE_S  # with peers that refuse to run from the first
+    options: tuple[str, ...] = ()  # further ones for `evoring peer`
 
 
 class Supervisor:
     def __init__(self, plan: Plan, report: Callable[[str], None], say: Callable[[str], None]) -> None:
         """`say` tells of a refusal at once, and leaves it to the caller to make an error of those that last."""
-        self.refusals: dict[int, str] = {}  # that have lasted, by peer
+        self.refusals: dict[PeerName, str] = {}  # that have lasted, by peer
         self.idle = Event()  # no peer is left to look after
         self._plan, self._report, self._say = plan, report, say
         self._leaving = Event()
@@ -55,7 +57,7 @@ class Supervisor:
             self._slots.append(Slot(plan.folder, peer, plan.host, ports, plan.patience_s))
 
     def http_addresses(self) -> list[str]:
-        return [slot.where.http for slot in self._slots if slot.where]
+        return [slot.where.http for slot in self._slots if slot.where and not slot.ended]
 
     @contextmanager
     def running(self) -> Iterator[None]:
@@ -98,6 +100,8 @@ class Supervisor:
                     self._relay(slot)
                 if code is not None:
                     self._on_exit(slot, code)
+                elif slot.is_due() and slot.has_left_unseen():
+                    self._on_exit(slot, EXIT_LEFT)
             self.refusals = {slot.peer: slot.refusals.message for slot in self._slots if _stays_down(slot)}
             if all(slot.ended or slot.peer in self.refusals for slot in slots):
                 return
@@ -115,6 +119,10 @@ class Supervisor:
             self._on_refusal(slot, slot.output.last_words())
             return
         slot.refusals.clear()
+        if code == EXIT_LEFT:
+            slot.note_leaving()
+            self._report(f"peer {slot.peer} has handed everything over and left the ring")
+            return
         slot.ended = code == 0 and self._plan.exit_when_finished and slot.output.saw_finish()
         if not slot.ended:
             how = f"was killed by signal {-code}" if code < 0 else f"exited with code {code}"
@@ -157,16 +165,22 @@ class Supervisor:
         except OSError as error:  # a full disk or process table may pass
             self._report(f"cannot start peer {slot.peer}: {error}; trying again in {slot.pause():g} s")
 
-    def _addresses(self) -> dict[int, str]:
+    def _addresses(self) -> dict[PeerName, str]:
         """Of every peer, since any choice among them can fall on the dead, or on one batch that knows only itself."""
         recorded = self._plan.folder.all_whereabouts(strict=True)
         ours = {slot.peer: slot.where for slot in self._slots if slot.where}  # a full disk has not recorded these
-        return {peer: where.listen for peer, where in (ours | recorded).items()}
+        return {peer: where.listen for peer, where in (ours | recorded).items() if not where.left}
 
-    def _spawn(self, slot: Slot, lock: BinaryIO, last_seen: dict[int, str]) -> None:
+    def _spawn(self, slot: Slot, lock: BinaryIO, last_seen: dict[PeerName, str]) -> None:
         assert slot.where
         plan = self._plan
-        options: tuple[str, ...] = ("--evaluators", str(plan.evaluators))
+        options: tuple[str, ...] = (
+            "--evaluators",
+            str(plan.evaluators),
+            "--left-status",
+            str(EXIT_LEFT),
+            *plan.options,
+        )
         options += ("--exit-when-finished",) if plan.exit_when_finished else ()
         others = [address for peer, address in last_seen.items() if peer != slot.peer]
         for first in range(0, len(others), ADDRESSES_AN_ARGUMENT):
@@ -184,6 +198,8 @@ class Supervisor:
         self._survivors(5.0)
         for slot in self._slots:
             self._relay(slot)
+            if (slot.child and slot.child.poll() == EXIT_LEFT) or (not slot.ended and slot.has_left_unseen()):
+                self._on_exit(slot, EXIT_LEFT)
             slot.release()
             if slot.output.saw_finish():  # its silence is no cause for an alert
                 with suppress(OSError):
@@ -200,7 +216,7 @@ def _stays_down(slot: Slot) -> bool:
     return bool(slot.refusals.message) and not slot.child and (slot.ended or slot.refusals.is_hopeless())
 
 
-def refusal_of(refusals: dict[int, str]) -> EvoringError:
+def refusal_of(refusals: dict[PeerName, str]) -> EvoringError:
     """Names every peer, and says each thing once."""
     messages = {message: [peer for peer in refusals if refusals[peer] == message] for message in refusals.values()}
     parts = (f"{', '.join(f'peer {peer}' for peer in peers)}: {message}" for message, peers in messages.items())

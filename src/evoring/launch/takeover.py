@@ -18,8 +18,8 @@ from threading import Event
 from typing import BinaryIO
 
 from evoring.client import Client
-from evoring.host.folder import DATABASE, sync_folder
-from evoring.launch.folder import RingFolder, lock_file, next_data
+from evoring.host.folder import DATABASE, id_in, sync_folder
+from evoring.launch.folder import PeerName, RingFolder, lock_file, next_data
 from evoring.model.errors import EvoringError
 
 SILENT_S = 15.0
@@ -40,7 +40,9 @@ def life_lock(data: Path) -> BinaryIO | None:
     return file
 
 
-def await_vacancy(folder: RingFolder, peer: int, data: Path, leaving: Event, report: Callable[[str], None]) -> None:
+def await_vacancy(
+    folder: RingFolder, peer: PeerName, data: Path, leaving: Event, report: Callable[[str], None]
+) -> None:
     """Return once `data` is free, or the peer has another folder."""
     where = folder.whereabouts(peer)
     report(
@@ -74,11 +76,11 @@ def _versions(data: Path) -> dict[Path, tuple[int, int]]:
     return versions
 
 
-def _answers(folder: RingFolder, peer: int) -> bool:
+def _answers(folder: RingFolder, peer: PeerName) -> bool:
     """A peer with nothing to do writes nothing."""
     if where := folder.whereabouts(peer):
         with suppress(EvoringError), Client(folder.load_run(), where.http, timeout_s=ANSWER_TIMEOUT_S) as client:
-            return client.this_peer().id == peer
+            return client.this_peer().id == id_in(folder.data(peer))
     return False
 
 

@@ -13,7 +13,7 @@ import msgspec
 from msgspec.structs import replace
 
 from evoring.model.errors import InvalidInput
-from evoring.model.search import RUN_FORMAT, IslandSettings, Run, Search
+from evoring.model.search import CONFIGURABLE, RUN_FORMAT, IslandSettings, Run, Search
 
 T = TypeVar("T")
 S = TypeVar("S", bound=Search)
@@ -40,6 +40,22 @@ def convert(document: dict[str, Any], schema: type[T], source: str) -> T:
         raise InvalidInput(f"{source}: {explain(error, document, schema)}{advice}") from None
 
 
+def check_settings(search: Search, settings: dict[str, Any]) -> None:
+    """For those that are to replace a run's own, each by its dotted name."""
+    document = {name: msgspec.to_builtins(getattr(search, name)) for name in Search.__struct_fields__}
+    for name, value in settings.items():
+        if name not in CONFIGURABLE:
+            from evoring.model.mistakes import nearest
+
+            raise InvalidInput(
+                f"{name[:80]!r} is no setting that can change in a run; the nearest is {nearest(name, CONFIGURABLE)} "
+                f"(valid: {', '.join(CONFIGURABLE)})"
+            )
+        section, key = name.split(".")
+        document[section][key] = value
+    _checked(convert(document, Search, "settings"), "settings")
+
+
 def load_search(path: Path) -> Search:
     """Read a search file. The problem's module and relative paths are looked for beside it."""
     document = _read(path)
@@ -58,7 +74,7 @@ def load_run(path: Path) -> Run:
     """Read a run file. On a machine without the problem's folder, the file's own folder takes its place."""
     document = _read(path)
     if "run_id" not in document:
-        raise InvalidInput(f"{path} is not a run file; `evoring init {path} --peers N --out RUN.toml` makes one")
+        raise InvalidInput(f"{path} is not a run file; `evoring init {path} --out RUN.toml` makes one")
     if document.get("format", RUN_FORMAT) != RUN_FORMAT:
         raise InvalidInput(
             f"{path} has format {document['format']!r}, and this evoring reads format {RUN_FORMAT}; "
@@ -166,7 +182,7 @@ def _likely_cause(path: Path, text: str, verdict: str) -> str:
     return ". Text goes in quotes, and true and false are lower case" if is_word else ""
 
 
-def _checked(search: S, path: Path) -> S:
+def _checked(search: S, path: Path | str) -> S:
     module, _, name = search.problem.factory.partition(":")
     if not (module and name):
         raise InvalidInput(f'{path}: problem.factory is "module:Name", not {search.problem.factory!r}')

@@ -6,6 +6,7 @@ WEIGHTS_BYTES = 16 * 1024 * 1024
 METRICS_BYTES = 16 * 1024
 MESSAGE_BYTES = 64 * 1024 * 1024
 PEERS = 4096
+IDS = 1_000_000  # none is used twice, so they outgrow the count of peers
 MEMBERS_PER_PEER = 200_000
 TOP_K = 100_000
 SUBMITS_IN_FLIGHT = 64

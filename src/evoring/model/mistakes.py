@@ -75,7 +75,7 @@ def _nearest_key(key: str, prefix: str, choices: list[inspect.Type], root: inspe
         return f"did you mean {misplaced[0]}?"
     if not here:
         return "none is allowed there"
-    return f"the nearest valid key is {prefix}{_nearest(key, here)} (valid here: {', '.join(here)})"
+    return f"the nearest valid key is {prefix}{nearest(key, here)} (valid here: {', '.join(here)})"
 
 
 def _paths(kind: inspect.Type) -> Iterator[str]:
@@ -88,7 +88,7 @@ def _paths(kind: inspect.Type) -> Iterator[str]:
 def _nearest_value(value: Any, choices: list[inspect.Type]) -> str:
     words = [str(word) for choice in choices if isinstance(choice, inspect.LiteralType) for word in choice.values]
     if words and (isinstance(value, str) or all(isinstance(choice, inspect.LiteralType) for choice in choices)):
-        return f'the nearest valid value is "{_nearest(str(value), words)}" (valid: {", ".join(words)})'
+        return f'the nearest valid value is "{nearest(str(value), words)}" (valid: {", ".join(words)})'
     if len(choices) != 1 or type(choices[0]) not in _KINDS:
         return ""
     choice = choices[0]
@@ -112,7 +112,7 @@ def _nearest_number(value: Any, kind: inspect.IntType | inspect.FloatType) -> st
     return f"it must be {rule}; the nearest valid value is {nearest}" if valid else f"it must be {rule}"
 
 
-def _nearest(word: str, valid: list[str]) -> str:
+def nearest(word: str, valid: Iterable[str]) -> str:
     return difflib.get_close_matches(word[:200].lower(), valid, n=1, cutoff=0)[0]
 
 

@@ -23,9 +23,9 @@ from evoring.launch.creation import create_run
 from evoring.launch.folder import RingFolder
 from evoring.launch.local import LocalRing
 from evoring.launch.supervisor import Plan, Supervisor
-from evoring.model.errors import Conflict, EvoringError, InvalidInput
+from evoring.model.errors import EvoringError, InvalidInput
 from evoring.model.files import write_run
-from evoring.model.search import Run, StopRules
+from evoring.model.search import Run
 from evoring.model.views import Status
 from evoring.optimize import shipping
 from evoring.optimize.reports import Note, Progress, Refusal, Report, Request
@@ -69,12 +69,11 @@ def _search(request: Request) -> None:
     peers = list(range(request.peers))
     with folder.claim(peers):
         run = _resumed(folder, request) if folder.run_file.exists() else _created(folder, request)
-        plan = Plan(folder, run.run_id, peers, evaluators=request.evaluators)
+        plan = Plan(folder, run.run_id, folder.remaining(run), evaluators=request.evaluators)
         if folder.any_running():  # their launcher was killed, and took the function with it
             with Supervisor(plan, _ignore, _ignore).running():
                 pass
-        if FinishedRing.open(run, folder):
-            _refuse_to_go_on(folder, stop)
+        if (told := resume.told(folder)) and told.stop == stop and FinishedRing.open(run, folder):
             return
         supervisor = Supervisor(plan, _note, _ignore)
         with _showing_failures(folder, peers), supervisor.running():
@@ -103,14 +102,6 @@ def _resumed(folder: RingFolder, request: Request) -> Run:
         run = replace(run, problem=request.search.problem)
         write_run(run, folder.run_file, update=True)
     return run
-
-
-def _refuse_to_go_on(folder: RingFolder, stop: StopRules) -> None:
-    if (told := resume.told(folder)) and told.stop != stop:
-        raise Conflict(
-            f"the search in {folder.path} has finished under {told.stop}, and a finished ring cannot go on. "
-            "Give a new dir, or read its results with evoring.load"
-        )
 
 
 def _ignore(_text: str) -> None:

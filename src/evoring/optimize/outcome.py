@@ -9,7 +9,7 @@ from dataclasses import dataclass, field
 from pathlib import Path
 from typing import TYPE_CHECKING
 
-from evoring.host.folder import DATABASE
+from evoring.host.folder import DATABASE, id_in
 from evoring.launch.folder import RingFolder
 from evoring.model.candidate import Candidate, Structure
 from evoring.model.errors import Conflict, EvoringError, NotFound
@@ -49,7 +49,7 @@ def load(dir: str | os.PathLike[str]) -> SearchResult:
     run = folder.load_run()
     if folder.any_running():
         raise Conflict(f"the search in {dir} is running; `evoring top --dir {dir}` asks its peers")
-    disks = [folder.data(peer) for peer in range(run.peers)]
+    disks = folder.all_data()
     ranked, notes, *_ = from_disks(run, disks, top=1)
     for note in notes:
         warnings.warn(note, stacklevel=2)
@@ -61,10 +61,10 @@ def load(dir: str | os.PathLike[str]) -> SearchResult:
 def _counts(disks: list[Path]) -> tuple[int, int]:
     """Of evaluations and failures, from each peer's own row."""
     rows: list[progress.Row] = []
-    for peer, data in enumerate(disks):
+    for data in disks:
         with suppress(OSError, sqlite3.Error), untouched(data / DATABASE) as connection:
             if sheet := meta.get(connection, progress.KEY, progress.ProgressSnapshot):
-                rows += [row for row in sheet.rows if row.peer == peer]
+                rows += [row for row in sheet.rows if row.peer == id_in(data)]
     return sum(row.evaluations for row in rows), sum(row.failures for row in rows)
 
 

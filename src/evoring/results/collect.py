@@ -15,7 +15,7 @@ from typing import NamedTuple
 from msgspec.structs import replace
 
 from evoring.client import Client
-from evoring.host.folder import DATABASE
+from evoring.host.folder import DATABASE, id_in
 from evoring.model.candidate import Candidate
 from evoring.model.errors import InvalidInput, NotFound, Unsure
 from evoring.model.record import Record
@@ -88,8 +88,8 @@ def from_disks(run: Run, folders: Sequence[Path], top: int) -> Collected:
                 best[record.id] = record
                 if len(best) > 2 * top:
                     best = _best(best, top, run)
-    if len(databases) < (peers := len(config.members)):
-        notes.append(f"the disks of {len(databases)} of {peers} peers were read; what only others hold is missing")
+    if (read := _of_members(databases, config)) < (peers := len(config.members)):
+        notes.append(f"the disks of {read} of {peers} peers were read; what only others hold is missing")
     found |= {id: each.candidate() for id, each in _best(best, top, run).items()}
     ranked = _ranked(list(found.values()), run)
     return Collected(ranked, list(dict.fromkeys(notes)), listed.exact_to, min(top, len(ranked)))
@@ -111,7 +111,7 @@ def top_of_disks(run: Run, databases: Sequence[Path], notes: list[str]) -> Top:
         for score, id in ranks
         if (score, id) >= floor.rank or retentions[id] > Retention.LEADER
     ]
-    unread = max(0, peers - len(databases)) + len(set(notes))
+    unread = max(0, peers - _of_members(databases, config)) + len(set(notes))
     exact_to = min(run.archive.size, sum(rank >= floor.rank for rank in ranks) if floor.leaders else math.inf)
     return Top(listed, unread, int(exact_to) if unread < min(run.archive.copies, peers) else 0)
 
@@ -142,6 +142,12 @@ def _agreed(run: Run, databases: Sequence[Path]) -> tuple[Floor, Config]:
     states = [agreed_on(run, database) for database in databases]
     configs = (config or Config.of_roster(run.peers) for _, config in states)
     return max(facts.floor for facts, _ in states), max(configs, key=lambda config: config.version)
+
+
+def _of_members(databases: Sequence[Path], config: Config) -> int:
+    """How many are. The disk of a peer that has left does not make up for one that is missing."""
+    labelled = [database.parent for database in databases if any(database.parent.glob("evoring-v*"))]
+    return len(config.by_id.keys() & map(id_in, labelled)) + len(databases) - len(labelled)
 
 
 def labels(database: Path, notes: list[str]) -> list[archive.Label]:

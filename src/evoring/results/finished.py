@@ -7,7 +7,7 @@ from typing import Self
 
 import msgspec
 
-from evoring.host.folder import DATABASE
+from evoring.host.folder import DATABASE, id_in
 from evoring.launch.folder import RingFolder
 from evoring.model import limits, views
 from evoring.model.candidate import Candidate, parse_id
@@ -24,22 +24,28 @@ from evoring.results.collect import agreed_on, top_of_disks, untouched
 class FinishedRing:
     """The reads of `Client`, with the answers that the peers would give."""
 
-    def __init__(self, run: Run, folders: list[Path], champion: Best) -> None:
+    def __init__(self, run: Run, folders: dict[int, Path], champion: Best) -> None:
         self._run, self._folders, self._champion = run, folders, champion
 
     @classmethod
     def open(cls, run: Run, folder: RingFolder) -> Self | None:
-        """None unless every disk knows of the finish and names the same best, which no other read can contradict."""
-        folders = [folder.data(peer) for peer in range(run.peers)]
+        """None unless every member's disk is here, knows of the finish and names the same best.
+
+        No other read can then contradict it.
+        """
+        ours = [data for data in folder.all_data() if any(data.glob(f"evoring-v*.run-{run.run_id}"))]
+        folders = {id: data for data in ours if (id := id_in(data)) is not None}
+        states = {id: agreed_on(run, data / DATABASE) for id, data in folders.items()}
+        latest = max((config for _, config in states.values() if config), key=lambda each: each.epoch, default=None)
+        if latest is None or not latest.by_id.keys() <= folders.keys():
+            return None
         champions = set()
-        for data in folders:
-            if not any(data.glob(f"evoring-v*.run-{run.run_id}")):
-                return None
-            facts, config = agreed_on(run, data / DATABASE)
-            if not (config and config.phase == Phase.FINISHED and len(config.members) <= len(folders) and facts.best):
+        for facts, config in (states[id] for id in latest.by_id):
+            if not (config and config.phase == Phase.FINISHED and config.period == latest.period and facts.best):
                 return None
             champions.add(facts.best)
-        return cls(run, folders, champions.pop()) if len(champions) == 1 else None
+        members = {id: folders[id] for id in sorted(latest.by_id)}
+        return cls(run, members, champions.pop()) if len(champions) == 1 else None
 
     def best(self) -> views.Best:
         best = self._champion
@@ -49,7 +55,7 @@ class FinishedRing:
         if not 1 <= k <= limits.TOP_K:
             raise InvalidInput(f"k must be from 1 to {limits.TOP_K}")
         best, sign = self.best(), self._run.problem.sign
-        top = top_of_disks(self._run, [data / DATABASE for data in self._folders], [])
+        top = top_of_disks(self._run, [data / DATABASE for data in self._folders.values()], [])
         head = views.Listed(best.id, best.fitness, any(each.archived for each in top.candidates if each.id == best.id))
         below = [
             e for e in top.candidates if (e.fitness * sign, e.id) < (best.fitness * sign, best.id) and e.id != best.id
@@ -76,7 +82,7 @@ class FinishedRing:
         key = parse_id(id)
         held: dict[int, Record] = {}
         archived = False
-        for peer, data in enumerate(self._folders):
+        for peer, data in self._folders.items():
             with suppress(OSError, sqlite3.Error), untouched(data / DATABASE) as connection:
                 if record := archive.get(connection, key):
                     held[peer] = record

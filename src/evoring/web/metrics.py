@@ -44,7 +44,7 @@ class _Families(Collector):
 
     def _of_peer(self) -> Iterator[Metric]:
         peer = self._peer
-        yield self._family("peer_info", "Which peer this is.", {str(peer.id): 1}, by="peer")
+        yield self._family("peer_info", "Which peer this is.", {"" if peer.id is None else str(peer.id): 1}, by="peer")
         yield self._family("peer_voting", "1 once this peer has caught up and votes.", peer.voting)
         yield self._family("peer_done", "1 once this peer has reported done.", peer.done)
         yield self._family("peer_evaluations_total", "Evaluations in this peer's state.", peer.evaluations)
@@ -62,6 +62,7 @@ class _Families(Collector):
         states = {state: state == status.state for state in _STATES}
         counts = {"up": status.up, "down": len(status.down), "retired": len(status.retired)}
         counts |= {"not_done": len(status.not_done), "all": status.peers}
+        counts |= {"joining": len(status.joining), "leaving": len(status.leaving)}
         outcomes = Counter(member.outcome for member in members)
         by_outcome = {outcome: outcomes[outcome] for outcome in get_args(views.Outcome)}
         lost_at = max((member.started or 0 for member in members if member.outcome == "lost"), default=None)
@@ -69,7 +70,9 @@ class _Families(Collector):
         token_age_s = None if status.token.last_seen is None else max(0, self._now - status.token.last_seen)
         obstacles = {kind: sum(each.kind == kind for each in status.obstacles) for kind in get_args(views.ObstacleKind)}
         yield self._family("ring_state", "1 for the state that the run is in.", states, by="state")
-        yield self._family("ring_peers", "Peers of the roster.", counts, by="state")
+        yield self._family("ring_peers", "The members, and the latest that were retired.", counts, by="state")
+        yield self._family("ring_epoch", "Rises with each agreed change.", status.epoch)
+        yield self._family("ring_margin", "How many more voters can fail before the majority is gone.", status.margin)
         yield self._family("ring_evaluations", "Evaluations; a crash can roll some back.", status.evaluations)
         yield self._family("ring_failures", "Those of them that failed.", status.failures)
         yield self._family("ring_evaluations_per_second", "The recent rate.", status.evaluations_per_minute / 60)

@@ -29,7 +29,6 @@ Handler = Callable[[web.BaseRequest], Awaitable[web.StreamResponse]]
 _DEFAULT_TOP_K = 10
 _POLL_FAN_OUT = 24
 _USUAL_PAGE_ROWS = 2000
-_LAST_ID = 2**31 - 1  # ids are not reused, so they outgrow the count of peers
 
 
 class _Submission(msgspec.Struct, forbid_unknown_fields=True):
@@ -203,7 +202,7 @@ def _of_peers(call: Callable[..., Awaitable[None]]) -> Handler:
 
 def _of_one_peer(call: Callable[[int], Awaitable[None]]) -> Handler:
     async def handle(request: web.BaseRequest) -> web.StreamResponse:
-        await call(_number("a peer's id", _subject(request), 0, _LAST_ID))
+        await call(_number("a peer's id", _subject(request), 0, model_limits.IDS - 1))
         return as_json({})
 
     return handle

@@ -168,6 +168,7 @@ class Worker:
         reply: protocol.Reply
         outgoing = self._channel.outgoing
         self._channel.flush()
+        os.environ["EVORING_PEER"] = str(order.peer)  # the id may come late, or change
         began = time.monotonic()
         self._channel.words[RUNNING_JOB] = order.job
         try:

@@ -34,6 +34,7 @@ def terms_of(run: Run) -> Terms:
         **_dotted("problem", msgspec.structs.asdict(run.problem)),
         **_dotted("islands", msgspec.structs.asdict(run.islands)),
         **_dotted("archive", msgspec.structs.asdict(run.archive)),
+        **_dotted("members", msgspec.structs.asdict(run.members)),
         "identity": run.identity,
     }
     del settings["problem.directory"], settings["problem.seed_from"]

@@ -18,6 +18,7 @@ from evoring.model.search import Run
 from evoring.peer.ports import DATAGRAM_PAYLOAD_BYTES
 
 DETOURS_PER_SWEEP = 10_000
+ROOM_TO_GROW = 1000  # peers; a larger ring works too, but derives keys again more often
 
 
 class SocketNetwork(asyncio.DatagramProtocol):
@@ -32,7 +33,9 @@ class SocketNetwork(asyncio.DatagramProtocol):
         self._receive: Callable[[bytes], None] = lambda payload: None
         self._hung_up: Callable[[str], None] = lambda address: None
         key = derive(run.secret.encode(), b"ring", terms_of(run).fingerprint)
-        self._postmaster = Postmaster(key, self.address, frozenset(endpoint.seeds), senders=2 * run.peers + 64)
+        self._postmaster = Postmaster(
+            key, self.address, frozenset(endpoint.seeds), senders=2 * max(run.peers, ROOM_TO_GROW)
+        )
         self._family = endpoint.datagrams.family
         self._detours = 0
         self._resolver = Resolver(self._family)

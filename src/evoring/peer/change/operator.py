@@ -12,7 +12,8 @@ import msgspec
 from msgspec.structs import replace
 
 from evoring.model.errors import Conflict, InvalidInput, Unsure
-from evoring.model.search import CONFIGURABLE, StopRules, configured
+from evoring.model.files import check_settings, convert
+from evoring.model.search import StopRules
 from evoring.peer.change.admission import LEAST_MEMBERS, Admission, can_stay_behind
 from evoring.peer.change.lobby import Lobby
 from evoring.peer.context import Context
@@ -78,7 +79,7 @@ class Operator:
             if (rules := self._patched(config, patch)) == (config.stop or self._ctx.run_file.stop):
                 return config
             if not confirmed and (met := self._rule_met(rules)):
-                raise Conflict(f"these rules would end the run at once, since {met}; confirm that if you mean it")
+                raise Conflict(f"these rules would end the run at once, since {met}; if you mean it, add --confirm")
             return replace(config, stop=rules, term=run_state.term + 1, done=run_state.done)
 
         self._patched(self._ctx.config, patch)
@@ -104,17 +105,9 @@ class Operator:
 
     async def configure(self, settings: dict[str, Any]) -> None:
         def propose(committed: Committed) -> Config:
-            merged = committed.config.settings | settings
-            if refusal := configured(self._ctx.run_file, merged).islands.refusal:
-                raise InvalidInput(refusal)
+            check_settings(self._ctx.run_file, merged := committed.config.settings | settings)
             return replace(committed.config, settings=merged)
 
-        for name in settings.keys() - CONFIGURABLE:
-            raise InvalidInput(f"{name[:80]!r} cannot be changed in a run; these can: {', '.join(CONFIGURABLE)}")
-        try:
-            configured(self._ctx.run, settings)
-        except msgspec.ValidationError as error:
-            raise InvalidInput(str(error).replace("`$.", "`")) from None
         await self._require_started()
         await self._reconfigurer.change(propose)
 
@@ -163,10 +156,8 @@ class Operator:
         return [peer for peer in dict.fromkeys(peers) if peer in config.by_id]
 
     def _patched(self, config: Config, patch: RulesPatch) -> StopRules:
-        try:
-            return msgspec.convert(msgspec.to_builtins(config.stop or self._ctx.run_file.stop) | patch, StopRules)
-        except msgspec.ValidationError as error:
-            raise InvalidInput(str(error).replace("`$.", "`stop.")) from None
+        rules = msgspec.to_builtins(config.stop or self._ctx.run_file.stop)
+        return convert(rules | patch, StopRules, "stop rules")
 
     async def _require_started(self) -> None:
         await self._register.decide()
