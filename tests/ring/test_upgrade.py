@@ -55,7 +55,8 @@ def test_a_run_of_the_last_release_opens_whole_and_then_grows(tmp_path, old, fin
     assert kept <= {entry.id for entry in ring.anyone.archive()}
     status = ask("status", *ring.at)
     assert (status["state"], status["stop"]) == ("finished" if finishes else "running", rules)
-    assert (status["members"], status["down"], status["retired"]) == ([0, 1, 2, 3], [], [4])
+    assert (status["down"], status["retired"]) == ([], [4])
+    until(lambda: ring.anyone.status().members == (0, 1, 2, 3), "the retired peer to be removed")
     until(lambda: ring.anyone.status().evaluations >= evaluations, "the count to be whole")
     assert {until(lambda p=peer: ring.clients[p].this_peer().restart, "a report").outcome for peer in range(4)} == {
         "resumed"

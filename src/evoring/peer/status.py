@@ -49,7 +49,7 @@ def of_ring(node: Node, best: views.Ranked | None, best_refused: bool) -> views.
         peer=None if ctx.me == ANYONE else ctx.me,
         peers=len(config.members) or node.lobby.waiting,
         up=node.lobby.waiting if _is_applicant(node) else (members.up & config.everyone).bit_count(),
-        down=[] if _is_applicant(node) else peerset.ids(config.everyone & ~members.up),
+        down=[] if _is_applicant(node) else peerset.ids(node.register.unretired & ~members.up),
         not_done=peerset.ids(node.register.awaited),
         retired=sorted({*config.retired, *peerset.ids(peerset.unpack(run_state.retired))}),
         evaluations=node.progress_reporter.evaluations,
