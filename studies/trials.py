@@ -19,7 +19,7 @@ from typing import Any, NamedTuple
 import msgspec
 
 import evoring
-from evoring.model.files import convert
+from evoring.model.checks import convert
 from evoring.proving.scenario import Scenario, as_toml, load
 
 ROOT = Path(__file__).parent.parent

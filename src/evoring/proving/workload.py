@@ -30,6 +30,7 @@ from evoring.model.search import Count, Seconds
 from evoring.proving.faults import Share
 from evoring.proving.history import Child, Evaluation, Item, Recipe, Writer
 
+PLACE = "EVORING_DRILL_PLACE"  # of the process, whose id may be another
 FACTORY = "evoring.proving.workload:Workload"
 
 _NEW_SHARE_OF_POOL = 0.35  # of draws from the pool, about this many are the first of their structure
@@ -147,7 +148,10 @@ class Workload(Landscape):
     """The problem as a real evaluator runs it. `log` is the history's folder on this machine."""
 
     def __init__(self, *, cost: Literal["slept", "burnt"] = "slept", log: str = "", **shape: object) -> None:
-        peer, pid = int(os.environ.get("EVORING_PEER", -1)), int(os.environ.get("EVORING_PEER_PID", 0))
+        peer, pid = (
+            int(os.environ.get(PLACE, os.environ.get("EVORING_PEER", -1))),
+            int(os.environ.get("EVORING_PEER_PID", 0)),
+        )
         add = Writer(Path(log), f"fitness-{peer}-{os.getpid()}").add if log and peer >= 0 else _forget
         super().__init__(msgspec.convert(shape, Shape), peer, pid, add, time.time)
         self._spend = {"slept": _sleep, "burnt": _burn}[cost]

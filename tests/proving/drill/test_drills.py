@@ -39,6 +39,21 @@ faults = [
 ]
 """
 
+CHANGES = f"""{SMALL}
+duration_s = 20
+ring = {{ peers = 4, spare = 3, roster = 0 }}
+faults = [
+    {{ kind = "join", at_s = 1, victims = [4, 5, 6] }},
+    {{ kind = "configure", at_s = 2, to = {{ "islands.tournament" = 4 }} }},
+    {{ kind = "stop_rules", at_s = 2, to = {{ evaluations = 1_000_000 }} }},
+    {{ kind = "kill", at_s = 7, for_s = 1, victims = [5], disk = "empty" }},
+    {{ kind = "drain", at_s = 7, victims = [0] }},
+    {{ kind = "terminate", at_s = 12, for_s = 7, victims = [1], leave_within_s = 6 }},
+    {{ kind = "leave", at_s = 14, victims = [2] }},
+    {{ kind = "join", at_s = 19, victims = [0] }},
+]
+"""
+
 TWO_MACHINES = f"""{SMALL}
 duration_s = 10
 ring.peers = 4
@@ -80,6 +95,16 @@ def test_faults_are_inflicted_and_one_that_cannot_be_is_named(tmp_path):
     assert recovered >= {0, 1}
     assert {e.peer for e in events if e.event == "disk_error"} >= {3}
     assert any(e.event == "peer_down" and e.fields["peer"] == 4 for e in events)
+
+
+def test_members_join_drain_leave_and_are_retired(tmp_path):
+    (tmp_path / "s.toml").write_text(CHANGES)
+    status, out, _ = finish(evoring("drill", tmp_path / "s.toml", "--dir", tmp_path, "--logs", tmp_path / "logs"))
+    assert status == 0, out
+    events = collect([tmp_path / "logs"], OutsideFaults()).all(history.Event)
+    assert sorted(each.peer for each in events if each.event == "left") == [0, 1]
+    assert sorted(each.peer for each in events if each.event == "joined") == [0, 0, 1, 1, 2, 3, 4, 5, 6]
+    assert sum(each.event == "retired" for each in events) == 1
 
 
 def test_a_machine_whose_drill_dies_rejoins_the_schedule(tmp_path):

@@ -58,7 +58,7 @@ def measure(history: History) -> Measures:
         crashes=sum(window.begin <= process.end < window.end for process in facts.machines.processes),
         goodput=goodput(facts, window),
         recovery=recovery(facts, window),
-        service={name: service for name in _TIMED if (service := _service(facts, window, facts.calls(name)))},
+        service={name: found for name in _TIMED if (found := service(facts, window, facts.calls(name)))},
         resources=_resources(facts, window),
     )
 
@@ -76,7 +76,7 @@ def _window(facts: Facts) -> Window:
     return Window(begin, max(begin, min([*(marked or stopping), facts.ended])))
 
 
-def _service(facts: Facts, window: Window, calls: list[Call]) -> Service | None:
+def service(facts: Facts, window: Window, calls: list[Call]) -> Service | None:
     changes = sorted([window.begin, *facts.conditions.partition_changes(-inf, inf), *facts.epochs.moves])
     majorities = [
         {peer for side in facts.conditions.sides(time) if facts.is_majority(side, time) for peer in side}

@@ -57,7 +57,7 @@ class Plight:
             cut
             for each in board.conditions
             if isinstance(each.fault, Partition)
-            for cut in severed(each.fault, each.victims, board.layout.ring.peers)
+            for cut in severed(each.fault, each.victims, board.layout.ring.places)
         ]
         self.unreachable = {other for senders, receivers in cuts if peer in senders for other in receivers}
         self.unheard = {other for senders, receivers in cuts if peer in receivers for other in senders}

@@ -5,6 +5,8 @@ copying a disk, runs as a task behind a lock of that peer: one peer's steps keep
 
 A drill that is restarted passes the earlier actions through as `past` ones. They send no signals, but leave the
 disks, addresses and conditions as they would have been.
+
+The first machine is the operator who drains and changes rules. It asks the ring which id each place has.
 """
 
 import asyncio
@@ -14,6 +16,8 @@ from collections.abc import Awaitable, Callable, Coroutine
 from functools import partial
 from typing import Any
 
+from evoring.host.folder import id_in
+from evoring.model.errors import Conflict
 from evoring.proving import describe, history
 from evoring.proving.clients import Clients, stop_the_run
 from evoring.proving.drill.conditions import Board, Condition, PortFault
@@ -21,10 +25,27 @@ from evoring.proving.drill.fleet import Fleet, Process
 from evoring.proving.drill.gauges import Gauges
 from evoring.proving.drill.layout import Layout
 from evoring.proving.drill.seats import Seats
-from evoring.proving.faults import Crash, Flood, Kill, Leave, Pause, PowerLoss, Retire, SlowPeer, Stop, Terminate, Twin
+from evoring.proving.faults import (
+    Change,
+    Crash,
+    Drain,
+    Flood,
+    Join,
+    Kill,
+    Leave,
+    Pause,
+    PowerLoss,
+    Retire,
+    SlowPeer,
+    Start,
+    Stop,
+    Terminate,
+    Twin,
+)
 from evoring.proving.schedule import Action, Cast, Peers
 
 _LOOK_UP_S = 3.0
+_DRAIN_TRIES = 5
 _OPERATOR_PATIENCE_S = 600.0  # in effect until the drill ends
 
 
@@ -54,11 +75,13 @@ class Director:
         self._post()
 
     def live_peers(self) -> list[int]:
-        everyone = range(self._layout.ring.peers)
-        return [peer for peer in everyone if peer in self._replaced or not self._cast.is_down(peer)]
+        everyone = range(self._layout.ring.places)
+        live = (peer for peer in everyone if peer in self._replaced or not self._cast.is_down(peer))
+        return [peer for peer in live if peer not in self._own or self._seats.left_at(peer) is None]
 
     def launch(self, peer: int) -> None:
-        self._hold(self._seats.launch(peer))
+        if self._seats.left_at(peer) is None:
+            self._hold(self._seats.launch(peer))
 
     async def settled(self) -> None:
         """Wait for the steps that are under way."""
@@ -75,17 +98,53 @@ class Director:
         if isinstance(fault, Crash | Leave):
             self._crash(action, victims, due, past)
         elif isinstance(fault, Stop):
-            self._background(stop_the_run(self._insist, self._seats.lost_disks, self._layout.ring.peers))
+            self._background(stop_the_run(self._insist, self._seats.lost_disks, len(self._staying())))
         elif isinstance(fault, Retire):
+            if own:
+                self._background(self._retire(own, action))
+        elif isinstance(fault, Join):
+            self._seats.drained.difference_update(victims)
             for peer in own:
-                self._background(self._retire(peer, action))
+                self._in_turn(peer, partial(self._join, peer, fault, due, past))
+        elif isinstance(fault, Start | Drain | Change):
+            self._seats.drained.update(victims if isinstance(fault, Drain) else ())
+            if self._layout.machine == 0 and not past:
+                self._background(self._operate(fault, victims))
         elif isinstance(fault, Twin):
             self._twin(victims)
         else:
             self._condition(action, victims)
-            item = describe.condition(action, victims, self._layout.ring.peers, due if past else time.time())
+            item = describe.condition(action, victims, self._layout.ring.places, due if past else time.time())
             if item and own:
                 self._record(item)
+
+    def _staying(self) -> list[int]:
+        return [peer for peer in self.live_peers() if peer not in self._seats.drained] or self.live_peers()
+
+    async def _join(self, peer: int, join: Join, due: float, past: bool) -> None:
+        if (left_at := self._seats.left_at(peer)) is not None and left_at < due:
+            await self._seats.change_disk(peer, Kill(disk=join.disk), episode=-1)
+            self._seats.forget_leaving(peer)
+        if not (past or self._cast.is_down(peer) or self._fleet.up(peer)):
+            self.launch(peer)
+
+    async def _operate(self, fault: Start | Drain | Change, victims: Peers) -> None:
+        if isinstance(fault, Start):
+            least = fault.min_peers or self._layout.ring.start_argument
+            places = [[peer] for peer in victims] or [self.live_peers()]
+            await asyncio.gather(*(self._clients.insist("start", least, _LOOK_UP_S * 3, at) for at in places))
+        elif isinstance(fault, Change):
+            await self._clients.change(fault, _OPERATOR_PATIENCE_S, self._staying())
+        else:
+            for _ in range(_DRAIN_TRIES):  # one may have gone down meanwhile
+                ids = await self._ids_up(victims)
+                if not ids or not isinstance(await self._insist("drain", ids), Conflict):
+                    return
+                await asyncio.sleep(1)
+
+    async def _ids_up(self, places: Peers) -> Peers:
+        members = [each for each in await self._gauges.members(self._staying()) if each.up and each.role != "draining"]
+        return tuple(each.id for each in members if each.address and self._layout.peer_at(each.address) in places)
 
     async def _look_up(self, action: Action) -> list[int]:
         if (question := self._cast.question(action)) is None:
@@ -97,7 +156,9 @@ class Director:
         if question == "token_holder":
             found = await self._gauges.token_holder()
         else:
-            found = await self._clients.best_holders(_LOOK_UP_S, self.live_peers())
+            holders = await self._clients.best_holders(_LOOK_UP_S, self.live_peers())
+            places = {id_in(self._seats.data(peer)): peer for peer in self._own}
+            found = [places[id] for id in holders if id in places]
         if not found:
             self._refuse(what, "the ring named nobody at that moment")
         return found
@@ -127,7 +188,7 @@ class Director:
             if isinstance(fault, Kill):
                 self._fleet.kill(process)
             elif isinstance(fault, Terminate):
-                await self._fleet.terminate(process)
+                await self._fleet.terminate(process, self._seats.leave_within_s.get(peer, 0.0))
             else:
                 self._fleet.silence(process)
 
@@ -191,26 +252,35 @@ class Director:
 
     def _hold(self, process: Process) -> None:
         """A process that is launched into a pause is paused too."""
+        self._background(self._note_leaving(process))
         for key, victims in self._pauses.items():
             if process.peer in victims:
                 self._fleet.freeze(process, key)
 
+    async def _note_leaving(self, process: Process) -> None:
+        await process.gone.wait()
+        if process.has_left:
+            self._seats.note_leaving(process.peer)
+
     def _post(self) -> None:
         Board(self._layout, tuple(self._conditions.values())).post(self._seats.board_file)
 
-    async def _retire(self, peer: int, action: Action) -> None:
-        """Retiring needs a voting majority. Without one, the remedy is to start the id on an empty disk."""
-        may_replace = self.calm and peer in self._cast.gone
-        if may_replace and await self._gauges.voters(self.live_peers()) <= self._layout.ring.peers / 2:
-            self._record(history.Mark(time.time(), "replacement"))
-            await self._bring_back(peer, Kill(disk="empty"), action.episode, launch=True)
-            self._replaced.add(peer)
-            self._record(history.Mark(time.time(), "calm"))
-        else:
-            await self._insist("retire", peer)
+    async def _retire(self, places: Peers, action: Action) -> None:
+        """Retiring needs a majority. Without one, the remedy is to start the peers on empty disks."""
+        gone = [peer for peer in places if self.calm and peer in self._cast.gone]
+        if gone and not await self._gauges.has_majority(self._staying()):
+            for peer in gone:
+                self._record(history.Mark(time.time(), "replacement"))
+                await self._bring_back(peer, Kill(disk="empty"), action.episode, launch=True)
+                self._replaced.add(peer)
+                self._record(history.Mark(time.time(), "calm"))
+            return
+        known = (id_in(self._seats.data(peer)) for peer in places if self._seats.left_at(peer) is None)
+        if ids := tuple(id for id in known if id is not None):
+            await self._insist("retire", ids)
 
     async def _insist(self, operation: history.Operation, argument: object = None) -> object:
-        return await self._clients.insist(operation, argument, _OPERATOR_PATIENCE_S, self.live_peers())
+        return await self._clients.insist(operation, argument, _OPERATOR_PATIENCE_S, self._staying())
 
     def _in_turn(self, peer: int, step: Callable[[], Awaitable[None]]) -> None:
         async def wait_and_do() -> None:

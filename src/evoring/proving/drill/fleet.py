@@ -18,6 +18,7 @@ from pathlib import Path
 from evoring.proving import history
 from evoring.proving.drill import procfs
 from evoring.proving.faults import GRACE_S
+from evoring.proving.workload import PLACE
 
 
 @dataclass(eq=False)
@@ -31,6 +32,7 @@ class Process:
     ending: history.Ending | None = None  # set once the drill has begun to end it
     asked_at: float | None = None  # when it got SIGTERM
     up: bool = True  # False from its Exit on; one that fell silent is still there, frozen
+    has_left: bool = False  # the ring, and not for a SIGTERM
     frozen_by: set[str] = field(default_factory=set)
     frozen: list[int] = field(default_factory=list)
 
@@ -93,11 +95,11 @@ class Fleet:
         self.freeze(process, "silence")
         self._exit(process, "power_loss")
 
-    async def terminate(self, process: Process) -> None:
+    async def terminate(self, process: Process, leave_within_s: float = 0.0) -> None:
         process.ending, process.asked_at = "term", time.time()
         process.popen.terminate()
         try:
-            await asyncio.wait_for(process.gone.wait(), GRACE_S)
+            await asyncio.wait_for(process.gone.wait(), GRACE_S + leave_within_s)
         except TimeoutError:
             self.kill(process)
 
@@ -138,7 +140,12 @@ class Fleet:
         with output.open("ab") as sink, _running_on(self._cores.get(peer)):
             while True:
                 popen = subprocess.Popen(
-                    argv, stdin=subprocess.DEVNULL, stdout=sink, stderr=sink, process_group=self._janitor.pid
+                    argv,
+                    stdin=subprocess.DEVNULL,
+                    stdout=sink,
+                    stderr=sink,
+                    process_group=self._janitor.pid,
+                    env={**os.environ, PLACE: str(peer)},
                 )
                 if (peer, popen.pid) not in self._names:
                     self._names.add((peer, popen.pid))
@@ -169,6 +176,7 @@ class Fleet:
             # SIGTERM kills a process that has not yet set up its handler, and has nothing to save.
             clean = code == 0 or (process.ending == "term" and code == -signal.SIGTERM)
             error = "" if clean else f"exit status {code}: {_last_line(process.output)}"
+            process.has_left = clean and process.ending is None
             self._exit(process, process.ending or "exited", error)
             if error:
                 self.failures.append(f"peer {process.peer} ended with {error}")

@@ -1,6 +1,7 @@
 """What the drill finds out about the peers, apart from the scenario's clients."""
 
 import asyncio
+import contextlib
 import time
 from collections.abc import Callable
 from typing import TypeVar
@@ -10,9 +11,9 @@ from msgspec.structs import replace
 from evoring.model import views
 from evoring.model.errors import EvoringError
 from evoring.proving import history
-from evoring.proving.clients import Request
 from evoring.proving.drill import disks, procfs
 from evoring.proving.drill.fleet import Fleet, Process
+from evoring.proving.drill.requests import HttpRequests
 
 V = TypeVar("V", bound=views.View)
 
@@ -22,7 +23,7 @@ _TOKEN_SEARCH_S = 3.0
 
 
 class Gauges:
-    def __init__(self, fleet: Fleet, request: Request, record: Callable[[history.Item], None]) -> None:
+    def __init__(self, fleet: Fleet, request: HttpRequests, record: Callable[[history.Item], None]) -> None:
         self._fleet = fleet
         self._request = request
         self._record = record
@@ -61,9 +62,18 @@ class Gauges:
             await asyncio.sleep(0.01)
         return []
 
-    async def voters(self, peers: list[int]) -> int:
-        answers = await asyncio.gather(*(self._ask(peer, "peer", views.ThisPeer) for peer in peers))
-        return sum(answer.voting for answer in answers if answer)
+    async def has_majority(self, peers: list[int]) -> bool:
+        answers = await asyncio.gather(*(self._ask(peer, "status", views.Status) for peer in peers))
+        return any(answer.margin >= 0 for answer in answers if answer)
+
+    async def members(self, at: list[int]) -> list[views.Member]:
+        """As the first of these peers that answers, and is a voter, knows them. It keeps trying."""
+        while True:
+            for peer in at:
+                with contextlib.suppress(EvoringError, OSError):
+                    if (me := await self._ask(peer, "peer", views.ThisPeer)) and me.voting:
+                        return (await asyncio.wait_for(self._request.ring(peer), _ANSWER_WITHIN_S)).members
+            await asyncio.sleep(0.25)
 
     async def _sample_traffic(self, process: Process) -> None:
         answer = await self._ask(process.peer, "peer", views.ThisPeer)

@@ -26,11 +26,11 @@ class Layout:
     def __post_init__(self) -> None:
         if not 0 <= self.machine < self.machines:
             raise InvalidInput(f"--index is {self.machine}, but the hosts are numbered 0 to {self.machines - 1}")
-        if self.machines > self.ring.peers:
-            raise InvalidInput(f"{self.machines} hosts are too many for {self.ring.peers} peers")
+        if self.machines > self.ring.places:
+            raise InvalidInput(f"{self.machines} hosts are too many for {self.ring.places} peers")
         if len(set(self.hosts)) < len(self.hosts) or not all(host and ":" not in host for host in self.hosts):
             raise InvalidInput("--hosts takes different names or IPv4 addresses, without ports, between commas")
-        ports = _PORTS_PER_PEER * self.ring.peers
+        ports = _PORTS_PER_PEER * self.ring.places
         if not 1024 <= self.base_port <= 65536 - ports:
             raise InvalidInput(f"{ports} ports are needed, so the base port lies between 1024 and {65536 - ports}")
 
@@ -43,10 +43,10 @@ class Layout:
         return self.peers_on(self.machine)
 
     def peers_on(self, machine: int) -> list[int]:
-        return [peer for peer in range(self.ring.peers) if self.machine_of(peer) == machine]
+        return [peer for peer in range(self.ring.places) if self.machine_of(peer) == machine]
 
     def machine_of(self, peer: int) -> int:
-        return peer * self.machines // self.ring.peers
+        return peer * self.machines // self.ring.places
 
     def host(self, peer: int) -> str:
         if self.hosts:
@@ -70,13 +70,13 @@ class Layout:
 def on_this_machine(ring: RingSettings) -> Layout:
     """A layout on loopback addresses of its own, so that drills can run side by side."""
     rng = SystemRandom()
-    lowest, highest = _LOCAL_PORTS[0], _LOCAL_PORTS[1] - _PORTS_PER_PEER * ring.peers
+    lowest, highest = _LOCAL_PORTS[0], _LOCAL_PORTS[1] - _PORTS_PER_PEER * ring.places
     for _ in range(_TRIES):
         layout = Layout(ring, rng.randint(min(lowest, highest), highest), subnet=rng.randint(1, 254))
         firsts = (address(peer, 0) for peer in layout.own_peers for address in (layout.address, layout.http_address))
         if all(map(_is_free, firsts)):
             return layout
-    raise InvalidInput(f"found no free ports on loopback for {ring.peers} peers")
+    raise InvalidInput(f"found no free ports on loopback for {ring.places} peers")
 
 
 def _is_free(address: str) -> bool:

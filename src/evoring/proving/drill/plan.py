@@ -45,7 +45,7 @@ class Plan:
     def audit_s(self) -> float:
         """Across machines: how long peers stay up while the first machine reads the archive."""
         ring = self.scenario.ring
-        return 5.0 + ring.peers / 40 + ring.peers * ring.aged_archive_mb / 600
+        return 5.0 + ring.places / 40 + ring.peers * ring.aged_archive_mb / 600
 
     def cores(self) -> dict[int, int]:
         """The core of each peer that is pinned."""
@@ -63,7 +63,7 @@ class Plan:
         problem = replace(self.scenario.problem, factory=workload.FACTORY, options=options, directory=str(logs))
         secret = self._derive("secret")
         return replace(
-            create_run(replace(search, problem=problem), self.scenario.ring.peers, {}),
+            create_run(replace(search, problem=problem), self.scenario.ring.named or None, {}),
             run_id=self.run_id,
             secret=secret,
             api_token=self._derive("api token"),

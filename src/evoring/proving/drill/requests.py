@@ -2,7 +2,7 @@
 
 import ssl
 from collections.abc import Callable
-from typing import Any
+from typing import Any, cast
 
 import aiohttp
 import msgspec
@@ -15,7 +15,11 @@ from evoring.web.access import PEER_NAME, is_loopback
 _ROUTES: dict[Operation, tuple[str, str, type | None]] = {
     "start": ("POST", "/v1/start", None),
     "stop": ("POST", "/v1/stop", None),
-    "retire": ("POST", "/v1/peers/{}/retire", None),
+    "retire": ("POST", "/v1/retire", None),
+    "drain": ("POST", "/v1/drain", None),
+    "stop_rules": ("PATCH", "/v1/stop-rules?confirm={0[1]}", None),
+    "continue": ("POST", "/v1/continue", None),
+    "configure": ("PATCH", "/v1/settings", None),
     "submit": ("POST", "/v1/candidates", views.Acknowledged),
     "best": ("GET", "/v1/best", views.Best),
     "top": ("GET", "/v1/top?k={}", views.Top),
@@ -25,6 +29,15 @@ _ROUTES: dict[Operation, tuple[str, str, type | None]] = {
     "status": ("GET", "/v1/status", views.Status),
     "peer": ("GET", "/v1/peer", views.ThisPeer),
     "islands": ("GET", "/v1/peer/islands", views.Islands),
+}
+_BODIES: dict[Operation, Callable[[Any], object]] = {
+    "start": lambda least: {"min_peers": least},
+    "retire": lambda ids: {"peers": ids},
+    "drain": lambda ids: {"peers": ids},
+    "stop_rules": lambda change: change[0],
+    "continue": dict,
+    "configure": dict,
+    "submit": lambda structure: {"structure": structure},
 }
 _REFUSALS = {400: errors.InvalidInput, 409: errors.Conflict, 422: errors.EvaluationFailed, 507: errors.NoRoom}
 _KEEP_ALIVE_S = 30.0
@@ -49,14 +62,21 @@ class HttpRequests:
 
     async def __call__(self, peer: int, operation: Operation, argument: Any = None) -> object:
         method, path, view = _ROUTES[operation]
+        path = f"{path}?after={argument}" if operation == "page" and argument else path.format(argument)
+        data = msgspec.json.encode(_BODIES[operation](argument)) if operation in _BODIES else None
+        return await self._ask(peer, method, path, view, data)
+
+    async def ring(self, peer: int) -> views.Ring:
+        return cast(views.Ring, await self._ask(peer, "GET", "/v1/ring", views.Ring))
+
+    async def _ask(self, peer: int, method: str, path: str, view: type | None, data: bytes | None = None) -> object:
         address = self._address_of(peer)
         tls = not is_loopback(address.rpartition(":")[0])
         try:
             async with self._session.request(
                 method,
-                f"{'https' if tls else 'http'}://{address}{path.format(argument)}",
-                params={"after": argument} if operation == "page" and argument else None,
-                data=msgspec.json.encode({"structure": argument}) if operation == "submit" else None,
+                f"{'https' if tls else 'http'}://{address}{path}",
+                data=data,
                 server_hostname=PEER_NAME if tls else None,
             ) as response:
                 body = await response.read()

@@ -4,10 +4,14 @@ import asyncio
 import os
 import sys
 from collections import Counter
+from collections.abc import Mapping
 from pathlib import Path
 from random import Random
 
+from evoring.host.folder import id_in
+from evoring.host.premises import LEAVING_SHARE
 from evoring.launch.process import PeerCommand
+from evoring.model.files import write_private
 from evoring.proving import history
 from evoring.proving.drill import disks
 from evoring.proving.drill.fleet import Fleet, Process
@@ -21,8 +25,21 @@ _JOINS_DRAWN = 5
 
 
 class Seats:
-    def __init__(self, layout: Layout, fleet: Fleet, cast: Cast, folder: Path, seed: int, filtered: bool) -> None:
-        """If `filtered`, peers run with their ports wrapped by the conditions in `board_file`."""
+    def __init__(
+        self,
+        layout: Layout,
+        fleet: Fleet,
+        cast: Cast,
+        folder: Path,
+        seed: int,
+        filtered: bool,
+        leave_within_s: Mapping[int, float],
+    ) -> None:
+        """If `filtered`, peers run with their ports wrapped by the conditions in `board_file`.
+
+        Those in `leave_within_s` try to leave the ring at every SIGTERM.
+        """
+        self.leave_within_s = leave_within_s
         self._layout, self._fleet, self._cast = layout, fleet, cast
         self._folder, self._filtered = folder, filtered
         self._rng = Random(f"{seed}/seats")
@@ -31,6 +48,7 @@ class Seats:
         self._data = {peer: folder / f"peer-{peer}" for peer in layout.own_peers}
         self._next_disk: dict[int, tuple[history.DiskState, float | None]] = {}  # with the time of an old one
         self.lost_disks: set[int] = set()
+        self.drained: set[int] = set()  # of all machines, by the schedule; some may not have left
         self.run_file = folder / "run.toml"
         self.board_file = folder / "conditions.json"
 
@@ -41,18 +59,34 @@ class Seats:
         processes = self._fleet.up(peer)
         return processes[-1].http_address if processes else self._layout.http_address(peer)
 
+    def left_at(self, peer: int) -> float | None:
+        """When its last process left the ring by a drain. This outlasts the drill, as the disks do."""
+        return self._left_file(peer).stat().st_mtime if self._left_file(peer).exists() else None
+
+    def note_leaving(self, peer: int) -> None:
+        write_private(self._left_file(peer), b"", overwrite=True)
+
+    def forget_leaving(self, peer: int) -> None:
+        self._left_file(peer).unlink()
+
+    def _left_file(self, peer: int) -> Path:
+        return self._folder / f"peer-{peer}.left"
+
     def note_return(self, peer: int, crash: Crash) -> None:
         """Called for the peers of every machine."""
         self._moves[peer] += crash.new_address
         if crash.disk in ("empty", "old", "damaged"):
             self.lost_disks.add(peer)
 
-    def launch(self, peer: int, http_address: str | None = None) -> Process:
+    def launch(self, peer: int, http_address: str | None = None, id: int | None = None) -> Process:
+        id = peer if id is None and peer < self._layout.ring.named else id
         http_address = http_address or self._layout.http_address(peer)
         address = self._address(peer)
-        options = ("--advertise", address)
+        options: tuple[str, ...] = ("--advertise", address)
+        if peer in self.leave_within_s:
+            options += ("--leave-on-exit", "--grace-s", str(self.leave_within_s[peer] / LEAVING_SHARE))
         listen, http = _listening(address), _listening(http_address)
-        argv = PeerCommand(self.run_file, peer, self.data(peer), listen, http, self._joins(peer), options).argv()
+        argv = PeerCommand(self.run_file, id, self.data(peer), listen, http, self._joins(peer), options).argv()
         if self._filtered:
             entry = ["evoring.proving.drill.faulty_peer", str(self.board_file)]
             argv = [sys.executable, "-P", "-m", *entry, *argv[argv.index("peer") + 1 :]]
@@ -62,10 +96,11 @@ class Seats:
 
     def launch_twin(self, peer: int) -> Process:
         """Its boot outranks the first one's, so its seat is the peer's from now on."""
+        id = id_in(self.data(peer))
         self._moves[peer] += 1
         self._twins[peer] += 1
         self._data[peer] = self._folder / f"peer-{peer}-twin-{self._twins[peer]}"
-        return self.launch(peer, self._layout.http_address(peer, self._twins[peer] % SEATS))
+        return self.launch(peer, self._layout.http_address(peer, self._twins[peer] % SEATS), id)
 
     async def copy_aside(self, peer: int, episode: int) -> None:
         aside = self._aside(peer, episode)
@@ -101,8 +136,8 @@ class Seats:
         return self._layout.address(peer, self._moves[peer] % SEATS)
 
     def _joins(self, peer: int) -> tuple[str, ...]:
-        others = [other for other in range(self._layout.ring.peers) if other != peer]
-        others = [other for other in others if not self._cast.is_down(other)] or others
+        others = [other for other in range(self._layout.ring.places) if other != peer]
+        others = [other for other in others if not self._cast.is_down(other) and other not in self.drained] or others
         shared, rest = others[:_JOINS_SHARED], others[_JOINS_SHARED:]
         return tuple(map(self._address, shared + self._rng.sample(rest, min(len(rest), _JOINS_DRAWN))))
 

@@ -25,11 +25,12 @@ from evoring.proving.drill.conditions import PortFault
 from evoring.proving.drill.director import Director
 from evoring.proving.drill.fleet import Fleet
 from evoring.proving.drill.gauges import Gauges
+from evoring.proving.drill.layout import Layout
 from evoring.proving.drill.logs import MachineLog
 from evoring.proving.drill.plan import CLOCK_SKEW_S, Plan
 from evoring.proving.drill.requests import HttpRequests
 from evoring.proving.drill.seats import Seats
-from evoring.proving.faults import Stop
+from evoring.proving.faults import Stop, Terminate
 from evoring.proving.schedule import Action, Cast, expand
 
 START_WITHIN_S = 120.0
@@ -83,10 +84,12 @@ class _Session:
         self._actions = expand(scenario)
         self._group = asyncio.TaskGroup()
         self._tasks: set[asyncio.Task[object]] = set()
-        cast, run = Cast(scenario.ring.peers), plan.run(log.raw)
+        cast, run = Cast(scenario.ring.peers, scenario.ring.spare), plan.run(log.raw)
         filtered = any(isinstance(action.fault, PortFault) for action in self._actions)
         self._fleet = Fleet(record, log.raw, plan.cores(), log.earlier_launches)
-        self._seats = Seats(layout, self._fleet, cast, folder, scenario.seed, filtered)
+        self._seats = Seats(
+            layout, self._fleet, cast, folder, scenario.seed, filtered, _leave_times(self._actions, layout)
+        )
         self._seats.run_file.unlink(missing_ok=True)
         write_run(run, self._seats.run_file)
         self._request = HttpRequests(run, self._seats.http_address)
@@ -147,7 +150,7 @@ class _Session:
     async def _age_disks(self) -> None:
         if not self._scenario.ring.aged_archive_mb:
             return
-        fresh = [peer for peer in self._layout.own_peers if peer not in self._director.last_launches]
+        fresh = [peer for peer in self._own_live() if peer not in self._director.last_launches]
         self._progress(f"writing the history of {len(fresh)} peers")
         for peer in fresh:
             await asyncio.to_thread(self._age, peer)
@@ -166,15 +169,17 @@ class _Session:
             self._director.launch(peer)
 
     async def _start(self) -> None:
-        deadline = time.monotonic() + START_WITHIN_S
-        while isinstance(answer := await self._clients.insist("start", None, 1.0, self._own_live()), Exception):
+        if not (self._scenario.ring.started and self._own_live()):
+            return
+        deadline, least = time.monotonic() + START_WITHIN_S, self._scenario.ring.start_argument
+        while isinstance(answer := await self._clients.insist("start", least, 1.0, self._own_live()), Exception):
             if self._fleet.failures:
                 raise EvoringError(self._fleet.failures[0])
             if time.monotonic() > deadline:
                 raise Unsure(f"the ring did not start within {START_WITHIN_S:g} s: {answer}")
 
     async def _fill(self) -> None:
-        if self._scenario.warm_up != "full":
+        if self._scenario.warm_up != "full" or not self._own_live():
             return
         self._progress("filling the islands")
         population = self._scenario.search.islands.population
@@ -234,6 +239,16 @@ class _Session:
         self._tasks.add(task)
         task.add_done_callback(self._tasks.discard)
         return task
+
+
+def _leave_times(actions: list[Action], layout: Layout) -> dict[int, float]:
+    """A real process is told at its launch whether to leave on SIGTERM."""
+    return {
+        peer: action.fault.leave_within_s
+        for action in actions
+        if isinstance(action.fault, Terminate) and action.fault.leave_within_s
+        for peer in (action.victims if isinstance(action.victims, tuple) else layout.own_peers)
+    }
 
 
 async def _until(moment: float) -> None:

@@ -5,8 +5,8 @@ from typing import Any
 
 import msgspec
 
+from evoring.model.checks import convert
 from evoring.model.errors import InvalidInput
-from evoring.model.files import convert
 from evoring.proving.scenario import Scenario
 
 _MOMENTS = ("at_s", "for_s", "every_s", "spread_s")
