@@ -89,11 +89,13 @@ def test_a_changed_search_is_refused_by_name_and_the_folder_is_unharmed():
         (evoring.minimize, make(1), SPACE | {"n": Int(0, 51)}, {}, r"space\.n.*high=51.*high=50"),
         (evoring.maximize, make(1), SPACE, {}, "direction"),
         (evoring.minimize, make(1), SPACE, {"peers": 2}, "1 peers, not 2"),
-        (evoring.minimize, make(1), SPACE, {"evaluations": 60}, "has finished"),
     ]:
         with pytest.raises(evoring.EvoringError, match=complaint):
             optimize(function, space, **{"evaluations": 30, "dir": "run"} | options)
     assert evoring.load("run") == first
+    further = evoring.minimize(make(1), SPACE, evaluations=first.evaluations + 60, workers=1, dir="run")
+    assert further.evaluations >= first.evaluations + 60 and further.best.fitness <= first.best.fitness
+    assert evoring.minimize(make(1), SPACE, evaluations=10, workers=1, dir="run") == further
 
 
 def test_a_noisy_function_is_refused_until_it_is_declared():

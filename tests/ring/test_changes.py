@@ -146,6 +146,8 @@ def test_retiring_shrinks_the_majority_and_a_standing_order_does_it_unasked(tmp_
     ring = open_ring(new_ring, write_search(tmp_path), 7)
     ids, kept = ids_of(ring, *range(7)), submit_some(ring)
     ring.kill(5, 6)
+    until(lambda: all(len(ring.clients[peer].status().down) == 2 for peer in range(5)), "the deaths to be known")
+    assert "are down" in refusal("drain", *ring.at, ids[6])
     evoring("retire", *ring.at, listed(ids[5:]), "--wait", 30)
     status = until(lambda: len((now := ring.anyone.status()).members) == 5 and now, "their removal")
     assert (status.down, status.margin, status.retired) == ([], 2, sorted(ids[5:]))

@@ -15,8 +15,8 @@ from evoring.cli.terminal import print_json, say, warn
 from evoring.client import Client
 from evoring.launch.share import parse_ids, spell_ids
 from evoring.model import limits
+from evoring.model.checks import convert
 from evoring.model.errors import InvalidInput, Unsure
-from evoring.model.files import convert
 from evoring.model.search import StopRules
 from evoring.model.views import Status
 
@@ -118,11 +118,20 @@ def drain(
     """
     run_file, peer = with_operand(run_file, peer, "the PEER's id")
     ids = parse_ids(peer, limits.IDS, open_length=0)
-    target.insist(run_file, lambda client: client.drain(*ids), USUAL_WAIT_S)
+
+    def drain_those_up(client: Client) -> list[int]:
+        """In a large ring some peer is nearly always down, and that should not hold up the others."""
+        down = set(client.status().down)
+        client.drain(*(up := [each for each in ids if each not in down] or ids))
+        return up
+
+    asked, ids = ids, target.insist(run_file, drain_those_up, USUAL_WAIT_S)
     if until_left:
         _await_leaving(run_file, target, ids)
     told = "Left: {}." if until_left else "Leaving: {}. They exit once they have handed everything over."
     print_json({"left" if until_left else "leaving": ids}) if json else say(told.format(spell_ids(ids)))
+    if down := sorted(set(asked) - set(ids)):
+        raise Unsure(f"down, and not drained: {words.named(down)}. Repeat this once they are back, or `retire` them")
 
 
 def _await_leaving(run_file: str | None, target: Target, ids: list[int]) -> None:

@@ -1,6 +1,5 @@
 """`evoring launch`."""
 
-import dataclasses
 import ipaddress
 import socket
 import time
@@ -12,8 +11,8 @@ from typing import Annotated
 from cyclopts import Parameter, validators
 from msgspec.structs import replace
 
+from evoring.cli.exiting import USUAL_EXIT, Exiting, Seconds
 from evoring.cli.terminal import say, warn
-from evoring.host.premises import LINGER_S
 from evoring.host.resources import allowed_cores
 from evoring.launch import resume
 from evoring.launch.addresses import address as spell_address
@@ -29,7 +28,6 @@ from evoring.model.search import Run
 RETRY_S = 2.0
 
 Port = Annotated[int, Parameter(validator=validators.Number(gte=0, lte=60000))]
-Seconds = Annotated[float, Parameter(validator=validators.Number(gte=0))]
 
 
 def launch(
@@ -45,10 +43,7 @@ def launch(
     port: Port = 7000,
     http_port: Port = 8000,
     evaluators: Annotated[int | None, Parameter(validator=validators.Number(gte=1))] = None,
-    exit_when_finished: bool = False,
-    linger_s: Seconds = LINGER_S,
-    leave_on_exit: bool = False,
-    grace_s: Seconds = 20.0,
+    exiting: Exiting = USUAL_EXIT,
     patience_s: Seconds | None = None,
 ) -> None:
     """Keep this machine's peers running.
@@ -78,14 +73,6 @@ def launch(
         The first peer's port for clients; the next ones count up. 0: free ports.
     evaluators
         Evaluator processes for each peer. Default: the allowed cores, shared out.
-    exit_when_finished
-        Exit once the run has finished, as a batch job should.
-    linger_s
-        How long after the finish, the first time. Give longer to a finished ring that you start for `evoring continue`.
-    leave_on_exit
-        On SIGTERM or Ctrl-C, hand everything over and leave the ring, if there is time and a ring to stay behind.
-    grace_s
-        How long peers get to save, or to leave, after SIGTERM or Ctrl-C.
     patience_s
         How long to keep trying while nothing can be started; inf for ever. Default: 10 for peers that refuse to run,
         and none for a wrong run file, folder or address. Once a peer has run, it is always tried again.
@@ -103,9 +90,8 @@ def launch(
         _install(run, folder)
         share = share or [_pick(folder, spell_address(address, port), held)]
         each = evaluators or max(1, cores // len(share) // run.problem.threads)
-        options = ("--linger-s", str(linger_s), "--grace-s", str(grace_s), *["--leave-on-exit"] * leave_on_exit)
-        plan = Plan(folder, run.run_id, share, address, port, http_port, join, each, exit_when_finished, grace_s)
-        plan = dataclasses.replace(plan, patience_s=patience, options=options)
+        ending = exiting.exit_when_finished, exiting.grace_s, patience, exiting.passed_on()
+        plan = Plan(folder, run.run_id, share, address, port, http_port, join, each, *ending)
         held.enter_context(folder.claim(share))
         _announce(run, plan, cores)
         return Supervisor(plan, warn, say)

@@ -6,12 +6,11 @@ from typing import Annotated
 
 from cyclopts import Parameter
 
+from evoring.cli.exiting import USUAL_EXIT, Exiting
 from evoring.cli.narration import Narrator
-from evoring.host.premises import LINGER_S
+from evoring.host.premises import LEAVING_SHARE
 from evoring.host.process import PeerOptions, run_peer
 from evoring.model.files import load_run
-
-LEAVING_SHARE = 0.7  # of the grace; the rest is for saving, if it could not leave
 
 
 def peer(
@@ -28,10 +27,7 @@ def peer(
     events: Path | None = None,
     evaluators: int = 1,
     machine: str | None = None,
-    exit_when_finished: bool = False,
-    linger_s: float = LINGER_S,
-    leave_on_exit: bool = False,
-    grace_s: float = 20.0,
+    exiting: Exiting = USUAL_EXIT,
     left_status: Annotated[int, Parameter(show=False)] = 0,  # a launcher cannot count on the disk to tell it
 ) -> None:
     """Run one peer in the foreground.
@@ -63,14 +59,6 @@ def peer(
         How many evaluations run at once, each in a process of its own.
     machine
         A name shared by peers that can fail together, so that copies go elsewhere. By default, the advertised host.
-    exit_when_finished
-        Exit a few seconds after the run has finished, instead of serving reads.
-    linger_s
-        How long that is, the first time. Give longer to a finished ring that you start for `evoring continue`.
-    leave_on_exit
-        On SIGTERM, hand everything over and leave the ring, if there is time and a ring to stay behind.
-    grace_s
-        How long there is for that, from SIGTERM until the process may be killed.
     """
     options = PeerOptions(
         id=id,
@@ -83,9 +71,9 @@ def peer(
         events=events,
         evaluators=evaluators,
         machine=machine,
-        exit_when_finished=exit_when_finished,
-        linger_s=linger_s,
-        leave_within_s=LEAVING_SHARE * grace_s if leave_on_exit else 0.0,
+        exit_when_finished=exiting.exit_when_finished,
+        linger_s=exiting.linger_s,
+        leave_within_s=LEAVING_SHARE * exiting.grace_s if exiting.leave_on_exit else 0.0,
     )
     if run_peer(load_run(run_file), options, witness=Narrator(id)):
         sys.exit(left_status)

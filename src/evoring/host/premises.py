@@ -14,6 +14,7 @@ from evoring.model.errors import InvalidInput, Unsure
 from evoring.model.search import Run
 
 EVALUATORS = 1024
+LEAVING_SHARE = 0.7  # of the grace after SIGTERM; the rest is for saving, if the peer could not leave
 LINGER_S = 5.0  # after the finish, so that the others learn of it
 
 

@@ -12,8 +12,9 @@ from typing import Any, TypeVar
 import msgspec
 from msgspec.structs import replace
 
+from evoring.model.checks import convert
 from evoring.model.errors import InvalidInput
-from evoring.model.search import CONFIGURABLE, RUN_FORMAT, IslandSettings, Run, Search
+from evoring.model.search import RUN_FORMAT, IslandSettings, Run, Search
 
 T = TypeVar("T")
 S = TypeVar("S", bound=Search)
@@ -27,33 +28,6 @@ FUNCTION_ISLANDS = {"count": 1, "population": 96, "parents": 98, "lookahead": 2,
 def load_toml(path: Path, schema: type[T]) -> T:
     """Read a file into a msgspec struct, or say which key is wrong and what would be right."""
     return convert(_read(path), schema, str(path))
-
-
-def convert(document: dict[str, Any], schema: type[T], source: str) -> T:
-    try:
-        return msgspec.convert(document, schema)
-    except msgspec.ValidationError as error:
-        from evoring.model.mistakes import explain  # only a wrong file pays for it
-
-        is_option = re.fullmatch(r"Object contains unknown field .* - at `\$\.problem`", str(error))
-        advice = ". The problem's own options go under [problem.options]" if is_option else ""
-        raise InvalidInput(f"{source}: {explain(error, document, schema)}{advice}") from None
-
-
-def check_settings(search: Search, settings: dict[str, Any]) -> None:
-    """For those that are to replace a run's own, each by its dotted name."""
-    document = {name: msgspec.to_builtins(getattr(search, name)) for name in Search.__struct_fields__}
-    for name, value in settings.items():
-        if name not in CONFIGURABLE:
-            from evoring.model.mistakes import nearest
-
-            raise InvalidInput(
-                f"{name[:80]!r} is no setting that can change in a run; the nearest is {nearest(name, CONFIGURABLE)} "
-                f"(valid: {', '.join(CONFIGURABLE)})"
-            )
-        section, key = name.split(".")
-        document[section][key] = value
-    _checked(convert(document, Search, "settings"), "settings")
 
 
 def load_search(path: Path) -> Search:
@@ -182,7 +156,7 @@ def _likely_cause(path: Path, text: str, verdict: str) -> str:
     return ". Text goes in quotes, and true and false are lower case" if is_word else ""
 
 
-def _checked(search: S, path: Path | str) -> S:
+def _checked(search: S, path: Path) -> S:
     module, _, name = search.problem.factory.partition(":")
     if not (module and name):
         raise InvalidInput(f'{path}: problem.factory is "module:Name", not {search.problem.factory!r}')

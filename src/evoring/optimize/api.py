@@ -16,8 +16,9 @@ import msgspec
 from evoring.host.resources import allowed_cores
 from evoring.model import errors
 from evoring.model.candidate import Result, Structure
+from evoring.model.checks import convert
 from evoring.model.errors import EvoringError, InvalidInput
-from evoring.model.files import FUNCTION_ISLANDS, convert
+from evoring.model.files import FUNCTION_ISLANDS
 from evoring.model.search import Count, IslandSettings, ProblemSettings, Search, Seconds, StopRules
 from evoring.optimize import shipping
 from evoring.optimize.encoding import Encoding

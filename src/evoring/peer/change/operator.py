@@ -11,8 +11,8 @@ from typing import Any
 import msgspec
 from msgspec.structs import replace
 
+from evoring.model.checks import check_settings, convert
 from evoring.model.errors import Conflict, InvalidInput, Unsure
-from evoring.model.files import check_settings, convert
 from evoring.model.search import StopRules
 from evoring.peer.change.admission import LEAST_MEMBERS, Admission, can_stay_behind
 from evoring.peer.change.lobby import Lobby
