@@ -1,8 +1,14 @@
 """`evoring peer`."""
 
+import sys
 from pathlib import Path
+from typing import Annotated
 
+from cyclopts import Parameter
+
+from evoring.cli.exiting import USUAL_EXIT, Exiting
 from evoring.cli.narration import Narrator
+from evoring.host.premises import LEAVING_SHARE
 from evoring.host.process import PeerOptions, run_peer
 from evoring.model.files import load_run
 
@@ -11,28 +17,30 @@ def peer(
     run_file: Path,
     /,
     *,
-    id: int,
     data: Path,
     listen: str,
     http: str,
+    id: int | None = None,
     join: tuple[str, ...] = (),
     last_seen: tuple[str, ...] = (),
     advertise: str | None = None,
     events: Path | None = None,
     evaluators: int = 1,
     machine: str | None = None,
-    exit_when_finished: bool = False,
+    exiting: Exiting = USUAL_EXIT,
+    left_status: Annotated[int, Parameter(show=False)] = 0,  # a launcher cannot count on the disk to tell it
 ) -> None:
     """Run one peer in the foreground.
 
-    SIGTERM saves everything and exits 0. Exit status 2 means that starting again would not help.
+    SIGTERM saves everything and exits 0, and so does a peer that has left the ring.
+    Exit status 2 means that starting again would not help.
 
     Parameters
     ----------
     run_file
         The run file from `evoring init`.
     id
-        Which peer to be, from 0.
+        Which peer to be, from 0. Default: the one whose folder this is, or else a new member.
     data
         This peer's folder. It is created if it is missing.
     listen
@@ -51,8 +59,6 @@ def peer(
         How many evaluations run at once, each in a process of its own.
     machine
         A name shared by peers that can fail together, so that copies go elsewhere. By default, the advertised host.
-    exit_when_finished
-        Exit a few seconds after the run has finished, instead of serving reads.
     """
     options = PeerOptions(
         id=id,
@@ -65,6 +71,9 @@ def peer(
         events=events,
         evaluators=evaluators,
         machine=machine,
-        exit_when_finished=exit_when_finished,
+        exit_when_finished=exiting.exit_when_finished,
+        linger_s=exiting.linger_s,
+        leave_within_s=LEAVING_SHARE * exiting.grace_s if exiting.leave_on_exit else 0.0,
     )
-    run_peer(load_run(run_file), options, witness=Narrator(id))
+    if run_peer(load_run(run_file), options, witness=Narrator(id)):
+        sys.exit(left_status)

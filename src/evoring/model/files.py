@@ -12,6 +12,7 @@ from typing import Any, TypeVar
 import msgspec
 from msgspec.structs import replace
 
+from evoring.model.checks import convert
 from evoring.model.errors import InvalidInput
 from evoring.model.search import RUN_FORMAT, IslandSettings, Run, Search
 
@@ -27,17 +28,6 @@ FUNCTION_ISLANDS = {"count": 1, "population": 96, "parents": 98, "lookahead": 2,
 def load_toml(path: Path, schema: type[T]) -> T:
     """Read a file into a msgspec struct, or say which key is wrong and what would be right."""
     return convert(_read(path), schema, str(path))
-
-
-def convert(document: dict[str, Any], schema: type[T], source: str) -> T:
-    try:
-        return msgspec.convert(document, schema)
-    except msgspec.ValidationError as error:
-        from evoring.model.mistakes import explain  # only a wrong file pays for it
-
-        is_option = re.fullmatch(r"Object contains unknown field .* - at `\$\.problem`", str(error))
-        advice = ". The problem's own options go under [problem.options]" if is_option else ""
-        raise InvalidInput(f"{source}: {explain(error, document, schema)}{advice}") from None
 
 
 def load_search(path: Path) -> Search:
@@ -58,7 +48,7 @@ def load_run(path: Path) -> Run:
     """Read a run file. On a machine without the problem's folder, the file's own folder takes its place."""
     document = _read(path)
     if "run_id" not in document:
-        raise InvalidInput(f"{path} is not a run file; `evoring init {path} --peers N --out RUN.toml` makes one")
+        raise InvalidInput(f"{path} is not a run file; `evoring init {path} --out RUN.toml` makes one")
     if document.get("format", RUN_FORMAT) != RUN_FORMAT:
         raise InvalidInput(
             f"{path} has format {document['format']!r}, and this evoring reads format {RUN_FORMAT}; "

@@ -4,6 +4,7 @@ import math
 from collections.abc import Sequence
 
 from evoring.model.search import Run
+from evoring.peer import history
 from evoring.peer.archive.leaderboard import Leaderboard
 from evoring.peer.archive.listing import Listing
 from evoring.peer.archive.lookup import Lookup
@@ -89,6 +90,7 @@ class Node:
         self.claims = Claims(ctx, self.progress.settled_claims)
         self._wire_the_search(ports.evaluator)
         self._wire_the_changes(seeds, ports.seat)
+        history.serve(ctx)
         self.progress_reporter = ProgressReporter(
             ctx,
             self.progress,
@@ -139,7 +141,7 @@ class Node:
     def _wire_the_changes(self, seeds: Sequence[str], seat: str) -> None:
         ctx, register, reconfigurer = self.ctx, self.register, self.reconfigurer
         admission = self.admission = Admission(ctx, register, reconfigurer, self.progress.evaluations_of)
-        self.lobby = Lobby(ctx, register, admission, self.detector, seeds, seat)
+        self.lobby = Lobby(ctx, register, admission, seeds, seat)
         self.tenure = Tenure(ctx, register, admission, self.repair, self._hand_over, lambda: self.state.evaluations)
         self.operator = Operator(
             ctx, register, reconfigurer, admission, self.lobby, self.detector, self.termination.rule_met

@@ -15,7 +15,6 @@ import asyncio
 import itertools
 from collections.abc import Callable
 
-from evoring.model import limits
 from evoring.peer.context import Context
 from evoring.peer.quorum.register import Register
 from evoring.peer.quorum.run_state import RunState
@@ -33,14 +32,14 @@ DEFER_HEDGE_S = 0.1
 DEFER_TO_PEERS = 8
 DEFER_WITHIN_S = 6.0
 MAX_PASS_S = 2.0
-PLACES = 2 * limits.PEERS  # a change may list as many again that it has removed
+LAP = 1 << 16  # more positions than a ring has
 
 Identity = tuple[int, int, int]  # generation, and the peer and incarnation that made it
 
 
 class Mark(Message, frozen=True):
     identity: Identity
-    travel: int  # laps times PLACES, plus the holder's position: two copies in one lap are equal at each peer
+    travel: int  # laps and position, so that two copies compare rightly even if the ring changed between them
     hops: int
     heartbeats: int
 
@@ -125,8 +124,13 @@ class TokenRing:
             here = members.positions[self._ctx.me]
             willing = (p for p in members.clockwise(here + 1) if p not in tried and p not in members.suspects)
             peer = next(willing, self._ctx.me)
-            laps = mark.travel // PLACES + (members.positions[peer] <= here)
-            onward = Mark(mark.identity, laps * PLACES + members.positions[peer], mark.hops + 1, mark.heartbeats)
+            there = members.positions[peer]
+            onward = Mark(
+                mark.identity,
+                (mark.travel // LAP + (there <= mark.travel % LAP)) * LAP + there,
+                mark.hops + 1,
+                mark.heartbeats,
+            )
             token = Token(onward, self._progress.snapshot(), self._register.run_state)
             if await self._ctx.rpc.call(peer, token, min(PASS_S * (1 + len(tried)), MAX_PASS_S)):
                 self._passed_to, self._visited = peer, max(self._visited, mark, key=_progress)

@@ -154,7 +154,7 @@ class _Truth:
         """A result that others must first evaluate again holds up its peer's later ones, and the answer says so."""
         facts = self._facts
         for event in facts.events("fitness_verified"):
-            ends = [each.end for each in facts.shown[event.fields["id"]] if each.peer == event.peer]
+            ends = [each.end for each in facts.results_of(event.fields["id"]) if each.peer == event.peer]
             if min(ends, default=inf) + LEAST_WAIT_S < min(call.end, event.time) and call.begin < event.time + BEHIND_S:
                 return True
         return False
