@@ -59,8 +59,8 @@ def launch(
     host
         The name or address at which other machines reach this one.
     machine
-        This machine's number, from 0. With --machines, it takes an even share of the run file's ids. By itself it
-        says which peer of a shared folder to run; by default that is one that nobody else runs, or a new one.
+        This machine's number, from 0. With --machines, it takes an even share of the run file's ids.
+        By itself it says which peer of a shared folder to run; by default one that nobody runs, or a new one.
     machines
         How many machines share the ids.
     ids

@@ -34,6 +34,7 @@ class DataFolder:
 
     def __init__(self, path: Path, run_id: str, peer: int | None) -> None:
         self.path = path.absolute()
+        self.real_path = os.path.realpath(path)
         self.is_fresh = True
         self.peer = peer  # if none is given, the last that the folder has had
         self._run = quote(run_id, safe="")[:200]

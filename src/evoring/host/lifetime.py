@@ -5,6 +5,7 @@ import contextlib
 import gc
 import importlib
 import signal
+import socket
 import threading
 import time
 from collections.abc import Callable, Coroutine
@@ -75,7 +76,8 @@ class Lifetime:
                 return False
             pool = WorkerPool(self._premises.workers, self._run.identity, folder.path / SPOOL)
             held.callback(pool.close)
-            seat = f"{network.host}:{folder.path}"
+            # The ring gives one id to each seat, so no two live peers may share one.
+            seat = repr((socket.gethostname(), network.host, self._premises.endpoint.advertised.host, folder.real_path))
             ports = self._adapt(Ports(network, disk, pool, Random(), time.time, self._log_and_label, seat))
             peer = Peer(self._run, folder.peer, ports, self._options.join)
             gc.freeze()
