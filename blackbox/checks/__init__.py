@@ -1,0 +1,41 @@
+"""The checker: a record in, a verdict for each promise out."""
+
+from collections import defaultdict
+
+from blackbox.checks import archive, best, ending, health, leaders, members, restarts
+from blackbox.checks.timeline import Timeline
+from blackbox.checks.verdict import Verdict
+from blackbox.record import Record
+
+CHECKS = [
+    ("P1", archive.acknowledgements_are_true),
+    ("P1", archive.acknowledged_entries_survive),
+    ("P2", restarts.reports_come_first),
+    ("P2", restarts.states_are_fresh),
+    ("P2", restarts.islands_hold_recent_work),
+    ("P2", restarts.unsaved_peers_pause),
+    ("P3", archive.nothing_is_listed_twice),
+    ("P4", best.best_never_falls),
+    ("P5", ending.finish_follows_every_done),
+    ("P5", ending.finish_has_a_reason),
+    ("P6", ending.token_is_replaced),
+    ("P7", ending.smaller_sides_evolve_but_cannot_finish),
+    ("P8", leaders.tops_are_true),
+    ("P8", leaders.finish_is_exact),
+    ("answers", archive.answers_are_true),
+    ("storage", archive.copies_are_restored),
+    ("progress", health.peers_stay_up),
+    ("progress", health.calm_rings_are_normal),
+    ("members", members.epochs_agree),
+    ("members", members.only_the_operator_removes),
+]
+
+
+def judge(record: Record) -> dict[str, Verdict]:
+    verdicts: dict[str, Verdict] = defaultdict(Verdict)
+    timeline = Timeline(record)
+    for promise, check in CHECKS:
+        check(record, timeline, verdicts[promise])
+    for each in record.expectations:
+        verdicts[each.promise].demand(each.held, f"at {record.at(each.time)} it was not so that {each.claim}")
+    return verdicts

@@ -1,0 +1,119 @@
+"""P8. The truth is the fitness function's log, less what a restart has said that it lost."""
+
+import math
+from collections import Counter
+from dataclasses import dataclass
+
+from blackbox.checks.restarts import FRESH_S, IN_FLIGHT, missing
+from blackbox.checks.timeline import Timeline
+from blackbox.checks.verdict import Verdict
+from blackbox.record import Call, Launch, Record
+
+LAG_S = 5
+SETTLED_S = 10
+OR_SO = 0.75  # `init` says that "the best N or so" will fit
+
+
+@dataclass
+class Kept:
+    score: float
+    time: float
+    slot: int | None  # None once it is acknowledged
+
+
+def surely_kept(timeline: Timeline, launch: Launch) -> int:
+    """How many of a launch's evaluations no later start, and no retirement, has given up."""
+    count = len(launch.evaluations)
+    later = [each for each in timeline.launches(launch.slot) if each.start > launch.start and each.logged("restart")]
+    if launch.may_exit:
+        return 0
+    if (launch.peer in timeline.removals("retire")) and launch.evaluations:
+        cuts = timeline.faults(launch.start, timeline.removals("retire")[launch.peer or 0], slot=launch.slot)
+        last_heard = min([launch.evaluations[-1].end, *(cut.start for cut in cuts)])
+        return sum(each.end < last_heard - FRESH_S for each in launch.evaluations)
+    if launch.end < timeline.record.end:
+        count -= IN_FLIGHT
+    for each in later:
+        report = each.logged("restart")[-1]
+        if each is later[0] and launch.logged("restart"):
+            count = min(count, len(launch.evaluations) - missing(launch, report) - IN_FLIGHT)
+        if report["outcome"] != "resumed":
+            count = min(count, sum(result.end < (report["state_time"] or 0) - 1 for result in launch.evaluations))
+    return max(count, 0)
+
+
+def kept_results(record: Record, timeline: Timeline) -> list[Kept]:
+    """Best first. A repeat may be a check whose result is thrown away, so only first evaluations count."""
+    first: dict[str, Kept | None] = {}
+    results = [
+        (each, launch.slot, index < count)
+        for launch in record.launches
+        for count in [surely_kept(timeline, launch)]
+        for index, each in enumerate(launch.evaluations)
+        if not each.name.startswith("submit")
+    ]
+    for each, slot, is_kept in sorted(results, key=lambda result: result[0].end):
+        first.setdefault(each.name, Kept(record.setup.sign * each.fitness, each.end, slot) if is_kept else None)
+    for call in record.answers("submit"):
+        first.setdefault(
+            call.request["structure"]["name"], Kept(record.setup.sign * call.body["fitness"], call.end, None)
+        )
+    return sorted((kept for kept in first.values() if kept), key=lambda kept: -kept.score)
+
+
+def exact_ranks(call: Call) -> int:
+    """0.2.0 did not say, and so claimed them all."""
+    return int(min(call.body.get("exact_to", call.request["k"]), call.request["k"]))
+
+
+def omitted(scores: list[float], exact_to: int, owed: list[Kept]) -> list[Kept]:
+    last = math.inf if exact_to == 0 else scores[exact_to - 1] if exact_to <= len(scores) else -math.inf
+    shown, absent = Counter(scores), []
+    for kept in owed:
+        if kept.score > last:
+            shown[kept.score] -= 1
+            absent += [kept] * (shown[kept.score] < 0)
+    return absent
+
+
+def tops_are_true(record: Record, timeline: Timeline, verdict: Verdict) -> None:
+    results = kept_results(record, timeline)
+    slots = {launch.slot for launch in record.launches}
+    fit = record.setup.size if record.leaders_that_fit is None else OR_SO * record.leaders_that_fit
+    for call in record.answers("top"):
+        since = call.start - SETTLED_S
+        if timeline.faults(since, call.end, "partition", "one-way") and not call.audit:
+            continue
+        in_reach = {slot for slot in slots if timeline.is_up(slot, since, call.end)}
+        in_reach |= slots - timeline.absent(since, call.end)
+        owed = [
+            kept
+            for kept in results
+            if call.audit or (kept.time < call.start - LAG_S and kept.slot in {*in_reach, None})
+        ]
+        scores = [record.setup.sign * entry["fitness"] for entry in call.body["candidates"]]
+        absent = omitted(scores, exact_ranks(call), owed)
+        where = f"{'the final ' * call.audit}top at slot {call.slot} at {record.at(call.start)}"
+        examples = [f"{kept.score} from slot {kept.slot} at {record.at(kept.time)}" for kept in absent[:3]]
+        verdict.demand(not absent, f"{where} calls {exact_ranks(call)} exact but omits {len(absent)}: {examples}")
+        may_be_short = timeline.disks_lost_together(0, call.end) or record.commanded("configure")
+        if (call.audit or timeline.is_calm(since, call.end)) and not may_be_short:
+            due = min(call.request["k"], len(owed), fit)
+            verdict.demand(exact_ranks(call) >= due, f"{where} calls only {exact_ranks(call)} exact in a calm ring")
+
+
+def finish_is_exact(record: Record, timeline: Timeline, verdict: Verdict) -> None:
+    audit = [call for call in record.calls if call.audit]
+    read = {call.request["id"] for call in audit if call.kind == "weights" and call.status == 200}
+    tops = {call.slot: call for call in audit if call.kind == "top"}
+    for slot, call in tops.items():
+        verdict.demand(call.status == 200, f"after the finish, top at slot {slot} gave {call.status} {call.body}")
+        if call.status == 200:
+            leaders = call.body["candidates"][: exact_ranks(call)]
+            unread = [each["id"] for each in leaders if each["id"] not in read]
+            verdict.demand(not unread, f"after the finish, {len(unread)} leaders have no weights: {unread[:3]}")
+            loose = [each["id"] for each in leaders if not each.get("archived", True)]
+            verdict.demand(not loose, f"after the finish, slot {slot} shows {len(loose)} leaders as not archived")
+            exported = [fitness for _, fitness in record.exported[: len(leaders)]]
+            is_same = exported == [each["fitness"] for each in leaders]
+            verdict.demand(is_same or not record.exported, f"the export differs from the final top at slot {slot}")

@@ -1,0 +1,125 @@
+"""All that a scenario leaves for the checker. Times are Unix seconds, from the one clock of this machine.
+
+A *slot* is one address with one data folder; a *launch* is one process in it.
+"""
+
+from typing import Any, Literal
+
+from msgspec import Struct
+
+NEVER = 1e18
+Disk = Literal["own", "empty", "old", "damaged"]
+FaultKind = Literal["pause", "partition", "one-way", "loss", "full", "unreadable", "stall", "overload"]
+
+
+class Setup(Struct, frozen=True):
+    peers: int = 6
+    numbered: bool = True  # `init --peers` and `--id`, or neither
+    cost_s: float = 0.1
+    weight_bytes: int = 2_000
+    ties: bool = False
+    sign: int = 1  # -1 minimizes
+    population: int = 20
+    size: int = 100
+    disk_mb: float = 200
+    requests_per_s: float = 30
+    machines: tuple[int, ...] = ()  # how many peers each has; by default one
+    cores: int = 0  # shared by all peers; 0 leaves them unpinned
+    small_disks: bool = False
+    stalling_disks: bool = False
+    stop: str = ""  # lines of the search file's [stop]
+
+
+class Evaluation(Struct):
+    name: str
+    fitness: float
+    start: float
+    end: float
+
+
+class Launch(Struct):
+    slot: int
+    peer: int | None
+    disk: Disk
+    start: float
+    end: float = NEVER
+    signal: str = ""
+    signalled: float = NEVER
+    exit_status: int | None = None
+    may_exit: bool = False  # the scenario expects it to give way
+    leaves_on_exit: bool = False
+    events: list[dict[str, Any]] = []
+    evaluations: list[Evaluation] = []
+
+    def logged(self, *names: str) -> list[dict[str, Any]]:
+        return [event for event in self.events if event["event"] in names]
+
+
+class Call(Struct):
+    """An HTTP request. Status 0 means no answer."""
+
+    kind: str
+    slot: int
+    start: float
+    end: float
+    status: int
+    request: Any
+    body: Any
+    audit: bool = False  # made after the finish
+
+
+class Command(Struct):
+    words: list[str]
+    slots: list[int]
+    start: float
+    end: float
+    exit_status: int
+    output: str
+
+
+class Fault(Struct):
+    kind: FaultKind
+    sides: list[list[int]]  # of slots; one list unless the network is cut
+    start: float
+    end: float = NEVER
+
+    @property
+    def slots(self) -> set[int]:
+        return {slot for side in self.sides for slot in side}
+
+
+class Expectation(Struct):
+    """What only its scenario knows to demand."""
+
+    promise: str
+    claim: str
+    held: bool
+    time: float
+
+
+class Record(Struct):
+    scenario: str
+    setup: Setup
+    start: float
+    end: float = NEVER  # before the peers are shut down
+    leaders_that_fit: int | None = None  # if `init` has warned that not all will
+    load: float = 0  # the whole machine's load average for each core, over the last minute
+    launches: list[Launch] = []
+    calls: list[Call] = []
+    commands: list[Command] = []
+    faults: list[Fault] = []
+    expectations: list[Expectation] = []
+    exported: list[tuple[str, float]] = []  # id and fitness, in the order of archive.csv
+
+    def answers(self, *kinds: str) -> list[Call]:
+        return [call for call in self.calls if call.kind in kinds and call.status == 200]
+
+    def logged(self, *names: str) -> list[tuple[Launch, dict[str, Any]]]:
+        found = [(launch, event) for launch in self.launches for event in launch.logged(*names)]
+        return sorted(found, key=lambda pair: pair[1]["time"])
+
+    def commanded(self, *names: str) -> list[Command]:
+        return [command for command in self.commands if command.words[0] in names]
+
+    def at(self, time: float) -> str:
+        return f"{time - self.start:.2f} s"

@@ -1,0 +1,322 @@
+"""Changes of the members and of the rules, with faults in the middle."""
+
+import json
+from asyncio import gather, sleep
+from collections.abc import Sequence
+
+from blackbox.ring import Ring, Status
+from blackbox.scenarios.registry import scenario
+
+JOIN_S = 15  # from a newcomer's launch to its being a member
+CHANGE_S = 60
+
+
+async def members_become(ring: Ring, slots: Sequence[int], within_s: float = CHANGE_S) -> None:
+    """Exactly these, all of them up and voting."""
+
+    def is_so(status: Status) -> bool:
+        ids = {ring.peers.current[slot].peer for slot in slots}
+        return set(status["members"]) == ids and not (status["down"] or status["joining"] or status["leaving"])
+
+    await ring.everywhere("members", f"the members are the slots {list(slots)}", within_s, is_so, at=slots)
+    margin = (await ring.clients.insist("status", slots[0])).body["margin"]
+    ring.expect("members", f"{len(slots)} members have the margin {margin}", margin == (len(slots) - 1) // 2)
+
+
+async def have_exited(ring: Ring, slots: Sequence[int], within_s: float = CHANGE_S) -> None:
+    async def are_gone() -> bool:
+        return not set(slots) & set(ring.peers.live())
+
+    ring.require("members", f"slots {list(slots)} exit within {within_s} s", await ring.eventually(within_s, are_gone))
+
+
+def back_unless_left(ring: Ring, slots: Sequence[int]) -> None:
+    ring.launch([slot for slot in slots if ring.peers.current[slot].exit_status != 0])
+
+
+async def is_refused(ring: Ring, *words: object, at: Sequence[int]) -> None:
+    command = await ring.command(*words, at=at)
+    ring.expect("members", f"`{' '.join(command.words)}` is refused at slots {list(at)}", command.exit_status != 0)
+
+
+@scenario(peers=7)
+async def start_with_those_there(ring: Ring) -> None:
+    await ring.begin(8, "--min-peers", 4, slots=[0, 2, 3, 5])
+    await members_become(ring, [0, 2, 3, 5], 5)
+    ring.launch([1, 4])
+    await ring.crash([0], "empty", down_s=1)
+    await members_become(ring, [0, 1, 2, 3, 4, 5])
+    await ring.finish()  # without the seventh
+
+
+@scenario(peers=5, numbered=False)
+async def crash_during_start(ring: Ring) -> None:
+    async def crash() -> None:
+        while not ring.record.commanded("start") or len(ring.record.answers("peer")) < 5:
+            await sleep(0.05)
+        for slot in ring.all:
+            await sleep(0.4)
+            await ring.crash([slot], down_s=0)
+
+    await gather(ring.begin(8, "--min-peers", 3), crash())
+    await members_become(ring, ring.all)
+    await ring.finish()
+
+
+@scenario(peers=4, numbered=False)
+async def joins(ring: Ring) -> None:
+    await ring.begin(18, "--min-peers", 4)
+    ring.launch([4])
+    await members_become(ring, range(5), JOIN_S)
+    ring.launch(range(5, 11))
+    await sleep(1.5)
+    await gather(ring.crash([1]), ring.crash([5], down_s=0), ring.crash([6], "empty"))
+    await members_become(ring, range(11))
+    await ring.crash([7], "empty")
+    await members_become(ring, range(11))
+    await ring.finish()
+
+
+@scenario(peers=5, numbered=False)
+async def power_cut_during_joins(ring: Ring) -> None:
+    await ring.begin(10, "--min-peers", 5)
+    ring.launch(range(5, 10))
+
+    async def has_begun() -> bool:
+        return len((await ring.clients.insist("status", 0)).body["members"]) > 5
+
+    ring.require("members", f"a newcomer is a member in {JOIN_S} s", await ring.eventually(JOIN_S, has_begun))
+    await ring.kill(range(10))
+    ring.launch(range(1, 10))
+    await sleep(8)
+    ring.launch([0])
+    await members_become(ring, range(10))
+    await ring.finish()
+
+
+@scenario(peers=5, numbered=False, root=True)
+async def newcomers_on_the_smaller_side(ring: Ring) -> None:
+    await ring.begin(8, "--min-peers", 5)
+    larger = ",".join(map(str, await ring.ids([2, 3, 4])))
+    with ring.partition([0, 1, 5, 6, 7, 8], [2, 3, 4]):
+        ring.launch([5, 6, 7, 8])
+        await sleep(15)
+        await is_refused(ring, "retire", larger, at=[0, 5])
+        await sleep(5)
+    await members_become(ring, range(9))
+    await ring.finish()
+
+
+@scenario(peers=9)
+async def drain_to_three(ring: Ring) -> None:
+    await ring.begin(15)
+    three = await ring.neighbours(0)
+    rest = [slot for slot in ring.all if slot not in three]
+    await ring.order_on("drain", three)
+    await have_exited(ring, three)
+    await ring.order_on("drain", rest[:3])
+    await gather(ring.crash(rest[:1]), ring.crash(rest[3:4], "empty"))
+    await have_exited(ring, rest[:3])
+    await members_become(ring, rest[3:])
+    await is_refused(ring, "drain", *await ring.ids(rest[3:4]), at=rest[4:])
+    await ring.finish()
+
+
+@scenario(peers=8)
+async def power_cut_during_drain(ring: Ring) -> None:
+    await ring.begin(15)
+    await ring.order_on("drain", [0, 1, 2, 3])
+    await ring.kill(ring.all)
+    back_unless_left(ring, ring.all[:-1])
+    await sleep(6)
+    ring.launch([7])
+    await have_exited(ring, [0, 1, 2, 3])
+    await members_become(ring, [4, 5, 6, 7])
+    await ring.finish()
+
+
+@scenario(peers=8, root=True)
+async def partition_during_drain(ring: Ring) -> None:
+    await ring.begin(12)
+    await ring.order_on("drain", [0, 1, 2])
+    with ring.partition([0, 1, 2, 3, 4], [5, 6, 7]):
+        await sleep(15)
+    await have_exited(ring, [0, 1, 2])
+    await members_become(ring, [3, 4, 5, 6, 7])
+    await ring.finish()
+
+
+@scenario(peers=5, numbered=False)
+async def every_machine_replaced(ring: Ring) -> None:
+    """And then all the old ones return from backups, as a majority of a superseded epoch."""
+    await ring.begin(12, "--min-peers", 5)
+    await ring.peers.back_up(ring.all)
+    for old, new in (([0, 1], [5, 6]), ([2, 3, 4], [7, 8, 9])):
+        ring.launch(new)
+        await members_become(ring, ring.peers.live())
+        await ring.order_on("drain", old)
+        await have_exited(ring, old)
+    await members_become(ring, range(5, 10))
+    await sleep(3)
+    for launch in ring.launch(ring.all, "old"):
+        launch.may_exit = True
+    await sleep(15)
+    await members_become(ring, ring.peers.live())
+    await ring.finish()
+
+
+@scenario(peers=7, numbered=False)
+async def leave_on_exit(ring: Ring) -> None:
+    await ring.begin(8, "--min-peers", 7)
+    await ring.terminate(ring.all)
+    ring.launch(ring.all, "own", "--leave-on-exit")
+    await members_become(ring, ring.all)
+    await sleep(5)
+    await ring.terminate([0, 1])
+    await members_become(ring, ring.all[2:], 10)
+    await ring.terminate(ring.all[2:])  # at once, so that not all can leave
+    ring.launch(ring.all[2:])
+    await sleep(10)
+    await members_become(ring, ring.peers.live())
+    await ring.finish()
+
+
+@scenario(peers=10)
+async def retire_down_to_four(ring: Ring) -> None:
+    await ring.begin(20)
+    await is_refused(ring, "retire", 9, at=[8])
+    ring.record.commands.pop()  # so that it excuses nothing
+    for dead in ([0, 1], [2, 3], [4, 5]):
+        await ring.kill(dead)
+        await ring.order_on("retire", dead)
+        await ring.crash([9], down_s=0)
+        await members_become(ring, range(dead[-1] + 1, 10))
+        await sleep(12)
+    await ring.finish(2)
+
+
+@scenario(peers=5)
+async def retire_after_power_cut(ring: Ring) -> None:
+    await ring.begin(20)
+    await ring.kill(ring.all)
+    ring.launch([0, 1, 2])
+    await sleep(5)
+    await ring.order_on("retire", [3, 4])
+    await members_become(ring, [0, 1, 2])
+    await ring.finish()
+
+
+@scenario(peers=7, root=True)
+async def retired_behind_a_partition(ring: Ring) -> None:
+    """Each side tries to retire the other."""
+    await ring.begin(20)
+    with ring.partition([0, 1, 2], [3, 4, 5, 6]):
+        await sleep(8)
+        await is_refused(ring, "retire", "3,4,5,6", at=[0, 1])
+        ring.record.commands.pop()
+        await ring.order_on("retire", [0, 1], at=[3, 4])
+        await sleep(8)
+    await sleep(15)
+    await members_become(ring, ring.peers.live())
+    await ring.finish()
+
+
+@scenario(peers=6)
+async def continue_twice(ring: Ring) -> None:
+    """A peer sleeps through each `continue`, with its done report of the phase before."""
+    await ring.begin()
+    for sleeper in (4, 5):
+        await ring.order("P5", "stop")
+        await ring.finished()
+        await ring.kill([sleeper])
+        await ring.order("P5", "continue", "--duration-s", 9_000)
+        await ring.crash([1], "empty" if sleeper == 4 else "own", down_s=0)
+        await ring.everywhere("P5", "the run goes on", 15, lambda status: status["state"] == "running")
+        await sleep(4)
+        if sleeper == 4:
+            await ring.order("P5", "stop")
+            await sleep(8)
+        ring.launch([sleeper])
+    await ring.finish()
+
+
+@scenario(peers=5, numbered=False)
+async def join_at_the_finish(ring: Ring) -> None:
+    await ring.begin(8, "--min-peers", 5)
+    for slot in (5, 6, 7):
+        ring.launch([slot])[0].may_exit = True
+        await sleep(0.4)
+    await ring.order("P5", "stop", at=[0])
+    await ring.everywhere("P5", "the run has finished", 31, lambda status: status["state"] == "finished", at=ring.all)
+    await sleep(5)
+    members = (await ring.clients.insist("status", 0)).body["members"]
+    await ring.terminate([slot for slot, launch in ring.peers.current.items() if launch.peer not in members])
+    await ring.audit()
+
+
+@scenario(peers=6, root=True, size=40)
+async def configure(ring: Ring) -> None:
+    await ring.begin()
+    with ring.partition([0, 1], [2, 3, 4, 5]):
+        await ring.order("members", "configure", "islands.population=8", "archive.size=60", at=[2])
+        await ring.crash([3], "empty")
+    await gather(
+        ring.order("members", "configure", "archive.disk_mb=50", at=[0]),
+        ring.order("members", "configure", "islands.count=3", at=[4]),
+    )
+    await ring.crash(ring.all)
+    wanted = {"islands.population": 8, "archive.size": 60, "archive.disk_mb": 50, "islands.count": 3}
+    await ring.everywhere("members", f"the settings are {wanted}", 20, lambda status: status["settings"] == wanted)
+    await sleep(20)
+    for slot in ring.all:
+        sizes = [len(island) for island in (await ring.clients.insist("islands", slot)).body["islands"]]
+        ring.expect("members", f"slot {slot} has 3 islands of up to 8: {sizes}", len(sizes) == 3 and max(sizes) <= 8)
+    exact_to = (await ring.clients.insist("top", k=60)).body["exact_to"]
+    ring.expect("P8", f"the raised archive.size of 60 is exact: {exact_to}", exact_to >= 60)
+    await ring.finish(0)
+
+
+@scenario(peers=7, root=True)
+async def concurrent_stop_rules(ring: Ring) -> None:
+    """Three operators each raise a rule of their own, at once. None may undo another's acknowledged change."""
+    await ring.begin(3)
+    acknowledged: dict[str, int] = {}
+
+    async def raise_rule(rule: str, value: int, slot: int) -> None:
+        earlier = dict(acknowledged)
+        answer = await ring.command("stop-rules", f"--{rule.replace('_', '-')}", value, "--json", at=[slot])
+        if answer.exit_status == 0:
+            acknowledged[rule], rules = value, json.loads(answer.output)
+            is_kept = all((rules.get(name) or 0) >= least for name, least in earlier.items())
+            ring.expect("members", f"the rules {rules} include the acknowledged {earlier}", is_kept)
+
+    async def rounds(first: int) -> None:
+        for turn in range(first, first + 3):
+            rules = enumerate(("evaluations", "evaluations_per_peer", "duration_s"))
+            await gather(*(raise_rule(rule, 100_000 + turn, (turn + 2 * index) % 7) for index, rule in rules))
+
+    await rounds(0)
+    await gather(rounds(3), ring.crash([4], "empty"), ring.crash([6], down_s=1))
+    with ring.partition([0, 1], [2, 3, 4, 5, 6]):
+        await rounds(6)
+    await rounds(9)
+    await ring.everywhere(
+        "members",
+        f"the rules include the acknowledged {acknowledged}",
+        15,
+        lambda status: all((status["stop"].get(name) or 0) >= least for name, least in acknowledged.items()),
+    )
+    await is_refused(ring, "stop-rules", "--evaluations", 1, at=[2])  # it would end the run, so it needs confirming
+    await ring.finish()
+
+
+@scenario(peers=6, root=True, stop="duration_s = 25")
+async def missed_extension(ring: Ring) -> None:
+    await ring.begin(5)
+    with ring.partition([0], [1, 2, 3, 4, 5]):
+        await ring.order("members", "stop-rules", "--duration-s", 9_000, at=[1])
+        await sleep(25)
+    await gather(*(ring.order("members", "stop-rules", "--evaluations", 900_000, at=[slot]) for slot in (0, 2)))
+    await sleep(15)
+    await ring.everywhere("P5", "the extended run goes on", 5, lambda status: status["state"] == "running")
+    await ring.finish(0)

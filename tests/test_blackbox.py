@@ -1,0 +1,226 @@
+"""The outside check's short form, and that each of its checks can fail."""
+
+import subprocess
+import sys
+from pathlib import Path
+
+import msgspec
+
+from blackbox.checks import CHECKS, archive, best, ending, health, leaders, members, restarts
+from blackbox.checks.timeline import Timeline
+from blackbox.checks.verdict import Verdict
+from blackbox.record import Fault, Record
+
+DOCTORINGS = []
+
+
+def caught_by(check):
+    return lambda doctor: DOCTORINGS.append((check, doctor))
+
+
+def last(record, kind, *, audit=False):
+    return [call for call in record.answers(kind) if call.audit == audit][-1]
+
+
+def restart(record, slot):
+    """In `short`, slot 0 is wiped, 1 is terminated and 2 is killed."""
+    before, after = (launch for launch in record.launches if launch.slot == slot)
+    return before, after, after.logged("restart")
+
+
+def drop_events(launches, *names):
+    for launch in launches:
+        launch.events = [event for event in launch.events if event["event"] not in names]
+
+
+def a_found_leader(record, call):
+    """One that the search found well before the call, at a peer that never failed."""
+    old = {
+        each.fitness for each in record.launches[4].evaluations if each.end < call.start - 6 and "-" not in each.name
+    }
+    return next(entry for entry in call.body["candidates"][: call.body["exact_to"] - 2] if entry["fitness"] in old)
+
+
+@caught_by(archive.acknowledgements_are_true)
+def two_holders(record):
+    last(record, "submit").body["holders"] = [0, 1, 1]
+
+
+@caught_by(archive.acknowledgements_are_true)
+def a_holder_without_it(record):
+    next(call for call in record.answers("local") if call.start > Timeline(record).started + 12).status = 404
+
+
+@caught_by(archive.acknowledged_entries_survive)
+def an_acknowledged_entry_not_found(record):
+    call = last(record, "get")
+    call.status, call.body = 404, {"unreachable": [1]}
+
+
+@caught_by(archive.acknowledged_entries_survive)
+def an_acknowledged_entry_not_listed(record):
+    gone = record.answers("submit")[0].body["id"]
+    for page in record.answers("page"):
+        page.body["candidates"] = [entry for entry in page.body["candidates"] if entry["id"] != gone]
+
+
+@caught_by(restarts.reports_come_first)
+def a_silent_restart(record):
+    drop_events([restart(record, 2)[1]], "restart")
+
+
+@caught_by(restarts.states_are_fresh)
+def lost_with_a_copy_in_reach(record):
+    restart(record, 0)[2][0].update(outcome="lost", state_time=None, evaluations=0)
+
+
+@caught_by(restarts.states_are_fresh)
+def an_old_state(record):
+    before, _, reports = restart(record, 2)
+    reports[0].update(outcome="recovered", state_time=before.end - 18)
+
+
+@caught_by(restarts.states_are_fresh)
+def resumed_without_the_last_results(record):
+    restart(record, 2)[2][0]["evaluations"] -= 5
+
+
+@caught_by(restarts.states_are_fresh)
+def exit_0_with_results_unsaved(record):
+    report = restart(record, 1)[2][-1]
+    report.update(outcome="recovered", evaluations=report["evaluations"] - 5)
+
+
+@caught_by(restarts.islands_hold_recent_work)
+def starting_over_in_secret(record):
+    for call in record.answers("islands"):
+        call.body["islands"] = []
+
+
+@caught_by(restarts.unsaved_peers_pause)
+def working_while_paused(record):
+    record.launches[4].events.append({"event": "evaluation_paused", "time": record.start})
+
+
+@caught_by(archive.nothing_is_listed_twice)
+def an_entry_twice(record):
+    entries = last(record, "top").body["candidates"]
+    entries.append(entries[-1])
+
+
+@caught_by(best.best_never_falls)
+def a_best_that_falls(record):
+    last(record, "top", audit=True).body["candidates"].pop(0)
+
+
+@caught_by(best.best_never_falls)
+def a_best_that_vanishes(record):
+    last(record, "best").status = 404
+
+
+@caught_by(ending.finish_follows_every_done)
+def a_peer_never_done(record):
+    drop_events([record.launches[4]], "done")
+
+
+@caught_by(ending.finish_follows_every_done)
+def work_after_the_finish(record):
+    record.launches[4].evaluations[-1].start = record.end
+
+
+@caught_by(ending.finish_has_a_reason)
+def a_finish_unasked(record):
+    record.commands.remove(record.commanded("stop")[0])
+
+
+@caught_by(ending.token_is_replaced)
+def no_token(record):
+    drop_events(record.launches, "token_pulse", "token_replaced")
+
+
+@caught_by(ending.smaller_sides_evolve_but_cannot_finish)
+def a_smaller_side_that_finishes(record):
+    slot = next(launch.slot for launch, event in record.logged("finished") if event["declared"])
+    cut = record.commanded("stop")[0].start - 2
+    record.faults.append(Fault("partition", [[slot], [other for other in range(5) if other != slot]], cut))
+
+
+@caught_by(ending.smaller_sides_evolve_but_cannot_finish)
+def a_smaller_side_that_idles(record):
+    launch = record.launches[4]
+    cut = launch.evaluations[0].end
+    record.faults.append(Fault("partition", [[4], [0, 1, 2, 3]], cut, cut + 12))
+    launch.evaluations = [each for each in launch.evaluations if each.end > cut + 12]
+
+
+@caught_by(leaders.tops_are_true)
+def a_leader_omitted(record):
+    call = [call for call in record.answers("top") if call.body["exact_to"] >= 50 == call.request["k"]][-6]
+    call.body["candidates"].remove(a_found_leader(record, call))
+
+
+@caught_by(leaders.tops_are_true)
+def nothing_called_exact(record):
+    last(record, "top", audit=True).body["exact_to"] = 0
+
+
+@caught_by(leaders.finish_is_exact)
+def an_export_without_a_leader(record):
+    record.exported.pop(7)
+
+
+@caught_by(leaders.finish_is_exact)
+def a_leader_without_weights(record):
+    leader = last(record, "top", audit=True).body["candidates"][7]["id"]
+    record.calls = [call for call in record.calls if (call.kind, call.request.get("id")) != ("weights", leader)]
+
+
+@caught_by(archive.answers_are_true)
+def an_invented_fitness(record):
+    last(record, "best").body["fitness"] += 1e-9
+
+
+@caught_by(archive.answers_are_true)
+def wrong_weights(record):
+    last(record, "weights").body = "0" * 64
+
+
+@caught_by(archive.copies_are_restored)
+def one_copy_left(record):
+    record.calls = [call for call in record.calls if call.kind != "local" or call.slot == 0]
+
+
+@caught_by(health.peers_stay_up)
+def a_peer_that_fails_by_itself(record):
+    restart(record, 2)[0].signal = ""
+
+
+@caught_by(health.calm_rings_are_normal)
+def every_read_refused(record):
+    for call in record.answers("best"):
+        call.status = 503
+
+
+@caught_by(members.epochs_agree)
+def two_rosters_in_one_epoch(record):
+    last(record, "status", audit=True).body["members"].append(5)
+
+
+@caught_by(members.only_the_operator_removes)
+def an_eviction(record):
+    status = last(record, "status", audit=True).body
+    status.update(epoch=status["epoch"] + 1, members=status["members"][1:])
+
+
+def test_real_peers_keep_the_promises_and_each_doctored_record_is_caught(tmp_path):
+    command = [sys.executable, "-m", "blackbox", "short", "--out", tmp_path]
+    played = subprocess.run(command, cwd=Path(__file__).parent.parent, capture_output=True, text=True)
+    assert "1 passed" in played.stdout, played.stdout + played.stderr
+    assert {check for check, _ in DOCTORINGS} == {check for _, check in CHECKS}
+    missed = []
+    for check, doctor in DOCTORINGS:
+        record, verdict = msgspec.json.decode((tmp_path / "short/record.json").read_bytes(), type=Record), Verdict()
+        doctor(record)
+        check(record, Timeline(record), verdict)
+        missed += [doctor.__name__] * (not verdict.breaches)
+    assert missed == []
