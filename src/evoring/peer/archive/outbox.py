@@ -44,15 +44,16 @@ class Outbox:
     def rank(self, record: Record) -> Rank:
         return record.fitness * self._ctx.sign + 0.0, record.id
 
-    def post(self, record: Record, submitted: bool = False, late: bool = False) -> None:
+    def post(self, record: Record, submitted: bool = False, late: bool = False, job: int | None = None) -> None:
         """A new result that ties with the floor is left out, or a plateau would go on replacing its leaders."""
         rank, floor = self.rank(record), self._register.run_state.floor
+        since = self.unverified[job][1] if job in self.unverified else -math.inf if late else now()
         if submitted:
             self.submitted.add(record.id)
         elif rank < floor.rank or (rank[0] == floor.score and not late):
             return
         self.records[record.id] = max(self.records.get(record.id, record), record, key=self.rank)
-        self._posted_at.setdefault(record.id, -math.inf if late else now())
+        self._posted_at.setdefault(record.id, since)
         self.posted.set()
 
     def watch(self, record: Record, holders: Iterable[int]) -> None:

@@ -359,16 +359,16 @@ class Breeder:
     def _on_evaluated(self, output: Evaluated | Failed, order: Evaluate) -> None:
         state, is_check = self._state, self._verifier.jobs.pop(output.job, None) is not None
         (_, child), submit = self._evaluating.pop(output.job, (None, None)), self._submitted.pop(output.job, None)
-        was_held = state.outbox.unverified.pop(output.job, None) is not None
         was_made = isinstance(output, Evaluated) or (output.began and output.error != WITHDRAWN)
         if was_made:
             state.count_evaluation(output)
             self._ctx.history.add(order, output, state.evaluations)
         if isinstance(output, Evaluated):
             self._verifier.admit(output, order.parents)
-            state.outbox.post(output.record, late=was_held)
+            state.outbox.post(output.record, job=output.job)
             if is_check:
                 state.islands.add_migrant(output.record)
+        state.outbox.unverified.pop(output.job, None)
         if submit:
             if was_made and isinstance(output, Failed) and not output.infeasible:
                 self.failures.log(order, output)
