@@ -35,6 +35,7 @@ from evoring.proving.schedule import Action, Cast, expand
 
 START_WITHIN_S = 120.0
 FILL_WITHIN_S = 600.0
+SPREAD_S = 3.0  # as in the simulator: the last counts of evaluations travel with the token
 
 Progress = Callable[[str], None]
 
@@ -126,6 +127,7 @@ class _Session:
         self._progress("waiting for the ring to finish")
         within_s = self._scenario.finish_within_s
         await asyncio.gather(*(self._clients.wait_until_finished([peer], within_s) for peer in self._own_live()))
+        await asyncio.sleep(SPREAD_S)
         await self._audit()
 
     async def _run_by_the_clock(self) -> None:
