@@ -106,7 +106,7 @@ def _refused(facts: Facts, window: Window) -> str:
 
 
 def describe(facts: Facts, change: Change) -> Iterator[str]:
-    window, before = change.window, Window(change.begin - BEFORE_S, change.begin)
+    window, before = change.window, Window(max(change.begin - BEFORE_S, facts.mark("measure_from")), change.begin)
     old, new = facts.epochs.at(window.begin - 0.1), facts.epochs.at(window.end + 0.1)
     cut_short = [process for process, end in change.ends.items() if end == inf]
     yield (
@@ -120,11 +120,11 @@ def describe(facts: Facts, change: Change) -> Iterator[str]:
         yield _times("launch to voter", (end - process.begin for process, end in change.ends.items()))
     else:
         yield _times("request to exit", (end - change.begin for end in change.ends.values()))
-    if window.end > window.begin:
+    if window.end > window.begin and before.end > before.begin:
         steady = (facts.serving(place, before.begin, window.end) for place in range(facts.peers))
         others = [process for process in steady if process and process not in change.ends]
         yield (
-            f"  goodput of {len(others)} others: {goodput(facts, others, before):.2f}% in the {BEFORE_S:g} s before, "
+            f"  goodput of {len(others)} others: {goodput(facts, others, before):.2f}% just before, "
             f"{goodput(facts, others, window):.2f}% meanwhile"
         )
         yield f"  reads refused: {_refused(facts, before)} before, {_refused(facts, window)} meanwhile"

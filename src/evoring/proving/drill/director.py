@@ -98,7 +98,7 @@ class Director:
         if isinstance(fault, Crash | Leave):
             self._crash(action, victims, due, past)
         elif isinstance(fault, Stop):
-            self._background(stop_the_run(self._insist, self._seats.lost_disks, len(self._staying())))
+            self._background(stop_the_run(self._insist, self._seats.lost_disks, len(self.staying())))
         elif isinstance(fault, Retire):
             if own:
                 self._background(self._retire(own, action))
@@ -118,7 +118,7 @@ class Director:
             if item and own:
                 self._record(item)
 
-    def _staying(self) -> list[int]:
+    def staying(self) -> list[int]:
         return [peer for peer in self.live_peers() if peer not in self._seats.drained] or self.live_peers()
 
     async def _join(self, peer: int, join: Join, due: float, past: bool) -> None:
@@ -134,7 +134,7 @@ class Director:
             places = [[peer] for peer in victims] or [self.live_peers()]
             await asyncio.gather(*(self._clients.insist("start", least, _LOOK_UP_S * 3, at) for at in places))
         elif isinstance(fault, Change):
-            await self._clients.change(fault, _OPERATOR_PATIENCE_S, self._staying())
+            await self._clients.change(fault, _OPERATOR_PATIENCE_S, self.staying())
         else:
             for _ in range(_DRAIN_TRIES):  # one may have gone down meanwhile
                 ids = await self._ids_up(victims)
@@ -143,7 +143,7 @@ class Director:
                 await asyncio.sleep(1)
 
     async def _ids_up(self, places: Peers) -> Peers:
-        members = [each for each in await self._gauges.members(self._staying()) if each.up and each.role != "draining"]
+        members = [each for each in await self._gauges.members(self.staying()) if each.up and each.role != "draining"]
         return tuple(each.id for each in members if each.address and self._layout.peer_at(each.address) in places)
 
     async def _look_up(self, action: Action) -> list[int]:
@@ -268,7 +268,7 @@ class Director:
     async def _retire(self, places: Peers, action: Action) -> None:
         """Retiring needs a majority. Without one, the remedy is to start the peers on empty disks."""
         gone = [peer for peer in places if self.calm and peer in self._cast.gone]
-        if gone and not await self._gauges.has_majority(self._staying()):
+        if gone and not await self._gauges.has_majority(self.staying()):
             for peer in gone:
                 self._record(history.Mark(time.time(), "replacement"))
                 await self._bring_back(peer, Kill(disk="empty"), action.episode, launch=True)
@@ -280,7 +280,7 @@ class Director:
             await self._insist("retire", ids)
 
     async def _insist(self, operation: history.Operation, argument: object = None) -> object:
-        return await self._clients.insist(operation, argument, _OPERATOR_PATIENCE_S, self._staying())
+        return await self._clients.insist(operation, argument, _OPERATOR_PATIENCE_S, self.staying())
 
     def _in_turn(self, peer: int, step: Callable[[], Awaitable[None]]) -> None:
         async def wait_and_do() -> None:

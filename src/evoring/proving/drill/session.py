@@ -230,8 +230,8 @@ class _Session:
         self._record(history.Mark(began or time.time(), "audit"))
         if live := [peer for peer in self._own_live() if self._fleet.up(peer)]:
             await self._clients.audit_peers(live)
-            if self._layout.machine == 0:
-                await self._clients.audit_archive(live)
+        if self._layout.machine == 0 and (asked := live or self._director.staying()):
+            await self._clients.audit_archive(asked)
 
     def _own_live(self) -> list[int]:
         return [peer for peer in self._director.live_peers() if self._layout.machine_of(peer) == self._layout.machine]
