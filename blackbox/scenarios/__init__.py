@@ -1,6 +1,6 @@
 """The scenarios, by name. Importing a module registers its own."""
 
-from blackbox.scenarios import crashes, disks, load, membership, network
+from blackbox.scenarios import crashes, disks, load, membership, mixed, network
 from blackbox.scenarios.registry import SCENARIOS
 
-__all__ = ["SCENARIOS", "crashes", "disks", "load", "membership", "network"]
+__all__ = ["SCENARIOS", "crashes", "disks", "load", "membership", "mixed", "network"]

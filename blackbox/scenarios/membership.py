@@ -36,6 +36,7 @@ def back_unless_left(ring: Ring, slots: Sequence[int]) -> None:
 
 async def is_refused(ring: Ring, *words: object, at: Sequence[int]) -> None:
     command = await ring.command(*words, at=at)
+    ring.record.commands.remove(command)  # so that it excuses nothing
     ring.expect("members", f"`{' '.join(command.words)}` is refused at slots {list(at)}", command.exit_status != 0)
 
 
@@ -185,7 +186,6 @@ async def leave_on_exit(ring: Ring) -> None:
 async def retire_down_to_four(ring: Ring) -> None:
     await ring.begin(20)
     await is_refused(ring, "retire", 9, at=[8])
-    ring.record.commands.pop()  # so that it excuses nothing
     for dead in ([0, 1], [2, 3], [4, 5]):
         await ring.kill(dead)
         await ring.order_on("retire", dead)
@@ -213,7 +213,6 @@ async def retired_behind_a_partition(ring: Ring) -> None:
     with ring.partition([0, 1, 2], [3, 4, 5, 6]):
         await sleep(8)
         await is_refused(ring, "retire", "3,4,5,6", at=[0, 1])
-        ring.record.commands.pop()
         await ring.order_on("retire", [0, 1], at=[3, 4])
         await sleep(8)
     await sleep(15)
@@ -320,3 +319,67 @@ async def missed_extension(ring: Ring) -> None:
     await sleep(15)
     await ring.everywhere("P5", "the extended run goes on", 5, lambda status: status["state"] == "running")
     await ring.finish(0)
+
+
+async def founder(ring: Ring) -> tuple[int, list[int]]:
+    """Starts a ring, and at once returns the slot with the lowest id, and the others."""
+    await ring.begin(0, "--min-peers", len(ring.all))
+
+    async def all_have_ids() -> bool:
+        await gather(*(ring.clients.call("peer", slot) for slot in ring.all))
+        return all(launch.peer is not None for launch in ring.peers.current.values())
+
+    ring.require("members", "all have ids 15 s after the start", await ring.eventually(JOIN_S, all_have_ids))
+    first, *others = sorted(ring.all, key=lambda slot: ring.peers.current[slot].peer or 0)
+    await ring.clients.submit(first, 50)
+    await ring.clients.insist("best", first)
+    return first, others
+
+
+@scenario(peers=7, numbered=False)
+async def founder_wiped(ring: Ring) -> None:
+    first, _ = await founder(ring)
+    await ring.crash([first], "empty")
+    await members_become(ring, ring.all)
+    await ring.finish()
+
+
+@scenario(peers=7, numbered=False)
+async def founder_never_returns(ring: Ring) -> None:
+    first, others = await founder(ring)
+    await ring.kill([first])
+    await ring.order_on("retire", [first])
+    await members_become(ring, others)
+    await ring.finish()
+
+
+@scenario(peers=7, numbered=False, root=True)
+async def founder_cut_off(ring: Ring) -> None:
+    first, others = await founder(ring)
+    with ring.partition([first], others):
+        await sleep(10)
+        await is_refused(ring, "retire", ",".join(map(str, await ring.ids(others))), at=[first])
+        await ring.command("stop", at=[first])
+        await sleep(10)
+    await members_become(ring, ring.all)
+    await ring.finish()
+
+
+@scenario(peers=3, numbered=False, root=True)
+async def old_voters_cut_off(ring: Ring) -> None:
+    """Two of the first three are a smaller side once eight more are members."""
+    await ring.begin(0, "--min-peers", 3)
+    await members_become(ring, ring.all)
+    ring.launch(range(3, 11))
+
+    async def all_are_members() -> bool:
+        return len((await ring.clients.insist("status", 0)).body["members"]) == 11
+
+    ring.require("members", f"all are members in {JOIN_S} s", await ring.eventually(JOIN_S, all_are_members))
+    await sleep(0.5)
+    with ring.partition([0, 1], range(2, 11)):
+        await sleep(10)
+        await is_refused(ring, "retire", ",".join(map(str, await ring.ids(range(2, 11)))), at=[0, 1])
+        await sleep(3)
+    await members_become(ring, range(11))
+    await ring.finish()
