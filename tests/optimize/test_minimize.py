@@ -1,6 +1,7 @@
 """`minimize` and `maximize` on real rings: from this process, from scripts, and from a notebook's kernel."""
 
 import os
+import random
 import signal
 import subprocess
 import sys
@@ -108,6 +109,23 @@ def test_a_noisy_function_is_refused_until_it_is_declared():
     assert len(os.listdir("runs")) == 1
 
 
+def test_the_leaders_of_a_noisy_function_are_evaluated_again_once():
+    def loss(p):
+        with open("calls", "a") as file:
+            print(0, file=file)
+        return abs(p["x"]) + random.SystemRandom().gauss(0, 0.5)
+
+    search = evoring.minimize(loss, SPACE, evaluations=400, workers=1, noisy=True, dir="run")
+    assert sum(each.repeats for each in search.reevaluated) == len(calls()) - search.evaluations in range(36, 41)
+    made = len(calls())
+    assert evoring.minimize(loss, SPACE, evaluations=400, workers=1, noisy=True, dir="run") == search
+    assert evoring.load("run") == search and len(calls()) == made
+    more = evoring.minimize(loss, SPACE, evaluations=400, workers=1, noisy=True, dir="run", reevaluations=1000)
+    winner = more.reevaluated[0]
+    assert more.top == search.top and search.best.fitness < winner.mean - 0.3
+    assert winner.mean == pytest.approx(abs(winner.structure["x"]), abs=5 * winner.standard_error)
+
+
 def test_infeasible_structures_are_no_failures_and_metrics_may_be_text():
     def loss(p):
         if p["x"] < 0:
@@ -117,6 +135,9 @@ def test_infeasible_structures_are_no_failures_and_metrics_may_be_text():
     search = evoring.minimize(loss, SPACE, evaluations=100, workers=2)
     assert search.failures == 0 and search.best.fitness >= 0
     assert set(search.dataframe()["metrics.note"]) == {"fine"}
+    history = search.history()
+    assert len(history) == search.evaluations and history.fitness.min() == search.best.fitness
+    assert ((history.outcome == "infeasible") == (history["params.x"] < 0)).all() and search.reevaluated == []
 
 
 def test_a_version_stands_for_the_function():

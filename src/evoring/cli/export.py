@@ -6,12 +6,15 @@ from typing import Annotated
 import msgspec
 from cyclopts import Parameter, validators
 
+from evoring.cli import words
 from evoring.cli.target import ANY, Json, RunFile, Target
 from evoring.cli.terminal import print_json, say, warn
 from evoring.model import limits
-from evoring.model.export import Averaged, Exported
-from evoring.results.collect import from_disks, from_ring
+from evoring.model.export import REEVALUATED, Averaged, Exported
+from evoring.results.collect import Collected, from_disks, from_ring
 from evoring.results.export import destination, weights_needed, write_export
+from evoring.results.halving import field_for
+from evoring.results.reevaluate import reevaluate
 
 Disks = Annotated[
     tuple[Path, ...],
@@ -25,6 +28,7 @@ def export(
     *,
     out: Path | None = None,
     top: Annotated[int, Parameter(name=("--top", "-k"), validator=validators.Number(gte=1, lte=limits.TOP_K))] = 5,
+    reevaluations: Annotated[int, Parameter(validator=validators.Number(gte=0))] = 0,
     data: Disks = (),
     target: Target = ANY,
     json: Json = False,
@@ -36,19 +40,20 @@ def export(
         A new folder. Default: export, or export-2 if that exists, and so on.
     top
         How many of the best candidates to write, with their weights.
+    reevaluations
+        For a noisy fitness: also rank the leaders by this many more evaluations, made here, and write the winner.
     """
     run, out = target.load_run(run_file), destination(out)
-    if disks := stopped_disks(target, data):
-        collected = from_disks(run, disks, weights_needed(run, top))
-    else:
-        with target.connect(run_file, usual_wait_s=10.0) as client:
-            collected = from_ring(client, weights_needed(run, top), warn)
-    manifest = write_export(run, collected, top, out)
+    collected = collect(run_file, target, data, max(weights_needed(run, top), field_for(reevaluations)))
+    ranking = reevaluate(run, collected.candidates, reevaluations, None, warn) if reevaluations else []
+    manifest = write_export(run, collected, top, out, ranking)
     if json:
         print_json({"path": str(out)} | msgspec.structs.asdict(manifest))
     else:
         say(f"Wrote {out}: the best {len(manifest.candidates)} of {manifest.archive_entries:,} archive entries.\n")
         say(_table(manifest.candidates))
+        if ranking:
+            say(f"\n{words.reevaluated(ranking)}\n{out / REEVALUATED} holds the first.")
         if manifest.average:
             say(_about(manifest.average))
         if run.problem.is_pitch:
@@ -56,11 +61,20 @@ def export(
             logs = "" if "data" in run.problem.options else "; `evoring data generate logs` writes some to try"
             say(f"\n`evoring predict {out} LOG.csv` applies the {used} to a flight log{logs}.")
     notes = [*manifest.notes, *(note for entry in manifest.candidates for note in entry.notes)]
+    if run.problem.noisy and not ranking:
+        notes.append("the fitness is noisy, so the best may only have been lucky; `--reevaluations N` finds out")
     for entry in manifest.candidates:
-        if entry.rescored is not None and not entry.reproduces:
+        if entry.rescored is not None and not entry.reproduces and not run.problem.noisy:
             notes.append(f"candidate {entry.rank} was archived at {entry.fitness!r} and now scores {entry.rescored!r}")
     for note in dict.fromkeys(notes):
         warn(note)
+
+
+def collect(run_file: str | None, target: Target, data: tuple[Path, ...], with_weights: int) -> Collected:
+    if disks := stopped_disks(target, data):
+        return from_disks(target.load_run(run_file), disks, with_weights)
+    with target.connect(run_file, usual_wait_s=10.0) as client:
+        return from_ring(client, with_weights, warn)
 
 
 def stopped_disks(target: Target, given: tuple[Path, ...]) -> list[Path]:

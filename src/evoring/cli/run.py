@@ -14,7 +14,6 @@ from evoring.cli.init import new_run
 from evoring.cli.reading import repeat_assumptions
 from evoring.cli.terminal import say, warn
 from evoring.client import Client, dashboard_link
-from evoring.host.folder import EVENTS, id_in
 from evoring.host.footprint import describe
 from evoring.launch import resume
 from evoring.launch.folder import RingFolder
@@ -158,8 +157,7 @@ class _Progress:
 def _conclude(client: Client, status: Status, folder: RingFolder) -> None:
     say(f"{words.headline(status)} {words.progress(status)}.")
     if causes := words.failures(status):
-        logs = [data / EVENTS for data in folder.all_data() if id_in(data) == status.failure_causes[0].peer]
-        say(f"Failures   {causes}" + "".join(f"\n{'':<11}Tracebacks are in {log}" for log in logs))
+        say(f"Failures   {causes}\n{'':<11}`evoring failures --dir {folder.path}` has the tracebacks.")
     if losses := words.losses(client.ring().members):
         warn(f"during the run, {losses}")
     try:

@@ -7,11 +7,12 @@ from collections.abc import Mapping
 import msgspec
 
 from evoring.launch.share import spell_ids
+from evoring.model.export import Reevaluated
 from evoring.model.search import StopRules
 from evoring.model.views import Member, Obstacle, Ranked, Status
 
 IDS_SHOWN = 200  # characters
-ROUTINE = ("not_started", "not_done", "down", "forgetting", "leaving")  # these do not by themselves harm a run
+ROUTINE = ("not_started", "not_done", "down", "forgetting", "leaving", "slow")  # alone they harm no run
 UNSURE = ("no_majority", "unheard")
 
 
@@ -24,6 +25,7 @@ def report(status: Status, members: list[Member], link: str) -> str:
         "Members": _members(status),
         "Changed": settings(status.settings),
         "Failures": failures(status),
+        "Versions": versions(members),
         "Restarts": losses(members) or "no peer lost work in this run",
         "Copies": _copies(status),
         "Token": _token(status),
@@ -76,6 +78,16 @@ def candidate(view: Ranked) -> str:
     return _table(
         {name: value if name == "id" else json.dumps(value, ensure_ascii=False) for name, value in fields.items()}
     )
+
+
+def reevaluated(ranking: list[Reevaluated], shown: int = 10) -> str:
+    lines = [f"{'id':<32}  {'mean':>12}  {'std. error':>10}  {'repeats':>7}  {'archived':>12}  {'as rank':>7}"]
+    for each in ranking[:shown]:
+        error = "" if each.standard_error is None else f"{each.standard_error:.2g}"
+        figures = f"{each.mean:>12.6g}  {error:>10}  {each.repeats:>7,}  {each.archived_fitness:>12.6g}"
+        lines.append(f"{each.id}  {figures}  {each.archived_rank:>7}")
+    repeats = sum(each.repeats for each in ranking)
+    return "\n".join([f"{len(ranking):,} leaders, re-evaluated {repeats:,} times in all; the best first:", *lines])
 
 
 def rules(stop: StopRules) -> str:
@@ -155,6 +167,16 @@ def _members(status: Status) -> str:
 
 def settings(changed: Mapping[str, object]) -> str:
     return ", ".join(f"{name} = {json.dumps(value)}" for name, value in sorted(changed.items()))
+
+
+def versions(members: list[Member]) -> str:
+    """Of the peers that have said. A line for each combination."""
+    peers: dict[str, list[int]] = {}
+    for each in sorted(members, key=lambda each: each.id):
+        if each.version:
+            code = f", problem code {each.code}" if each.code else ""
+            peers.setdefault(f"evoring {each.version}{code}", []).append(each.id)
+    return f"\n{'':<11}".join(f"{build} on {named(ids)}" for build, ids in peers.items())
 
 
 def losses(members: list[Member]) -> str:

@@ -44,7 +44,7 @@ def disk_need(run: Run, evaluators: int) -> Need:
     copies, cached = (1 + min(count, _peers(run) - 1) for count in (COPIES, COPIES + CACHED_OWNERS))
     archive = 2e6 * run.archive.disk_mb  # with its spare copies
     spools = evaluators * min(SPOOL_BYTES, SPOOLED_CANDIDATES * run.candidate_bytes)
-    most = PAGE_SLACK * (cached * islands + archive) + spools + LOGS_BYTES
+    most = PAGE_SLACK * (cached * islands + archive) + spools + LOGS_BYTES + 1e6 * run.history.disk_mb
     return Need(copies * islands, most, copies * _leaders(run) * run.candidate_bytes)
 
 

@@ -17,6 +17,7 @@ from evoring.host.evaluator.pool import WorkerPool
 from evoring.host.evaluator.probe import check_identity
 from evoring.host.events import EventFile, Witness
 from evoring.host.folder import DATABASE, EVENTS, SPOOL, WRONG_PATH
+from evoring.host.history import HISTORY, HistoryLog
 from evoring.host.network.addresses import Address
 from evoring.host.network.handshake import Handshake, Refused
 from evoring.host.network.transport import SocketNetwork, open_network
@@ -76,9 +77,11 @@ class Lifetime:
                 return False
             pool = WorkerPool(self._premises.workers, self._run.identity, folder.path / SPOOL)
             held.callback(pool.close)
+            history = HistoryLog(folder.path / HISTORY, self._run.history.disk_mb * 1e6)
+            held.callback(history.close)
             # The ring gives one id to each seat, so no two live peers may share one.
             seat = repr((socket.gethostname(), network.host, self._premises.endpoint.advertised.host, folder.real_path))
-            ports = self._adapt(Ports(network, disk, pool, Random(), time.time, self._log_and_label, seat))
+            ports = self._adapt(Ports(network, disk, pool, Random(), time.time, self._log_and_label, seat, history))
             peer = Peer(self._run, folder.peer, ports, self._options.join)
             gc.freeze()
             http = Address(*self._premises.http.getsockname()[:2])

@@ -14,11 +14,7 @@ def create_run(search: Search, peers: int | None, identity: dict[str, str]) -> R
         raise InvalidInput(f"a ring has 1 to {limits.PEERS} peers, not {peers}")
     run_id, secret = secrets.token_hex(16), secrets.token_hex(32)
     return Run(
-        problem=search.problem,
-        islands=search.islands,
-        archive=search.archive,
-        members=search.members,
-        stop=search.stop,
+        **{name: getattr(search, name) for name in Search.__struct_fields__},
         run_id=run_id,
         peers=peers or 0,
         secret=secret,

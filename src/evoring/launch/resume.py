@@ -46,7 +46,7 @@ def refuse_changes(folder: RingFolder, run: Run, search: Search | None, peers: i
 
 def _fixed_part(search: Search) -> dict[str, Any]:
     problem = msgspec.structs.replace(search.problem, directory="", noisy=False, tolerance=0.0)
-    sections = {"problem": problem, "islands": search.islands, "archive": search.archive}
+    sections = {"problem": problem, "islands": search.islands, "archive": search.archive, "history": search.history}
     members = {"members": msgspec.structs.asdict(search.members)}
     return {name: msgspec.to_builtins(section) for name, section in sections.items()} | members
 

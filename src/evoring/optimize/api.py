@@ -9,7 +9,7 @@ import tempfile
 from collections.abc import Callable, Iterator
 from contextlib import contextmanager, suppress
 from pathlib import Path
-from typing import TYPE_CHECKING, Any, BinaryIO, Literal, TypedDict, Unpack
+from typing import TYPE_CHECKING, Annotated, Any, BinaryIO, Literal, TypedDict, Unpack
 
 import msgspec
 
@@ -50,6 +50,7 @@ class Options(TypedDict, total=False):
     timeout_s: Seconds
     noisy: bool
     tolerance: float
+    reevaluations: Annotated[int, msgspec.Meta(ge=0)] | None
     version: str | None
     progress: bool
 
@@ -75,6 +76,8 @@ def minimize(function: Function, space: Space, **options: Unpack[Options]) -> "S
         An evaluation that takes longer fails. Default: 600.
     noisy, tolerance
         A function that scores one structure differently, by more than that share (1e-4), is refused unless `noisy`.
+    reevaluations
+        Further evaluations of the leaders, which give `reevaluated`. Default: a tenth of the search's if `noisy`.
     version
         Stands for the function when a folder is resumed, instead of a hash of its code and data.
     progress
@@ -129,7 +132,8 @@ def _request(function: Function, space: Space, direction: Literal["minimize", "m
     folder = Path(options.get("dir") or Path("runs", f"{name}-{digest[:8]}"))
     workers = options.get("workers") or min(allowed_cores() // problem.threads, rules.evaluations or sys.maxsize)
     search = Search(problem=problem, islands=islands_for(rules.evaluations, peers), stop=rules)
-    return Request(str(folder), search, identity, peers, evaluators=max(1, workers // peers))
+    reevaluations = options.get("reevaluations", None if problem.noisy else 0)
+    return Request(str(folder), search, identity, peers, max(1, workers // peers), reevaluations)
 
 
 def _checked(options: Options, caller: str) -> Options:

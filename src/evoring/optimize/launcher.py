@@ -23,16 +23,20 @@ from evoring.launch.creation import create_run
 from evoring.launch.folder import RingFolder
 from evoring.launch.local import LocalRing
 from evoring.launch.supervisor import Plan, Supervisor
+from evoring.model.causes import cause_of
 from evoring.model.errors import EvoringError, InvalidInput
 from evoring.model.files import write_run
 from evoring.model.search import Run
 from evoring.model.views import Status
-from evoring.optimize import shipping
+from evoring.optimize import outcome, shipping
 from evoring.optimize.reports import Note, Progress, Refusal, Report, Request
 from evoring.results.finished import FinishedRing
+from evoring.results.reevaluate import reevaluate
 
 LOOK_S = 0.1
 CAUSES_SHOWN = 10
+EVALUATIONS_PER_REPEAT = 10
+LEAST_REPEATS = 8
 _NOISY_ADVICE = "set `noisy = true` under [problem]", "pass `noisy=True` in the call"
 _OWN_FRAME = re.compile(rf'  File "{re.escape(str(Path(__file__).parents[1]))}/.*\n(    .*\n)*')
 
@@ -42,7 +46,9 @@ def main() -> None:
     try:
         if line := sys.stdin.buffer.readline():
             threading.Thread(target=_stop_with_caller, daemon=True).start()
-            _search(msgspec.json.decode(line, type=Request))
+            request = msgspec.json.decode(line, type=Request)
+            _search(request)
+            _reevaluate(request)
     except EvoringError as error:
         _send(Refusal(type(error).__name__, str(error).replace(*_NOISY_ADVICE)))
     except KeyboardInterrupt:
@@ -78,6 +84,19 @@ def _search(request: Request) -> None:
         supervisor = Supervisor(plan, _note, _ignore)
         with _showing_failures(folder, peers), supervisor.running():
             LocalRing(folder, run, supervisor, _note).follow(stop, _Follower().show, _ignore)
+
+
+def _reevaluate(request: Request) -> None:
+    """Once for each end of the search and each budget."""
+    if request.reevaluations == 0:
+        return
+    folder, result = RingFolder(Path(request.dir)), outcome.load(request.dir)
+    budget = request.reevaluations or max(result.evaluations // EVALUATIONS_PER_REPEAT, LEAST_REPEATS)
+    if (saved := outcome.saved_ranking(folder, result.evaluations)) is None or saved.budget != budget:
+        signal.signal(signal.SIGTERM, signal.default_int_handler)
+        _note(f"evaluating the leaders {budget:,} more times, as the fitness is noisy")
+        ranking = reevaluate(folder.load_run(), result.top, budget, request.peers * request.evaluators, _ignore)
+        outcome.save_ranking(folder, outcome.Ranking(result.evaluations, budget, ranking))
 
 
 def _created(folder: RingFolder, request: Request) -> Run:
@@ -138,8 +157,7 @@ def _showing_failures(folder: RingFolder, peers: list[int]) -> Iterator[None]:
         while not is_last:
             is_last = ended.wait(LOOK_S)
             for event in (each for log in logs for each in log.read() if each.event == "evaluation_failed"):
-                places = re.findall(r'File ".*", line \d+', event.traceback or "")
-                cause = " ".join(places) or str(event.error)
+                cause = cause_of(str(event.error))
                 if cause not in causes and len(causes) < CAUSES_SHOWN:
                     causes.add(cause)
                     _note(f"an evaluation failed; others like it are only counted.\n{_users_part(event)}")

@@ -11,6 +11,7 @@ class Request(msgspec.Struct, frozen=True):
     identity: dict[str, str]
     peers: int
     evaluators: int  # for each peer
+    reevaluations: int | None = None  # None: a share of the search's
 
 
 class Progress(msgspec.Struct, frozen=True, tag=True):

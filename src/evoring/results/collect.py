@@ -17,10 +17,11 @@ from msgspec.structs import replace
 from evoring.client import Client
 from evoring.host.folder import DATABASE, id_in
 from evoring.model.candidate import Candidate
+from evoring.model.causes import latest
 from evoring.model.errors import InvalidInput, NotFound, Unsure
 from evoring.model.record import Record
 from evoring.model.search import Run, configured
-from evoring.model.views import Described, Listed, Sample, Top
+from evoring.model.views import Cause, Described, Listed, Sample, Top
 from evoring.peer.membership.config import Config
 from evoring.peer.quorum import stored
 from evoring.peer.quorum.run_state import Floor, RunState
@@ -132,6 +133,24 @@ def history_from_disks(run: Run, folders: Sequence[Path]) -> list[Sample]:
     longest = max(histories, key=lambda history: (history[-1].evaluations if history else -1, len(history)))
     sign = run.problem.sign
     return [Sample(s.elapsed_s, s.evaluations, None if s.best_score is None else s.best_score * sign) for s in longest]
+
+
+def progress_from_disks(run: Run, folders: Sequence[Path]) -> tuple[dict[int, int], int, list[Cause]]:
+    """Each member's count of evaluations, the run's, and the latest causes of failure."""
+    databases = _databases(run, folders)
+    config, tables = _agreed(run, databases)[1], list(_progress_tables(databases))
+    counts = dict.fromkeys(config.by_id, 0)
+    for row in sorted((row for table in tables for row in table.rows), key=lambda row: (row.incarnation, row.tick)):
+        if row.peer in counts:
+            counts[row.peer] = row.evaluations
+    headlines = latest(cause for table in tables for cause in table.causes)
+    return counts, config.former_evaluations + sum(counts.values()), headlines
+
+
+def _progress_tables(databases: Sequence[Path]) -> Iterator[progress.ProgressSnapshot]:
+    for database in databases:
+        with suppress(OSError, sqlite3.Error), untouched(database) as connection:
+            yield from filter(None, [meta.get(connection, progress.KEY, progress.ProgressSnapshot)])
 
 
 def _candidate(entry: Described) -> Candidate:

@@ -16,9 +16,18 @@ import msgspec
 from evoring.host.evaluator.child import LOAD_TIMEOUT_S, ONE_THREAD
 from evoring.model.candidate import Candidate
 from evoring.model.errors import InvalidInput, NotFound
-from evoring.model.export import Manifest, read_manifest, write_candidate, write_manifest
+from evoring.model.export import (
+    REEVALUATED,
+    Manifest,
+    Reevaluated,
+    read_manifest,
+    write_candidate,
+    write_files,
+    write_manifest,
+)
 from evoring.model.search import Run
 from evoring.results.collect import Collected
+from evoring.results.history import inert
 
 _METRIC_COLUMNS = 200
 _AVERAGE_AMONG = 1000
@@ -39,7 +48,7 @@ def weights_needed(run: Run, top: int) -> int:
     return max(top, _AVERAGE_AMONG) if run.problem.is_pitch else top
 
 
-def write_export(run: Run, collected: Collected, top: int, out: Path) -> Manifest:
+def write_export(run: Run, collected: Collected, top: int, out: Path, ranking: Sequence[Reevaluated] = ()) -> Manifest:
     if not collected.candidates:
         raise NotFound("; ".join(["the archive is empty, so there is nothing to export", *collected.notes]))
     out = out.resolve()
@@ -58,6 +67,9 @@ def write_export(run: Run, collected: Collected, top: int, out: Path) -> Manifes
                 exact_to < len(best)
             )
             manifest = Manifest(run.run_id, run.problem, run.identity, entries, best, notes, exact_to=exact_to)
+            manifest.reevaluated = list(ranking)
+            if ranking and (place := ranking[0].archived_rank - 1) < len(weighted):
+                write_files(draft / REEVALUATED, weighted[place])
             write_manifest(draft, manifest)
             manifest = _inspect(draft, to_average, LOAD_TIMEOUT_S + len(best) * run.problem.timeout_s)
             draft.rename(out)
@@ -110,5 +122,4 @@ def _write_table(path: Path, candidates: Sequence[Candidate]) -> None:
 
 
 def _inert(value: object) -> str:
-    """JSON never begins as a formula does. A spreadsheet that splits at semicolons must find none inside it."""
-    return _encode(value).replace(";", "\\u003b")
+    return inert(_encode(value))

@@ -26,7 +26,7 @@ class Arm:
 
 def field_for(budget: int) -> int:
     """The most candidates of which each gets a sample in the first round."""
-    return max(min(budget // rounds, 2**rounds) for rounds in range(1, budget.bit_length() + 1))
+    return max(min(budget // rounds, 1 << rounds) for rounds in range(1, budget.bit_length() + 2))
 
 
 def successive_halving(count: int, budget: int, sample: Callable[[list[int]], list[float | None]]) -> list[Arm]:

@@ -19,6 +19,7 @@ from evoring.web import dashboard, limits
 from evoring.web.answers import Refused, answer, as_json
 from evoring.web.budget import Budget
 from evoring.web.connections import Connection
+from evoring.web.history import HistoryReader
 
 if TYPE_CHECKING:
     from evoring.peer.api import PeerApi
@@ -49,6 +50,7 @@ class Routes:
         self._budget = budget
         self._poll_price_s = min(run.peers or _POLL_FAN_OUT, _POLL_FAN_OUT) * limits.POLLED_PEER_PRICE_S
         self._run = run
+        self._history = HistoryReader(api, budget)
         self._download_slots = asyncio.Semaphore(limits.DOWNLOADS_IN_FLIGHT)
         # A * stands for the third part of the path.
         self._table: dict[str, dict[str, Handler]] = {
@@ -61,6 +63,8 @@ class Routes:
             "/v1/candidates/*/weights": {"GET": self._weights},
             "/v1/status": {"GET": _plain(api.status)},
             "/v1/ring": {"GET": _plain(api.ring)},
+            "/v1/failures": {"GET": _plain(self._history.failures)},
+            "/v1/peers/*/history": {"GET": self._history_files},
             "/v1/peer": {"GET": _plain(api.this_peer)},
             "/v1/peer/islands": {"GET": _plain(api.islands)},
             "/v1/start": {"POST": self._start},
@@ -121,6 +125,13 @@ class Routes:
             weights = await self._look_up(self._api.weights, request)
             self._budget.charge(limits.LOOKUP_PRICE_S + len(weights) * limits.BYTE_PRICE_S)
             return await send(request, answer(weights, "application/octet-stream"))
+
+    async def _history_files(self, request: web.BaseRequest) -> web.StreamResponse:
+        peer = _number("a peer's id", _subject(request), 0, model_limits.IDS - 1)
+        if (name := request.query.get("file")) is None:
+            return as_json(await self._history.names(peer))
+        async with self._download_slots:
+            return await send(request, answer(await self._history.file(peer, name), "application/octet-stream"))
 
     async def _submit(self, request: web.BaseRequest) -> web.StreamResponse:
         submission = await _read_json(request, _Submission)

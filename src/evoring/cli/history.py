@@ -1,0 +1,64 @@
+"""`evoring history` and `evoring failures`."""
+
+import textwrap
+import time
+from pathlib import Path
+
+from evoring.cli import words
+from evoring.cli.export import Disks, stopped_disks
+from evoring.cli.target import ANY, Json, RunFile, Target
+from evoring.cli.terminal import as_json, print_json, say, warn
+from evoring.model.views import Failure
+from evoring.results.history import failures_of_disks, history_of_disks, write_history, writer_for
+
+PEERS_SHOWN = 5
+STRUCTURE_SHOWN = 2000  # characters
+
+
+def history(
+    run_file: RunFile = None, /, *, out: Path, data: Disks = (), target: Target = ANY, json: Json = False
+) -> None:
+    """
+    Parameters
+    ----------
+    out
+        A new file, FILE.csv or FILE.parquet.
+    """
+    run, write = target.load_run(run_file), writer_for(out)
+    if disks := stopped_disks(target, data):
+        write_history(found := history_of_disks(run, disks), write, out)
+    else:
+        with target.connect(run_file) as client:
+            write_history(found := client.history(), write, out)
+    if json:
+        print_json({"path": str(out), "rows": found.rows, "missing": found.missing, "notes": found.notes})
+    else:
+        missing = f"{found.missing:,} are missing" if found.missing else "none is known to be missing"
+        say(f"Wrote {out}: {found.rows:,} evaluations; {missing}.")
+    for note in found.notes:
+        warn(note)
+
+
+def failures(run_file: RunFile = None, /, *, data: Disks = (), target: Target = ANY, json: Json = False) -> None:
+    if disks := stopped_disks(target, data):
+        found = failures_of_disks(target.load_run(run_file), disks)
+    else:
+        with target.connect(run_file) as client:
+            found = client.failures()
+    print_json(found) if json else say("\n\n".join(map(_described, found.causes)) or "No failure is known.")
+    if found.unreachable:
+        warn(f"the failures of {words.named(found.unreachable)} could not be read, and are not counted")
+
+
+def _described(failure: Failure) -> str:
+    worst = sorted(failure.peers.items(), key=lambda item: -item[1])[:PEERS_SHOWN]
+    where = words.named(sorted(failure.peers))
+    if len(worst) > 1:
+        where += f" ({', '.join(f'{count:,} on {peer}' for peer, count in worst)})"
+    ago = words.duration(max(0.0, time.time() - failure.time))
+    lines = [f"On {where}; the last {ago} ago"]
+    if failure.id:
+        structure = "" if failure.structure is None else as_json(failure.structure)
+        lines.append(f"Example {failure.id} {structure[:STRUCTURE_SHOWN]}{'...' * (len(structure) > STRUCTURE_SHOWN)}")
+    details = textwrap.indent("\n".join([*lines, failure.traceback]).rstrip(), "  ")
+    return f"{failure.count:,} x {failure.error}\n{details}"

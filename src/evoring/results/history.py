@@ -1,0 +1,128 @@
+"""The history and the failures of a stopped ring, and the history as a table."""
+
+import csv
+import os
+import tempfile
+from collections.abc import Callable, Iterator, Sequence
+from pathlib import Path
+
+import msgspec
+
+from evoring.host.history import HISTORY, find
+from evoring.model import causes
+from evoring.model.errors import InvalidInput, NotFound, Unsure
+from evoring.model.extras import require_pitch_extra
+from evoring.model.history import FAILURES, Evaluation, History, Store
+from evoring.model.search import Run
+from evoring.model.views import Failures
+from evoring.results.collect import progress_from_disks
+
+COLUMNS = {
+    "id": str,
+    "fitness": float,
+    "parents": str,
+    "peer": int,
+    "time": float,
+    "cost_s": float,
+    "number": int,
+    "purpose": str,
+    "outcome": str,
+    "error": str,
+    "structure": str,
+    "metrics": str,
+}
+Writer = Callable[[History, Path], None]
+
+
+def history_of_disks(run: Run, folders: Sequence[Path]) -> History:
+    counts, total, _ = progress_from_disks(run, folders)
+    return History(map(_store, folders), counts, total)
+
+
+def failures_of_disks(run: Run, folders: Sequence[Path]) -> Failures:
+    counts, _, headlines = progress_from_disks(run, folders)
+    tables: dict[str, bytes] = {}
+    unread = set(counts)
+    for folder in folders:
+        tables |= _find(folder, f"*{FAILURES}", with_contents=True)
+        unread -= {int(name.partition("-")[0]) for name in _find(folder, "*", with_contents=False)}
+    return causes.gathered(tables, headlines, sorted(peer for peer in unread if counts[peer]))
+
+
+def writer_for(out: Path) -> Writer:
+    """Refuses before anything is gathered."""
+    if out.suffix not in (".csv", ".parquet"):
+        raise InvalidInput(f"--out must end in .csv or .parquet, not {out.name!r}")
+    if os.path.lexists(out):
+        raise InvalidInput(f"{out} exists, and the history never replaces anything; give another --out")
+    if out.suffix == ".parquet":
+        require_pitch_extra("polars", "writing Parquet")
+    return _write_csv if out.suffix == ".csv" else _write_parquet
+
+
+def write_history(history: History, write: Writer, out: Path) -> None:
+    """The file appears whole or not at all."""
+    try:
+        out.parent.mkdir(parents=True, exist_ok=True)
+        with tempfile.TemporaryDirectory(dir=out.parent, prefix=".evoring-") as scratch:
+            write(history, Path(scratch, out.name))
+            Path(scratch, out.name).rename(out)
+    except OSError as error:
+        raise InvalidInput(f"cannot write {out}: {error.strerror or error}") from None
+
+
+def inert(json: str) -> str:
+    """JSON never begins as a formula does. A spreadsheet that splits at semicolons must find none inside it."""
+    return json.replace(";", "\\u003b")
+
+
+def _write_csv(history: History, path: Path) -> None:
+    with path.open("w", newline="", encoding="utf-8") as file:
+        table = csv.writer(file)
+        table.writerow(COLUMNS)
+        for batch in history.batches():
+            table.writerows(_cells(batch, inert, lambda error: inert(_encode(error).decode())))
+
+
+def _write_parquet(history: History, path: Path) -> None:
+    """A part for each segment, which polars then joins without holding them all."""
+    import polars
+
+    parts = [path.with_name("part-0")]
+    polars.DataFrame(schema=COLUMNS).write_parquet(parts[0])
+    for batch in history.batches():
+        parts.append(path.with_name(f"part-{len(parts)}"))
+        polars.DataFrame(list(_cells(batch, str, str)), schema=COLUMNS, orient="row").write_parquet(parts[-1])
+    polars.scan_parquet(parts, glob=False, hive_partitioning=False).sink_parquet(path)
+
+
+def _cells(
+    batch: list[Evaluation], json: Callable[[str], str], text: Callable[[str], str]
+) -> Iterator[tuple[object, ...]]:
+    for row in batch:
+        yield (
+            *(row.id, row.fitness, " ".join(row.parents), row.peer, row.time, row.cost_s, row.number, row.purpose),
+            row.outcome,
+            row.error and text(row.error),
+            json(str(row.structure_json, "utf-8", "replace")),
+            json(_encode(row.metrics).decode()),
+        )
+
+
+def _store(folder: Path) -> Store:
+    def read(name: str) -> bytes:
+        if (content := _find(folder, name, with_contents=True).get(name)) is None:
+            raise NotFound(f"{folder} does not have {name}")
+        return content
+
+    return Store(str(folder), lambda: list(_find(folder, "*", with_contents=False)), read)
+
+
+def _find(folder: Path, pattern: str, with_contents: bool) -> dict[str, bytes]:
+    try:
+        return find(folder / HISTORY, pattern, with_contents)
+    except OSError as error:
+        raise Unsure(f"cannot read {folder / HISTORY}: {error.strerror}") from None
+
+
+_encode = msgspec.json.Encoder().encode

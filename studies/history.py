@@ -1,0 +1,144 @@
+"""What the history costs. `python -m studies.history keep [PAIRS [SECONDS]]`, and `python -m studies.history gather`.
+
+`keep` pins rings of one peer to a core each, with the standard workload burning 50 ms, and compares the CPU time of the
+peer's process with the history and without. That comes out of the evaluator's core, so its share is points of goodput.
+`gather` gives four peers a million rows, with the pitch problem's structures and metrics, and times the command.
+"""
+
+import asyncio
+import dataclasses
+import multiprocessing
+import os
+import random
+import statistics
+import subprocess
+import sys
+import tempfile
+import time
+from contextlib import ExitStack
+from pathlib import Path
+
+import msgspec
+
+from evoring.client import Client
+from evoring.host.history import HISTORY, HistoryLog
+from evoring.host.process import PeerOptions, run_peer
+from evoring.launch.addresses import reserve
+from evoring.launch.creation import create_run
+from evoring.model.candidate import Candidate, Origin, Result, structure_id
+from evoring.model.files import write_run
+from evoring.model.record import Record, seal
+from evoring.model.search import ProblemSettings, Run, Search
+from evoring.peer.ports import Evaluate, Evaluated, History
+from evoring.pitch import PitchProblem
+from evoring.proving.workload import FACTORY
+
+ROWS, PEERS = 1_000_000, 4
+WARM_UP_S = 12
+
+
+def serve(run: Run, options: PeerOptions, core: int | None, with_history: bool) -> None:
+    if core is not None:
+        os.sched_setaffinity(0, [core])
+    run_peer(run, options, lambda ports: ports if with_history else dataclasses.replace(ports, history=History()))
+
+
+def start(run: Run, folder: Path, held: ExitStack, core: int | None = None, keeps: bool = True) -> tuple[int, Client]:
+    """The last peer's process id, and a client of it."""
+    listen, http = ([f"127.0.0.1:{reserve('127.0.0.1', 0, held)}" for _ in range(run.peers)] for _ in range(2))
+    for id in range(run.peers):
+        options = PeerOptions(id=id, data=folder / f"peer-{id}", listen=listen[id], http=http[id], join=(*listen[:id],))
+        process = multiprocessing.get_context("spawn").Process(target=serve, args=(run, options, core, keeps))
+        process.start()
+        held.callback(process.join)
+        held.callback(process.terminate)
+    client = held.enter_context(Client(run, http[-1], patience_s=60))
+    client.start()
+    return process.pid or 0, client
+
+
+def workload(peers: int, cost: str) -> Run:
+    options = {"cost_s": 0.05, "cost": cost}
+    return create_run(Search(problem=ProblemSettings(factory=FACTORY, options=options)), peers, {})
+
+
+def cpu_s(pid: int) -> float:
+    return sum(int(path.read_text().split()[0]) for path in Path(f"/proc/{pid}/task").glob("*/schedstat")) / 1e9
+
+
+def keep(folder: Path, pairs: int = 2, seconds: int = 30) -> None:
+    cores, run = sorted(os.sched_getaffinity(0)), workload(1, "burnt")
+    sides = [True, False] * pairs
+    random.shuffle(sides)
+    with ExitStack() as held:
+        pids = [start(run, folder / str(n), held, cores[n], keeps)[0] for n, keeps in enumerate(sides)]
+        time.sleep(WARM_UP_S)
+        before = list(map(cpu_s, pids))
+        time.sleep(seconds)
+        points = [100 * (cpu_s(pid) - used) / seconds for pid, used in zip(pids, before, strict=True)]
+    on, off = ([each for each, keeps in zip(points, sides, strict=True) if keeps == side] for side in (True, False))
+    error = ((statistics.variance(on) + statistics.variance(off)) / pairs) ** 0.5
+    print(
+        f"the peer takes {statistics.fmean(on):.3f}% of its core with the history, {statistics.fmean(off):.3f}% without"
+    )
+    print(f"the history costs {statistics.fmean(on) - statistics.fmean(off):.3f} +- {error:.3f} points")
+
+
+def pitch_rows() -> tuple[list[bytes], dict[str, float | str | None]]:
+    """More structures than fit into the compressor's window, bred from a few real results."""
+    problem, rng, parents = PitchProblem(), random.Random(0), list[Candidate]()
+    for index in range(24):
+        chosen = rng.sample(parents, 2) if index >= 8 else []
+        structure = problem.breed(chosen, rng) if chosen else problem.random(rng)
+        result = problem.evaluate(structure, chosen)
+        id = structure_id(structure).hex()
+        parents.append(Candidate(id, structure, result.fitness, result.weights, dict(result.metrics)))
+    return [msgspec.json.encode(problem.breed(rng.sample(parents, 2), rng)) for _ in range(2000)], parents[-1].metrics
+
+
+async def fill(folder: Path, peer: int, structures: list[bytes], metrics: dict[str, float | str | None]) -> None:
+    folder.mkdir()
+    log, rng, members = HistoryLog(folder / HISTORY, 200e6), random.Random(peer), list[Record]()
+    for number in range(1, ROWS // PEERS + 1):
+        figures = {name: value if value == int(value or 0) else rng.random() for name, value in metrics.items()}
+        id, structure, origin = rng.randbytes(16), rng.choice(structures), Origin(peer, 1.8e9 + number * 0.8, "")
+        record = seal(id, structure, (), Result(rng.random(), b"", figures), origin)
+        job = Evaluate(number, id, structure, tuple(rng.choices(members, k=2) if members else ()), peer=peer)
+        log.add(job, Evaluated(number, record, rng.random()), number)
+        members = [*members[-799:], record] if number % 4 == 0 else members
+        if number % 1000 == 0:
+            await log.find("", False)
+    log.close()
+
+
+def fill_one(*arguments: object) -> None:
+    asyncio.run(fill(*arguments))  # type: ignore[arg-type]
+
+
+def gather(folder: Path) -> None:
+    run, rows, disks = workload(PEERS, "slept"), pitch_rows(), [folder / f"peer-{peer}" for peer in range(PEERS)]
+    write_run(run, folder / "run.toml")
+    with multiprocessing.get_context("spawn").Pool(PEERS) as pool:
+        pool.starmap(fill_one, [(data, peer, *rows) for peer, data in enumerate(disks)])
+    size = sum(path.stat().st_size for path in folder.glob(f"*/{HISTORY}/*"))
+    print(f"{size / ROWS:.0f} bytes a row on disk, for structures of {statistics.fmean(map(len, rows[0])):.0f}")
+
+    def timed(ring: str, *where: object) -> None:
+        for out in (folder / "history.csv", folder / "history.parquet"):
+            began = time.monotonic()
+            command = [sys.executable, "-m", "evoring", "history", folder / "run.toml", "--out", out, *where]
+            process = subprocess.Popen(list(map(str, command)), stdout=subprocess.PIPE, text=True)
+            peak_mb, told = os.wait4(process.pid, 0)[2].ru_maxrss / 1024, process.communicate()[0]
+            print(
+                f"{ring} {out.suffix}: {time.monotonic() - began:.1f} s, {peak_mb:.0f} MB;{told.split(':')[1]}", end=""
+            )
+            out.unlink()
+
+    with ExitStack() as held:
+        timed("running", "--at", start(run, folder, held)[1].address)
+    timed("stopped", "--data", *disks)
+
+
+if __name__ == "__main__":
+    with tempfile.TemporaryDirectory() as scratch:
+        keep(Path(scratch), *map(int, sys.argv[2:])) if sys.argv[1] == "keep" else gather(Path(scratch))

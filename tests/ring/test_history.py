@@ -1,0 +1,131 @@
+"""`evoring history`, `failures` and `reevaluate`, and what status says of single peers."""
+
+import csv
+import json
+import shutil
+from collections import Counter
+
+import polars
+
+from tests.ring.harness import ask, contents, evoring, refusal, until, write_search
+
+UNEVEN = """
+import os, random
+
+class Uneven(Hill):
+    def evaluate(self, structure, parents):
+        peer, x = os.environ.get("EVORING_PEER"), structure["x"]
+        if peer == "1" and random.random() < 0.5:
+            raise OSError(f"=1+1;\\x1b[2J sensor {x} of 32 is unreadable")
+        time.sleep(0.12 if peer == "2" else 0)
+        return Result(-abs(x), b"weights", {"note": "=2+2;é"})
+
+class Noisy(Hill):
+    def evaluate(self, structure, parents):
+        return Result(abs(structure["x"] - 5) + random.gauss(0, 0.5), repr(structure["x"]).encode())
+"""
+
+
+def search_of(folder, name, stop="", problem=""):
+    path = write_search(folder, stop, problem)
+    (folder / "hill.py").write_text((folder / "hill.py").read_text() + UNEVEN, encoding="utf-8")
+    path.write_text(path.read_text().replace(":Hill", f":{name}"))
+    return path
+
+
+def gathered(out, *where):
+    told = ask("history", *where, "--out", out)
+    with out.open(newline="", encoding="utf-8") as file:
+        rows = list(csv.DictReader(file))
+    assert told["rows"] == len(rows)
+    return rows, told
+
+
+def test_any_peer_tells_of_all_failures_and_gives_every_evaluation_once(tmp_path, new_ring):
+    ring = new_ring(search_of(tmp_path, "Uneven"), 3)
+    ring.start()
+    one, client = [ring.run_file, "--at", ring.http[0]], ring.clients[0]
+
+    def named():
+        return {(each.kind, *each.peers) for each in client.status().obstacles}
+
+    until(lambda: {("failing", 1), ("slow", 2)} <= named(), "status to name both peers")
+    status = evoring("status", *one).stdout
+    assert "healthy" not in status and "evoring 0." in status and len(client.status().failure_causes) == 1
+    until(lambda: len({(each.version, each.code) for each in client.ring().members}) == 1, "one version")
+    submitted = client.submit({"x": 1234})
+    client.stop()
+    ring.await_finish()
+    until(lambda: len({each.status().evaluations for each in ring.clients}) == 1, "the counts to agree")
+
+    rows, told = gathered(tmp_path / "all.csv", *one)
+    assert (told["rows"], told["missing"], told["notes"]) == (client.status().evaluations, 0, [])
+    assert Counter(int(row["peer"]) for row in rows) == {peer: ring.evaluations(peer) for peer in ring.ids}
+    best = client.get(client.best().id)
+    row = next(row for row in rows if row["id"] == best.id)
+    assert (float(row["fitness"]), row["parents"].split()) == (best.fitness, best.parents)
+    assert (json.loads(row["structure"]), json.loads(row["metrics"])) == (best.structure, {"note": "=2+2;é"})
+    assert "submit" in [row["purpose"] for row in rows if row["id"] == submitted.id]
+    assert not any(cell.startswith("=") or ";" in cell for row in rows for cell in row.values())
+
+    failed = [row for row in rows if row["outcome"] == "failed" and row["purpose"] != "check"]
+    (cause,) = ask("failures", *one)["causes"]
+    assert (cause["count"], cause["peers"]) == (len(failed), {"1": len(failed)}) and failed[0]["fitness"] == ""
+    assert str(cause["structure"]["x"]) in cause["error"] and "raise OSError" in cause["traceback"]
+    assert "\x1b" not in evoring("failures", *one).stdout
+
+    ask("history", *one, "--out", tmp_path / "all.parquet")
+    table = polars.read_parquet(tmp_path / "all.parquet")
+    assert table["id"].to_list() == [row["id"] for row in rows] and table["fitness"].max() == best.fitness
+    assert "never replaces" in refusal("history", *one, "--out", tmp_path / "all.csv")
+    assert ".parquet" in refusal("history", *one, "--out", tmp_path / "all.xlsx")
+
+    count = ring.evaluations(2)
+    for peer in (2, 0, 1):
+        ring.processes[peer].terminate()
+        ring.processes[peer].wait()
+        if peer == 2:
+            _, told = gathered(tmp_path / "some.csv", *one)
+            assert (told["rows"], told["missing"]) == (len(rows) - count, count) and "peer 2" in told["notes"][0]
+    disks, before = [ring.run_file, "--data", *map(ring.data, ring.ids)], contents(ring.data(1))
+    assert gathered(tmp_path / "stopped.csv", *disks)[0] == rows
+    assert ask("failures", *disks) == {"causes": [cause], "unreachable": []} and contents(ring.data(1)) == before
+
+
+def test_a_drained_peer_leaves_its_rows_behind_and_a_wiped_one_is_named(tmp_path, new_ring):
+    ring = new_ring(write_search(tmp_path), 4)
+    ring.start()
+    ring.await_evaluations(3, 20)
+    ring.anyone.drain(3)
+    assert ring.processes[3].wait(60) == 0
+    left = [ring.run_file, "--at", ring.http[0]]
+    rows, told = gathered(tmp_path / "drained.csv", *left)
+    numbers = [int(row["number"]) for row in rows if row["peer"] == "3"]
+    assert len(numbers) >= 20 and numbers == list(range(1, len(numbers) + 1)) and told["notes"] == []
+
+    ring.kill(1)
+    shutil.rmtree(ring.data(1))
+    ring.boot(1)
+    report = until(lambda: ring.clients[1].this_peer().restart, "peer 1 to recover")
+    ring.await_evaluations(1, 20)
+    _, told = gathered(tmp_path / "wiped.csv", ring.run_file, "--at", ring.http[1])
+    assert told["notes"][0] == f"{report.evaluations:,} rows are on a disk that was wiped, replaced or not read: peer 1"
+
+
+def test_reevaluating_ranks_the_leaders_anew_and_changes_nothing_in_the_archive(tmp_path, launch):
+    search = search_of(tmp_path, "Noisy", "evaluations = 300", 'noisy = true\ndirection = "minimize"')
+    launch("run", search, "--peers", 1, dir=(folder := tmp_path / "run")).wait()
+    top, before = ask("top", "-k", 20, "--dir", folder)["candidates"], contents(folder)
+    ranking = ask("reevaluate", "--dir", folder, "--evaluations", 2000, "--workers", 2)["reevaluated"]
+    assert 1900 < sum(each["repeats"] for each in ranking) <= 2000 and ranking[0]["repeats"] > 300
+    archived = {each["archived_rank"]: (each["id"], each["archived_fitness"]) for each in ranking}
+    assert [archived[rank] for rank in range(1, 21)] == [(each["id"], each["fitness"]) for each in top]
+    winner, true = ranking[0], [abs(each["structure"]["x"] - 5) for each in ranking]
+    assert abs(winner["mean"] - true[0]) < 5 * winner["standard_error"] and true[0] < min(true) + 0.2
+    assert winner["mean"] > top[0]["fitness"] + 0.3, "the archived best is a lucky draw"
+
+    assert "--reevaluations" in evoring("export", "--dir", folder, "--out", tmp_path / "plain").stderr
+    manifest = ask("export", "--dir", folder, "--out", tmp_path / "out", "--reevaluations", 40)
+    assert [each["id"] for each in manifest["candidates"]] == [each["id"] for each in top[:5]]
+    assert (tmp_path / "out/reevaluated/weights.bin").read_text() == repr(manifest["reevaluated"][0]["structure"]["x"])
+    assert contents(folder) == before
