@@ -68,7 +68,7 @@ def test_any_peer_tells_of_all_failures_and_gives_every_evaluation_once(tmp_path
     assert "submit" in [row["purpose"] for row in rows if row["id"] == submitted.id]
     assert not any(cell.startswith("=") or ";" in cell for row in rows for cell in row.values())
 
-    failed = [row for row in rows if row["outcome"] == "failed" and row["purpose"] != "check"]
+    failed = [row for row in rows if row["outcome"] == "failed"]
     (cause,) = ask("failures", *one)["causes"]
     assert (cause["count"], cause["peers"]) == (len(failed), {"1": len(failed)}) and failed[0]["fitness"] == ""
     assert str(cause["structure"]["x"]) in cause["error"] and "raise OSError" in cause["traceback"]

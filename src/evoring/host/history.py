@@ -187,6 +187,8 @@ class HistoryLog(History):
                 began, self._code = body.origin.time, body.origin.code
         else:
             outcome = {"outcome": "infeasible" if output.infeasible else "failed", "error": output.error}
+            if purpose == "check" and not output.infeasible:  # the peer reports its other failures itself
+                self.add_failure(job.peer, job.id, job.structure, output)
         if purpose == "search" and outcome.get("outcome") != "infeasible":
             self._gauge.note(isinstance(output, Failed), output.seconds)
         parents = tuple([parent.id.hex() for parent in job.parents])

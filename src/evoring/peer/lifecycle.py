@@ -142,8 +142,10 @@ class Lifecycle:
             ctx.spawn(self._remember_the_id())
         if await node.tenure.run() == End.LEFT:
             ctx.log("left", epoch=ctx.config.epoch)
-            await within(HISTORY_S, history.hand_over(ctx))
-            return self.is_over.set()
+            try:
+                return await within(HISTORY_S, history.hand_over(ctx))
+            finally:  # it has left, even if it is told to exit meanwhile
+                self.is_over.set()
         ctx.log("removed", epoch=ctx.config.epoch)
         return self._go_on_as(await node.lobby.apply())
 
