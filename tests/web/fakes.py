@@ -165,6 +165,9 @@ class FakeApi:
             margin=(self.peers - 1) // 2 - len(self.down),
         )
 
+    async def wait_for_finish(self, timeout_s):
+        await asyncio.sleep(timeout_s)
+
     async def this_peer(self):
         self.calls.append(("this_peer",))
         report = views.RestartReport("new", None, 0, "first start", 1, {}, None)

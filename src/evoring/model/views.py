@@ -218,12 +218,18 @@ class Member(View, frozen=True):
     cost_s: float | None = None  # typical of those
     version: str | None = None  # of evoring
     code: str | None = None  # a hash of the problem's source files, once an evaluation has succeeded
+    per_minute: float = 0.0  # its recent evaluations
+    archive_share: float = 0.0  # of the room for archived entries, in the fullest segment that it holds
+    http: str | None = None
+    state_time: float | None = None  # of the state that its last start went back to, if that lost work
+    lost_evaluations: int = 0  # by that start, at least
 
 
 class Sample(View, frozen=True):
     elapsed_s: float
     evaluations: int
-    best: float | None
+    best: float | None  # never worse than the sample before
+    per_minute: float | None = None  # the mean since the sample before; 0.2.0 kept none
 
 
 class Ring(View, frozen=True):

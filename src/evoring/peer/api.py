@@ -219,6 +219,9 @@ class PeerApi:
     async def history(self, peer: int, pattern: str, with_contents: bool) -> dict[str, bytes]:
         return await history.find_at(self.member.ctx, peer, history.FindHistory(pattern, with_contents))
 
+    async def wait_for_finish(self, timeout_s: float) -> None:
+        await within(timeout_s, self._peer.finished.wait())
+
     async def this_peer(self) -> views.ThisPeer:
         return status.of_peer(self.node)
 

@@ -23,6 +23,7 @@ class Context:
         self.sign = run.problem.sign
         self.rng = ports.rng
         self.log = ports.log
+        self.http = ports.http
         self.history = ports.history
         self.wall_clock: Callable[[], float] = ports.wall_clock
         self.session = ports.rng.getrandbits(48)  # names this node for good; its incarnation number may be renumbered

@@ -103,6 +103,7 @@ class Node:
             self.repair,
             self.termination,
             self.claims.known,
+            self.archive,
         )
 
         self.loaded = False

@@ -195,3 +195,4 @@ class Ports:
     log: EventLog
     seat: str = ""  # names this machine and data folder, and outlasts the folder's contents
     history: History = field(default_factory=History)
+    http: str = ""  # where it serves clients: HOST:PORT, or :PORT on the host of its own address

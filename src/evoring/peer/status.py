@@ -87,6 +87,7 @@ def of_members(node: Node) -> views.Ring:
         member_state, row = members.rows.get(peer), rows.get(peer)
         signs = row.vitals if row else vitals.Vitals()
         build = node.progress.builds.get(signs.build, vitals.Build())
+        host = member_state.address.rpartition(":")[0] if member_state and row and row.http.startswith(":") else ""
         return views.Member(
             id=peer,
             address=member_state.address if member_state else None,
@@ -106,11 +107,16 @@ def of_members(node: Node) -> views.Ring:
             cost_s=signs.cost_ms / 1000 or None,
             version=build.version,
             code=build.code,
+            per_minute=row.per_hour / 60 if row else 0.0,
+            archive_share=min(1.0, row.archive_percent / 100) if row else 0.0,
+            http=host + row.http if row and row.http else None,
+            state_time=(row.state_time or None) if row else None,
+            lost_evaluations=row.lost_evaluations if row else 0,
         )
 
     history = [
-        views.Sample(each.elapsed_s, each.evaluations, None if each.best_score is None else each.best_score * sign)
-        for each in node.progress.history
+        views.Sample(s.elapsed_s, s.evaluations, None if s.best_score is None else s.best_score * sign, s.per_minute)
+        for s in node.progress.history
     ]
     return views.Ring([member(peer) for peer in members.config.by_id], history)
 

@@ -94,6 +94,7 @@ class Reporter:
     def __init__(self, ctx: Context, state: State, evidence: Evidence) -> None:
         self.latest: RestartReport | None = None
         self.unreadable = 0
+        self.lost_evaluations = 0  # at least: the ring may not have heard of the last ones
         self.given_up: list[str] = []  # the ids of the first few of those
         self._ctx = ctx
         self._state = state
@@ -145,7 +146,9 @@ class Reporter:
         last = self._ctx.began if outcome in ("recovered", "lost") else before.last
         state.losses = Losses(before.recovered + (outcome == "recovered"), before.lost + (outcome == "lost"), last)
         reported = max((stamp.reported for stamp in self._merged), default=Watermark())
-        state.reported = functools.reduce(Watermark.moved_past, self._missing(), reported)
+        missing, kept = self._missing(), {each.session: each.evaluations for each in state.vector.earlier}
+        state.reported = functools.reduce(Watermark.moved_past, missing, reported)
+        self.lost_evaluations = sum(max(0, each.evaluations - kept.get(each.session, 0)) for each in missing)
 
     def _judge(self) -> tuple[Outcome, str]:
         evidence, newest = self._evidence, self._newest

@@ -3,8 +3,8 @@
 Nothing here is needed for a right answer; what is (done, retired, the stop, the best) is in the register's run state.
 """
 
+import itertools
 import typing
-from collections import deque
 from collections.abc import Callable
 
 import msgspec
@@ -21,7 +21,7 @@ from evoring.peer.waiting import now
 KEY = "ledger"
 OUTCOMES: tuple[Outcome, ...] = typing.get_args(Outcome)
 HISTORY_SAMPLES = 300
-RATE_WINDOW_S = 60.0
+SAMPLE_EVERY_S = 2.0
 CAUSES = 5
 DISPLACED_SESSIONS = 4
 REPORTED_S = 60.0
@@ -51,12 +51,23 @@ class Row(Message, frozen=True, gc=False):
     losses: Losses = Losses()
     waits: bool = False  # for its state to be saved
     vitals: Vitals = Vitals()
+    per_hour: int = 0  # its recent evaluations
+    archive_percent: int = 0
+    http: str = ""
+    state_time: int = 0  # these two are of its last start, if that lost work
+    lost_evaluations: int = 0
 
 
 class Sample(Message, frozen=True):
     elapsed_s: float
     evaluations: int
     best_score: float | None
+    per_minute: float | None = None  # the mean since the sample before
+
+    def after(self, earlier: "Sample") -> "Sample":
+        """A peer that was paused or cut off knows less than it could, and the best never goes down (P4)."""
+        scores = (score for score in (self.best_score, earlier.best_score) if score is not None)
+        return Sample(self.elapsed_s, self.evaluations, max(scores, default=None), self.per_minute)
 
 
 class ProgressSnapshot(Message, frozen=True):
@@ -84,7 +95,7 @@ class ProgressTable:
         self._on_merged = on_merged
         self._elapsed_s = 0.0
         self._running_since: float | None = None
-        self._recent: deque[tuple[float, int]] = deque()
+        self._is_current = False  # until it has heard from the ring, its clock lacks the time that it was down
 
     @property
     def elapsed_s(self) -> float:
@@ -93,11 +104,9 @@ class ProgressTable:
 
     @property
     def evaluations_per_minute(self) -> float:
-        if len(self._recent) < 2 or self._recent[-1][0] <= self._recent[0][0]:
-            # Too soon after a start for a rate of its own, so the run's average.
-            return 60 * sum(row.evaluations for row in self.rows.values()) / max(self.elapsed_s, 1.0)
-        (began, before), (_, after) = self._recent[0], self._recent[-1]
-        return max(0.0, 60 * (after - before) / (self._recent[-1][0] - began))
+        members = self._ctx.members
+        live = (row for row in self.rows.values() if members.is_alive(row.peer))
+        return sum(row.per_hour for row in live if row.incarnation == members.incarnation_of(row.peer)) / 60
 
     def set_running(self, running: bool) -> None:
         self._elapsed_s, self._running_since = self.elapsed_s, now() if running else None
@@ -159,6 +168,7 @@ class ProgressTable:
             self._merge_causes(snapshot.causes)
         if snapshot.history:
             self._merge_history(snapshot.history)
+        self._is_current = True
         self._on_merged()
 
     def note_failure(self, error: str) -> None:
@@ -181,26 +191,31 @@ class ProgressTable:
         return self._ctx.members.is_alive(peer) and now() - self._displaced_at[peer] > REPORTED_S
 
     def record_sample(self, evaluations: int, best_score: float | None) -> None:
-        self._recent.append((now(), evaluations))
-        while now() - self._recent[0][0] > RATE_WINDOW_S and len(self._recent) > 2:
-            self._recent.popleft()
-        sample = Sample(self.elapsed_s, evaluations, best_score)
-        if len(self.history) > 1 and sample.elapsed_s - self.history[-2].elapsed_s < sample.elapsed_s / HISTORY_SAMPLES:
-            self.history[-1] = sample
-        else:
-            self.history.append(sample)
+        if not self._is_current:
+            return
+        history, elapsed_s, per_minute = self.history, self.elapsed_s, self.evaluations_per_minute
+        sample = Sample(elapsed_s, evaluations, best_score, per_minute)
+        sample = sample.after(history[-1]) if history else sample
+        if len(history) > 1 and (span_s := elapsed_s - history[-2].elapsed_s) < elapsed_s / HISTORY_SAMPLES:
+            last = history.pop()
+            if span_s and last.per_minute is not None:
+                per_minute += (last.per_minute - per_minute) * (last.elapsed_s - history[-1].elapsed_s) / span_s
+        history.append(Sample(elapsed_s, evaluations, sample.best_score, per_minute))
         if len(self.history) > 2 * HISTORY_SAMPLES:
             self._merge_history([])
 
     async def load(self) -> None:
         if snapshot := await self._ctx.store.get(KEY, ProgressSnapshot):
             self.merge(snapshot)
+            self._is_current = False
 
     async def save(self, commit_delay_s: float = 0.0) -> None:
         await self._ctx.store.put(KEY, self.snapshot(with_history=True), commit_delay_s)
 
     def _merge_history(self, other: list[Sample]) -> None:
-        """Keeps one sample in each of HISTORY_SAMPLES equal spans of the run."""
+        """Keeps one sample in each of HISTORY_SAMPLES equal spans of the run: that of the peer which knew most."""
         samples = sorted([*self.history, *other], key=lambda sample: sample.elapsed_s)
-        span_s = samples[-1].elapsed_s / HISTORY_SAMPLES or 1.0
-        self.history = list({int(sample.elapsed_s / span_s): sample for sample in samples}.values())
+        span_s = max(samples[-1].elapsed_s / HISTORY_SAMPLES, SAMPLE_EVERY_S)
+        rising = itertools.accumulate(samples, lambda earlier, sample: sample.after(earlier))
+        spans = itertools.groupby(rising, key=lambda sample: sample.elapsed_s // span_s)
+        self.history = [max(span, key=lambda each: (each.evaluations, each.elapsed_s)) for _, span in spans]

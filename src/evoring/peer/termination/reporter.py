@@ -2,8 +2,11 @@
 
 import asyncio
 import itertools
+import math
 
+from evoring.peer.archive.budget import budget_of
 from evoring.peer.archive.repair import Repair
+from evoring.peer.archive.store import ArchiveStore
 from evoring.peer.context import Context
 from evoring.peer.quorum.register import Register
 from evoring.peer.restart.report import Reporter
@@ -12,10 +15,10 @@ from evoring.peer.search.known import KnownIds
 from evoring.peer.search.state import State
 from evoring.peer.snapshots.replicator import Replicator
 from evoring.peer.termination.finish import Termination
-from evoring.peer.termination.progress import OUTCOMES, ProgressTable, Row
+from evoring.peer.termination.progress import OUTCOMES, SAMPLE_EVERY_S, ProgressTable, Row
+from evoring.peer.termination.throughput import RateMeter
 from evoring.peer.termination.token import TokenRing
 
-SAMPLE_EVERY_S = 2.0
 SAMPLES_PER_SAVE = 10
 
 
@@ -33,6 +36,7 @@ class ProgressReporter:
         repair: Repair,
         termination: Termination,
         known: KnownIds,
+        archive: ArchiveStore,
     ) -> None:
         self._ctx = ctx
         self._progress = progress
@@ -45,6 +49,8 @@ class ProgressReporter:
         self._repair = repair
         self._termination = termination
         self._known = known
+        self._archive = archive
+        self._rate = RateMeter()
         self._ticks = itertools.count()
         self._is_restored = False
 
@@ -60,6 +66,7 @@ class ProgressReporter:
         progress = self._progress
         self._is_restored = True
         for turn in itertools.count(1):
+            self._rate.per_hour(self._state.vector.current.evaluations)
             await asyncio.sleep(self._ctx.tick_in(SAMPLE_EVERY_S))
             last = progress.history[-1] if progress.history else None
             if not (self._register.finished and last and last.best_score == self._token.best_score):
@@ -85,6 +92,7 @@ class ProgressReporter:
             self._termination.renew_quota()
         vitals, build = ctx.history.vitals()
         self._progress.builds = self._progress.builds | {vitals.build: build}
+        pinned_bytes = max((segment.pinned_bytes for segment in self._archive.segments.values()), default=0)
         return Row(
             peer=ctx.me,
             incarnation=ctx.members.mine.incarnation,
@@ -109,4 +117,9 @@ class ProgressReporter:
             reserved=self._termination.quota.reserved,
             rate=self._termination.quota.rate,
             vitals=vitals,
+            per_hour=0 if self._termination.done else self._rate.per_hour(state.vector.current.evaluations),
+            archive_percent=math.ceil(100 * pinned_bytes / budget_of(ctx).for_submits(self._archive.largest_bytes)),
+            http=ctx.http,
+            state_time=int(report.state_time or 0) if report.outcome == "recovered" else 0,
+            lost_evaluations=self._reporter.lost_evaluations,
         )
