@@ -1,9 +1,8 @@
-"""The built-in operators on one island, without a ring: `python -m studies.optimize.operators`.
+"""The built-in operators on one peer's islands, without a ring: `python -m studies.optimize.operators`.
 
 Results arrive late, as they do from several evaluators. Prints the mean log10 of the best loss, floored at -6.
 """
 
-import bisect
 import math
 import statistics
 from collections import deque
@@ -14,8 +13,10 @@ from typing import Any
 import msgspec
 
 from evoring import Candidate, Float, FunctionProblem
-from evoring.model.candidate import structure_id
+from evoring.model.candidate import Origin, structure_id
+from evoring.model.record import Record, seal
 from evoring.optimize.api import islands_for
+from evoring.peer.search.islands import Islands
 from studies.optimize.functions import TUNING
 
 SEEDS = 5
@@ -31,33 +32,25 @@ VARIANTS: dict[str, dict[str, Any]] = {
 
 
 def search(
-    problem: FunctionProblem,
-    evaluations: int,
-    seed: int,
-    sign: float = -1,
-    parents: int = 98,
-    under_way: int = 16,
-    population: int = 0,
+    problem: FunctionProblem, evaluations: int, seed: int, sign: float = -1, under_way: int = 16, **settings: int
 ) -> Candidate:
-    rng, population = Random(seed), population or islands_for(evaluations, peers=1).population
-    island: list[Candidate] = []  # the best first
-    queue: deque[Candidate] = deque()
-    seen: set[str] = set()
+    rng = Random(seed)
+    islands = Islands(msgspec.structs.replace(islands_for(evaluations, peers=1), **settings), sign, rng)
+    queue: deque[tuple[int, Record, tuple[Record, ...]]] = deque()
+    seen: dict[bytes, Candidate] = {}
     while len(seen) < evaluations or queue:
         if len(queue) == under_way or len(seen) == evaluations:
-            bisect.insort_left(island, queue.popleft(), key=lambda each: -sign * each.fitness)
-            del island[population:]
+            islands.add_result(*queue.popleft())
             continue
-        if len(island) < population:
-            bred = problem.random(rng)
-        else:
-            winners = [island[at] for at in sorted(min(rng.choices(range(population), k=8)) for _ in range(2))]
-            bred = problem.breed(winners + island[: parents - 2], rng)
-        if (id := structure_id(bred).hex()) not in seen:
-            seen.add(id)
-            structure = msgspec.json.decode(msgspec.json.encode(bred))
-            queue.append(Candidate(id, structure, problem.evaluate(structure, ()).fitness))
-    return island[0]
+        island = islands.next_island()
+        parents = () if islands.lacks_founders(island) else islands.parents(island)
+        bred = problem.breed([seen[each.id] for each in parents], rng) if parents else problem.random(rng)
+        if (id := structure_id(bred)) not in seen:
+            structure, origin = msgspec.json.encode(bred), Origin(0, 0, "", parents[0].lineage if parents else id.hex())
+            record = seal(id, structure, (), problem.evaluate(msgspec.json.decode(structure), ()), origin)
+            seen[id] = record.candidate()
+            queue.append((island, record, parents))
+    return max(seen.values(), key=lambda each: sign * each.fitness)
 
 
 def _score(name: str, variant: str, seed: int) -> float:

@@ -14,7 +14,7 @@ from evoring.proving.history import Evaluation
 from evoring.proving.workload import Shape
 from tests.peer.watched import calm, evolving, watch
 
-SMALL = IslandSettings(count=3, population=6)
+SMALL = IslandSettings(count=3, population=6, founders=9)
 
 
 def follow(scenario, script):
@@ -66,7 +66,8 @@ def test_new_islands_reach_running_peers_their_copies_and_those_that_were_down(c
         machines[1].launch([machines[4].address], "empty")
         await sleep(stage, 20)
         for id, boot in evolving(machines).items():
-            assert list(map(len, ids_by_island(boot.state.islands))) == [population] * count
+            sizes = [population, *(min(population, 6 if island < 3 else population) for island in range(1, count))]
+            assert list(map(len, ids_by_island(boot.state.islands))) == sizes  # until a restart, none grows
             assert max(record.fitness for record in boot.state.islands.records.values()) >= best[id]
             boot.breeder.pause()
         await sleep(stage, 5)

@@ -1,6 +1,5 @@
 """Selection and migration."""
 
-from collections import Counter
 from random import Random
 
 import pytest
@@ -12,7 +11,6 @@ from evoring.model.search import IslandSettings, ProblemSettings, StopRules
 from evoring.peer.search.islands import Islands
 from evoring.proving.faults import BadNetwork
 from evoring.proving.history import Call, Evaluation, Listing
-from studies.families import Planted
 from studies.hills import Hills
 from studies.quality import search
 from studies.rings import Setting
@@ -39,34 +37,41 @@ def test_a_migrant_delivered_twice_is_held_once():
     for _ in range(20):
         assert not islands.add_migrant(record(0, 1.0))
         assert not islands.add_migrant(record(0, 2.0))  # the same structure, evaluated elsewhere
-        islands.exchange()
     assert [each for island in range(4) for each in islands.members(island)] == [record(0, 1.0)]
 
 
-def test_every_island_advances_and_holds_nobody_twice_though_every_message_comes_twice():
+def test_every_open_island_advances_and_holds_nobody_twice_though_every_message_comes_twice():
     seen = []
 
     def look(stage, machines):
         if stage.now() > 15:
             boots = evolving(machines).values()
-            seen.append([best.fitness for boot in boots for best in bests(boot)])
+            seen.append([bests(boot)[0].fitness for boot in boots])
             for boot in boots:
                 assert len({each.id for island in range(4) for each in boot.state.islands.members(island)}) == 20
 
-    scenario = calm(
-        islands=replace(ISLANDS, draw_every=2, exchange_every=0), duration_s=60, faults=(BadNetwork(duplicate=1),)
-    )
+    scenario = calm(islands=replace(ISLANDS, draw_every=2), duration_s=60, faults=(BadNetwork(duplicate=1),))
     watch(scenario, look, problem=Hills(0))
-    assert len(seen[0]) == 6 * 4
+    assert len(seen[0]) == 6
     assert all(last > first for first, last in zip(seen[0], seen[-1], strict=True))
 
 
-def test_children_are_bred_on_every_island_in_equal_shares(monkeypatch):
-    bred, parents = Counter(), Islands.parents
-    monkeypatch.setattr(Islands, "parents", lambda self, island: bred.update([island]) or parents(self, island))
-    watch(calm(peers=1, islands=ISLANDS, duration_s=60), problem=Hills(0))
-    assert len(bred) == 4
-    assert min(bred.values()) >= max(bred.values()) - 2 >= 20
+class Planted(Hills):
+    """One child, and only one, lands on a hill whose foot is above every other's summit."""
+
+    def __init__(self, seed, child):
+        super().__init__(seed)
+        self.winner = len(self.feet) - 1
+        self.feet[self.winner], self.summits[self.winner] = 2.0, 3.0
+        self._children_to_go = child
+
+    def random(self, rng):
+        return {**super().random(rng), "hill": rng.randrange(self.winner)}
+
+    def breed(self, parents, rng):
+        self._children_to_go -= 1
+        child = super().breed(parents, rng)
+        return {**child, "hill": self.winner} if self._children_to_go == 0 else child
 
 
 def test_a_planted_winner_reaches_every_open_island_and_no_sheltered_one():
@@ -77,8 +82,10 @@ def test_a_planted_winner_reaches_every_open_island_and_no_sheltered_one():
 
     watch(calm(peers=12, islands=ISLANDS, duration_s=150), look, problem=problem)
     families = [[hill(best) for best in bests(boot)] for boot in last.values()]
-    assert [family[:3] for family in families] == [[problem.winner] * 3] * 12
-    assert [family[3] for family in families].count(problem.winner) <= 1  # it may have been born on one
+    assert [family[0] for family in families] == [problem.winner] * 12
+    assert [each for family in families for each in family[1:]].count(
+        problem.winner
+    ) <= 1  # it may have been born on one
     assert len({family[3] for family in families}) >= 6
 
 

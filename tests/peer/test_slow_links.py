@@ -10,7 +10,11 @@ from tests.peer.watched import calm, events, watch
 
 def test_the_first_results_are_all_archived_over_links_of_ten_megabits():
     scenario = calm(
-        peers=8, islands=IslandSettings(count=2, population=20), duration_s=30, workload=Shape(cost_s=5), settle_s=10
+        peers=8,
+        islands=IslandSettings(count=2, population=20, founders=20),
+        duration_s=30,
+        workload=Shape(cost_s=5),
+        settle_s=10,
     )
     search, machines = (
         replace(scenario.search, archive=ArchiveSettings()),
@@ -23,6 +27,8 @@ def test_the_first_results_are_all_archived_over_links_of_ten_megabits():
 
 def test_slow_disks_do_not_pass_for_a_full_link():
     faults = (SlowDisk(sync_s=1.0, victims="everyone"), Stop(at_s=15))
-    scenario = calm(islands=IslandSettings(count=2, population=50), archive=ArchiveSettings(), duration_s=45)
+    scenario = calm(
+        islands=IslandSettings(count=2, population=50, founders=50), archive=ArchiveSettings(), duration_s=45
+    )
     run = watch(replace(scenario, faults=faults, workload=Shape(cost_s=0.2, weights_bytes=25_000)))
     assert events(run, "finished")[0].time < run.zero_s + 35

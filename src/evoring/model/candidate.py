@@ -38,6 +38,7 @@ class Origin(msgspec.Struct, frozen=True):
     peer: int
     time: float  # Unix seconds, by that peer's clock
     code: str  # a hash of the problem's source files
+    lineage: str = ""  # the id of its founder: the ancestor, by first parents, that had no parents
 
 
 class Candidate(msgspec.Struct, frozen=True):

@@ -24,6 +24,16 @@ class Body(msgspec.Struct, array_like=True, frozen=True):
     origin: Origin | None = None
 
 
+class _Descent(msgspec.Struct, array_like=True, gc=False):
+    """A body, decoded without copying its weights."""
+
+    structure: msgspec.Raw
+    metrics: msgspec.Raw
+    parents: msgspec.Raw
+    weights: msgspec.Raw
+    origin: Origin | None = None
+
+
 class Record(msgspec.Struct, array_like=True, frozen=True, gc=False):
     id: bytes
     fitness: float
@@ -34,6 +44,12 @@ class Record(msgspec.Struct, array_like=True, frozen=True, gc=False):
     def ref(self) -> bytes:
         """Names this very content, which the id alone does not: two evaluations of one id may differ."""
         return self.id + self.checksum.to_bytes(4)
+
+    @property
+    def lineage(self) -> str:
+        """Empty for the results of 0.2.0 and their descendants, which count as one lineage."""
+        origin = _decode_descent(self.body).origin
+        return origin.lineage if origin else ""
 
     def is_intact(self) -> bool:
         return self.checksum == _checksum(self.id, self.fitness, self.body)
@@ -60,4 +76,5 @@ def _checksum(id: bytes, fitness: float, body: bytes) -> int:
     return zlib.crc32(body, zlib.crc32(id + struct.pack("<d", fitness)))
 
 
+_decode_descent = msgspec.msgpack.Decoder(_Descent).decode
 _decode_body = msgspec.msgpack.Decoder(Body).decode

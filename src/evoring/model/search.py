@@ -45,8 +45,9 @@ class IslandSettings(Section, frozen=True):
     count: Count = 4
     population: Count = 200
     tournament: Annotated[int, Meta(ge=1, le=1000)] = 8
-    exchange_every: Annotated[int, Meta(ge=0)] = 50  # evaluations between moves among a peer's islands; 0: never
-    draw_every: Annotated[int, Meta(ge=0)] = 50  # evaluations between draws from the archive; 0: never
+    founders: Count = 8  # random structures that an island starts from; it grows towards `population` when it stalls
+    exchange_every: Annotated[int, Meta(ge=0)] = 50  # has no effect, but every run file of 0.2.0 names it
+    draw_every: Annotated[int, Meta(ge=0)] = 50  # the most evaluations between draws from the leaderboard; 0: never
     parents: Annotated[int, Meta(ge=2, le=1000)] = 2  # `breed` gets two tournament winners, then the island's best
     lookahead: Annotated[int, Meta(ge=0)] = 0  # the most children under way for each evaluator; 0: no limit of its own
 
@@ -102,7 +103,7 @@ class Run(Search, frozen=True, kw_only=True):
 
 
 CONFIGURABLE = (
-    *(f"islands.{name}" for name in IslandSettings.__struct_fields__),
+    *(f"islands.{name}" for name in IslandSettings.__struct_fields__ if name != "exchange_every"),
     "archive.size",
     "archive.disk_mb",
     "problem.timeout_s",

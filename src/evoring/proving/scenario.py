@@ -16,7 +16,7 @@ from typing import Annotated, Any, Literal
 
 import tomli_w
 from msgspec import Meta, field, to_builtins
-from msgspec.structs import replace
+from msgspec.structs import force_setattr, replace
 
 from evoring.model import limits
 from evoring.model.errors import InvalidInput
@@ -98,7 +98,7 @@ class Scenario(Section, frozen=True):
     name: str = ""
     description: str = ""
     seed: Annotated[int, Meta(ge=0, le=2**62)] = 0
-    warm_up: Time | Literal["full"] = 0.0  # seconds, or long enough to fill the islands
+    warm_up: Time | Literal["full"] = 0.0  # seconds, or long enough to fill the islands with founders
     duration_s: Span = 30.0
     settle_s: Time = 25.0
     finish_within_s: Span = 90.0  # how long to wait for "finished" after the stop
@@ -110,6 +110,9 @@ class Scenario(Section, frozen=True):
     faults: tuple[Fault, ...] = ()
 
     def __post_init__(self) -> None:
+        if self.warm_up == "full":
+            islands = replace(self.search.islands, founders=self.search.islands.population)
+            force_setattr(self, "search", replace(self.search, islands=islands))
         for number, fault in enumerate(self.faults, 1):
             where = f"fault {number} ({fault.kind})"
             if fault.at_s + (fault.repeat - 1) * fault.every_s >= self.duration_s:

@@ -34,11 +34,12 @@ _OUR_FOLDERS = (os.path.join(_OURS, "host", ""), os.path.join(_OURS, "model", ""
 class Parent:
     """A cached record. Its weights are decoded once, and the rest for each call, as user code may change it."""
 
-    __slots__ = ("_fitness", "_metrics", "_origin", "_parents", "_structure", "_weights", "id")
+    __slots__ = ("_fitness", "_metrics", "_origin", "_parents", "_structure", "_weights", "id", "lineage")
 
     def __init__(self, record: Record) -> None:
         body = record.open()
         self.id = record.id
+        self.lineage = record.lineage
         self._fitness = record.fitness
         self._structure = body.structure
         self._metrics = body.metrics
@@ -109,6 +110,7 @@ def evaluate(problem: Problem, id: bytes, structure: bytes, parents: Sequence[Pa
     if not math.isfinite(fitness):
         raise InvalidInput(f"the fitness must be a finite number, not {fitness}; {INFEASIBLE_HINT}")
     checked = Result(fitness, _weights(result.weights), _metrics(result.metrics))
+    origin = msgspec.structs.replace(origin, lineage=parents[0].lineage if parents else id.hex())
     return seal(id, structure, tuple([parent.id for parent in parents]), checked, origin)
 
 

@@ -75,7 +75,6 @@ class Breeder:
         self._held: deque[Evaluated | Failed] = deque()  # the first is in doubt
         self._unsent: list[Job] = []
         self._turns = itertools.count()
-        self._next_island = itertools.count()
         self._random_cost_s = self._bred_cost_s = 1.0  # apart, or a cheap fill would queue minutes of stale children
         self._repeats = Repeats(ctx, state.islands, migration, wake)
         self._blamed: Child | None = None  # for this start of the peer, in case it ends in a crash
@@ -114,8 +113,7 @@ class Breeder:
 
     @property
     def _cost_s(self) -> float:
-        islands = self._state.islands
-        return self._random_cost_s if len(islands.records) < len(islands.slots) else self._bred_cost_s
+        return self._random_cost_s if self._state.islands.is_starting else self._bred_cost_s
 
     async def run(self) -> None:
         self._state.is_restored = True
@@ -179,7 +177,7 @@ class Breeder:
                 self._begin(state.add_child(msgspec.structs.replace(waiting, number=state.new_number()), ()))
         room = 0 if self._repeats.resting else room
         while (under_way := len(self._breeding) + len(state.children)) < room:
-            island, job = next(self._next_island) % state.islands.count, state.new_number()
+            island, job = state.islands.next_island(), state.new_number()
             source = self._repeats.parents_from(island)
             if source is not None and under_way >= self._ahead(self._bred_cost_s):
                 break
@@ -238,10 +236,10 @@ class Breeder:
 
     def _ahead(self, cost_s: float) -> int:
         """Capped by the population, since a child bred far ahead has stale parents."""
-        jobs = min(AHEAD_JOBS + math.ceil(AHEAD_S / cost_s), MAX_AHEAD_JOBS, 8 + len(self._state.islands.slots) // 4)
-        jobs = min(jobs, self._ctx.run.islands.lookahead or jobs)
-        slots = self._evaluator.slots
-        return min(jobs * slots, max(MAX_AHEAD_BYTES // self._structure_bytes, 2 * slots))
+        jobs, slots = min(AHEAD_JOBS + math.ceil(AHEAD_S / cost_s), MAX_AHEAD_JOBS), self._evaluator.slots
+        jobs = min(jobs, self._ctx.run.islands.lookahead or jobs) * slots
+        most = 8 * slots + len(self._state.islands.slots) // 4
+        return min(jobs, most, max(MAX_AHEAD_BYTES // self._structure_bytes, 2 * slots))
 
     def _send(self) -> None:
         if self._unsent:
@@ -251,14 +249,14 @@ class Breeder:
     def _on_bred(self, output: Bred | Evaluated | Failed) -> None:
         island, parents = self._breeding.pop(output.job)
         if isinstance(output, Failed) and output.infeasible:
-            self._repeats.note_repeat(at_random=not parents)
+            self._repeats.note_repeat(island, at_random=not parents)
         elif isinstance(output, Failed):
             self.failures.note(None, output)
         elif isinstance(output, Bred):
             state, id = self._state, output.id
             self._structure_bytes = max(self._structure_bytes, len(output.structure))
             if id in state.children or id in state.islands or self._tried.touch(id):
-                self._repeats.note_repeat(at_random=not parents)
+                self._repeats.note_repeat(island, at_random=not parents)
             else:
                 waiting = Waiting(state.new_number(), id, output.structure, tuple(each.ref for each in parents), island)
                 self._claim(state.add_child(waiting, parents))
@@ -296,7 +294,7 @@ class Breeder:
             if verdict == Verdict.KNOWN:
                 self._tried.add(id)
             if verdict != Verdict.GRANTED:
-                self._repeats.note_repeat(at_random=not child.parents)
+                self._repeats.note_repeat(child.waiting.island, at_random=not child.parents)
             self._on_progress()
         # Otherwise the job goes with the next batch, which saves a system call for each.
         queued = len(self._evaluating) - len(self._unsent) - self._evaluator.slots
@@ -391,13 +389,15 @@ class Breeder:
             self._bred_cost_s = _blend(self._bred_cost_s, output.seconds)
         else:
             self._random_cost_s = _blend(self._random_cost_s, output.seconds)
+        if isinstance(output, Failed) and child.parents:
+            self._state.islands.note_attempt(child.waiting.island)
         if isinstance(output, Failed) and not output.infeasible:
             self.failures.note(child.waiting, output)
             return
         self.failures.note_success(id)
         if isinstance(output, Evaluated):
             self._repeats.note_new(at_random=False)  # it may have children that nobody has tried
-            self._state.islands.add(child.waiting.island, output.record)
+            self._state.islands.add_result(child.waiting.island, output.record, child.parents)
             self._migration.now_and_then()
 
 

@@ -1,96 +1,232 @@
-"""A peer's islands: steady-state populations in which a better newcomer replaces the worst member.
+"""The search policy: where the next child is bred, from whom, who stays, and when an island starts again.
 
-An id is on at most one of them, so a migrant that arrives twice is held once.
+It is synchronous and knows nothing of the ring, so `studies/policy` runs this very code.
 
-Sharing soon fills every island that takes part with the family that leads. So the last quarter of the islands are
-*sheltered*: they take in nobody, and a family that starts slowly can mature there. Its results reach the others through
-the archive, like any.
+Every island is a steady-state population. A peer's first island is *open*: it takes in migrants, so the open islands
+together follow the ring's best line. It breeds from its few best, and from more of them the longer it has stalled.
+The others are *sheltered*. Each raises a lineage of its own from random structures, and is restarted once it is too
+slow to catch up. They get more of the children the longer the open island has stalled.
+
+Whatever leaves a sheltered island or fails to enter it is offered to the open one. So a result is either on an island
+or outdone by a whole population. An id is on one island at most, so a migrant that arrives twice is held once.
 """
 
 import bisect
+import copy
+import math
+from collections.abc import Sequence
 from random import Random
+
+from msgspec.structs import replace
 
 from evoring.model.record import Record
 from evoring.model.search import IslandSettings
-from evoring.peer.snapshots.manifest import EMPTY_SLOT
+from evoring.peer.snapshots.manifest import EMPTY_SLOT, Course
+
+OPEN = 0
+STALL_PER_PARENT = 10  # children
+STALLED = 200  # children, after which the sheltered islands get half of their full share
+SHELTERED_SHARE = 0.75
+FIRST_REVIEW = 32  # children for each member
+REVIEW_AGAIN = 1.5  # times the age
+CATCH_UP_REVIEWS = 4
+DRAW_AGAIN = 4  # children after a draw that brought a new best
+LINEAGES = 16
+SUCCESS_WINDOW = 200  # children
+
+
+class Island:
+    def __init__(self, course: Course) -> None:
+        self.course = course
+        self.ranking: list[tuple[float, int]] = []  # score, slot; worst first
+        self.lineages: set[str] = set()  # of all that have entered
+
+    @property
+    def best_score(self) -> float:
+        return self.ranking[-1][0] if self.ranking else -math.inf
 
 
 class Islands:
     def __init__(self, settings: IslandSettings, sign: float, rng: Random) -> None:
         self.count = self.population = 0
+        self.bests: dict[str, Record] = {}  # of this peer's own results, for its leading lineages
+        self.success_share: float | None = None  # of recent children: those that beat their better parent
         self._sign = sign
         self._rng = rng
+        self._least_best = -math.inf
+        self._children = 0
+        self._draw_in = self._draw_gap = DRAW_AGAIN
         self.configure(settings)
 
     def configure(self, settings: IslandSettings) -> None:
-        """Islands that are no more are merged into the others, and each keeps the best that fit."""
-        self._tournament = settings.tournament
-        self._elite = settings.parents - 2
+        """Each island keeps the best that fit, and the open one gets the members of those that are no more."""
+        self._settings = settings
+        self._founders = min(settings.founders, settings.population)
         if (settings.count, settings.population) == (self.count, self.population):
             return
-        members = [(island, record) for island in range(self.count) for record in self.members(island)]
+        before = [(self._islands[island].course, self.members(island)) for island in range(self.count)]
         self.count, self.population = settings.count, settings.population
         self.slots: list[bytes] = [EMPTY_SLOT] * (self.count * self.population)  # refs, island after island
         self.records: dict[bytes, Record] = {}  # by ref
-        self._open = range(self.count - self.count // 4)
         self._ids: set[bytes] = set()
-        self._rankings: list[list[tuple[float, int]]] = [[] for _ in range(self.count)]  # score, slot; worst first
-        for island, record in members:
-            self.add(island, record)
+        self._islands: list[Island] = [
+            Island(Course(self._founders if at else self.population)) for at in range(self.count)
+        ]
+        self.is_starting = True
+        for island, (course, members) in enumerate(before):
+            self.resume(island, course, members)
 
     def __contains__(self, id: bytes) -> bool:
         return id in self._ids
 
     def size(self, island: int) -> int:
-        return len(self._rankings[island])
+        return len(self._islands[island].ranking)
 
     def members(self, island: int) -> list[Record]:
         """Best first."""
-        return [self.records[self.slots[slot]] for _, slot in reversed(self._rankings[island])]
+        return [self.records[self.slots[slot]] for _, slot in reversed(self._islands[island].ranking)]
+
+    def heads(self) -> list[Record]:
+        """The best of each island that has members."""
+        return [self.records[self.slots[each.ranking[-1][1]]] for each in self._islands if each.ranking]
+
+    @property
+    def best_score(self) -> float:
+        """Of the open island."""
+        return self._islands[OPEN].best_score
+
+    @property
+    def courses(self) -> tuple[Course, ...]:
+        return tuple([copy.copy(each.course) for each in self._islands])
+
+    def resume(self, island: int, course: Course, members: list[Record]) -> None:
+        """Takes in a saved island. Only an empty one can become it; otherwise the members are migrants."""
+        if island >= self.count or self.size(island):
+            for record in members:
+                self.add(OPEN, record)
+            return
+        self._islands[island] = each = Island(replace(course, size=min(course.size, self.population)))
+        self._islands[OPEN].course.size = self.population
+        for record in members:
+            self.add(island, record)
+        each.course.children = course.children
+
+    def lacks_founders(self, island: int) -> bool:
+        each = self._islands[island]
+        return len(each.ranking) < (each.course.size if island else self._founders)
+
+    def next_island(self) -> int:
+        if self.is_starting:  # islands that start full are all filled first; otherwise only the open one is founded
+            first = range(self.count if self._founders == self.population else 1)
+            if lacking := list(filter(self.lacks_founders, first)):
+                return self._rng.choice(lacking)
+            self.is_starting = False
+        stall = self._islands[OPEN].course.children
+        if self.count > 1 and self._rng.random() * (stall + STALLED) < SHELTERED_SHARE * stall:
+            return self._rng.randrange(1, self.count)
+        return OPEN
+
+    def parents(self, island: int) -> tuple[Record, ...]:
+        """Two tournament winners, the better first; then as many of the best as the settings ask for."""
+        each, settings, records, slots = self._islands[island], self._settings, self.records, self.slots
+        ranking = each.ranking
+        among = len(ranking) if island else min(len(ranking), self._founders + each.course.children // STALL_PER_PARENT)
+        one, other = ranking[-self._winner(among)], ranking[-self._winner(len(ranking))]
+        winners = [one, other] if one > other else [other, one]
+        return tuple([records[slots[slot]] for _, slot in winners + ranking[: 1 - settings.parents : -1]])
+
+    def add_result(self, island: int, record: Record, parents: Sequence[Record]) -> bool:
+        """A child whose island has been restarted since must not take the new lineage's place."""
+        if parents:
+            self._children += 1
+            success, share = (record.fitness - parents[0].fitness) * self._sign > 0, self.success_share or 0.0
+            self.success_share = share + (success - share) / min(self._children, SUCCESS_WINDOW)
+        if island >= self.count or (island and parents and record.lineage not in self._islands[island].lineages):
+            island = OPEN
+        self.note_best(record)
+        entered = self.add(island, record)
+        self.note_attempt(island)
+        return entered
+
+    def note_attempt(self, island: int) -> None:
+        """A child was spent on it, or bred in vain."""
+        each = self._islands[island % self.count]
+        each.course.children += 1
+        if each is not self._islands[OPEN] and each.course.children >= each.course.review_at:
+            self._review(island % self.count)
 
     def add(self, island: int, record: Record) -> bool:
-        island %= self.count  # there may have been more when it was bred or saved
-        ranking, score = self._rankings[island], record.fitness * self._sign
         if record.id in self._ids:
             return False
-        if len(ranking) < self.population:
+        each, score = self._islands[island], record.fitness * self._sign
+        ranking, displaced = each.ranking, None
+        if not island and ranking and score > ranking[-1][0]:
+            each.course.children //= 2
+        if len(ranking) < each.course.size:
             slot = island * self.population + len(ranking)
         elif score >= ranking[0][0]:  # a tie enters, so that a population can drift across a plateau
-            _, slot = ranking.pop(0)
-            self._ids.remove(self.records.pop(self.slots[slot]).id)
+            displaced = self._remove(slot := ranking.pop(0)[1])
         else:
-            return False
+            return island != OPEN and self.add(OPEN, record)
         self._ids.add(record.id)
         self.slots[slot] = ref = record.ref
         self.records[ref] = record
         bisect.insort(ranking, (score, slot))
+        if island:
+            each.lineages.add(record.lineage)
+            if displaced:
+                self.add(OPEN, displaced)
         return True
 
-    def has_room_for_migrants(self) -> bool:
-        return any(self.size(island) < self.population for island in self._open)
-
     def add_migrant(self, record: Record) -> bool:
-        first = self._rng.choice(self._open)
-        return self.add(min(self._open, key=lambda i: (self.size(i), (i - first) % self.count)), record)
+        return self.add(OPEN, record)
 
-    def parents(self, island: int) -> tuple[Record, ...]:
-        """Two tournament winners, the better first; then as many of the best as the settings ask for."""
-        ranking = self._rankings[island]
-        winners = [ranking[place] for place in sorted((self._winner(island), self._winner(island)), reverse=True)]
-        return tuple([self.records[self.slots[slot]] for _, slot in winners + ranking[: -self._elite - 1 : -1]])
+    def has_room_for_migrants(self) -> bool:
+        return self.size(OPEN) < self.population
 
-    def exchange(self) -> None:
-        """Two open islands swap a tournament winner each."""
-        settled = [island for island in self._open if self._rankings[island]]
-        if len(settled) >= 2:
-            one, other = self._rng.sample(settled, 2)
-            score, slot = self._rankings[one].pop(self._winner(one))
-            other_score, other_slot = self._rankings[other].pop(self._winner(other))
-            self.slots[slot], self.slots[other_slot] = self.slots[other_slot], self.slots[slot]
-            bisect.insort(self._rankings[one], (other_score, slot))
-            bisect.insort(self._rankings[other], (score, other_slot))
+    def is_time_to_draw(self) -> bool:
+        """Asked after each child. Draws come at growing intervals while they bring nothing."""
+        self._draw_in -= 1
+        if self._draw_in > 0 or not self._settings.draw_every:
+            return False
+        self._draw_in = self._draw_gap = min(2 * self._draw_gap or 1, self._settings.draw_every)
+        return True
 
-    def _winner(self, island: int) -> int:
-        # The largest of k uniform draws is one draw to the power 1/k.
-        size = len(self._rankings[island])
-        return min(size - 1, int(size * self._rng.random() ** (1 / self._tournament)))
+    def draw_again_soon(self) -> None:
+        self._draw_in = self._draw_gap = min(DRAW_AGAIN, self._settings.draw_every)
+
+    def note_best(self, record: Record) -> None:
+        """The best of a lineage was made on some peer. So all peers together have those of the leading lineages."""
+        score, bests = record.fitness * self._sign, self.bests
+        if score <= self._least_best:
+            return
+        if (known := bests.get(lineage := record.lineage)) is None or score > known.fitness * self._sign:
+            bests[lineage] = record
+        if len(bests) > min(LINEAGES, len(self.slots)):
+            worst = min(bests, key=lambda each: bests[each].fitness * self._sign)
+            self._least_best = bests.pop(worst).fitness * self._sign
+
+    def _review(self, island: int) -> None:
+        """Compares only differences of scores, so no scale of fitness is assumed."""
+        each = self._islands[island]
+        course, lag = each.course, self.best_score - each.best_score
+        if course.reviewed_score is None or 0 <= lag < CATCH_UP_REVIEWS * (each.best_score - course.reviewed_score):
+            if course.review_at and each.ranking:
+                course.reviewed_score = each.best_score
+            course.review_at = max(FIRST_REVIEW * course.size, int(REVIEW_AGAIN * course.children))
+            return
+        # Each doubling of the size is half as likely, so that every size gets about the same time.
+        size = min(self.population, int(self._founders / (1 - self._rng.random())))
+        self._islands[island] = Island(Course(size))
+        for _, slot in reversed(each.ranking):
+            self.add(OPEN, self._remove(slot))
+
+    def _remove(self, slot: int) -> Record:
+        record = self.records.pop(self.slots[slot])
+        self.slots[slot] = EMPTY_SLOT
+        self._ids.remove(record.id)
+        return record
+
+    def _winner(self, among: int) -> int:
+        """A rank, from 1. The largest of k uniform draws is one draw to the power 1/k."""
+        return max(1, among - int(among * self._rng.random() ** (1 / self._settings.tournament)))

@@ -1,10 +1,11 @@
 """Moves good candidates between peers.
 
 A result above the floor waits in the outbox, which is island state, until it has its copies. Its owner takes it into
-an island. That reaches one island in thousands, so each peer also draws from the leaderboard now and then.
+its open island. That reaches one peer in hundreds, so each also asks random peers for a leader better than its own.
 """
 
 import asyncio
+import math
 from collections.abc import Callable
 
 from evoring.model.record import Record
@@ -31,6 +32,7 @@ class Draw(Request[list[Record]], frozen=True):
     traffic = "archive"
     skip: int
     count: int
+    above: float = -math.inf  # a score
 
 
 class Migration:
@@ -63,12 +65,9 @@ class Migration:
         return self._receipts.setdefault(record.id, asyncio.get_running_loop().create_future())
 
     def now_and_then(self) -> None:
-        settings, evaluations = self._ctx.run.islands, self._state.evaluations
-        if settings.exchange_every and evaluations % settings.exchange_every == 0:
-            self._state.islands.exchange()
-        if settings.draw_every and evaluations % settings.draw_every == 0 and not self._drawing:
+        if self._state.islands.is_time_to_draw() and not self._drawing:
             self._drawing = True
-            self._ctx.spawn(self.draw_one())
+            self._ctx.spawn(self._draw_a_better_one())
 
     async def refill(self) -> None:
         """For a peer whose state is lost."""
@@ -76,7 +75,7 @@ class Migration:
         peers = self._ctx.members.others(REFILL_PEERS)
         for peer in peers:
             if islands.has_room_for_migrants():
-                await self._draw(peer, Draw(0, 2 * len(islands.slots) // len(peers) + 1))
+                await self._draw(peer, Draw(0, 2 * islands.population // len(peers) + 1))
 
     async def run(self) -> None:
         outbox = self._outbox
@@ -124,6 +123,13 @@ class Migration:
     async def draw_one(self) -> None:
         for peer in self._ctx.members.others(1):
             await self._draw(peer, Draw(self._ctx.rng.randrange(DRAW_AMONG), 1))
+
+    async def _draw_a_better_one(self) -> None:
+        islands = self._state.islands
+        for peer in self._ctx.members.others(1):
+            await self._draw(peer, request := Draw(0, 1, islands.best_score))
+            if islands.best_score > request.above:
+                islands.draw_again_soon()
         self._drawing = False
 
     async def _draw(self, peer: int, request: Draw) -> None:
@@ -132,5 +138,6 @@ class Migration:
                 self._take_in(record)
 
     async def _on_draw(self, request: Draw, sender: int) -> list[Record]:
-        ids = [label.id for label in self._archive.top(request.skip + request.count)[request.skip :]]
-        return await self._archive.get(self._archive.first_that_fit(ids, DRAW_BYTES))
+        labels = self._archive.top(request.skip + request.count)[request.skip :]
+        ids = [label.id for label in labels if label.score > request.above]
+        return await self._archive.get(self._archive.first_that_fit(ids, DRAW_BYTES)) if ids else []

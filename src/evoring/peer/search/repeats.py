@@ -34,7 +34,7 @@ class Repeats:
     def parents_from(self, island: int) -> int | None:
         """The island to take the parents of this island's next child from, or None for a random structure."""
         islands, rng = self._islands, self._ctx.rng
-        is_filling = islands.size(island) < islands.population and self._random_in_a_row < MANY
+        is_filling = islands.lacks_founders(island) and self._random_in_a_row < MANY
         if is_filling or not islands.records or (self._in_a_row >= MANY and rng.random() < 0.5):
             return None
         return island if islands.size(island) else max(range(islands.count), key=islands.size)
@@ -44,7 +44,9 @@ class Repeats:
         if at_random:
             self._random_in_a_row = 0
 
-    def note_repeat(self, at_random: bool) -> None:
+    def note_repeat(self, island: int, at_random: bool) -> None:
+        if not at_random:
+            self._islands.note_attempt(island)
         self._in_a_row += 1
         self._random_in_a_row += at_random
         if self.stuck and self._in_a_row % MANY == 0 and not self.resting:

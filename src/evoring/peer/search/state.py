@@ -16,6 +16,7 @@ from evoring.peer.ports import Evaluated, Failed
 from evoring.peer.search.baseline import Baseline
 from evoring.peer.search.islands import Islands
 from evoring.peer.snapshots.manifest import (
+    Course,
     Head,
     Losses,
     Manifest,
@@ -84,7 +85,9 @@ class State:
         members = self.islands.records
         outbox = {record.ref: record for record in self.outbox.records.values()}
         references = [[(record.ref, record) for record in reference] for reference in self.baseline.references]
-        outsiders = {ref: record for ref, record in itertools.chain(outbox.items(), *references) if ref not in members}
+        bests = {record.ref: record for record in self.islands.bests.values()}
+        kept = itertools.chain(outbox.items(), bests.items(), *references)
+        outsiders = {ref: record for ref, record in kept if ref not in members}
         for child in self.children.values():
             for ref in child.waiting.parents:
                 if ref not in members:
@@ -104,6 +107,8 @@ class State:
             *baseline,
             self.islands.population,
             self.outbox.cut,
+            self.islands.courses,
+            tuple(bests),
         )
         settled = min([each.number for each in waiting], default=self._next_number + 1)
         return Snapshot(Manifest(head, b"".join(self.islands.slots)), members | outsiders, settled)
@@ -130,9 +135,12 @@ class State:
 
     def merge_members(self, snapshot: Snapshot) -> None:
         head, records = snapshot.manifest.head, snapshot.records
-        for slot, ref in enumerate(snapshot.manifest.members()):
-            if ref in records:
-                self.islands.add(slot // (head.population or self._ctx.run_file.islands.population), records[ref])
+        refs, population = snapshot.manifest.members(), head.population or self._ctx.run_file.islands.population
+        for island, start in enumerate(range(0, len(refs), population)):
+            members = [records[ref] for ref in refs[start : start + population] if ref in records]
+            self.islands.resume(island, head.courses[island] if head.courses else Course(population), members)
+        for ref in filter(records.__contains__, head.lineage_bests):
+            self.islands.note_best(records[ref])
         self.outbox.note_cut(head.cut)
         for ref in head.outbox:
             if ref in records:
@@ -162,8 +170,9 @@ class State:
                 reaches_commit = True
         for id, record in fresh.items():
             if child := self.children.pop(id, None):
-                self.islands.add(child.waiting.island, record)
+                self.islands.add_result(child.waiting.island, record, child.parents)
             else:
+                self.islands.note_best(record)
                 self.islands.add_migrant(record)
             self.outbox.post(record, late=True)
         self.inherited = [child for child in self.inherited if child.waiting.id not in fresh]

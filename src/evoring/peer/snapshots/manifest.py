@@ -87,6 +87,15 @@ class Waiting(Message, frozen=True):
     restarts: int = 0  # of the peer, while this child was the next to be evaluated
 
 
+class Course(msgspec.Struct, array_like=True, gc=False):
+    """How an island has fared, as the search policy judges it."""
+
+    size: int
+    children: int = 0  # since its restart; on the open island, halved by each new best
+    review_at: int = 0
+    reviewed_score: float | None = None  # its best at the last review
+
+
 class Losses(Message, frozen=True, gc=False):
     """How many of a peer's starts, in the whole run, have reported a loss of work."""
 
@@ -119,13 +128,15 @@ class Head(Message, frozen=True):
     failures: int
     outbox: tuple[bytes, ...]  # refs
     waiting: tuple[Waiting, ...]
-    outsiders: tuple[bytes, ...]  # refs of the outbox, of waiting children's parents and of references, on no island
+    outsiders: tuple[bytes, ...]  # the other refs in this head, if they are on no island
     last_job: int = 0  # a job with a higher number began after this version
     infeasible: int = 0
     references: tuple[tuple[bytes, ...], ...] = ()  # refs; these and `accepted` are the `Baseline`
     accepted: tuple[bytes, ...] = ()
     population: int = 0  # slots for each island; 0: the run file's
     cut: Floor | None = None  # of the outbox
+    courses: tuple[Course, ...] = ()  # by island
+    lineage_bests: tuple[bytes, ...] = ()  # refs
 
 
 class Manifest(Message, frozen=True):
