@@ -42,6 +42,7 @@ def main() -> None:
     parser.add_argument("logs", nargs="+", type=Path)
     parser.add_argument("--horizon", type=int, default=1)
     parser.add_argument("--options", type=json.loads, default={}, help="more of the problem's, as JSON")
+    parser.add_argument("--islands", type=json.loads, default={}, help="their settings, as JSON")
     parser.add_argument("--seconds", type=float, default=180)
     parser.add_argument("--peers", type=int, default=8)
     parser.add_argument("--seeds", type=int, default=5)
@@ -49,7 +50,7 @@ def main() -> None:
     parser.add_argument("--keep", type=Path, help="a folder for the rings; those that it holds are resumed")
     given = parser.parse_args()
     options = {"data": [str(log.absolute()) for log in given.logs], "horizon": given.horizon} | given.options
-    search = {"problem": {"options": options}, "stop": {"duration_s": given.seconds}}
+    search = {"problem": {"options": options}, "islands": given.islands, "stop": {"duration_s": given.seconds}}
     runs = []
     with tempfile.TemporaryDirectory() as scratch:
         for seed in range(given.seeds):
