@@ -12,7 +12,6 @@ or outdone by a whole population. An id is on one island at most, so a migrant t
 """
 
 import bisect
-import copy
 import math
 from collections.abc import Sequence
 from random import Random
@@ -97,7 +96,7 @@ class Islands:
 
     @property
     def courses(self) -> tuple[Course, ...]:
-        return tuple([copy.copy(each.course) for each in self._islands])
+        return tuple([replace(each.course) for each in self._islands])
 
     def resume(self, island: int, course: Course, members: list[Record]) -> None:
         """Takes in a saved island. Only an empty one can become it; otherwise the members are migrants."""
