@@ -14,8 +14,8 @@ from evoring.peer.search import islands as policy
 from evoring.peer.search.islands import OPEN, Islands
 from evoring.proving.faults import Churn
 from evoring.proving.workload import Shape
-from studies.policy.compare import Arm, search
 from studies.policy.alternatives import POLICIES
+from studies.policy.compare import Arm, search
 from tests.peer.test_configure import follow, sleep
 from tests.peer.watched import calm, evolving, watch
 

@@ -38,6 +38,9 @@ def load_search(path: Path) -> Search:
     search = _checked(convert(document, Search, str(path)), path)
     if search.problem.factory == FUNCTION_FACTORY:
         search = replace(search, islands=IslandSettings(**FUNCTION_ISLANDS | document.get("islands", {})))
+    elif (search.problem.is_pitch or search.problem.seed_from) and "founders" not in document.get("islands", {}):
+        # Pitch's random networks are cheap, and its average needs their variety. Seeds all need a place.
+        search = replace(search, islands=replace(search.islands, founders=search.islands.population))
     folder = path.absolute().parent / search.problem.directory
     if not folder.is_dir():
         raise InvalidInput(f"{path}: problem.directory is {folder}, which is not a folder")
