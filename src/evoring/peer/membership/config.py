@@ -20,7 +20,8 @@ from evoring.peer.membership import peerset, placement
 
 KEYS = 1 << 64
 ANCESTORS_KEPT = 32
-WIDEST_SHARES = 2.0  # a wider segment is evened out with its neighbours
+WIDEST_SHARES = 2.0  # a wider segment is evened out with its neighbours when a peer leaves
+EVER_WIDEST_SHARES = 3.0  # joins make the shares smaller, and must not set that off
 EVEN_SHARES = 1.5
 
 Span = tuple[int, int]  # a segment's first key, and the next segment's
@@ -149,7 +150,9 @@ class Config(msgspec.Struct, array_like=True, frozen=True, dict=True):
     def _with(self, members: list[Member]) -> "Config":
         members.sort(key=_clockwise)
         staying = [member for member in members if not member.leaving]
-        keys = dict(zip((each.id for each in staying), _evened([each.first_key for each in staying]), strict=True))
+        widest = WIDEST_SHARES if len(staying) < len(self.spans) else EVER_WIDEST_SHARES
+        evened = _evened([each.first_key for each in staying], widest)
+        keys = dict(zip((each.id for each in staying), evened, strict=True))
         moved = (replace(each, first_key=keys[each.id]) if each.id in keys else each for each in members)
         return replace(self, members=tuple(sorted(moved, key=_clockwise)))
 
@@ -162,13 +165,13 @@ def _width(span: Span) -> int:
     return (span[1] - span[0] - 1) % KEYS + 1
 
 
-def _evened(first_keys: Sequence[int]) -> list[int]:
+def _evened(first_keys: Sequence[int], widest_shares: float) -> list[int]:
     """Spreads each segment that is too wide over as few of the next ones as it takes. Their order stays."""
     # A peer that comes back from leaving may find its key taken.
     keys, count = list(itertools.accumulate(first_keys, lambda before, key: max(key, before + 1))), len(first_keys)
     for at in range(count):
         length, width = 1, _width((keys[at], keys[(at + 1) % count]))
-        if width > WIDEST_SHARES * KEYS / count:
+        if width > widest_shares * KEYS / count:
             while length < count and width > EVEN_SHARES * length * KEYS / count:
                 length += 1
                 width = _width((keys[at], keys[(at + length) % count]))
