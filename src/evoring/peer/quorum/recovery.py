@@ -10,6 +10,7 @@ voter has answered.
 
 Answers add up over time, since a large ring is never all up at once. Meanwhile the value may move to a peer that has
 answered already, from one that then loses its disk. So unless all agreed to one quorum round, each has to answer twice.
+The first time it must agree, or it might yet complete a round that this peer voted in and has forgotten.
 """
 
 import asyncio
@@ -19,7 +20,7 @@ from evoring.peer.context import Context
 from evoring.peer.membership import peerset
 from evoring.peer.membership.config import Config, Version
 from evoring.peer.membership.failure_detector import FailureDetector
-from evoring.peer.membership.members import MemberState
+from evoring.peer.membership.members import TIE_BREAK_BITS, MemberState
 from evoring.peer.quorum.register import Register, Votes
 from evoring.peer.quorum.run_state import RunState
 from evoring.peer.rpc.calls import Message, Request
@@ -62,8 +63,15 @@ class Recovery:
         register.listeners.append(self._changed.set)
 
     @property
+    def _witnesses(self) -> int:
+        """A process that has itself just joined, or founded the ring, has no old disk."""
+        ctx, member = self._ctx, self._ctx.config.by_id.get(self._ctx.me)
+        is_new = member and (member.nonce == ctx.session or not ctx.members.mine.incarnation >> TIE_BREAK_BITS)
+        return self._register.required_voters if is_new else self._register.run_state.witnesses(ctx.config)
+
+    @property
     def _unheard(self) -> int:
-        return self._register.required_voters & ~self._answered
+        return self._witnesses & ~self._answered
 
     async def run(self) -> None:
         await self._detector.joined.wait()
@@ -75,26 +83,24 @@ class Recovery:
 
     async def _recover(self, incarnation: int) -> None:
         members, register = self._ctx.members, self._register
-        agreed = attempt = 0
-        self._answered, is_second_pass = 1 << self._ctx.me, False
+        self._answered, is_second_pass, attempt = 1 << self._ctx.me, False, 0
         while not register.caught_up and members.mine.incarnation == incarnation:
             if members.margin >= 0 and (reply := await self._ask()) and reply.incarnation == incarnation:
-                agreed |= peerset.unpack(reply.agreed)
-                self._answered |= peerset.unpack(reply.answered)
-                all_agreed = not register.required_voters & ~peerset.unpack(reply.agreed)
-                heard_all = members.is_majority(agreed) and not self._unheard
-                is_complete = all_agreed or (heard_all and is_second_pass)
+                self._answered |= peerset.unpack(reply.answered if is_second_pass else reply.agreed)
+                all_agreed = not self._witnesses & ~peerset.unpack(reply.agreed)
+                is_complete = all_agreed or (is_second_pass and not self._unheard)
                 if (reply.carried or (is_complete and await self._is_latest())) and await register.sync():
                     self.saw_waiting |= not members.config.is_started and register.run_state.agreement.accepted is None
                     register.admit(incarnation)
                     self.has_caught_up.set()
-                elif heard_all and not is_second_pass:
+                elif not (self._unheard or is_second_pass):
                     self._answered, is_second_pass, attempt = 1 << self._ctx.me, True, 0
                     continue
             wait_s = RETRY_S[min(attempt, len(RETRY_S) - 1)] * (1 + members.size / 300)
             await asyncio.sleep(wait_s + 2 * self._ctx.health.slack_s * self._ctx.rng.random())
-            if members.is_majority(agreed) and self._unheard.bit_count() <= members.size // 10 + 1:
-                await self._await_the_unheard(min(attempt**2 / 4, LONGEST_WAIT_S) * (1 + members.size / 300))
+            if members.is_majority(self._answered) and self._unheard.bit_count() <= members.size // 10 + 1:
+                wait_s = min(attempt**2 / 4, LONGEST_WAIT_S) * (1 + members.size / 300)
+                await self._await_the_unheard(wait_s, must_agree=not is_second_pass)
             attempt += 1
 
     async def _is_latest(self) -> bool:
@@ -103,13 +109,14 @@ class Recovery:
         await self._detector.ask_seeds()
         return max(self._ctx.rpc.ahead[0], self._ctx.config.version) == version
 
-    async def _await_the_unheard(self, wait_s: float) -> None:
+    async def _await_the_unheard(self, wait_s: float, must_agree: bool) -> None:
         """They may stay away for days, which is too long to keep the hub busy. Or the hub may not reach them."""
         ends = now() + wait_s
         while self._unheard and not self._register.caught_up and now() < ends:
             present = peerset.ids(self._unheard & self._ctx.members.up)[:DIRECT_PEERS]
-            answered = await asyncio.gather(*(self._register.exchange_with(peer) for peer in present))
-            self._answered |= peerset.of(itertools.compress(present, answered))
+            answers = await asyncio.gather(*(self._register.exchange_with(peer) for peer in present))
+            counts = (votes is not None and (votes.agreed or not must_agree) for votes in answers)
+            self._answered |= peerset.of(itertools.compress(present, counts))
             if self._unheard:
                 await self._changed.wait(ends - now())
 

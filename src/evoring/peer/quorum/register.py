@@ -126,11 +126,7 @@ class Register:
 
     @property
     def required_voters(self) -> int:
-        """The voters that keep the best. A retired one is not waited for after a restart, so it never counts."""
-        members = self._ctx.members
-        voters = members.electorates[0] | members.electorates[-1]
-        unretired = voters & ~peerset.unpack(self.run_state.retired)
-        return unretired if members.is_majority(unretired) else voters
+        return self.run_state.required_voters(self._ctx.config)
 
     @property
     def copies(self) -> int:
@@ -258,21 +254,25 @@ class Register:
             replies.answer = replace(replies.answer, agreed=b"", caught_up=b"")
         return replies
 
-    async def exchange_with(self, peer: int, address: str | None = None, tries: int = 4) -> bool:
-        """Give one peer the run state and take its own. Whether it answered."""
-        quorum_round = QuorumRound(self._ctx.config.version, 0, [], self.run_state, False)
+    async def exchange_with(self, peer: int, address: str | None = None, tries: int = 4) -> Votes | None:
+        """Give one peer the run state and this incarnation, and take its own state."""
+        members = self._ctx.members
+        news = [] if peer == ANYONE else [members.mine]
+        quorum_round = QuorumRound(
+            members.config.version, members.incarnations_digest, news, self.run_state, bool(news)
+        )
         votes = await self._ctx.rpc.call(peer, quorum_round, 0.5, tries, address)
         if votes is not None and votes.run_state is not None:
             self.merge(votes.run_state, votes.config)
-        return votes is not None
+        return votes
 
     def has_quorum(self, replies: Replies[Votes], caught_up: bool) -> bool:
         voters = replies.answer.voters(caught_up)
         return self._ctx.members.is_majority(voters & self.required_voters if caught_up else voters)
 
     def absent(self) -> list[int]:
-        """The required voters that are down."""
-        return peerset.ids(self.required_voters & ~self._ctx.members.up)
+        """Those who are down and whom a recovery would wait for."""
+        return peerset.ids(self.run_state.witnesses(self._ctx.config) & ~self._ctx.members.up)
 
     def no_majority(self) -> Unsure:
         members = self._ctx.members

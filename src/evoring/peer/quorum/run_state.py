@@ -81,6 +81,19 @@ class RunState(Message, frozen=True):
     def digest(self) -> bytes:
         return hashlib.blake2b(msgspec.msgpack.encode(self), digest_size=12).digest()
 
+    def required_voters(self, config: Config) -> int:
+        """The voters that keep the best. A retired one is not waited for after a restart, so it never counts."""
+        electorates = self.agreement.electorates(config)
+        voters = electorates[0] | electorates[-1]
+        unretired = voters & ~peerset.unpack(self.retired)
+        return unretired if peerset.is_majority(unretired, electorates) else voters
+
+    def witnesses(self, config: Config) -> int:
+        """Who must answer a recovery that has no quorum. A ring's founder votes alone at first, and its disk from then
+        must not pass for the whole ring."""
+        voters = self.required_voters(config)
+        return voters if config.voters.bit_count() > 1 else voters | config.everyone & ~peerset.unpack(self.retired)
+
     def awaited(self, config: Config) -> int:
         """The members that are neither done nor retired."""
         is_over = config.phase == Phase.FINISHED

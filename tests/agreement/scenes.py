@@ -1,0 +1,36 @@
+"""What is enumerated. The first few take seconds, and run with the tests."""
+
+from tests.agreement.model import Scene
+from tests.agreement.states import Change
+
+SETTING = Change()
+SWAP_ONE = Change(promote=(3,), remove=(2,))
+SWAP_TWO = Change(promote=(3, 4), remove=(1, 2))
+
+SHORT = {
+    "two proposers": Scene(3, changes=(SETTING, SETTING)),
+    "a voter is replaced while a best is written": Scene(3, 1, (SWAP_ONE,), best=True),
+    "a change loses a disk": Scene(3, changes=(SETTING,), restarts=1),
+    "a best loses three disks in turn": Scene(3, best=True, restarts=3),
+    "a best on five peers loses two disks": Scene(5, best=True, restarts=2),
+    "a best and two passes, step by step": Scene(3, best=True, restarts=1, two_passes=True, literal=True),
+    "a founder is joined and loses its disk": Scene(1, 2, (Change(promote=(1, 2)),), best=True, restarts=1),
+}
+LONG = {
+    "two proposers lose a disk": Scene(3, changes=(SETTING, SETTING), restarts=1),
+    "two proposers on five peers": Scene(5, changes=(SETTING, SETTING)),
+    "two proposers remove different voters": Scene(4, changes=(Change(remove=(2,)), Change(remove=(3,)))),
+    "a replacement against a setting": Scene(3, 1, (SWAP_ONE, SETTING)),
+    "two replacements, one after or against the other": Scene(3, 2, (Change((3,), (0,)), Change((4,), (1,)))),
+    "a replacement and a best lose a disk": Scene(3, 1, (SWAP_ONE,), best=True, restarts=1),
+    "a replacement loses two disks": Scene(3, 1, (SWAP_ONE,), restarts=2),
+    "two voters are replaced while a best is written": Scene(3, 2, (SWAP_TWO,), best=True),
+    "two voters are replaced and a disk is lost": Scene(3, 2, (SWAP_TWO,), restarts=1),
+    "three become five and lose a disk": Scene(3, 2, (Change(promote=(3, 4)),), restarts=1),
+    "five become three, with a best and a lost disk": Scene(5, 0, (Change(remove=(3, 4)),), best=True, restarts=1),
+    "a live voter is retired and removed": Scene(4, 0, (Change(remove=(3,)),), best=True, restarts=1, retired=(3,)),
+    "a best on five peers, a retirement and two disks": Scene(5, best=True, restarts=2, retired=(4,), two_passes=True),
+    "a best on five peers loses three disks": Scene(5, best=True, restarts=3, two_passes=True),
+    "a change and a restart, step by step": Scene(3, changes=(SETTING,), restarts=1, two_passes=True, literal=True),
+    "a replacement, step by step": Scene(3, 1, (SWAP_ONE,), literal=True),
+}

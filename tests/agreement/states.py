@@ -1,0 +1,110 @@
+"""Real run states and configs, numbered, so that the model compares integers and runs each real call once."""
+
+import functools
+from typing import NamedTuple
+
+import msgspec
+from msgspec.structs import replace
+
+from evoring.peer.membership import peerset
+from evoring.peer.membership.config import Config
+from evoring.peer.quorum.agreement import Agreement
+from evoring.peer.quorum.run_state import Best, RunState
+
+
+class Change(NamedTuple):
+    """What one proposer wants. With neither field, it changes only a setting."""
+
+    promote: tuple[int, ...] = ()
+    remove: tuple[int, ...] = ()
+
+    def of(self, config: Config, name: str) -> Config:
+        changed = config.changed(self.promote, voter=True).without(self.remove)
+        return replace(changed, settings=config.settings | {name: True})
+
+
+class View(NamedTuple):
+    """What a run state means for a round that writes it."""
+
+    epoch: int
+    version: tuple[int, int]
+    electorates: tuple[int, ...]
+    required: int
+    witnesses: int
+    has_best: bool
+
+
+class States:
+    def __init__(self, first: Config) -> None:
+        self.real: list[RunState] = []
+        self.views: list[View] = []
+        self.configs = {first.version: first}
+        self._numbers: dict[bytes, int] = {}
+        self.merge = functools.cache(self._merge)
+        self.advance = functools.cache(self._advance)
+        self.choices = functools.cache(self._choices)
+        self.empty = self.number(RunState())
+        self.best = self.number(RunState(best=Best(1.0, b"best", b"")))
+
+    def number(self, state: RunState) -> int:
+        config = self.configs[state.agreement.version]
+        electorates = state.agreement.electorates(config)
+        counted = config.everyone | electorates[-1]
+        state = replace(state, retired=peerset.pack(peerset.unpack(state.retired) & counted))
+        number = self._numbers.setdefault(msgspec.msgpack.encode(state), len(self.real))
+        if number == len(self.real):
+            self.real.append(state)
+            required, witnesses = state.required_voters(config), state.witnesses(config)
+            self.views.append(View(config.epoch, config.version, electorates, required, witnesses, bool(state.best)))
+        return number
+
+    def _merge(self, one: int, other: int) -> int:
+        return self.number(self.real[one].merge(self.real[other]))
+
+    def promise(self, known: int, count: int) -> int:
+        agreement = replace(self.real[known].agreement, promised=(count, 0))
+        return self.merge(known, self.number(RunState(agreement)))
+
+    def _advance(self, committed: int, count: int, change: Change) -> int | None:
+        """One turn of `Reconfigurer.change`. None if the proposer is outbid, or has its change."""
+        agreement = self.real[committed].agreement
+        config, name = self.configs[agreement.version], f"proposer {count}"
+        if agreement.is_at_rest and name in config.settings:
+            return None
+        following = agreement.advance((count, 0), lambda: change.of(config, name).succeeding(config))
+        if following is None:
+            return None
+        if following.accepted:
+            self.configs[following.accepted.config.version] = following.accepted.config
+        return self.merge(committed, self.number(RunState(following)))
+
+    def _choices(self, known: int, written: frozenset[int], proposes: bool) -> list[int]:
+        """All that gossip can make of a state, but for those that would act the same while they know more."""
+        reached = {known}
+        for each in sorted(written):
+            reached |= {self.merge(state, each) for state in reached}
+
+        def acts_as(state: int) -> object:
+            agreement = self.number(RunState(self.real[state].agreement)) if proposes else None
+            return agreement, self.views[state][:-1], self.real[state].retired
+
+        def is_needless(state: int) -> bool:
+            less = (other for other in reached if other != state and self.merge(state, other) == state)
+            return any(acts_as(other) == acts_as(state) for other in less)
+
+        return [state for state in sorted(reached) if not is_needless(state)]
+
+    def describe(self, number: int) -> str:
+        state = self.real[number]
+        agreement: Agreement = state.agreement
+        words = [f"epoch {agreement.version[0]} {self._voters(self.configs[agreement.version])}"]
+        words += ["joint"] * (not agreement.carried) + [f"promise {agreement.promised[0]}"] * any(agreement.promised)
+        if agreement.accepted:
+            words.append(f"proposal {agreement.accepted.number[0]} {self._voters(agreement.accepted.config)}")
+        words += ["the best"] * bool(state.best)
+        words += [f"{peer} retired" for peer in peerset.ids(peerset.unpack(state.retired))]
+        return f"[{', '.join(words)}]"
+
+    def _voters(self, config: Config) -> str:
+        by = "".join(name.removeprefix("proposer ") for name in config.settings)
+        return f"of {''.join(map(str, peerset.ids(config.voters)))}" + f" by {by}" * bool(by)
