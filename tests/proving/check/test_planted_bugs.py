@@ -16,11 +16,16 @@ from evoring.peer.archive.promotion import Promoter
 from evoring.peer.archive.repair import Repair
 from evoring.peer.archive.store import ArchiveStore, Label
 from evoring.peer.archive.writes import Writer
+from evoring.peer.change import admission
+from evoring.peer.change.admission import Admission
+from evoring.peer.change.lobby import Lobby
+from evoring.peer.change.operator import Operator
 from evoring.peer.membership import peerset, placement
-from evoring.peer.membership.config import Phase
+from evoring.peer.membership.config import Config, Phase
 from evoring.peer.membership.failure_detector import FailureDetector
 from evoring.peer.membership.members import Members
 from evoring.peer.peer import Peer
+from evoring.peer.quorum import reconfigure
 from evoring.peer.quorum.agreement import Agreement
 from evoring.peer.quorum.best import BestReader
 from evoring.peer.quorum.recovery import Recovery
@@ -29,11 +34,13 @@ from evoring.peer.quorum.run_state import RunState
 from evoring.peer.restart.report import Reporter
 from evoring.peer.restart.restore import Restart
 from evoring.peer.search.state import State
+from evoring.peer.snapshots.replica import SnapshotReplica
 from evoring.peer.snapshots.replicator import Replicator
 from evoring.peer.storage.store import Store, Unreadable
 from evoring.peer.termination.finish import Termination
 from evoring.peer.termination.token import TokenRing
-from evoring.proving.faults import Choice, Kill, Leave, Partition, Pause, PowerLoss
+from evoring.proving.check.facts import Facts
+from evoring.proving.faults import Choice, Join, Kill, Leave, Partition, Pause, PowerLoss, Terminate
 from evoring.proving.scenario import Load, Machines, RingSettings, load
 from evoring.proving.sim import simulate
 from evoring.proving.workload import Shape
@@ -82,6 +89,12 @@ SCENARIOS = {
     "one-gone": ONE_GONE,
     "one-late": ONE_LATE,
     "two-machines": {"ring": RingSettings(peers=12, hosts=(9, 3))},
+    "last-id-leaves": {"faults": (Terminate(at_s=1, for_s=8, victims=(5,), leave_within_s=6),)},
+    "first-voter-wiped": {
+        "duration_s": 20.0,
+        "ring": RingSettings(peers=1, spare=4),
+        "faults": (Join(victims="everyone"), Kill(at_s=12, for_s=1, victims=(0,), disk="empty")),
+    },
     "racing-reads": RACING_READS,
     "wiped-voter": WIPED_VOTER,
     "empty-disk": LATE_RETURN,
@@ -349,6 +362,88 @@ def finishing_without_archiving_the_leaders(patch):
     patch(Promoter, "_due", lambda *_: [])
 
 
+@bug("members", "superseded-voters-return", "revived epoch 1")
+def letting_a_majority_of_old_disks_revive_their_epoch(patch):
+    patch(Recovery, "_unheard", 0)
+
+
+@bug("members", "first-voter-wiped", "revived epoch 0")
+def trusting_the_first_voters_without_asking_the_join_addresses(patch):
+    patch(Recovery, "_is_latest", lambda recovery: asyncio.sleep(0, True))
+
+
+@bug("P1", "drain-the-holders", "left the ring")
+def removing_before_copying(patch):
+    patch(Repair, "has_handed_over", lambda repair: True)
+    is_due = Repair._is_due
+    patch(
+        Repair, "_is_due", lambda repair, *offer: repair._ctx.members.stays(repair._ctx.me) and is_due(repair, *offer)
+    )
+
+
+@bug("members", "drain-the-holders", "nobody has adopted")
+def dropping_the_islands_of_a_peer_that_leaves(patch):
+    patch(
+        SnapshotReplica,
+        "_take_over",
+        lambda replica, owner: replica._discard(owner, [each.version for each in replica._snapshots.of(owner)]),
+    )
+
+
+@bug("members", "drain-the-holders", "were kept")
+def forgetting_the_count_of_a_peer_that_leaves(patch):
+    ask = Admission.ask
+    patch(
+        Admission,
+        "ask",
+        lambda admission, step, peer, **fields: ask(admission, step, peer, **fields | {"evaluations": 0}),
+    )
+
+
+@bug("members", "newcomers-on-the-smaller-side", "the voters were")
+def counting_newcomers_towards_the_majority(patch):
+    patch(Agreement, "electorates", lambda agreement, config: (config.everyone,))
+    patch(Config, "changed", lambda config, ids, **fields: config)
+    patch(reconfigure, "_viable", lambda config, committed: config)
+
+
+@bug("members", "standing-order", "no operator had asked")
+def following_the_standing_order_with_a_bare_majority(patch):
+    patch(admission, "WIDE_MARGIN", 0.5)
+
+
+@bug("members", "last-id-leaves", "had been used before")
+def reusing_ids(patch):
+    joined = Config.joined
+    patch(
+        Config,
+        "joined",
+        lambda config, newcomers: joined(replace(config, next_id=max(config.by_id, default=-1) + 1), newcomers),
+    )
+
+
+@bug("members", "wiped-newcomers", "a member already")
+def giving_a_wiped_peer_a_new_id(patch):
+    init = Lobby.__init__
+    patch(Lobby, "__init__", lambda lobby, ctx, *parts: init(lobby, ctx, *parts[:-1], str(ctx.session)))
+
+
+@bug("rules", "competing-changes", "was acknowledged")
+def patching_the_rules_of_the_run_file(patch):
+    patched = Operator._patched
+    patch(Operator, "_patched", lambda operator, config, rules: patched(operator, replace(config, stop=None), rules))
+
+
+@bug("rules", "side-of-one", "no rule was met")
+def stopping_when_cut_off(patch):
+    reason = Termination.reason
+    patch(
+        Termination,
+        "reason",
+        lambda own: reason(own) or ("it is alone" if len(own._ctx.members.alive()) == 1 else None),
+    )
+
+
 @bug("answers", "calm", "its evaluations had given")
 def rounding_the_fitness(patch):
     offer = Writer.offer
@@ -452,3 +547,32 @@ def test_planted_bug_is_caught(name, monkeypatch):
     run = simulate(scenario(where))
     assert not run.errors
     assert any(evidence in breach.message for breach in run.report[promise].breaches), run.report
+
+
+def split_at_a_decision(seed):
+    """Enough newcomers begin to vote for the old voters and the new to have majorities that share nobody.
+
+    The peer that decides this is cut off with the newcomers at once, before most of the old voters can know.
+    """
+    clients = Load(per_second=60, best=0.7, get=0, top=0, submit=0.3, zipf=0)
+    growing = replace(load("mass-join"), seed=seed, duration_s=12.0, settle_s=10.0, clients=clients)
+    growing = replace(growing, ring=RingSettings(peers=3, spare=6), workload=Shape(cost_s=0.05, weights_bytes=100))
+    growing = replace(growing, faults=growing.faults[:1], machines=Machines(latency_s=0.01))
+    run = simulate(growing)
+    facts = Facts(run.history)
+    for time, config, decider in facts.epochs.decided.values():
+        old = [peer for peer in facts.places(facts.epochs.before(config).voters, time) if peer != decider]
+        behind = tuple(old[: facts.epochs.before(config).voters.bit_count() // 2 + 1])
+        if 2 * len(behind) < config.voters.bit_count():
+            split = Partition(at_s=time - run.zero_s - 1e-4, for_s=7, victims=behind)
+            yield replace(growing, faults=(*growing.faults, split))
+
+
+def test_changing_the_voters_without_a_joint_quorum_is_caught(monkeypatch):
+    """It takes a race, so there are a few tries."""
+    with monkeypatch.context() as patch:
+        patch.setattr(Agreement, "on", lambda config: Agreement(config.version))
+        splits = ((seed, split) for seed in range(10) for split in split_at_a_decision(seed))
+        seed = next(seed for seed, split in splits if simulate(split).report["P4"].breaches)
+    splits = (split for later in range(seed, seed + 10) for split in split_at_a_decision(later))
+    assert not simulate(next(splits)).failure

@@ -10,6 +10,9 @@ from pathlib import Path
 import pytest
 from msgspec.structs import asdict, replace
 
+from evoring.peer.membership import peerset
+from evoring.proving.check.epochs import decided_in
+from evoring.proving.elastic import generate_elastic
 from evoring.proving.faults import Terminate
 from evoring.proving.generate import generate
 from evoring.proving.history import Call, Evaluation, Event, Exit, Fault, Mark, Usage
@@ -109,7 +112,53 @@ def disk_use_levels_off(run):
     return len(sizes) == run.scenario.ring.peers and all(each[-1] < 1.1 * each[0] for each in sizes.values())
 
 
+def configs(run):
+    return [decided_in(event) for event in events(run, "decided")]
+
+
+def ends_with(*voters):
+    return lambda run: peerset.ids(configs(run)[-1].voters) == sorted(configs(run)[-1].by_id) == list(voters)
+
+
+def statuses(run, operation):
+    return [call.status for call in run.history.all(Call) if call.operation == operation and call.status]
+
+
+def each_ring_names_the_other(run):
+    audit = [call for call in run.history.all(Call) if call.operation == "status"][-6:]
+    return len({config.ring for config in configs(run)}) == 2 and any("other_ring" in call.obstacles for call in audit)
+
+
+def has_every_change(run):
+    settings = [call for call in run.history.all(Call) if call.operation == "status"][-1].settings
+    return len(settings) == 6 and settings["stop.evaluations"] == 90000 and 409 in statuses(run, "stop_rules")
+
+
 EXPECTED = {
+    "start-with-those-there": [ends_with(*range(7)), lambda run: statuses(run, "start").count(200) >= 7],
+    "roster-starts-short": [
+        ends_with(*range(8)),
+        lambda run: all(e.peer == e.fields["peer"] for e in events(run, "boot")),
+    ],
+    "started-apart": [each_ring_names_the_other],
+    "mass-join": [ends_with(*range(18)), exercised("members", "P4")],
+    "wiped-newcomers": [ends_with(*range(6)), lambda run: outcomes(run)[1] == outcomes(run)[4] == "recovered"],
+    "drain-to-three": [ends_with(9, 10, 11), lambda run: statuses(run, "drain")[-1] == 409],
+    "drain-the-holders": [ends_with(9, 10, 11), lambda run: last_top(run).exact_to == 30],
+    "preempted": [lambda run: sorted(e.peer for e in events(run, "left")) == [5, 6] and configs(run)[-1].next_id == 9],
+    "standing-order": [ends_with(*range(8)), lambda run: events(run, "retired")[0].time < run.zero_s + 22],
+    "newcomers-on-the-smaller-side": [
+        lambda run: not any(config.retired for config in configs(run)),
+        lambda run: finished_s(run) > healed_s(run),
+    ],
+    "continue-a-finished-run": [
+        lambda run: {each.peer for each in evaluations(run, 21, 30)} == set(range(6)),
+        lambda run: sum(e.fields["declared"] for e in events(run, "finished") if e.time < healed_s(run)) == 2,
+    ],
+    "competing-changes": [exercised("rules"), has_every_change, lambda run: finished_s(run) > healed_s(run)],
+    "replace-every-machine": [ends_with(*range(6, 12)), lambda run: last_top(run).exact_to == 30],
+    "superseded-voters-return": [exercised("members", "P4"), ends_with(*range(9))],
+    "first-voters-wiped": [exercised("P2", "P4"), lambda run: "new" not in [outcomes(run)[peer] for peer in range(3)]],
     "calm": [lambda run: not accused(run) and len(events(run, "token_replaced")) <= 1],
     "starved-peer": [lambda run: set(accused(run)) <= {2}],
     "one-way-loss": [lambda run: set(accused(run)) <= {1, 4} and accused(run).total() <= 12],
@@ -175,6 +224,11 @@ def test_every_expectation_has_its_scenario():
 @pytest.mark.parametrize("seed", range(20))
 def test_random_scenario(seed):
     passing(generate(seed, 1, 12))
+
+
+@pytest.mark.parametrize("seed", range(12))
+def test_random_scenario_with_changes(seed):
+    passing(generate_elastic(seed, 4, 12))
 
 
 @pytest.mark.parametrize("file", REGRESSIONS, ids=lambda file: file.stem)

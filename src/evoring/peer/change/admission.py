@@ -87,7 +87,8 @@ class Admission:
         while True:
             await asyncio.sleep(ctx.tick_in(LOOK_EVERY_S))
             config, after_s = ctx.config, ctx.run.members.retire_after_s
-            if after_s and config.is_started and hub_of(ctx, Hub.MEMBERS) == ctx.me:
+            # Time without a wide margin does not count, or the heal of a split would retire those who are noticed last.
+            if after_s and config.is_started and _is_wide(members.up, config) and hub_of(ctx, Hub.MEMBERS) == ctx.me:
                 down = peerset.ids(config.everyone & ~members.up)
                 overdue = [peer for peer in down if now() - self._down_since.setdefault(peer, now()) > after_s]
                 with contextlib.suppress(Unsure):
@@ -99,11 +100,10 @@ class Admission:
         def propose(committed: Committed) -> Config:
             config, up = committed.config, committed.votes.voters(caught_up=False)
             gone = [peer for peer in overdue if peer in config.by_id and not peerset.has(up, peer)]
-            is_wide = (up & config.voters).bit_count() >= WIDE_MARGIN * config.voters.bit_count()
             is_enough = (up & config.staying).bit_count() >= LEAST_MEMBERS
-            return self._retiring(config, gone) if gone and is_wide and is_enough else config
+            return self._retiring(config, gone) if gone and _is_wide(up, config) and is_enough else config
 
-        if overdue and self._ctx.members.margin >= 0:
+        if overdue:
             config = await self._reconfigurer.change(propose)
             for peer in [peer for peer in overdue if peer not in config.by_id]:
                 self._ctx.log("retired", peer=peer, by="standing order")
@@ -150,6 +150,10 @@ class Admission:
         evaluations = config.former_evaluations + sum(map(self._evaluations_of, peers))
         retired = (*config.retired, *peers)[-RETIRED_KEPT:]
         return replace(config.without(peers), retired=retired, former_evaluations=evaluations)
+
+
+def _is_wide(up: int, config: Config) -> bool:
+    return (up & config.voters).bit_count() >= WIDE_MARGIN * config.voters.bit_count()
 
 
 def can_stay_behind(config: Config, committed: Committed, leaving: list[int]) -> bool:

@@ -23,6 +23,7 @@ PINGS_BEFORE_SILENT = 5
 WITNESSES = 4
 SEEDS_AT_ONCE = 4
 SEEDS_ASKED = 16
+SEEDS_EVERY_TURNS = 30
 CHECKS_WHEN_OVERLOADED = 2
 
 
@@ -115,7 +116,7 @@ class FailureDetector:
             if members.is_majority(1 << self._ctx.me):
                 self.joined.set()
             lonely = not self.joined.is_set() or members.margin < 0
-            if lonely or turn % 3 == 0:
+            if lonely or turn % (3 if len(members.alive()) < members.size else SEEDS_EVERY_TURNS) == 0:
                 self._greet_seeds(everyone=not self.joined.is_set())
             here, gap = members.positions[self._ctx.me], members.positions[members.next_alive()]
             if skipped := (gap - here - 1) % members.size:
@@ -128,13 +129,12 @@ class FailureDetector:
             await asyncio.sleep(self._ctx.tick_in(wait_s + self._ctx.health.slack_s))
 
     def _greet_seeds(self, everyone: bool) -> None:
-        """An absent peer may be back at a join address that the table does not have."""
+        """A join address that the table does not have may lead to an absent peer, or to the rest of the run."""
         members = self._members
-        if everyone or len(members.alive()) < members.size:
-            in_touch = set() if everyone else {row.address for row in members.table() if members.is_alive(row.peer)}
-            seeds = [seed for seed in self._seeds if seed not in in_touch]
-            for seed in self._ctx.rng.sample(seeds, min(len(seeds), SEEDS_AT_ONCE)):
-                self._ctx.spawn(self._greet(ANYONE, seed))
+        in_touch = set() if everyone else {row.address for row in members.table() if members.is_alive(row.peer)}
+        seeds = [seed for seed in self._seeds if seed not in in_touch]
+        for seed in self._ctx.rng.sample(seeds, min(len(seeds), SEEDS_AT_ONCE)):
+            self._ctx.spawn(self._greet(ANYONE, seed))
 
     def _probe(self, peer: int) -> None:
         async def probe() -> None:

@@ -15,6 +15,8 @@ import asyncio
 import itertools
 from collections.abc import Callable
 
+from msgspec.structs import replace
+
 from evoring.peer.context import Context
 from evoring.peer.quorum.register import Register
 from evoring.peer.quorum.run_state import RunState
@@ -125,12 +127,8 @@ class TokenRing:
             willing = (p for p in members.clockwise(here + 1) if p not in tried and p not in members.suspects)
             peer = next(willing, self._ctx.me)
             there = members.positions[peer]
-            onward = Mark(
-                mark.identity,
-                (mark.travel // LAP + (there <= mark.travel % LAP)) * LAP + there,
-                mark.hops + 1,
-                mark.heartbeats,
-            )
+            laps = mark.travel // LAP + (there <= mark.travel % LAP)
+            onward = Mark(mark.identity, laps * LAP + there, mark.hops + 1, mark.heartbeats)
             token = Token(onward, self._progress.snapshot(), self._register.run_state)
             if await self._ctx.rpc.call(peer, token, min(PASS_S * (1 + len(tried)), MAX_PASS_S)):
                 self._passed_to, self._visited = peer, max(self._visited, mark, key=_progress)
@@ -185,6 +183,8 @@ class TokenRing:
         self.best_score = max((each for each in (score, self.best_score) if each is not None), default=None)
 
     def _see(self, mark: Mark, holder: int) -> None:
+        if mark.identity == self.seen.identity:  # a copy that has counted fewer must not make an old one seem new
+            mark = replace(mark, heartbeats=max(mark.heartbeats, self.seen.heartbeats))
         if (mark.identity, mark.heartbeats) > (self.seen.identity, self.seen.heartbeats):
             self._heartbeat_at = now()
         elif _progress(mark) <= _progress(self.seen):

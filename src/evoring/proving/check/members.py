@@ -3,7 +3,6 @@
 from collections.abc import Iterator
 from math import inf
 
-from evoring.peer.change.admission import WIDE_MARGIN
 from evoring.peer.membership import peerset
 from evoring.peer.membership.config import Config, Leaving
 from evoring.proving.check.epochs import Epoch, version_in
@@ -13,6 +12,7 @@ from evoring.proving.check.quorum import can_read, is_lost
 from evoring.proving.check.verdict import Breach, Verdict, verdict
 
 FEWEST_MEMBERS = 3
+WIDE_MARGIN = 3 / 4
 
 
 def check_members(facts: Facts) -> Verdict:
@@ -103,7 +103,8 @@ def is_forgotten(facts: Facts, epoch: Epoch, time: float) -> bool:
 def _decided_by_few(facts: Facts, epoch: Epoch) -> Iterator[Breach]:
     """Only voters count, so newcomers cannot make a smaller side the majority."""
     time, config, decider = epoch
-    if config.epoch == 1 and not any(call.begin <= time + facts.skew_s for call in facts.calls("start")):
+    is_start = config.is_started and not facts.epochs.before(config).is_started
+    if is_start and not any(call.begin <= time + facts.skew_s for call in facts.calls("start")):
         yield facts.breach(time, decider, "started the run though nobody had asked for that")
     if config.epoch == 1 and config.ring:
         return
@@ -193,7 +194,7 @@ def _unfinished_changes(facts: Facts, audit: float) -> Iterator[Breach]:
             yield facts.breach(audit, peer, f"has been up since {facts.when(process.begin)}, and is {state}")
     for call in facts.answered("retire", "drain"):
         if not facts.may_have_forgotten(call.begin, audit) and call.end < audit - QUIET_S:
-            for id in [id for id in call.ids if id in config.by_id][:1]:
+            for id in [id for id in call.ids if id in config.by_id and id in facts.epochs.at(call.begin).by_id][:1]:
                 yield facts.breach(audit, call.peer, f"agreed to {call.operation} {id}, who is still a member")
 
 

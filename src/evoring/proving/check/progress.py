@@ -4,6 +4,7 @@ from collections.abc import Iterator
 from itertools import islice, pairwise
 from math import inf
 
+from evoring.peer.membership.config import Phase
 from evoring.proving.check.facts import QUIET_S, SETTLE_S, Facts
 from evoring.proving.check.overload import lasting_overload
 from evoring.proving.check.quorum import can_read, can_vote, has_earned, is_sure
@@ -115,7 +116,8 @@ def _one_token(facts: Facts, audit: float) -> Iterator[Breach]:
 def _left_behind(facts: Facts, audit: float) -> Iterator[Breach]:
     expected = ["restart"] if facts.events("started") else []
     expected += ["sure"] if expected and can_read(facts, audit) else []
-    expected += ["finished"] if facts.finished_at < audit else []
+    is_forgotten = facts.epochs.at(audit).phase != Phase.FINISHED and not can_read(facts, audit)
+    expected += ["finished"] if facts.finished_at < audit and not is_forgotten else []
     for peer in range(facts.peers):
         process = facts.machines.running(peer, audit - SETTLE_S, audit)
         if process is None or not (can_read(facts, audit) or facts.serving(peer, audit, audit)):

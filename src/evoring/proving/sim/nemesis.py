@@ -94,7 +94,8 @@ class Nemesis:
                 for at in [[peer] for peer in victims] or [self._awake()]:
                     ask(self._clients.insist("start", least, stage.scenario.clients.timeout_s, at))
             case faults.Stop():
-                ask(stop_the_run(self._insist, self._lost_disks, sum(bool(m.processes) for m in self._machines)))
+                there = sum(not (machine.is_spare or machine.has_left) for machine in self._machines)
+                ask(stop_the_run(self._insist, self._lost_disks, min(there, stage.scenario.ring.peers)))
             case faults.Retire() if ids := self._ids([peer for peer in victims if not self._replaced(peer)]):
                 ask(self._insist("retire", ids))
             case faults.Drain() if ids := self._ids([peer for peer in victims if self._machines[peer].processes]):
