@@ -48,6 +48,16 @@ class Top(View, frozen=True):
     exact_to: int  # this many ranks are the true best (P8)
 
 
+class LineageBest(Ranked, frozen=True):
+    lineage: str  # the id of its founder
+    alive: bool  # it heads an island
+
+
+class Lineages(View, frozen=True):
+    candidates: list[LineageBest]
+    unreachable: int
+
+
 class Page(View, frozen=True):
     candidates: list[Listed]
     unreachable: int
@@ -190,6 +200,10 @@ class Status(View, frozen=True):
     joining: tuple[int, ...] = ()  # members that do not vote yet
     leaving: tuple[int, ...] = ()
     settings: dict[str, Any] = {}  # those that `configure` has changed
+    since_improvement_s: float | None = None  # of running time, since the best last improved
+    evaluations_since_improvement: int | None = None
+    lineages: int = 0  # that head an island of a live peer
+    success_share: float | None = None  # of recent children: those that beat their better parent
 
     @property
     def absent(self) -> list[int]:

@@ -4,6 +4,7 @@ Nothing here is needed for a right answer; what is (done, retired, the stop, the
 """
 
 import itertools
+import math
 import typing
 from collections.abc import Callable
 
@@ -56,6 +57,17 @@ class Row(Message, frozen=True, gc=False):
     http: str = ""
     state_time: int = 0  # these two are of its last start, if that lost work
     lost_evaluations: int = 0
+    open_lineage: int = 0  # a digest of the one that heads its open island; 0: none
+    sheltered_lineages: int = 0
+    successes: int | None = None  # in a thousand recent children
+
+
+class Improvement(Message, frozen=True, order=True):
+    """When a token's holder first knew this best. Of two accounts the later wins, so no run is stopped early."""
+
+    score: float = -math.inf
+    evaluations: int = 0
+    elapsed_s: float = 0.0
 
 
 class Sample(Message, frozen=True):
@@ -79,6 +91,7 @@ class ProgressSnapshot(Message, frozen=True):
     causes: tuple[Cause, ...] = ()
     displaced: tuple[Row, ...] = ()
     builds: dict[int, Build] = msgspec.field(default_factory=dict)  # those that the rows name
+    improvement: Improvement = Improvement()
 
 
 class ProgressTable:
@@ -86,6 +99,7 @@ class ProgressTable:
         self.rows: dict[int, Row] = {}
         self.history: list[Sample] = []
         self.others_evaluations = 0
+        self.improvement = Improvement()
         self.causes: tuple[Cause, ...] = ()  # of the latest failures, newest first
         self.builds: dict[int, Build] = {}
         self._displaced: dict[int, dict[int, Row]] = {}  # by peer and session
@@ -111,6 +125,13 @@ class ProgressTable:
     def set_running(self, running: bool) -> None:
         self._elapsed_s, self._running_since = self.elapsed_s, now() if running else None
 
+    def since_improvement(self, best_score: float, evaluations: int) -> tuple[int, float]:
+        """Evaluations and seconds."""
+        last = self.improvement
+        if best_score > last.score:
+            return 0, 0.0
+        return max(0, evaluations - last.evaluations), max(0.0, self.elapsed_s - last.elapsed_s)
+
     def heard_of(self, peer: int) -> list[Heard]:
         rows = (self.rows.get(peer), *self._displaced.get(peer, {}).values())
         return [
@@ -133,9 +154,11 @@ class ProgressTable:
         rows, named = list(self.rows.values()), {row.vitals.build for row in self.rows.values()}
         self.builds = {key: build for key, build in self.builds.items() if key in named}
         if not with_history:
-            return ProgressSnapshot(rows, self.elapsed_s, [], self.causes, (), self.builds)
+            return ProgressSnapshot(rows, self.elapsed_s, [], self.causes, (), self.builds, self.improvement)
         displaced = tuple(row for sessions in self._displaced.values() for row in sessions.values())
-        return ProgressSnapshot(rows, self.elapsed_s, list(self.history), self.causes, displaced, self.builds)
+        return ProgressSnapshot(
+            rows, self.elapsed_s, list(self.history), self.causes, displaced, self.builds, self.improvement
+        )
 
     def merge(self, snapshot: ProgressSnapshot) -> None:
         rows, self.builds = self.rows, self.builds | snapshot.builds
@@ -164,6 +187,7 @@ class ProgressTable:
         total = config.former_evaluations + sum(row.evaluations for row in rows.values())
         self.others_evaluations = total - (rows[self._ctx.me].evaluations if self._ctx.me in rows else 0)
         self._elapsed_s += max(0.0, snapshot.elapsed_s - self.elapsed_s)
+        self.improvement = max(self.improvement, snapshot.improvement)
         if snapshot.causes != self.causes:
             self._merge_causes(snapshot.causes)
         if snapshot.history:

@@ -15,7 +15,7 @@ from evoring.peer.search.known import KnownIds
 from evoring.peer.search.state import State
 from evoring.peer.snapshots.replicator import Replicator
 from evoring.peer.termination.finish import Termination
-from evoring.peer.termination.progress import OUTCOMES, SAMPLE_EVERY_S, ProgressTable, Row
+from evoring.peer.termination.progress import OUTCOMES, SAMPLE_EVERY_S, Improvement, ProgressTable, Row
 from evoring.peer.termination.throughput import RateMeter
 from evoring.peer.termination.token import TokenRing
 
@@ -90,6 +90,10 @@ class ProgressReporter:
         was_stuck = last is not None and last.stuck and last.evaluations == state.evaluations
         if self._token.held:
             self._termination.renew_quota()
+            if (best := self._register.run_state.best) and best.score > self._progress.improvement.score:
+                self._progress.improvement = Improvement(best.score, self.evaluations, self._progress.elapsed_s)
+        islands = state.islands
+        lineages = [head.lineage for head in islands.heads()]
         vitals, build = ctx.history.vitals()
         self._progress.builds = self._progress.builds | {vitals.build: build}
         pinned_bytes = max((segment.pinned_bytes for segment in self._archive.segments.values()), default=0)
@@ -116,6 +120,9 @@ class ProgressReporter:
             forgets_ids=self._known.forgetting,
             reserved=self._termination.quota.reserved,
             rate=self._termination.quota.rate,
+            open_lineage=int(f"1{lineages[0][:7]}", 16) if lineages else 0,
+            sheltered_lineages=len(set(lineages)) - bool(lineages),
+            successes=None if islands.success_share is None else round(1000 * islands.success_share),
             vitals=vitals,
             per_hour=0 if self._termination.done else self._rate.per_hour(state.vector.current.evaluations),
             archive_percent=math.ceil(100 * pinned_bytes / budget_of(ctx).for_submits(self._archive.largest_bytes)),
