@@ -31,6 +31,8 @@ def play(name: str, evoring: str, folder: Path, cores: list[int]) -> str:
         return "skipped: needs root, unshare, ip and nft"
     if scenario.setup.stalling_disks and not shutil.which("cc"):
         return "skipped: needs a C compiler"
+    if scenario.setup.upgrade and "BLACKBOX_PREVIOUS" not in os.environ:
+        return "skipped: needs the absolute path of an earlier version's `evoring` in BLACKBOX_PREVIOUS"
     folder.mkdir(parents=True)
     with open(folder / "harness.log", "wb") as log:
         subprocess.run(

@@ -20,7 +20,8 @@ WITHOUT_OVERRIDE = ["setpriv", "--bounding-set=-dac_override,-dac_read_search"] 
 
 class Peers:
     def __init__(self, evoring: str, folder: Path, record: Record, cores: list[int]) -> None:
-        self.evoring, self.folder, self.record, self.cores = evoring, folder, record, cores
+        self.tested, self.folder, self.record, self.cores = evoring, folder, record, cores
+        self.evoring = os.environ["BLACKBOX_PREVIOUS"] if record.setup.upgrade else evoring
         self.current: dict[int, Launch] = {}
         self._processes: dict[int, subprocess.Popen[bytes]] = {}
         self._network = f"127.{1 + os.getpid() // 256 % 250}.{os.getpid() % 256}"
@@ -66,7 +67,7 @@ class Peers:
             *("--machine", f"machine-{machines[slot] if slot < len(machines) else slot}"),
             *(["--id", str(peer)] if peer is not None else []),
             *(word for other in join for word in ("--join", f"{self.host(other)}:{PEER_PORT}")),
-            *options,
+            *("--evaluators", str(setup.evaluators), *options),
         ]
         environment = os.environ | {"BLACKBOX_LOG": str(logs / "evaluations")}
         if setup.stalling_disks:

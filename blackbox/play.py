@@ -66,8 +66,8 @@ def prepare(evoring: str, folder: Path, record: Record) -> str:
 async def play(name: str, evoring: str, folder: Path, cores: list[int]) -> None:
     scenario = SCENARIOS[name]
     record = Record(name, scenario.setup, time.time())
-    headers = {"Authorization": f"Bearer {prepare(evoring, folder, record)}"}
     peers = Peers(evoring, folder, record, cores)
+    headers = {"Authorization": f"Bearer {prepare(peers.evoring, folder, record)}"}
     async with aiohttp.ClientSession(headers=headers, connector=aiohttp.TCPConnector(limit=0)) as session:
         ring = Ring(peers, Clients(session, peers, record))
         try:

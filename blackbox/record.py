@@ -27,6 +27,8 @@ class Setup(Struct, frozen=True):
     cores: int = 0  # shared by all peers; 0 leaves them unpinned
     small_disks: bool = False
     stalling_disks: bool = False
+    evaluators: int = 1
+    upgrade: bool = False  # it begins with the command in BLACKBOX_PREVIOUS
     stop: str = ""  # lines of the search file's [stop]
 
 
@@ -110,6 +112,11 @@ class Record(Struct):
     faults: list[Fault] = []
     expectations: list[Expectation] = []
     exported: list[tuple[str, float]] = []  # id and fitness, in the order of archive.csv
+
+    @property
+    def in_flight(self) -> int:
+        """Each evaluator's last line in the log may be a result that never reached its peer."""
+        return self.setup.evaluators
 
     def answers(self, *kinds: str) -> list[Call]:
         return [call for call in self.calls if call.kind in kinds and call.status == 200]

@@ -16,6 +16,7 @@ from blackbox.peers import Peers
 from blackbox.record import Command, Disk, Expectation, Fault, FaultKind, Launch
 
 FINISH_S = 31  # docs/guarantees.md: 30 s and two evaluations
+JOIN_S = 15  # from a newcomer's launch to its being a member
 MOST_IN_FLIGHT = 600
 Status = dict[str, Any]
 
@@ -78,12 +79,15 @@ class Ring:
         self.launch(slots, disk)
 
     async def ids(self, slots: Sequence[int]) -> list[int]:
-        for slot in slots:
-            if self.peers.current[slot].peer is None:
-                await self.clients.insist("peer", slot)
-        found = [peer for slot in slots if (peer := self.peers.current[slot].peer) is not None]
-        self.require("members", f"slots {list(slots)} have ids", len(found) == len(slots))
-        return found
+        async def are_known() -> bool:
+            unknown = [slot for slot in slots if self.peers.current[slot].peer is None]
+            await asyncio.gather(*(self.clients.call("peer", slot) for slot in unknown))
+            return not unknown
+
+        self.require(
+            "members", f"slots {list(slots)} have ids within {JOIN_S} s", await self.eventually(JOIN_S, are_known)
+        )
+        return [peer for slot in slots if (peer := self.peers.current[slot].peer) is not None]
 
     async def neighbours(self, slot: int, count: int = 3) -> list[int]:
         """This slot and those of its next successors."""

@@ -4,7 +4,7 @@ import math
 from collections import Counter
 from dataclasses import dataclass
 
-from blackbox.checks.restarts import FRESH_S, IN_FLIGHT, missing
+from blackbox.checks.restarts import FRESH_S, missing
 from blackbox.checks.timeline import Timeline
 from blackbox.checks.verdict import Verdict
 from blackbox.record import Call, Launch, Record
@@ -32,11 +32,11 @@ def surely_kept(timeline: Timeline, launch: Launch) -> int:
         last_heard = min([launch.evaluations[-1].end, *(cut.start for cut in cuts)])
         return sum(each.end < last_heard - FRESH_S for each in launch.evaluations)
     if launch.end < timeline.record.end:
-        count -= IN_FLIGHT
+        count -= timeline.record.in_flight
     for each in later:
         report = each.logged("restart")[-1]
         if each is later[0] and launch.logged("restart"):
-            count = min(count, len(launch.evaluations) - missing(launch, report) - IN_FLIGHT)
+            count = min(count, len(launch.evaluations) - missing(launch, report) - timeline.record.in_flight)
         if report["outcome"] != "resumed":
             count = min(count, sum(result.end < (report["state_time"] or 0) - 1 for result in launch.evaluations))
     return max(count, 0)

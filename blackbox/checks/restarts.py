@@ -9,7 +9,6 @@ from blackbox.checks.verdict import Verdict
 from blackbox.record import NEVER, Launch, Record
 
 FRESH_S = 15
-IN_FLIGHT = 1  # the log's last line may be a result that never reached the peer
 Report = dict[str, Any]
 
 
@@ -27,10 +26,10 @@ def missing(before: Launch, report: Report) -> int:
     return int(before.logged("restart")[0]["evaluations"] + len(before.evaluations) - report["evaluations"])
 
 
-def work_lost_s(before: Launch, report: Report) -> float:
+def work_lost_s(record: Record, before: Launch, report: Report) -> float:
     """From the first result of the search that the state lacks to the last. A submit is no part of the islands."""
     kept = len(before.evaluations) - missing(before, report)
-    if report["state_time"] is None or kept < -IN_FLIGHT:
+    if report["state_time"] is None or kept < -record.in_flight:
         return NEVER
     lost = [
         each.end
@@ -75,7 +74,7 @@ def states_are_fresh(record: Record, timeline: Timeline, verdict: Verdict) -> No
         for report in reports:
             in_reach = copy_in_reach(timeline, before, after.start - 2, report["time"])
             is_owed = after.disk == "own" or in_reach or (report is reports[-1] and reached_later)
-            lost_s, outcome = work_lost_s(before, report), report["outcome"]
+            lost_s, outcome = work_lost_s(record, before, report), report["outcome"]
             said = f"slot {after.slot}, on its {after.disk} disk, said {outcome} at {record.at(report['time'])}"
             said += f" ({report['message']}) and lacks {missing(before, report)} evaluations"
             verdict.demand(outcome != "new", said)
@@ -83,11 +82,11 @@ def states_are_fresh(record: Record, timeline: Timeline, verdict: Verdict) -> No
                 verdict.demand(lost_s <= FRESH_S, f"{said}, over {FRESH_S} s of work, with a fresh state in reach")
             nothing_saves = timeline.faults(before.end - 1, before.end, *BAD_DISKS, slot=before.slot)
             if outcome == "resumed" and is_owed and not nothing_saves:
-                verdict.demand(missing(before, report) <= IN_FLIGHT, f"{said}, although `resumed` loses nothing")
+                verdict.demand(missing(before, report) <= record.in_flight, f"{said}, although `resumed` loses nothing")
         if before.signal == "SIGTERM" and before.exit_status == 0 and after.disk == "own":
             lacks = missing(before, reports[-1])
             verdict.demand(
-                lacks <= IN_FLIGHT, f"slot {after.slot} exited 0 at {record.at(before.end)}, {lacks} unsaved"
+                lacks <= record.in_flight, f"slot {after.slot} exited 0 at {record.at(before.end)}, {lacks} unsaved"
             )
 
 
@@ -97,7 +96,7 @@ def islands_hold_recent_work(record: Record, timeline: Timeline, verdict: Verdic
         reads = [call for call in record.answers("islands") if call.slot == after.slot and call.start > after.start]
         recent = {each.fitness for each in before.evaluations if each.end > before.evaluations[-1].end - FRESH_S}
         is_prompt = reads and reads[0].end < min(after.end, report["time"] + 3)
-        if is_prompt and len(recent) >= 20 and work_lost_s(before, report) < 3:
+        if is_prompt and len(recent) >= 20 and work_lost_s(record, before, report) < 3:
             members = {member["fitness"] for island in reads[0].body["islands"] for member in island}
             evidence = f"slot {after.slot} said {report['outcome']} at {record.at(report['time'])}"
             verdict.demand(members & recent, f"{evidence}, but its islands hold nothing of its last {FRESH_S} s")

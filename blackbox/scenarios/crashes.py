@@ -150,3 +150,15 @@ async def finish_under_churn(ring: Ring) -> None:
     await ring.finished()
     await sleep(10)
     await ring.audit()
+
+
+@scenario(peers=4, evaluators=4, cost_s=0.2)
+async def several_evaluators(ring: Ring) -> None:
+    await ring.begin(18)
+    await ring.crash([0])
+    await ring.crash([1], "empty")
+    await ring.terminate([2])
+    ring.launch([2])
+    await sleep(5)
+    await ring.crash(ring.all)
+    await ring.finish()

@@ -1,13 +1,14 @@
 """Changes of the members and of the rules, with faults in the middle."""
 
 import json
+import time
 from asyncio import gather, sleep
 from collections.abc import Sequence
 
-from blackbox.ring import Ring, Status
+from blackbox.record import Command
+from blackbox.ring import JOIN_S, Ring, Status
 from blackbox.scenarios.registry import scenario
 
-JOIN_S = 15  # from a newcomer's launch to its being a member
 CHANGE_S = 60
 
 
@@ -324,13 +325,7 @@ async def missed_extension(ring: Ring) -> None:
 async def founder(ring: Ring) -> tuple[int, list[int]]:
     """Starts a ring, and at once returns the slot with the lowest id, and the others."""
     await ring.begin(0, "--min-peers", len(ring.all))
-
-    async def all_have_ids() -> bool:
-        await gather(*(ring.clients.call("peer", slot) for slot in ring.all))
-        return all(launch.peer is not None for launch in ring.peers.current.values())
-
-    ring.require("members", "all have ids 15 s after the start", await ring.eventually(JOIN_S, all_have_ids))
-    first, *others = sorted(ring.all, key=lambda slot: ring.peers.current[slot].peer or 0)
+    first, *others = (slot for _, slot in sorted(zip(await ring.ids(ring.all), ring.all, strict=True)))
     await ring.clients.submit(first, 50)
     await ring.clients.insist("best", first)
     return first, others
@@ -382,4 +377,90 @@ async def old_voters_cut_off(ring: Ring) -> None:
         await is_refused(ring, "retire", ",".join(map(str, await ring.ids(range(2, 11)))), at=[0, 1])
         await sleep(3)
     await members_become(ring, range(11))
+    await ring.finish()
+
+
+@scenario(peers=8, root=True)
+async def standing_order(ring: Ring) -> None:
+    """It retires a dead peer, but neither side of a split."""
+    await ring.begin()
+    await ring.order("members", "configure", "members.retire_after_s=10")
+    with ring.partition([0, 1, 2], [3, 4, 5, 6, 7]):
+        await sleep(25)
+    await members_become(ring, ring.all, 15)
+    await ring.kill([7])
+    due = time.time() + 10
+    ring.record.commands.append(Command(["retire", "7"], [], due, due + 20, 0, "the standing order"))
+    await members_become(ring, ring.all[:7], 30)
+    await ring.finish()
+
+
+@scenario(peers=6, root=True, small_disks=True, weight_bytes=20_000, disk_mb=8)
+async def drain_onto_full_disks(ring: Ring) -> None:
+    await ring.begin(15)
+    await ring.order_on("drain", [0, 1, 2])
+    async with ring.full([3, 4]):
+        await sleep(15)
+        await ring.crash([3, 4])
+    await have_exited(ring, [0, 1, 2])
+    await members_become(ring, [3, 4, 5])
+    await ring.finish()
+
+
+@scenario(peers=7)
+async def leavers_lose_their_disks(ring: Ring) -> None:
+    await ring.begin(18)
+    await ring.order_on("drain", [0, 1, 2])
+    await ring.kill([0, 1])
+    ring.launch([0], "empty")
+    await ring.order_on("retire", [1])
+    await have_exited(ring, [0, 2])
+    await members_become(ring, [3, 4, 5, 6])
+    await ring.finish()
+
+
+@scenario(peers=5, stop="evaluations = 600")
+async def continue_to_a_count(ring: Ring) -> None:
+    await ring.begin(0)
+    for limit in (600, 1400):
+        await ring.finished(60)
+        made = (await ring.clients.insist("status")).body["evaluations"]
+        ring.expect(
+            "P5", f"a run of {limit} evaluations ends there: {made}", limit <= made <= limit + 2 * len(ring.all)
+        )
+        if limit == 600:
+            await is_refused(ring, "continue", at=[0])
+            await ring.order("P5", "continue", "--evaluations", 1400)
+            await ring.everywhere("P5", "the run goes on", 10, lambda status: status["state"] == "running")
+    await ring.audit()
+
+
+@scenario(peers=6, upgrade=True)
+async def upgrade_and_grow(ring: Ring) -> None:
+    await ring.begin(20)
+    await ring.kill([5])
+    await ring.order_on("retire", [5])
+    await ring.terminate(ring.all[:5])
+    ring.peers.evoring = ring.peers.tested
+    ring.launch(ring.all[:5])
+    await members_become(ring, ring.all[:5], 15)
+    ring.launch([6, 7])
+    await ring.order_on("drain", [0])
+    await have_exited(ring, [0])
+    await members_become(ring, [1, 2, 3, 4, 6, 7])
+    await ring.finish()
+
+
+@scenario(peers=8)
+async def newcomer_retired_at_once(ring: Ring) -> None:
+    """Its request to join must not outlive it."""
+    await ring.begin(5)
+    for first in (8, 11):
+        newcomers = range(first, first + 3)
+        ring.launch(newcomers)
+        await ring.ids(newcomers)
+        await ring.kill(newcomers)
+        await ring.order_on("retire", newcomers)
+        await sleep(5)
+        await members_become(ring, ring.all, 15)
     await ring.finish()
