@@ -45,6 +45,7 @@ pitch search through crashes and passed every check. `evoring bench` prints its 
 | | [TLS and the link](tls-and-the-link.md), [HTTP under a flood](http-under-flood.md) | Trust from the run file; a budget of loop time |
 | Use | [Settings files](settings-files.md), [the launcher](launcher.md) | |
 | | [Clusters](clusters.md) | Every address is a seed; a dead node's folder is copied, and its lock never broken |
+| | [Changing a run](changing-a-run.md) | A launcher takes the first folder that nobody runs; a marker for each id |
 | | [A peer's footprint](footprint.md) | One trial evaluation; refuse new peers only below the least |
 | | [The Python API](python-api.md), [its operators](operators.md) | Shipping a closure; a surrogate that needs no state |
 | Reviews | [Structure](structure.md), [the first hour](first-hour.md), [dependencies](dependencies.md) | What fresh eyes found |

@@ -1,12 +1,14 @@
 """A peer whose fitness function is not the run's must not contribute. tests/ring/test_fitness.py has real edits."""
 
+from itertools import pairwise
+
 import pytest
 from msgspec.structs import replace
 
 from evoring import Result
 from evoring.model.record import SETUP
 from evoring.model.search import IslandSettings
-from evoring.proving.faults import Kill
+from evoring.proving.faults import Join, Kill, Partition
 from evoring.proving.history import Evaluation
 from evoring.proving.sim.evaluator import Evaluator, Logged
 from evoring.proving.sim.machine import Machine
@@ -121,3 +123,14 @@ def test_a_whole_ring_that_restarts_with_new_inputs_is_held_to_its_old_results(m
     run, stopped = run_with(monkeypatch, lambda _, time, __: offset * (time > 11.5), 3, faults)
     assert stopped == ({0, 1, 2} if offset else set())
     assert bool(events(run, "finished")) == (not offset)
+
+
+@pytest.mark.parametrize("seed", range(3))
+def test_a_newcomer_whose_checkers_are_cut_off_goes_on_evaluating(seed):
+    faults = Join(at_s=5, victims=(16, 17, 18)), Partition(at_s=6.2, for_s=15, victims=(0, 1, 16, 17, 18))
+    shape = Shape(cost_s=0.8, fill_cost_s=0.5, weights_bytes=1000)
+    scenario = calm(16, IslandSettings(count=1, population=8), workload=shape, duration_s=22, seed=seed)
+    evaluations = watch(replace(scenario, ring=replace(scenario.ring, spare=3), faults=faults)).history.all(Evaluation)
+    for newcomer in (16, 17, 18):
+        ends = sorted(each.end for each in evaluations if each.peer == newcomer)
+        assert max(later - earlier for earlier, later in pairwise(ends)) < 4

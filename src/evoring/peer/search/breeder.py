@@ -131,9 +131,9 @@ class Breeder:
                     self._held.append(output)
             self._release()
 
-    def submit(self, id: bytes, structure: bytes) -> asyncio.Future[Record | Failed]:
+    def submit(self, id: bytes, structure: bytes, parents: tuple[Record, ...] = ()) -> asyncio.Future[Record | Failed]:
         """Evaluate for a client, ahead of everything else."""
-        order = Evaluate(self._state.new_number(), id, structure, (), True, self._ctx.me)
+        order = Evaluate(self._state.new_number(), id, structure, parents, True, self._ctx.me)
         self._submitted[order.job] = order, asyncio.get_running_loop().create_future()
         self._evaluator.submit([order])
         return self._submitted[order.job][1]
@@ -205,7 +205,7 @@ class Breeder:
             self.feed()
             while sender.keeps_up:
                 await asyncio.sleep(self._ctx.tick_in(LOOK_EVERY_S))
-                if self._state.inherited or not self.in_flight:
+                if self._state.inherited or self._is_verifying or not self.in_flight:
                     self.feed()
             self.withdraw()
 

@@ -18,7 +18,7 @@ from evoring.peer.quorum.register import Register
 from evoring.peer.rpc.calls import Message, Request
 from evoring.peer.search.baseline import Reference
 from evoring.peer.search.state import State
-from evoring.peer.waiting import resolve
+from evoring.peer.waiting import now, resolve
 
 VOTERS = 7
 ROUNDS = 3
@@ -68,13 +68,15 @@ class Verifier:
         self._agreed: dict[int, tuple[bytes, ...]] = {}  # peers whose result this one reproduced, and with what inputs
         self._superseded: set[tuple[bytes, ...]] = set()
         self._unchecked = 0
+        self._overdue_at = math.inf
         self._best = -math.inf, 0  # its score, and for how many of this peer's results it has stood
         self._usual_gap: float | None = None
         ctx.rpc.serve(Reevaluate, self._on_reevaluate)
 
     @property
     def is_due(self) -> bool:
-        return not self._ctx.run.problem.noisy and not self._baseline.accepted
+        """The first check, unless it takes so long that a voter must be out of reach."""
+        return not (self._ctx.run.problem.noisy or self._baseline.accepted) and now() < self._overdue_at
 
     def doubts(self, result: Evaluated) -> bool:
         return not self._ctx.run.problem.noisy and (not self._trusts(result) or self._stands_out(result))
@@ -97,7 +99,7 @@ class Verifier:
         references = baseline.references or self._old_references()
         is_local = bool(references) and (submitted or not self._trusts(result))
         needs_vote = not is_local or (self._stands_out(result) and not submitted)
-        baseline.in_doubt = True
+        baseline.in_doubt, self._overdue_at = True, now() + 3 * max(ROUND_S, result.seconds)
         inputs = await self._reproduce(references, result.inputs) if is_local else result.inputs
         if needs_vote and not await self._wins_vote(reference, result, is_first=not references) and not is_local:
             own = [reference] if self._has_room() else []  # shows only noise, so it is not worth exceeding a budget
