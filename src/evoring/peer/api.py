@@ -281,6 +281,8 @@ class PeerApi:
             raise Unsure("this peer is leaving the ring")
         if not self.node.evolving:
             raise Unsure("this peer is still restoring its islands")
+        if self.node.breeder.waits_for_a_save:
+            raise Unsure("this peer evaluates nothing until some disk has saved its state")
 
     def _fitness(self, score: float) -> float:
         return score * self.node.ctx.sign + 0.0

@@ -81,6 +81,7 @@ class Node:
         self.token = TokenRing(ctx, self.progress, self.register, self._on_heartbeat)
 
         self.state = State(ctx, self.outbox)
+        self.listing.in_islands = lambda: self.state.islands.records.values()
         self.snapshots = SnapshotStore(ctx)
         surveyor = Surveyor(ctx, self.snapshots, scatter, self.progress.heard_of)
         self.restart = Restart(ctx, self.snapshots, surveyor, self.detector, self.state, ports.evaluator)

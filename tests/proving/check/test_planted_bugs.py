@@ -15,6 +15,7 @@ from evoring.peer.archive.outbox import Outbox
 from evoring.peer.archive.promotion import Promoter
 from evoring.peer.archive.repair import Repair
 from evoring.peer.archive.store import ArchiveStore, Label
+from evoring.peer.archive.witness import Witness
 from evoring.peer.archive.writes import Writer
 from evoring.peer.change import admission
 from evoring.peer.change.admission import Admission
@@ -345,6 +346,11 @@ def claim_exact_to(patch, ranks):
         return replace(await top(api, k), exact_to=ranks)
 
     patch(PeerApi, "top", claim)
+
+
+@bug("P8", "leaders-lost", "ranks exact in a top")
+def forgetting_the_leaders_that_were_lost(patch):
+    patch(Witness, "note", lambda *_: None)
 
 
 @bug("P8", "leaders-do-not-fit", "called 100 ranks exact")

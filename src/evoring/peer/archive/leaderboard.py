@@ -1,7 +1,8 @@
 """The ranking of the leaders, the floor below them, and how many ranks are exact (P8).
 
 A hub keeps the ranking in memory. It polls the ring for it, and hears of new entries in between. That memory is only a
-cache: any peer can poll, and the floor, which the hub raises, is part of the run state.
+cache: any peer can poll, and the floor, which the hub raises, is part of the run state. A leader that the witnesses
+know of and no poll finds is *missing*. No rank below it is exact, and whoever has it in an island sends it again.
 
 The floor is the rank of the last of `archive.size` entries that each have all their copies, or of the last that fits
 on the disks. So whatever falls below it cannot be among that many best. It may lag, which only keeps too much.
@@ -21,6 +22,7 @@ from evoring.model.errors import Unsure
 from evoring.peer.archive.budget import Budget, budget_of
 from evoring.peer.archive.listing import LOWEST, Entry, Listing, merged
 from evoring.peer.archive.store import Rank
+from evoring.peer.archive.witness import Witness
 from evoring.peer.context import Context
 from evoring.peer.membership import peerset
 from evoring.peer.membership.config import Span
@@ -38,6 +40,7 @@ REMEMBER_S = 60.0
 RAISE_EVERY_S = 0.5
 RAISE_BY = 1 / 8  # of the leaders; every rise is synced on every disk
 NOMINATE_S = 0.3
+MISSING_ASKED_FOR = 100
 
 
 class Top(Message, frozen=True):
@@ -78,6 +81,9 @@ class Leaderboard:
         self._listing = listing
         self._entries: dict[bytes, Entry] = {}
         self._nominated: list[Entry] = []  # since the last poll began
+        self._witness = Witness(ctx, register)
+        self._missing: list[Rank] = []  # at the last poll, best first
+        self._compared_at = -math.inf
         self._polled = Polled()
         self._polled_in_full_at = -math.inf
         self._is_raising = False
@@ -141,6 +147,7 @@ class Leaderboard:
     def _take_in(self, entries: list[Entry]) -> None:
         known = [self._entries[entry.id] for entry in entries if entry.id in self._entries]
         self._entries.update(merged([*known, *entries]))
+        self._witness.note(entries)
 
     async def _on_read_top(self, request: ReadTop, sender: int) -> Top:
         count, run_state, asked = request.count, self._register.run_state, now()
@@ -173,7 +180,8 @@ class Leaderboard:
         began, epoch, before = now(), self._ctx.config.epoch, self._ranking()
         nominated: list[Entry] = []
         self._nominated = nominated
-        replies = await self._listing.top(depth, least)
+        asked_for = [id for _, id in self._missing[:MISSING_ASKED_FOR]]
+        witnessed, replies = await asyncio.gather(self._witnessed(), self._listing.top(depth, least, asked_for))
         if began < self._polled.began:
             return  # a later poll has overtaken this one
         found, silent = replies.answer.entries, replies.silent & self._register.unretired
@@ -182,6 +190,12 @@ class Leaderboard:
         remembered = (each for each in before if each < reached or peerset.of(each.holders) & silent)
         self._entries = merged(remembered) | merged(found)
         self._take_in([*nominated, *self._nominated])
+        self._witness.note(found)
+        floor = self._register.run_state.floor.rank
+        due = (rank for rank in witnessed if rank >= max(reached, floor))
+        self._missing = sorted((rank for rank in due if rank[1] not in self._entries), reverse=True)
+        if self._missing and not asked_for:
+            self._polls.join((depth, floor))
         known = self._polled.known if began - self._polled.began < REMEMBER_S else 0
         self._polled = Polled(
             began, depth, least, epoch, replies.silent, known | replies.answered, replies.answer.overdue
@@ -189,6 +203,13 @@ class Leaderboard:
         if depth >= self._full_depth:
             self._polled_in_full_at = began
         self._raise_floor()
+
+    async def _witnessed(self) -> set[Rank]:
+        if now() - self._compared_at < FULL_POLL_EVERY_S:
+            return self._witness.ranks()
+        began, ranks = now(), await self._witness.compare()
+        self._compared_at = began
+        return ranks
 
     async def _raise_soon(self) -> None:
         await asyncio.sleep(RAISE_EVERY_S)
@@ -226,8 +247,9 @@ class Leaderboard:
         exact_to = _count_from(floor.rank, ranking) if floor.leaders else self._budget.leaders + len(ranking)
         if exact_to >= self._polled.depth:  # the poll did not go as deep as the floor
             exact_to = max(exact_to, floor.leaders + unacknowledged)
-        if self._polled.overdue > floor.rank:
-            exact_to = min(exact_to, _count_from(self._polled.overdue, ranking))
+        missing = next((rank for rank in self._missing if rank[1] not in self._entries), LOWEST)
+        if (absent := max(self._polled.overdue, missing)) >= floor.rank and absent > LOWEST:
+            exact_to = min(exact_to, _count_from(absent, ranking))
         return exact_to
 
     def _may_lack_a_segment(self) -> bool:

@@ -5,11 +5,12 @@ Answers combine by id, so each candidate appears once however many peers hold it
 
 import heapq
 import itertools
-from collections.abc import Iterable
+from collections.abc import Callable, Iterable
 from typing import NamedTuple
 
 from evoring.model.candidate import ID_BYTES
 from evoring.model.errors import Unsure
+from evoring.model.record import Record
 from evoring.peer.archive.outbox import Outbox
 from evoring.peer.archive.store import ArchiveStore, Label, Rank
 from evoring.peer.context import Context
@@ -55,6 +56,7 @@ class AskTop(Query[Ranking], frozen=True):
     least: Rank  # most peers hold little above it
     best: Rank
     floor: Floor
+    missing: list[bytes]  # leaders that no holder had at the last poll
 
     def combine(self, answers: list[Ranking]) -> Ranking:
         entries = merged(itertools.chain.from_iterable(answer.entries for answer in answers))
@@ -78,6 +80,7 @@ class Listing:
     def __init__(
         self, ctx: Context, archive: ArchiveStore, outbox: Outbox, register: Register, scatter: ScatterGather
     ) -> None:
+        self.in_islands: Callable[[], Iterable[Record]] = tuple
         self._ctx = ctx
         self._archive = archive
         self._outbox = outbox
@@ -86,10 +89,10 @@ class Listing:
         ctx.rpc.serve(AskTop, self._on_ask_top)
         ctx.rpc.serve(AskPage, self._on_ask_page)
 
-    async def top(self, count: int, least: Rank) -> Replies[Ranking]:
+    async def top(self, count: int, least: Rank, missing: list[bytes]) -> Replies[Ranking]:
         """The best entries on any disk, acknowledged or not."""
         run_state = self._register.run_state
-        replies = await self._scatter.poll(AskTop(count, least, run_state.best_rank, run_state.floor))
+        replies = await self._scatter.poll(AskTop(count, least, run_state.best_rank, run_state.floor, missing))
         self._register.merge(replies.answer.run_state)
         return replies
 
@@ -118,6 +121,10 @@ class Listing:
 
     def _on_ask_top(self, query: AskTop, sender: int) -> Ranking:
         run_state = self._register.run_state
+        if query.missing and self._register.awaited:
+            missing = set(query.missing).difference(self._outbox.records)
+            for record in [each for each in self.in_islands() if each.id in missing]:
+                self._outbox.post(record, late=True)
         labels = itertools.takewhile(lambda label: label >= query.least, self._archive.top(query.count))
         is_ahead = run_state.best_rank > query.best or run_state.floor > query.floor
         news = RunState(best=run_state.best, floor=run_state.floor) if is_ahead else RunState()

@@ -18,6 +18,7 @@ from evoring.proving.check.verdict import Breach, Verdict, verdict
 from evoring.proving.history import Call, Evaluation, Holdings, Listing
 
 BEHIND_S = 5.0
+NEWS_S = 1.0  # for others to hear that a leader has its copies
 LEAST_WAIT_S = 1.5  # a shorter verification excuses nothing
 ENTRY_BYTES = 400  # at most, besides its weights
 LEAST_ENTRY_BYTES = 4096  # what the smallest entry counts for
@@ -102,7 +103,8 @@ class _Truth:
         """It is kept if it has had its copies and a disk still holds one, or if it is in its finder's state.
 
         It is owed if a peer that keeps it was in reach. It is also owed if all its holders have merely crashed, since
-        the ring can tell that it may lack something.
+        the ring can tell that it may lack something. So can the rest of a ring in which only its holders have failed,
+        even with their disks.
         """
         facts, as_of = self._facts, self._as_of(call)
         # The ring has had time to settle after a start or a heal. A finish is proof of that.
@@ -114,7 +116,7 @@ class _Truth:
             holders = self._holders(timely, call)
             is_intact = set(timely[0].holders) <= set(holders)
             was_never_split = not any(facts.conditions.on_links(result.end, call.end))
-            if is_intact and was_never_split:
+            if was_never_split and (is_intact or self._is_witnessed(timely[0], call)):
                 return True
             return self._is_any_in_reach(holders, call, *span) or self._was_handed_over(timely, call, *span)
         if (lately := [each for each in copied if each.time <= call.end]) and not self._holders(lately, call):
@@ -149,6 +151,12 @@ class _Truth:
             owed += [facts.score(result)] * self.is_owed(result, call)
         due = min(len(owed), self.size)
         return 0 if due > call.exact_to and self._has_lost_a_leader(call) else due
+
+    def _is_witnessed(self, copied: Acknowledgement, call: Call) -> bool:
+        facts, members = self._facts, self._facts.members(call.end)
+        until = {peer: copied.time + NEWS_S if peer in copied.holders else call.end for peer in members}
+        are_up = (facts.serving(peer, copied.time - SETTLE_S, end) for peer, end in until.items())
+        return len(members) > 2 * len(copied.holders) + 1 and all(are_up)
 
     def _awaits_verification(self, call: Call) -> bool:
         """A result that others must first evaluate again holds up its peer's later ones, and the answer says so."""
