@@ -52,6 +52,12 @@ for archived, they pin a whole cache for ever; taken for leaders, they break P1.
   one that is there, so it is not sent.
 - **Three holders lost.** I meant to accept that, as P1 does. A random scenario then wiped the three holders of a leader whose finder
   still had it in an island. The finder now watches its leaders' holders, and sends it again when all have gone down or restarted.
+- **A silent hole.** An independent check on real peers wiped three neighbours, the hub among them. The finders had restarted too, so
+  nobody sent the leaders again; new ones made up the count, and every later `top` called 100 ranks exact without two that ranked high.
+  The simulator's checker had excused any leader whose disks were all lost. Counting entries above the floor cannot show *where* one is
+  missing, so somebody has to remember them. The finders could, but in a small ring they are often among the three. So the hub shares
+  the list with two peers a third of the ring away (`archive/witness.py`). Comparing it every 20 s was not enough: a peer that had been
+  the hub for a few seconds trusted its old list when it became the hub again. It is now compared at every poll, which adds about a quarter to the poll's bytes (arithmetic).
 - **`exact_to` was too high** by the entries that `top` leaves out above the acknowledged best. The new check of P8 found it.
 - **Eviction only on writes** left a slow search at 6 to 9 times its budget after the burst of the first fill. It now follows the floor too.
 - Writes in flight were not counted against the budget, which was passed by 10%.

@@ -83,7 +83,6 @@ class Leaderboard:
         self._nominated: list[Entry] = []  # since the last poll began
         self._witness = Witness(ctx, register)
         self._missing: list[Rank] = []  # at the last poll, best first
-        self._compared_at = -math.inf
         self._polled = Polled()
         self._polled_in_full_at = -math.inf
         self._is_raising = False
@@ -181,7 +180,7 @@ class Leaderboard:
         nominated: list[Entry] = []
         self._nominated = nominated
         asked_for = [id for _, id in self._missing[:MISSING_ASKED_FOR]]
-        witnessed, replies = await asyncio.gather(self._witnessed(), self._listing.top(depth, least, asked_for))
+        witnessed, replies = await asyncio.gather(self._witness.compare(), self._listing.top(depth, least, asked_for))
         if began < self._polled.began:
             return  # a later poll has overtaken this one
         found, silent = replies.answer.entries, replies.silent & self._register.unretired
@@ -192,24 +191,17 @@ class Leaderboard:
         self._take_in([*nominated, *self._nominated])
         self._witness.note(found)
         floor = self._register.run_state.floor.rank
-        due = (rank for rank in witnessed if rank >= max(reached, floor))
+        due = (rank for rank in witnessed.ranks if rank >= max(reached, floor))
         self._missing = sorted((rank for rank in due if rank[1] not in self._entries), reverse=True)
         if self._missing and not asked_for:
             self._polls.join((depth, floor))
-        known = self._polled.known if began - self._polled.began < REMEMBER_S else 0
+        known = self._polled.known if witnessed.is_confirmed and began - self._polled.began < REMEMBER_S else 0
         self._polled = Polled(
             began, depth, least, epoch, replies.silent, known | replies.answered, replies.answer.overdue
         )
         if depth >= self._full_depth:
             self._polled_in_full_at = began
         self._raise_floor()
-
-    async def _witnessed(self) -> set[Rank]:
-        if now() - self._compared_at < FULL_POLL_EVERY_S:
-            return self._witness.ranks()
-        began, ranks = now(), await self._witness.compare()
-        self._compared_at = began
-        return ranks
 
     async def _raise_soon(self) -> None:
         await asyncio.sleep(RAISE_EVERY_S)

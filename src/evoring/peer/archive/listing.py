@@ -124,7 +124,7 @@ class Listing:
         if query.missing and self._register.awaited:
             missing = set(query.missing).difference(self._outbox.records)
             for record in [each for each in self.in_islands() if each.id in missing]:
-                self._outbox.post(record, late=True)
+                self._outbox.post_again(record)
         labels = itertools.takewhile(lambda label: label >= query.least, self._archive.top(query.count))
         is_ahead = run_state.best_rank > query.best or run_state.floor > query.floor
         news = RunState(best=run_state.best, floor=run_state.floor) if is_ahead else RunState()

@@ -45,16 +45,15 @@ class Outbox:
         return record.fitness * self._ctx.sign + 0.0, record.id
 
     def post(self, record: Record, submitted: bool = False, late: bool = False, job: int | None = None) -> None:
-        """A new result that ties with the floor is left out, or a plateau would go on replacing its leaders."""
-        rank, floor = self.rank(record), self._register.run_state.floor
-        since = self.unverified[job][1] if job in self.unverified else -math.inf if late else now()
+        """A result that ties with the floor is left out, or a plateau would go on replacing its leaders."""
         if submitted:
             self.submitted.add(record.id)
-        elif rank < floor.rank or (rank[0] == floor.score and not late):
-            return
-        self.records[record.id] = max(self.records.get(record.id, record), record, key=self.rank)
-        self._posted_at.setdefault(record.id, since)
-        self.posted.set()
+        if submitted or self.rank(record)[0] > self._register.run_state.floor.score:
+            self._add(record, self.unverified[job][1] if job in self.unverified else -math.inf if late else now())
+
+    def post_again(self, leader: Record) -> None:
+        if self.rank(leader) >= self._register.run_state.floor.rank:
+            self._add(leader, -math.inf)
 
     def watch(self, record: Record, holders: Iterable[int]) -> None:
         floor = self._register.run_state.floor
@@ -97,9 +96,14 @@ class Outbox:
         ranks = [*((self.rank(record), since) for record, since in waiting), *self._crowded_out]
         return max((rank for rank, since in ranks if since < due), default=Floor().rank)
 
+    def _add(self, record: Record, since: float) -> None:
+        self.records[record.id] = max(self.records.get(record.id, record), record, key=self.rank)
+        self._posted_at.setdefault(record.id, since)
+        self.posted.set()
+
     def _on_change(self, peer: int) -> None:
         for record, holders in [each for each in self._watched.values() if peer in each[1]]:
             holders.remove(peer)
             if not holders:
                 del self._watched[record.id]
-                self.post(record, late=True)
+                self.post_again(record)
