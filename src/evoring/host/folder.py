@@ -112,6 +112,13 @@ def id_in(path: Path) -> int | None:
     return None
 
 
+def run_in(path: Path) -> str | None:
+    """The id of the run whose peer's folder this is."""
+    with contextlib.suppress(FileNotFoundError, NotADirectoryError):
+        return next((unquote(label["run"]) for label in _labels(path) if label["run"]), None)
+    return None
+
+
 def _labels(path: Path) -> list[re.Match[str]]:
     return list(filter(None, map(_LABEL.fullmatch, os.listdir(path))))
 

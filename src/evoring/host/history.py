@@ -177,7 +177,8 @@ class HistoryLog(History):
         return self._gauge.read(build), build
 
     def add(self, job: Evaluate, output: Evaluated | Failed, number: int) -> None:
-        purpose: Purpose = "check" if job.claimed else "submit" if job.urgent else "search"
+        is_import = job.urgent and bool(job.parents) and job.parents[0].id == job.id
+        purpose: Purpose = "check" if job.claimed else "import" if is_import else "submit" if job.urgent else "search"
         began = time.time() - output.seconds
         outcome: dict[str, Any]
         if isinstance(output, Evaluated):
@@ -191,7 +192,9 @@ class HistoryLog(History):
                 self.add_failure(job.peer, job.id, job.structure, output)
         if purpose == "search" and outcome.get("outcome") != "infeasible":
             self._gauge.note(isinstance(output, Failed), output.seconds)
-        parents = tuple([parent.id.hex() for parent in job.parents])
+        parents = tuple(
+            map(bytes.hex, job.parents[0].open().parents if is_import else (each.id for each in job.parents))
+        )
         times = round(began, 3), round(output.seconds, 6)
         row = Evaluation(
             job.peer, number, job.id.hex(), *times, parents, msgspec.Raw(job.structure), purpose=purpose, **outcome

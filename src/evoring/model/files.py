@@ -30,6 +30,10 @@ def load_toml(path: Path, schema: type[T]) -> T:
     return convert(_read(path), schema, str(path))
 
 
+def is_run_file(path: Path) -> bool:
+    return "run_id" in _read(path)
+
+
 def load_search(path: Path) -> Search:
     """Read a search file. The problem's module and relative paths are looked for beside it."""
     document = _read(path)

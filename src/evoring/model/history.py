@@ -23,7 +23,7 @@ from evoring.model.errors import NotFound, Unsure
 
 A = TypeVar("A")
 T = TypeVar("T")
-Purpose = Literal["search", "submit", "check"]
+Purpose = Literal["search", "submit", "check", "import"]
 
 SEGMENT, FAILURES, ROTATED = ".jsonl.gz", ".failures.json", ".rotated"
 NAME = re.compile(r"([0-9]{1,10})-[0-9]{1,16}(\.jsonl\.gz|\.failures\.json|\.rotated)")

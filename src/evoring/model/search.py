@@ -88,6 +88,18 @@ class Search(Section, frozen=True):
     stop: StopRules = field(default_factory=StopRules)
 
 
+class Fork(Section, frozen=True, omit_defaults=True, kw_only=False):
+    """The run whose results this one imports. The first four are that run's, which its folders do not say."""
+
+    run_id: str = ""  # empty: this run is no fork
+    peers: Annotated[int, Meta(ge=0, le=limits.PEERS)] = 0
+    population: Count = 1
+    sign: float = 1.0
+    rescore: bool = False  # the problem is known to differ
+    drop_peers: tuple[int, ...] = ()
+    drop_code: tuple[str, ...] = ()
+
+
 class Run(Search, frozen=True, kw_only=True):
     """A search bound to one ring. A client's copy has no `secret`."""
 
@@ -100,6 +112,7 @@ class Run(Search, frozen=True, kw_only=True):
     identity: dict[str, str] = {}  # the problem's, when the run was created
     candidate_bytes: int = 0  # these two are from a trial evaluation when the run was created; 0: not known
     evaluator_bytes: int = 0
+    fork: Fork = field(default_factory=Fork)
 
 
 CONFIGURABLE = (

@@ -25,6 +25,7 @@ class Context:
         self.log = ports.log
         self.http = ports.http
         self.history = ports.history
+        self.on_evolving = ports.on_evolving
         self.wall_clock: Callable[[], float] = ports.wall_clock
         self.session = ports.rng.getrandbits(48)  # names this node for good; its incarnation number may be renumbered
         self.began = int(ports.wall_clock())

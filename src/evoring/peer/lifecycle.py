@@ -183,6 +183,7 @@ class Lifecycle:
             ctx.spawn(node.migration.refill())
         for part in (node.replicator, node.migration, node.breeder, node.progress_reporter):
             ctx.spawn(part.run())
+        ctx.on_evolving(node)
         await node.termination.run()
 
     async def _until(self, condition: Callable[[], bool]) -> None:

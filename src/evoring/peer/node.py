@@ -162,7 +162,7 @@ class Node:
 
     def _hand_over(self) -> bool:
         """Stops the search. Whether peers that stay have confirmed all that this one holds."""
-        if not self.evolving:
+        if not self.evolving or self.state.is_importing:
             return False
         self.breeder.pause()
         is_working = bool(self.outbox) or (self.breeder.is_evaluating and now() < self.evaluates_until)

@@ -9,7 +9,7 @@ import sqlite3
 from collections.abc import Callable, Collection, Sequence
 from dataclasses import dataclass, field
 from random import Random
-from typing import Protocol, TypeVar
+from typing import Any, Protocol, TypeVar
 
 import msgspec
 
@@ -195,4 +195,5 @@ class Ports:
     log: EventLog
     seat: str = ""  # names this machine and data folder, and outlasts the folder's contents
     history: History = field(default_factory=History)
+    on_evolving: Callable[[Any], None] = lambda node: None  # given each `Node` once its state is restored
     http: str = ""  # where it serves clients: HOST:PORT, or :PORT on the host of its own address

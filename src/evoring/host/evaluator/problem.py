@@ -1,4 +1,4 @@
-"""Calls the user's problem, and trusts nothing that comes back. Imported by workers only."""
+"""Calls the user's problem, and trusts nothing that comes back. Only workers load it."""
 
 import importlib
 import importlib.machinery
@@ -103,7 +103,12 @@ def breed(problem: Problem, seed: int, parents: Sequence[Parent]) -> tuple[bytes
 
 
 def evaluate(problem: Problem, id: bytes, structure: bytes, parents: Sequence[Parent], origin: Origin) -> Record:
-    result = problem.evaluate(msgspec.json.decode(structure), [parent.candidate() for parent in parents])
+    """If the first parent has this very id, it is an old run's result, which is scored again in its own place."""
+    old = parents[0].candidate() if parents and parents[0].id == id else None
+    if old and hasattr(problem, "rescore"):
+        result = problem.rescore(old)
+    else:
+        result = problem.evaluate(msgspec.json.decode(structure), [each.candidate() for each in parents[bool(old) :]])
     if not isinstance(result, Result):
         raise InvalidInput(f"evaluate must return an evoring.Result, not {reprlib.repr(result)}")
     fitness = _number(result.fitness, "the fitness")
@@ -111,7 +116,8 @@ def evaluate(problem: Problem, id: bytes, structure: bytes, parents: Sequence[Pa
         raise InvalidInput(f"the fitness must be a finite number, not {fitness}; {INFEASIBLE_HINT}")
     checked = Result(fitness, _weights(result.weights), _metrics(result.metrics))
     origin = msgspec.structs.replace(origin, lineage=parents[0].lineage if parents else id.hex())
-    return seal(id, structure, tuple([parent.id for parent in parents]), checked, origin)
+    ids = map(bytes.fromhex, old.parents) if old else (parent.id for parent in parents)
+    return seal(id, structure, tuple(ids), checked, origin)
 
 
 def reproduces(problem: Problem, claimed: Record | None, found: Record, tolerance: float) -> bool | None:
@@ -120,17 +126,17 @@ def reproduces(problem: Problem, claimed: Record | None, found: Record, toleranc
     Training can blow up a difference in rounding. So it is enough that the problem's `rescore`, which does not train,
     gives each of the two results the fitness that it claims.
     """
-
-    def is_close(one: float, other: float) -> bool:
-        return math.isclose(one, other, rel_tol=tolerance, abs_tol=tolerance * NEAR_ZERO)
-
     if claimed is None:
         return None
     rescore = getattr(problem, "rescore", None)
-    return is_close(claimed.fitness, found.fitness) or (
+    return is_close(claimed.fitness, found.fitness, tolerance) or (
         rescore is not None
-        and all(is_close(rescore(each.candidate()).fitness, each.fitness) for each in (claimed, found))
+        and all(is_close(rescore(each.candidate()).fitness, each.fitness, tolerance) for each in (claimed, found))
     )
+
+
+def is_close(one: float, other: float, tolerance: float) -> bool:
+    return math.isclose(one, other, rel_tol=tolerance, abs_tol=tolerance * NEAR_ZERO)
 
 
 def describe(error: BaseException) -> tuple[str, str]:

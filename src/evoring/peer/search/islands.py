@@ -177,6 +177,13 @@ class Islands:
                 self.add(OPEN, displaced)
         return True
 
+    def inherit(self, island: int | None, record: Record) -> None:
+        """From an old run. Its island grows to hold it."""
+        self.note_best(record)
+        if island and island < self.count and self.size(island) >= (course := self._islands[island].course).size:
+            course.size = min(course.size + 1, self.population)
+        self.add(island if island and island < self.count else OPEN, record)
+
     def add_migrant(self, record: Record) -> bool:
         return self.add(OPEN, record)
 

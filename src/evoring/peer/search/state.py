@@ -47,6 +47,8 @@ class State:
         self.outbox = outbox
         self.baseline = Baseline(ctx.sign)
         self.is_restored = False
+        self.imports: dict[str, tuple[int, bytes]] = {}
+        self.seeks_imports = False
         self.failures = 0
         self.infeasible = 0
         self.evaluations = 0
@@ -64,6 +66,10 @@ class State:
     def vector(self) -> VersionVector:
         current = Session(self._ctx.session, self._ctx.members.mine.incarnation, self._step, self._made, self._began)
         return msgspec.structs.replace(self._vector, current=current)
+
+    @property
+    def is_importing(self) -> bool:
+        return self.seeks_imports or any(left for left, _ in self.imports.values())
 
     def new_number(self) -> int:
         self._next_number += 1
@@ -109,6 +115,7 @@ class State:
             self.outbox.cut,
             self.islands.courses,
             tuple(bests),
+            dict(self.imports),
         )
         settled = min([each.number for each in waiting], default=self._next_number + 1)
         return Snapshot(Manifest(head, b"".join(self.islands.slots)), members | outsiders, settled)
@@ -120,6 +127,7 @@ class State:
         self.failures = max(self.failures, head.failures)
         self.infeasible = max(self.infeasible, head.infeasible)
         self.baseline.merge(head, records)
+        self.imports |= {name: min(left, self.imports.get(name, left)) for name, left in head.imports.items()}
         self._next_number = max(self._next_number, head.last_job + self._job_offset)
         self.adopt(snapshot)
 

@@ -137,6 +137,8 @@ class Head(Message, frozen=True):
     cut: Floor | None = None  # of the outbox
     courses: tuple[Course, ...] = ()  # by island
     lineage_bests: tuple[bytes, ...] = ()  # refs
+    # By folder of an old run: how many results are left, and a digest of their order.
+    imports: dict[str, tuple[int, bytes]] = msgspec.field(default_factory=dict)
 
 
 class Manifest(Message, frozen=True):

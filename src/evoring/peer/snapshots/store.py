@@ -33,7 +33,7 @@ class SnapshotStore:
         self._damage_seen = 0
 
     async def load(self) -> None:
-        self.manifests, self._refs = await self._ctx.store.read(_read_everything) or ({}, {})
+        self.manifests, self._refs = await self._ctx.store.read(read_everything) or ({}, {})
 
     def of(self, owner: int) -> list[Manifest]:
         return list(self.manifests.get(owner, {}).values())
@@ -132,7 +132,7 @@ class SnapshotStore:
         return True
 
 
-def _read_everything(connection: sqlite3.Connection) -> tuple[dict[int, dict[int, Manifest]], dict[int, set[bytes]]]:
+def read_everything(connection: sqlite3.Connection) -> tuple[dict[int, dict[int, Manifest]], dict[int, set[bytes]]]:
     manifests: dict[int, dict[int, Manifest]] = {}
     for key in meta.keys(connection, "head/"):
         head = meta.get(connection, key, Head)

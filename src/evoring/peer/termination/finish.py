@@ -171,7 +171,8 @@ class Termination:
         return not self._replicator.has_unsaved_results and self.reason() is not None and not self.is_busy()
 
     def is_busy(self) -> bool:
-        return bool(self._state.outbox) or self._breeder.in_flight
+        is_importing = self._state.is_importing and not self._register.run_state.stop_asked
+        return bool(self._state.outbox) or self._breeder.in_flight or is_importing
 
     def allowance(self) -> float:
         if self.reason() or not self._ctx.members.stays(self._ctx.me):
