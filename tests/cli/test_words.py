@@ -4,6 +4,7 @@ from msgspec.structs import replace
 
 from evoring.cli import board, words
 from evoring.cli.terminal import as_json, plain
+from evoring.model.health import health
 from evoring.model.search import StopRules
 from evoring.model.views import Entry, Member, Obstacle, Ranked, Status, TokenSighting
 
@@ -50,7 +51,7 @@ def test_trouble_is_named_with_what_helps():
     for phrase in ("needs attention", "down: 3-5,9;", "retired: 11", "12 are missing", "peer 1 lost", "peers 2,6 went"):
         assert phrase in text
     assert "too few peers vote (peers 3-4)\n  What helps: start their ids" in text
-    assert "healthy" not in words.headline(replace(status, obstacles=[]))
+    assert "healthy" not in health(replace(status, obstacles=[])).headline
 
 
 def test_a_finishing_run_names_who_is_not_done_within_one_screen():

@@ -10,7 +10,9 @@ import socket
 import threading
 import time
 
+import msgspec
 import uvloop
+from msgspec.structs import replace
 
 from evoring.model import views
 from evoring.model.candidate import parse_id, structure_id
@@ -39,11 +41,14 @@ class FakeApi:
         self.blob = random.Random(0).randbytes(25_000)
         self.entries = {}
         self.obstacles = []
+        self.failed = []
+        self.exact_to = 1000
+        self.changes = {}  # to the status
         self.down = list(range(5, peers, 37))
         for index in range(entries):
             self.add({"cell": "gru", "layers": [16 + index, 8], "lags": index % 4}, index / 50)
         self.members = [self._member(id) for id in random.Random(1).sample(range(peers), peers)]
-        self.history = [views.Sample(t * 60.0, t * 40_000, 0.38 * (1 - math.exp(-t / 50))) for t in range(300)]
+        self.samples = [views.Sample(t * 60.0, t * 40_000, 0.38 * (1 - math.exp(-t / 50)), 4e4) for t in range(300)]
 
     def add(self, structure, fitness, metrics=None):
         id = structure_id(structure).hex()
@@ -51,6 +56,10 @@ class FakeApi:
             id, fitness, True, structure, metrics or {"error": 1 - fitness}, [], None, [0, 1, 2]
         )
         return self.entries[id]
+
+    def fail(self, error):
+        self.failed.append(views.Failure(error, 1, time.time(), 1, {1: 1}, f"Traceback\n{error}", "ab" * 16, [error]))
+        self.changes |= {"failures": len(self.failed), "failure_causes": (views.Cause(error, 1, time.time()),)}
 
     def _member(self, id):
         outcome = {3: "resumed", 11: "recovered"}.get(id % 23, "lost" if id == 8 else "new")
@@ -106,7 +115,7 @@ class FakeApi:
 
     async def top(self, k):
         await self._note("top", k)
-        return views.Top(self._ranked()[:k], 0, 1000)
+        return views.Top(self._ranked()[:k], 0, self.exact_to)
 
     async def page(self, after):
         await self._note("page", after)
@@ -137,7 +146,7 @@ class FakeApi:
 
     async def status(self, read_best=True):
         await self._note("status", read_best)
-        return views.Status(
+        status = views.Status(
             state="running",
             peer=0,
             peers=self.peers,
@@ -164,6 +173,7 @@ class FakeApi:
             members=tuple(range(self.peers)),
             margin=(self.peers - 1) // 2 - len(self.down),
         )
+        return replace(status, **self.changes)
 
     async def wait_for_finish(self, timeout_s):
         await asyncio.sleep(timeout_s)
@@ -180,11 +190,11 @@ class FakeApi:
 
     async def history(self, peer, pattern, with_contents):
         await self._note("history", peer, pattern, with_contents)
-        return {}
+        return {"failures": msgspec.json.encode(self.failed)} if peer == 1 and self.failed else {}
 
     async def ring(self):
         await self._note("ring")
-        return views.Ring(self.members, self.history)
+        return views.Ring(self.members, self.samples)
 
 
 class Served:

@@ -15,7 +15,7 @@ from tests.web.fakes import FakeApi, read_answer
 
 ID = "00" * 16
 READS = ["/", "/metrics", "/v1/best", "/v1/top", "/v1/candidates", f"/v1/candidates/{ID}", "/v1/status", "/v1/ring"]
-READS += [f"/v1/candidates/{ID}/weights", "/v1/peer", "/v1/peer/islands", "/nothing"]
+READS += [f"/v1/candidates/{ID}/weights", "/v1/peer", "/v1/peer/islands", "/v1/overview", "/nothing"]
 WRITES = [("POST", f"/v1/{path}") for path in ("start", "stop", "candidates", "peers/1/retire", "peers/1/drain")]
 WRITES += [("POST", f"/v1/{path}") for path in ("continue", "drain", "retire")]
 WRITES += [("PUT", "/v1/stop-rules"), ("PATCH", "/v1/stop-rules"), ("PATCH", "/v1/settings")]

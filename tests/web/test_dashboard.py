@@ -1,108 +1,313 @@
-import shutil
+"""The page against a stand-in for a peer, which can say anything. `ring/test_dashboard.py` has it on real ones."""
+
+import itertools
+import json
+import time
 
 import pytest
-from playwright.sync_api import expect, sync_playwright
+from msgspec.structs import replace
+from playwright.sync_api import expect
 
-from evoring.client import dashboard_link
+from evoring.cli import words
+from evoring.client import Client, dashboard_link
 from evoring.model import views
+from evoring.model.candidate import Origin
 from evoring.model.errors import Unsure
+from tests.web.browser import PHONE, WIDE, chromium, contrasts, heights, needs_chromium, new_page, overflowing
 from tests.web.fakes import FakeApi, make_run, serving
 
-CHROMIUM = shutil.which("chromium")
 MARKUP = '</script><img src=x onerror="document.title=1">'
-pytestmark = pytest.mark.skipif(not CHROMIUM, reason="needs chromium")
-expect.set_options(timeout=30_000)
+pytestmark = needs_chromium
 
 
 @pytest.fixture(scope="module")
 def browser():
-    with sync_playwright() as playwright:
-        yield playwright.chromium.launch(executable_path=CHROMIUM)
+    with chromium() as browser:
+        yield browser
 
 
 @pytest.fixture
 def page(browser):
-    """A page on a clock that the test winds. A script error or a breach of the page's policy fails the test."""
-    with browser.new_context(ignore_https_errors=True, viewport={"width": 1360, "height": 900}) as context:
-        page, faults = context.new_page(), []
-        page.clock.install()
-        page.on("pageerror", lambda error: faults.append(error))
-        page.on("console", lambda line: "Failed to load resource" in line.text or faults.append(line.text))
+    with new_page(browser) as page:
         yield page
-        assert not faults
+
+
+@pytest.fixture
+def small():
+    with serving(FakeApi(peers=12), make_run(12)) as served:
+        yield served
+
+
+def visit(page, served, fragment=""):
+    page.goto(dashboard_link(served.run, served.address) + fragment)
+    expect(page.locator("#source")).to_contain_text(served.run.run_id)
+    refresh(page)
 
 
 def refresh(page):
-    """Wind the clock until the page has asked again."""
-    answers = []
-    page.on("response", lambda response: answers.append(response.url))
-    while not any(url.endswith("/v1/ring") for url in answers):
-        page.clock.run_for(200)
-        page.wait_for_timeout(10)
+    """One more whole refresh, without the wait."""
+    page.evaluate("async () => { await refresh(); render(); }")
+
+
+def obstacle(kind, peers=()):
+    return views.Obstacle(kind, "It is so.", list(peers), "Run `this`.")
+
+
+def add(api, structure, fitness, metrics=None, **fields):
+    entry = replace(api.add(structure, fitness, metrics), **fields)
+    api.entries[entry.id] = entry
+    return entry
 
 
 @pytest.mark.parametrize("scheme", ["", "https://"])
-def test_it_shows_600_peers_and_loads_nothing_from_elsewhere(served, page, scheme):
+def test_it_shows_2000_peers_and_loads_nothing_from_elsewhere(page, scheme):
     asked = []
     page.on("request", lambda request: asked.append(request.url))
-    page.goto(dashboard_link(served.run, scheme + served.address))
-    expect(page.locator("#top summary").first).to_contain_text("0.38")
-    expect(page.locator("#top summary").first).to_contain_text("cell: gru, layers: [35, 8]")
-    expect(page.locator("#ring .peer")).to_have_count(600)
-    expect(page.locator("#ring .down")).to_have_count(17)
-    expect(page.locator("#ring .token")).to_have_count(1)
-    expect(page.locator(".plot .curve")).to_have_count(2)
-    expect(page.locator("#throughput")).to_contain_text("40,000")
-    expect(page.locator("#restarts tr").nth(1)).to_contain_text("lost")
+    with serving(FakeApi(peers=2000), make_run(2000)) as served:
+        page.goto(dashboard_link(served.run, scheme + served.address))
+        expect(page.locator("#top tbody tr").first).to_contain_text("0.38")
+        expect(page.locator("#top tbody tr").first).to_contain_text("cell: gru, layers: [35, 8]")
+        expect(page).to_have_title("running, 54 down · evoring.pitch:PitchProblem · evoring")
+        assert page.locator("#ring .down path").get_attribute("d").count("M") == 54
+        expect(page.locator("#ring .token")).to_have_count(1)
+        expect(page.locator(".plot .curve")).to_have_count(2)
+        expect(page.locator("#throughput")).to_contain_text("40,000")
+        expect(page.locator("#restarts tbody tr").nth(1)).to_contain_text("all its islands")
+        expect(page.locator("#peers tbody tr").first).to_contain_text("5down")
+        assert page.locator("*").count() < 2000
+        page.locator("#filter").fill("1999")
+        expect(page.locator("#peers tbody tr")).to_have_count(1)
     assert {url.split("/")[2] for url in asked} == {served.address}
     assert not page.context.cookies()
 
 
-def test_pointing_at_a_peer_describes_it(page):
-    with serving(FakeApi(peers=12), make_run(12)) as served:
-        page.goto(dashboard_link(served.run, served.address))
-        page.locator("#ring .down circle").hover()
-        expect(page.locator("#ring")).to_contain_text("peer 5down, at 10.0.0.5:7000")
+def test_the_badge_says_what_status_says(page, small):
+    visit(page, small)
+    blocked = [obstacle("down", [5])]
+    cases = [
+        ("healthy", {"down": [], "up": 12}),
+        ("degraded", {"obstacles": blocked}),
+        ("attention", {"obstacles": [obstacle("no_majority")], "best": None}),
+        ("attention", {"obstacles": [obstacle("failing")]}),
+        ("attention", {"obstacles": blocked, "stop_reason": "asked"}),
+        ("attention", {"obstacles": blocked, "not_done": [5]}),
+        ("waiting", {"state": "waiting"}),
+        ("finished", {"state": "finished"}),
+    ]
+    with Client(small.run, small.address) as client:
+        for level, small.api.changes in cases:
+            refresh(page)
+            expect(page.locator("#state")).to_have_class(f"badge {level}")
+            headline = words.report(client.status(), [], "").splitlines()[0]
+            expect(page.locator("#headline")).to_have_text(headline.replace("`", ""))
 
 
-def test_text_stays_text(served, page):
-    served.api.add({MARKUP: MARKUP}, 1.0, {MARKUP: 1.0})
-    served.api.obstacles = [views.Obstacle("disk", MARKUP, [], MARKUP)]
-    page.goto(dashboard_link(served.run, served.address))
-    expect(page.locator("#top summary").first).to_contain_text("<img src=x")
-    expect(page.locator("#obstacles")).to_have_text(MARKUP * 2)
-    expect(page.locator("img")).to_have_count(0)
+def test_a_candidate_has_its_digits_its_origin_its_ancestors_and_its_weights(page, small):
+    api, big = small.api, 2**64 + 1
+    grandparent = add(api, "old", -2.0, parents=["ab" * 16])
+    parent = add(api, "parent", -1.0, parents=[grandparent.id])
+    child = add(
+        api, {"seed": big}, 0.9, {"kind": "text", "gap": None}, parents=[parent.id], origin=Origin(7, 1e9, "c0de")
+    )
+    visit(page, small)
+    expect(page.locator("#top tbody tr").first).to_contain_text(f"seed: {big}")
+    page.locator("#top a").first.click()
+    panel = page.locator("#panel")
+    expect(panel).to_contain_text(f"Grandparents{grandparent.id[:8]} -2 3 generations backabababab not kept")
+    for text in (child.id, "by peer 7", "2001", "c0de", "kindtext", "gapmissing", f'"seed": {big}'):
+        expect(panel).to_contain_text(text)
+    saved = {}
+    for name in ("weights", "JSON"):
+        with page.expect_download() as download:
+            panel.get_by_role("button", name=f"Download {name}").click()
+        saved[name] = download.value.path().read_bytes()
+    assert saved["weights"] == api.blob and json.loads(saved["JSON"])["structure"] == {"seed": big}
+    panel.get_by_role("link", name=parent.id[:8]).click()
+    expect(panel.locator("pre")).to_have_text('"parent"')
+    panel.get_by_role("link", name="abababab").click()
+    expect(panel).to_contain_text("No peer that answered keeps")
+    page.go_back()
+    expect(panel.locator("pre")).to_have_text('"parent"')
+    page.reload()
+    expect(panel.locator("pre")).to_have_text('"parent"')
+
+
+def test_a_refresh_keeps_focus_scrolling_selection_and_what_is_open(page, small):
+    api = small.api
+    api.fail("ValueError: 1")
+    long = api.add(list(range(200)), 0.05)
+    visit(page, small)
+    page.locator("#failures summary").click()
+    link = page.locator(f"#top tr[data-key='{long.id}'] a")
+    link.focus()
+    position = "[scrollY, Math.round(document.activeElement.getBoundingClientRect().top), document.activeElement.href]"
+    before = page.evaluate(position)
+    assert before[0] > 0 and page.evaluate("byId('top').scrollTop") > 0
+    api.add("a record", 0.9)
+    api.fail("ValueError: 2")
+    refresh(page)
+    expect(page.locator("#top tbody tr").first).to_contain_text("a record")
+    expect(page.locator("#failures details[open]")).to_contain_text("2 \N{MULTIPLICATION SIGN} ValueError: 2")
+    assert page.evaluate(position) == before
+
+    page.keyboard.press("Enter")
+    structure = page.locator("#panel pre")
+    structure.evaluate("(node) => { node.focus(); node.scrollTop = 300; getSelection().selectAllChildren(node); }")
+    api.add("another", 1.0)
+    refresh(page)
+    expect(structure).to_be_focused()
+    assert structure.evaluate("(node) => [node.scrollTop, String(getSelection()).length > 1000]") == [300, True]
+    page.keyboard.press("Escape")
+    expect(link).to_be_focused()
+
+
+def test_peers_are_reached_by_pointer_and_by_keyboard(page, small):
+    visit(page, small)
+    page.locator("#ring .down circle").hover()
+    expect(page.locator("#ring")).to_contain_text("peer 5down10.0.0.5:7000")
+    page.mouse.move(0, 0)
+    reached = []
+    for _ in range(100):
+        page.keyboard.press("Tab")
+        reached.append(page.evaluate("document.activeElement.id || document.activeElement.hash"))
+    assert {"ring", "range", "metric", "filter", *(f"#peer={id}" for id in range(12))} <= set(reached)
+    page.locator("#ring").focus()
+    for key in ("ArrowRight", "ArrowLeft", "Enter"):
+        page.keyboard.press(key)
+    expect(page.locator("#panel-title")).to_have_text(f"Peer {small.api.members[-1].id}")
+    page.keyboard.press("Escape")
+    expect(page.locator("#ring")).to_be_focused()
+
+
+def test_peers_are_reached_by_touch(browser, small):
+    with new_page(browser, **PHONE) as page:
+        visit(page, small)
+        page.locator("#ring .down circle").tap()
+        expect(page.locator("#panel")).to_contain_text("Peer 5")
+        page.get_by_role("button", name="Close").tap()
+        expect(page.locator("#panel")).to_be_hidden()
+
+
+@pytest.mark.parametrize(("scheme", "screen"), [("light", WIDE), ("dark", PHONE)])
+def test_all_text_fits_and_can_be_read(browser, small, scheme, screen):
+    api = small.api
+    api.entries.clear()
+    entry = api.add({"x" * 300: "y" * 300}, -1.2345678e-105, {"size": 1.2345678e-105})
+    api.samples = [views.Sample(time, 0, -1.2345679e-105, 123_456_789.0) for time in (0.0, 9.0)]
+    api.members[:2] = [replace(api.members[0], role="joining"), replace(api.members[1], role="draining")]
+    api.obstacles = [obstacle("disk", range(12)), obstacle("leaving")]
+    api.changes = {"evaluations": 12_345_678_901}
+    api.fail("Error" * 60)
+    with new_page(browser, color_scheme=scheme, **screen) as page:
+        visit(page, small, f"#candidate={entry.id}")
+        expect(page.locator("#best")).to_have_text("-1.23457e-105")
+        for api.error in (None, Unsure("gone")):
+            refresh(page)
+            assert overflowing(page) == []
+            ratios = contrasts(page)
+            assert len(ratios) > 100 and min(ratios)[0] >= 4.5, min(ratios)
+
+
+def test_text_stays_text(page):
+    run = make_run(12, MARKUP)
+    with serving(
+        FakeApi(peers=12), replace(run, api_token="t", problem=replace(run.problem, factory=MARKUP))
+    ) as served:
+        entry = add(served.api, {MARKUP: MARKUP}, 1.0, {MARKUP: 1.0, "__proto__": MARKUP}, origin=Origin(1, 0, MARKUP))
+        served.api.obstacles = [views.Obstacle("disk", MARKUP, [], MARKUP)]
+        served.api.changes = {"stop_reason": MARKUP}
+        served.api.fail(MARKUP)
+        visit(page, served, f"#candidate={entry.id}")
+        for part in ("problem", "headline", "obstacles", "top", "metric", "failures", "panel"):
+            expect(page.locator(f"#{part}")).to_contain_text("<img src=x")
+        page.goto(page.url.partition("#")[0] + "#run")
+        expect(page.locator("#panel")).to_contain_text(f"Problem{MARKUP}")
+        expect(page.locator("img")).to_have_count(0)
+
+
+def test_fitness_is_drawn_against_any_metric_and_the_choice_is_kept(page, small):
+    for size, fitness in ((10, 0.5), (30, 0.6), (20, 0.7)):
+        small.api.add(size, fitness, {"size": size, "cell": "gru"})
+    visit(page, small)
+    expect(page.locator("#metric option")).to_have_text(["error", "size", "when they were found"])
+    expect(page.locator("#scatter circle")).to_have_count(3)
+    assert page.locator("#scatter .front").get_attribute("d").count("H") == 1  # 30 is larger and worse than 20
+    page.locator("#metric").select_option("error")
+    page.reload()
+    expect(page.locator("#scatter circle")).to_have_count(20)
+    page.locator("#scatter circle").last.click()
+    expect(page.locator("#panel")).to_contain_text("Fitness0.38")
+
+
+def test_it_tells_of_joins_drains_room_and_ranks_that_may_be_wrong(page, small):
+    api = small.api
+    visit(page, small)
+    api.changes = {"epoch": 5, "members": (*range(1, 12), 12), "joining": (12,), "leaving": (3,), "margin": 2}
+    api.members[0] = replace(api.members[0], archive_share=0.83)
+    api.exact_to = 3
+    api.add("a record", 0.9)
+    refresh(page)
+    for text in ("Epoch 5. Joining: 12. Draining: 3.", "joined: 12.", "left: 0."):
+        expect(page.locator("#membership")).to_contain_text(text)
+    expect(page.locator("#up-note")).to_contain_text("2 more")
+    expect(page.locator("#room")).to_have_text("83%")
+    expect(page.locator("#top-note")).to_contain_text("Only the first 3 ranks")
+    assert page.locator("#top td:first-child").all_inner_texts()[2:4] == ["3", "4?"]
 
 
 def test_it_asks_the_ring_little_while_the_best_stands(served, page):
-    page.goto(dashboard_link(served.run, served.address))
-    expect(page.locator("#top summary", has_text="gru")).to_have_count(8)
+    visit(page, served)
+    expect(page.locator("#top tr", has_text="gru")).to_have_count(20)
     served.api.calls.clear()
     refresh(page)
     refresh(page)
-    assert {call[0] for call in served.api.calls} == {"ring", "status"}
+    assert {call[0] for call in served.api.calls} <= {"ring", "status"}
     served.api.add("a record", 0.9)
     refresh(page)
-    expect(page.locator("#top summary").first).to_contain_text("a record")
+    expect(page.locator("#top tbody tr").first).to_contain_text("a record")
     assert [call[0] for call in served.api.calls].count("get") == 1
+
+
+def test_seven_tabs_do_not_use_up_the_browsers_connections(page, small):
+    for tab in [page, *(page.context.new_page() for _ in range(6))]:
+        began = time.monotonic()
+        visit(tab, small)
+        assert time.monotonic() - began < 20  # a request that waits for the finish ends after 25 s
 
 
 def test_it_says_when_its_peer_is_silent_and_recovers(served, page):
     served.api.error = Unsure(MARKUP)
     page.goto(dashboard_link(served.run, served.address))
     expect(page.locator("#offline")).to_contain_text(MARKUP)
+    expect(page.locator("#state")).to_have_text("no contact")
     served.api.error = None
-    refresh(page)
     expect(page.locator("#offline")).to_be_hidden()
     expect(page.locator("#best")).to_have_text("0.38")
 
 
-@pytest.mark.parametrize("bests", [[], [0.0, 0.0], [-1e300, 1e300], [5.0, -3e-9], [1.0, 1.0000000000000002]])
-def test_any_history_can_be_drawn(page, bests):
+def test_a_missing_or_wrong_key_gets_a_page_that_says_what_to_do(page):
+    with serving(FakeApi(peers=3), make_run(3)) as served:
+        for query in ("", "?key=0123"):
+            assert page.goto(f"http://{served.address}/{query}").status == 401
+            expect(page.locator("main")).to_contain_text("evoring status --dir DIR")
+        assert not served.api.calls
+        visit(page, served)
+    with serving(FakeApi(peers=3), make_run(3, "two"), served.port):
+        refresh(page)
+        expect(page.locator("#state")).to_have_text("wrong key")
+        expect(page.locator("#offline")).to_contain_text("another run")
+
+
+def test_any_history_can_be_drawn(page):
     api = FakeApi(peers=1, entries=0)
-    api.history = [views.Sample(index * 2.0, 0, best) for index, best in enumerate(bests)]
+    histories = [[], [0.0, 0.1], [-1.7e308, 1.7e308], [1e-300, 1e300], [-5.0, -3e-9], [1.0, 1.0000000000000002]]
     with serving(api, make_run(1)) as served:
-        page.goto(dashboard_link(served.run, served.address))
-        expect(page.locator("#fitness text").first).to_be_visible()
-        expect(page.locator("#fitness .curve")).to_have_count(1 if bests else 0)
-        expect(page.locator("#offline")).to_be_hidden()
+        visit(page, served)
+        for epoch, (bests, span) in enumerate(itertools.product(histories, ("all", "half", "300")), 10):
+            api.samples = [views.Sample(98.0 + index, 0, best, 0.0) for index, best in enumerate(bests)]
+            api.changes = {"epoch": epoch, "elapsed_s": 100.0}
+            page.locator("#range").select_option(span)
+            refresh(page)
+            expect(page.locator("#fitness .curve")).to_have_count(1 if bests else 0)
+            assert not bests or all(-200 < height <= 0 for height in heights(page, "fitness"))
+            expect(page.locator("#offline")).to_be_hidden()

@@ -7,6 +7,7 @@ from typing import Self
 from evoring.cli import words
 from evoring.cli.terminal import plain, say
 from evoring.client import Client, dashboard_link
+from evoring.model.health import pressing
 from evoring.model.views import Status
 
 LINE_EVERY_S = 5.0
@@ -33,9 +34,9 @@ class Board:
         if self._live:
             self.show_text(full_report(client, status))
         elif time.monotonic() >= self._next_line:
-            pressing = words.pressing(status)
-            news = [words.advice(each) for each in pressing if each.kind not in self._advised]
-            self._advised = {each.kind for each in pressing}
+            obstacles = pressing(status)
+            news = [words.advice(each) for each in obstacles if each.kind not in self._advised]
+            self._advised = {each.kind for each in obstacles}
             self.show_text("\n".join([words.one_line(status), *news]))
 
     def show_text(self, text: str) -> None:

@@ -17,6 +17,7 @@ from evoring.launch.share import parse_ids, spell_ids
 from evoring.model import limits
 from evoring.model.checks import convert
 from evoring.model.errors import InvalidInput, Unsure
+from evoring.model.health import health, pressing
 from evoring.model.search import StopRules
 from evoring.model.views import Status
 
@@ -80,8 +81,8 @@ def stop(run_file: RunFile = None, /, *, target: Target = ANY, json: Json = Fals
         if not json:
             with suppress(Unsure):
                 status = client.status()
-                say(words.headline(status) if status.state == "finished" else "`evoring status` follows them.")
-                for obstacle in words.pressing(status):
+                say(health(status).headline if status.state == "finished" else "`evoring status` follows them.")
+                for obstacle in pressing(status):
                     say(words.advice(obstacle))
 
 

@@ -22,6 +22,7 @@ from evoring.launch.share import local_peers, room_for
 from evoring.launch.supervisor import Plan, Supervisor
 from evoring.model.errors import EvoringError, InvalidInput, NotFound
 from evoring.model.files import load_search, write_run
+from evoring.model.health import health
 from evoring.model.search import ArchiveSettings, IslandSettings, ProblemSettings, Run, Search, StopRules
 from evoring.model.views import Status
 from evoring.results.finished import FinishedRing
@@ -155,7 +156,7 @@ class _Progress:
 
 
 def _conclude(client: Client, status: Status, folder: RingFolder) -> None:
-    say(f"{words.headline(status)} {words.progress(status)}.")
+    say(f"{health(status).headline} {words.progress(status)}.")
     if causes := words.failures(status):
         say(f"Failures   {causes}\n{'':<11}`evoring failures --dir {folder.path}` has the tracebacks.")
     if losses := words.losses(client.ring().members):

@@ -8,11 +8,11 @@ import msgspec
 
 from evoring.launch.share import spell_ids
 from evoring.model.export import Reevaluated
+from evoring.model.health import health, pressing
 from evoring.model.search import StopRules
 from evoring.model.views import Member, Obstacle, Ranked, Status
 
 IDS_SHOWN = 200  # characters
-ROUTINE = ("not_started", "not_done", "down", "forgetting", "leaving", "slow")  # alone they harm no run
 UNSURE = ("no_majority", "unheard")
 
 
@@ -31,32 +31,12 @@ def report(status: Status, members: list[Member], link: str) -> str:
         "Token": _token(status),
         "Dashboard": link,
     }
-    return "\n\n".join([headline(status), _table(rows), *map(advice, status.obstacles)])
+    return "\n\n".join([health(status).headline, _table(rows), *map(advice, status.obstacles)])
 
 
 def advice(obstacle: Obstacle) -> str:
     who = f" ({named(obstacle.peers)})" if obstacle.peers else ""
     return f"! {obstacle.message}{who}\n  What helps: {obstacle.remedy}"
-
-
-def pressing(status: Status) -> list[Obstacle]:
-    """What somebody should act on. Peers that are down are routine until the finish waits for them."""
-    awaited = "down" if status.stop_reason else None
-    return [each for each in status.obstacles if each.kind not in ROUTINE or each.kind == awaited]
-
-
-def headline(status: Status) -> str:
-    reason = f" ({status.stop_reason})" if status.stop_reason else ""
-    if status.state == "finished":
-        return f"Finished{reason}."
-    if status.state == "waiting":
-        return f"Waiting for `evoring start`, with {status.up} of {status.peers} peers up."
-    doing = f"Finishing{reason}" if status.stop_reason else "Running"
-    if any(obstacle.kind not in ROUTINE for obstacle in status.obstacles):
-        return f"{doing}, and it needs attention: see below."
-    if down := len(status.absent):
-        return f"{doing}, with {down} of {status.peers} peers down."
-    return f"{doing}, and healthy."
 
 
 def one_line(status: Status) -> str:

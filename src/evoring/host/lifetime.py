@@ -18,7 +18,7 @@ from evoring.host.evaluator.probe import check_identity
 from evoring.host.events import EventFile, Witness
 from evoring.host.folder import DATABASE, EVENTS, SPOOL, WRONG_PATH
 from evoring.host.history import HISTORY, HistoryLog
-from evoring.host.network.addresses import Address
+from evoring.host.network.addresses import Address, parse_address
 from evoring.host.network.handshake import Handshake, Refused
 from evoring.host.network.transport import SocketNetwork, open_network
 from evoring.host.premises import LINGER_S, PeerOptions, Premises
@@ -81,10 +81,12 @@ class Lifetime:
             held.callback(history.close)
             # The ring gives one id to each seat, so no two live peers may share one.
             seat = repr((socket.gethostname(), network.host, self._premises.endpoint.advertised.host, folder.real_path))
-            ports = self._adapt(Ports(network, disk, pool, Random(), time.time, self._log_and_label, seat, history))
-            peer = Peer(self._run, folder.peer, ports, self._options.join)
-            gc.freeze()
             http = Address(*self._premises.http.getsockname()[:2])
+            is_on_own_host = http.is_wildcard or http.host == parse_address(network.address).host
+            served_at = f":{http.port}" if is_on_own_host else str(http)
+            ports = Ports(network, disk, pool, Random(), time.time, self._log_and_label, seat, history, served_at)
+            peer = Peer(self._run, folder.peer, self._adapt(ports), self._options.join)
+            gc.freeze()
             self._log("listening", peers=network.address, clients=str(http))
             await self._serve(peer, network)
             return peer.has_left

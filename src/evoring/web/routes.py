@@ -30,6 +30,7 @@ Handler = Callable[[web.BaseRequest], Awaitable[web.StreamResponse]]
 _DEFAULT_TOP_K = 10
 _POLL_FAN_OUT = 24
 _USUAL_PAGE_ROWS = 2000
+_LONGEST_WAIT_S = 60
 
 
 class _Submission(msgspec.Struct, forbid_unknown_fields=True):
@@ -62,6 +63,7 @@ class Routes:
             "/v1/candidates/*": {"GET": self._get},
             "/v1/candidates/*/weights": {"GET": self._weights},
             "/v1/status": {"GET": _plain(api.status)},
+            "/v1/overview": {"GET": self._overview},
             "/v1/ring": {"GET": _plain(api.ring)},
             "/v1/failures": {"GET": _plain(self._history.failures)},
             "/v1/peers/*/history": {"GET": self._history_files},
@@ -90,10 +92,13 @@ class Routes:
         return handler
 
     async def _dashboard(self, request: web.BaseRequest) -> web.StreamResponse:
-        page = dashboard.page()
-        response = answer(page.html, "text/html; charset=utf-8")
-        response.headers.update({"Content-Security-Policy": page.policy, "Referrer-Policy": "no-referrer"})
-        return response
+        return dashboard.page()
+
+    async def _overview(self, request: web.BaseRequest) -> web.StreamResponse:
+        """One that has waited reads no best: the peers may be about to exit."""
+        if wait_s := _number("wait_s", request.query.get("wait_s", "0"), 0, _LONGEST_WAIT_S):
+            await self._api.wait_for_finish(wait_s)
+        return as_json(await dashboard.overview(self._api, self._run, read_best=not wait_s))
 
     async def _metrics(self, request: web.BaseRequest) -> web.StreamResponse:
         from evoring.web import metrics  # most peers are never scraped, and need not hold the library

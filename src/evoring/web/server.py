@@ -14,7 +14,7 @@ from aiohttp import web
 
 from evoring.model.errors import EvoringError
 from evoring.model.search import Run
-from evoring.web import limits
+from evoring.web import dashboard, limits
 from evoring.web.access import viewing_key
 from evoring.web.answers import Refused, overloaded, refusal
 from evoring.web.budget import Budget
@@ -134,7 +134,9 @@ class _Gate:
         return None
 
     async def _answer(self, request: web.BaseRequest, refused: Refused | None) -> web.StreamResponse:
-        response = refusal(refused) if refused else await self._call(request)
+        is_browser = request.path == "/" and "text/html" in request.headers.get("Accept", "")
+        refuse = dashboard.refusal if is_browser and refused and refused.status == 401 else refusal
+        response = refuse(refused) if refused else await self._call(request)
         if self._door.is_crowded or not request.content.is_eof():
             response.force_close()
         return await send(request, response)

@@ -3,27 +3,64 @@
 import base64
 import functools
 import hashlib
+import html
 from importlib import resources
-from typing import NamedTuple
+from typing import TYPE_CHECKING
 
-_SCRIPTS = ("format.js", "ring.js", "chart.js", "main.js")
+from aiohttp import web
+
+from evoring.model import views
+from evoring.model.health import Health, health
+from evoring.model.search import Run
+from evoring.web.answers import Refused, answer
+
+if TYPE_CHECKING:
+    from evoring.peer.api import PeerApi
+
+_SCRIPTS = ("dom", "format", "read", "chart", "summary", "ring", "peers", "candidates", "failures", "main")
 
 
-class Page(NamedTuple):
-    html: bytes
-    policy: str  # its Content-Security-Policy
+class Overview(views.View, frozen=True):
+    run_id: str
+    problem: str
+    identity: dict[str, str]
+    health: Health
+    status: views.Status
+
+
+async def overview(api: "PeerApi", run: Run, read_best: bool = True) -> Overview:
+    status = await api.status(read_best)
+    return Overview(run.run_id, run.problem.factory, run.identity, health(status), status)
+
+
+def page() -> web.Response:
+    return _answer(*_inline("index.html", _SCRIPTS), 200)
+
+
+def refusal(error: Refused) -> web.Response:
+    """For a person whose browser asked for the page. It says nothing of the run."""
+    markup, policy = _inline("refused.html", ())
+    response = _answer(markup.replace(b"/* message */", html.escape(str(error)).encode()), policy, error.status)
+    response.headers.update(error.headers)
+    return response
+
+
+def _answer(markup: bytes, policy: str, status: int) -> web.Response:
+    response = answer(markup, "text/html; charset=utf-8", status)
+    response.headers.update({"Content-Security-Policy": policy, "Referrer-Policy": "no-referrer"})
+    return response
 
 
 @functools.cache
-def page() -> Page:
+def _inline(name: str, scripts: tuple[str, ...]) -> tuple[bytes, str]:
+    """A page, and the content security policy that allows just what it holds."""
     style = _read("style.css")
-    script = "\n".join(map(_read, _SCRIPTS))
-    html = _read("index.html").replace("/* style */", style).replace("/* script */", script)
+    script = "\n".join(_read(f"{each}.js") for each in scripts)
     policy = (
         f"default-src 'none'; script-src {_digest(script)}; style-src {_digest(style)}; connect-src 'self'; "
         "img-src data:; base-uri 'none'; form-action 'none'; frame-ancestors 'none'; require-trusted-types-for 'script'"
     )
-    return Page(html.encode(), policy)
+    return _read(name).replace("/* style */", style).replace("/* script */", script).encode(), policy
 
 
 def _read(name: str) -> str:

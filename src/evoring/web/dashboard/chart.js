@@ -1,60 +1,96 @@
-// A line chart over the run's elapsed time.
+// Charts. An axis is its ticks, their labels, and `share`, which places a value between 0 and 1.
 
-const MARGIN = { left: 58, right: 18, top: 10, bottom: 22 };
+const MARGIN = { right: 22, top: 10, bottom: 22 };
+const CHARACTER_PX = 7;
 const TIME_STEPS_S = [1, 2, 5, 10, 15, 30, 60, 120, 300, 600, 900, 1800, 3600, 7200, 10800, 21600, 43200, 86400];
-const RATE_POINTS = 60;
+const LOG_FROM_RATIO = 1000;
 
 function roundStep(least) {
   const power = 10 ** Math.floor(Math.log10(least));
   return [1, 2, 5, 10].map((factor) => factor * power).find((step) => step >= least) ?? least;
 }
 
-function valueTicks(low, high) {
-  const step = roundStep(Math.max(high / 4 - low / 4, Math.abs(high) * 1e-5) || 1);
+function multiples(step, first, last) {
+  return Array.from({ length: Math.max(0, last - first) + 1 }, (_, index) => (first + index) * step);
+}
+
+function roundTicks(low, high, leastStep = 0) {
+  const step = roundStep(Math.max(high / 4 - low / 4, Math.abs(high) * 1e-11, leastStep) || 1);
   const first = Math.floor(low / step);
-  const steps = Math.min(6, Math.max(1, Math.ceil(high / step) - first));
-  return Array.from({ length: steps + 1 }, (_, index) => (first + index) * step);
+  return multiples(step, first, Math.max(first + 1, Math.ceil(high / step)));
 }
 
-function timeTicks(end, most) {
-  const step = TIME_STEPS_S.find((each) => each >= end / most) ?? roundStep(end / most / 86400) * 86400;
-  return Array.from({ length: Math.floor(end / step) + 1 }, (_, index) => index * step);
-}
+// Halved, since the distance between two doubles may not be one.
+const between = (low, high) => (value) => (value / 2 - low / 2) / (high / 2 - low / 2);
 
-function drawChart(node, points, { stepped = false, fromZero = false, label }) {
-  const { width, height } = node.getBoundingClientRect();
-  if (points.length < 2) {
-    node.replaceChildren(svg("text", { x: width / 2, y: height / 2, "text-anchor": "middle" }, "Nothing to draw yet"));
-    return;
+function valueAxis(values) {
+  const [low, high] = [Math.min(...values), Math.max(...values)];
+  if (low > 0 && high / low > LOG_FROM_RATIO) {
+    const powers = roundTicks(Math.log10(low), Math.log10(high), 1);
+    const share = between(powers[0], powers.at(-1));
+    const ticks = powers.map((power) => 10 ** power).filter((tick) => tick > 0 && tick < Infinity);
+    return { ticks, label: (tick) => significant(tick, 1), share: (value) => share(Math.log10(value)) };
   }
-  const values = points.map(([, value]) => value);
-  const ticks = valueTicks(fromZero ? 0 : Math.min(...values), Math.max(...values));
-  const end = Math.max(1, points.at(-1)[0]);
-  const [right, floor] = [width - MARGIN.right, height - MARGIN.bottom];
-  const x = (time) => MARGIN.left + (time / end) * (right - MARGIN.left);
-  const y = (value) => floor - ((value - ticks[0]) / (ticks.at(-1) - ticks[0])) * (floor - MARGIN.top);
-  const [[x0, y0], ...rest] = points.map(([time, value]) => [x(time), y(value)]);
-  const curve = `M${x0} ${y0}${rest.map(([px, py]) => (stepped ? `H${px}V${py}` : `L${px} ${py}`)).join("")}`;
-  node.replaceChildren(
-    ...ticks.flatMap((tick) => [
-      svg("line", { x1: MARGIN.left, x2: right, y1: y(tick), y2: y(tick) }),
-      svg("text", { x: MARGIN.left - 8, y: y(tick) + 4, "text-anchor": "end" }, label(tick)),
-    ]),
-    ...timeTicks(end, Math.max(2, width / 110)).map((time) =>
-      svg("text", { x: x(time), y: height - 4, "text-anchor": "middle" }, duration(time)),
-    ),
-    svg("path", { class: "area", d: `${curve}V${floor}H${x0}z` }),
-    svg("path", { class: "curve", d: curve }),
-    svg("circle", { cx: rest.at(-1)[0], cy: rest.at(-1)[1], r: 3.5 }),
+  const round = roundTicks(low, high, low === high ? Math.abs(high) / 100 : 0);
+  const ticks = round.map((tick) => Math.max(-Number.MAX_VALUE, Math.min(Number.MAX_VALUE, tick)));
+  const label = (tick) => (Number.isInteger(tick) && Math.abs(tick) < 1e9 ? count(tick) : significant(tick, 13));
+  return { ticks, label, share: between(ticks[0], ticks.at(-1)) };
+}
+
+function timeAxis(start, end, most) {
+  const span = Math.max(1, end - start);
+  const step = TIME_STEPS_S.find((each) => each >= span / most) ?? roundStep(span / most / 86400) * 86400;
+  const share = between(start, start + span);
+  if (span < end / 3) {
+    const ticks = multiples(step, 0, Math.floor(span / step)).map((back) => start + span - back);
+    return { ticks, label: (tick) => `−${duration(start + span - tick)}`, share };
+  }
+  return { ticks: multiples(step, Math.ceil(start / step), Math.floor((start + span) / step)), label: duration, share };
+}
+
+// `marks` gets the functions that turn values into pixels, and the lower edge.
+function drawChart(id, description, across, up, marks) {
+  const { width, height } = byId(id).getBoundingClientRect();
+  const widest = (axis) => CHARACTER_PX * Math.max(...axis.ticks.map((tick) => axis.label(tick).length));
+  const [left, right, floor] = [Math.max(52, widest(up) + 10), width - MARGIN.right, height - MARGIN.bottom];
+  const x = (value) => (left + across.share(value) * (right - left)).toFixed(1);
+  const y = (value) => (floor - up.share(value) * (floor - MARGIN.top)).toFixed(1);
+  const every = Math.ceil(((widest(across) + 10) * across.ticks.length) / Math.max(1, right - left));
+  const anchor = (tick) => (width - x(tick) < widest(across) / 2 ? "end" : "middle");
+  byId(id).setAttribute("aria-label", description);
+  show(
+    id,
+    svg("g", {}, up.ticks.map((tick) => [
+      svg("line", { x1: left, x2: right, y1: y(tick), y2: y(tick) }),
+      svg("text", { x: left - 8, y: y(tick), dy: 4, "text-anchor": "end" }, up.label(tick)),
+    ])),
+    svg("g", {}, across.ticks.filter((_, index) => index % every === 0).map((tick) =>
+      svg("text", { x: x(tick), y: height - 4, "text-anchor": anchor(tick) }, across.label(tick)),
+    )),
+    marks(x, y, floor),
   );
 }
 
-// Counts travel with the token and so arrive in lumps. Each rate spans several samples, to even them out.
-function rates(history) {
-  const span = Math.max(Math.min(10, Math.floor(history.length / 3)), Math.ceil(history.length / RATE_POINTS));
-  return history.slice(span).flatMap((sample, index) => {
-    const minutes = (sample.elapsed_s - history[index].elapsed_s) / 60;
-    const evaluations = Math.max(0, sample.evaluations - history[index].evaluations);
-    return minutes > 0 ? [[sample.elapsed_s, evaluations / minutes]] : [];
+function drawNothing(id, text = "Nothing to draw yet") {
+  byId(id).setAttribute("aria-label", text);
+  show(id, svg("text", { x: "50%", y: "50%", "text-anchor": "middle" }, text));
+}
+
+// Points are [elapsed seconds, value]. A stepped curve holds each value until the next.
+function drawCurve(id, points, [start, end], { stepped = false, fromZero = false }) {
+  const before = stepped && points.findLast(([time]) => time < start);
+  const shown = [...(before ? [[start, before[1]]] : []), ...points.filter(([time]) => time >= start)];
+  if (shown.length < 2) return drawNothing(id);
+  const values = shown.map(([, value]) => value);
+  const across = timeAxis(start, end, Math.max(2, byId(id).clientWidth / 110));
+  const description = `From ${significant(values[0])} to ${significant(values.at(-1))} in ${duration(end - start)}`;
+  drawChart(id, description, across, valueAxis(fromZero ? [0, ...values] : values), (x, y, floor) => {
+    const [[x0, y0], ...rest] = shown.map(([time, value]) => [x(time), y(value)]);
+    const curve = `M${x0} ${y0}${rest.map(([px, py]) => (stepped ? `H${px}V${py}` : `L${px} ${py}`)).join("")}`;
+    return [
+      svg("path", { class: "area", d: `${curve}V${floor}H${x0}z` }),
+      svg("path", { class: "curve", d: curve }),
+      svg("circle", { cx: rest.at(-1)[0], cy: rest.at(-1)[1], r: 3.5 }),
+    ];
   });
 }

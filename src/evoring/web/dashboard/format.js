@@ -1,25 +1,23 @@
-"use strict";
-// Elements and numbers. All text enters the page as text nodes; the page's policy forbids anything else.
-
-const byId = (id) => document.getElementById(id);
-
-function fill(node, attributes, children) {
-  for (const [name, value] of Object.entries(attributes)) node.setAttribute(name, value);
-  node.append(...children);
-  return node;
-}
-
-const html = (tag, attributes, ...children) => fill(document.createElement(tag), attributes, children);
-const svg = (tag, attributes, ...children) =>
-  fill(document.createElementNS("http://www.w3.org/2000/svg", tag), attributes, children);
+// Numbers, times and structures as text.
 
 const wholeNumbers = new Intl.NumberFormat("en-US", { maximumFractionDigits: 0 });
 const count = (value) => wholeNumbers.format(value);
+const counted = (value, noun) => `${count(value)} ${noun}${value === 1 ? "" : "s"}`;
+const amount = (value) => (Math.abs(value) < 100 ? significant(value, 3) : count(value));
+const percent = (share) => (share > 0 && share < 0.01 ? "under 1%" : `${Math.floor(100 * share)}%`);
 
-function significant(value, digits) {
+function significant(value, digits = 6) {
   const rounded = Number(value.toPrecision(digits));
   const size = Math.abs(rounded);
-  return size !== 0 && (size < 1e-4 || size >= 1e7) ? rounded.toExponential() : String(rounded);
+  return size !== 0 && (size < 1e-3 || size >= 1e7) ? rounded.toExponential() : String(rounded);
+}
+
+// Enough digits to tell these values apart, if a few more will do.
+function digitsFor(values, least, most) {
+  const distinct = (digits) => new Set(values.map((value) => value.toPrecision(digits))).size;
+  let digits = least;
+  while (digits < most && distinct(digits) < distinct(most)) digits++;
+  return digits;
 }
 
 const TIME_UNITS = [["d", 86400], ["h", 3600], ["min", 60], ["s", 1]];
@@ -36,8 +34,15 @@ function duration(seconds) {
   return parts.join(" ");
 }
 
+const [timeOfDay, dateAndTime] = [{}, { dateStyle: "medium" }].map(
+  (style) => new Intl.DateTimeFormat(undefined, { ...style, timeStyle: "medium", hourCycle: "h23" }),
+);
+const ago = (time) => `${duration(peerNow() - time)} ago`;
+const moment = (time) => (peerNow() - time < 12 * 3600 ? timeOfDay : dateAndTime).format(time * 1000);
+
 // One line for a structure. Long lists and strings are abridged, or they would push all the rest out of sight.
 function brief(value, outermost = true) {
+  if (JSON.isRawJSON(value)) return value.rawJSON;
   if (typeof value === "number") return Number.isInteger(value) ? String(value) : significant(value, 4);
   if (typeof value === "string") return !outermost && value.length > 16 ? `${value.slice(0, 8)}…` : value;
   if (value === null || typeof value !== "object") return String(value);

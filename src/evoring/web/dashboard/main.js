@@ -1,146 +1,157 @@
-// Asks one peer, and fills the page. Only the best and the top make that peer ask others, so the top is read
-// again only when the best has changed or it has grown old, a structure is read once, and a hidden page asks nothing.
+// What the page knows, when it asks again, and what the reader's actions change.
 
 const REFRESH_MS = 3000;
 const TOP_REFRESH_MS = 30000;
-const TIMEOUT_MS = 10000;
-const ROWS = 8;
-const IDS_SHOWN = 20;
-const RESTORED_FROM = { resumed: "its own disk", recovered: "an earlier state", lost: "nothing" };
+const YOUNG_S = 300; // until then, the leaders change all the time
+const FAILURES_MS_A_PEER = 100; // they are gathered from every peer
+const LAP_MS_A_PEER = 10; // the token brings each peer's row once a lap, so reading the table sooner shows nothing new
+const WATCH_S = 25;
 
-const key = new URLSearchParams(location.search).get("key");
-const ringView = new RingView(byId("ring"), byId("legend"));
-let clockOffsetS = 0; // the peer's clock less the browser's
-let latest = null;
-let topRead = { at: -Infinity, head: null };
-let topRows = new Map();
+const [overview, ring, best, leaders, failures] = Array.from({ length: 5 }, () => new Reading());
+const entries = new Entries();
+const progress = new Progress();
+const membership = new Membership();
+const ringView = new RingView(byId("ring"));
+let panel = {}; // what the address's fragment has opened
+let finalEpoch = null; // in which the best was read after the finish, and so stays true without a majority
+let isGathering = false;
+let wake = () => {}; // ends the wait between two refreshes
 
-const peerNow = () => Date.now() / 1000 + clockOffsetS;
-
-async function read(path) {
-  const headers = key ? { Authorization: `Bearer ${key}` } : {};
-  const response = await fetch(`v1/${path}`, { headers, signal: AbortSignal.timeout(TIMEOUT_MS) });
-  const body = await response.json();
-  if (!response.ok) throw new Error(body.message);
-  clockOffsetS = (Date.parse(response.headers.get("Date")) - Date.now()) / 1000 || 0;
-  return body;
+function render() {
+  const status = overview.value?.status;
+  const members = status ? withStates(ring.value?.members ?? [], status) : [];
+  showVerdict(overview);
+  showContact(overview, members);
+  if (!status) return;
+  showObstacles(overview.value);
+  showFigures(status, best, members);
+  ringView.draw(members, status);
+  membership.draw(status);
+  progress.draw(ring.value?.history ?? [], status, best);
+  showTop(leaders, entries, status);
+  showScatter(leaders.value, entries, status.direction);
+  showRestarts(members);
+  showPeers(members);
+  showFailures(failures, status);
+  if (panel.run) show("panel-body", describeRun(overview.value));
+  if (panel.peer) show("panel-body", describePeer(panel.peer, members, status));
+  if (panel.candidate) show("panel-body", describeCandidate(panel.candidate, entries, leaders.value, panel.generations, panel.saving));
 }
 
-function showFigure(id, value, note) {
-  byId(id).textContent = value;
-  byId(`${id}-note`).textContent = note;
+// An answer that was on its way during the finish must not undo it.
+async function readOverview() {
+  const [answer, known] = [await read("overview"), overview.value];
+  return known?.status.state === "finished" && known.status.epoch > answer.status.epoch ? known : answer;
 }
 
-function showStatus(status) {
-  const { best, peers, up, remaining_s: remaining } = status;
-  Object.assign(byId("state"), { textContent: status.state, className: `badge ${status.state}` });
-  byId("reason").textContent = status.stop_reason ?? "";
-  byId("source").textContent = `as peer ${status.peer} knew it at ${new Date().toLocaleTimeString()}`;
-  const aim = status.direction === "maximize" ? "higher is better" : "lower is better";
-  showFigure("best", best ? significant(best.fitness, 6) : "–", best ? aim : "none that this peer is sure of");
-  showFigure("evaluations", count(status.evaluations), `${count(status.failures)} failed`);
-  const rate = status.evaluations_per_minute;
-  showFigure("rate", count(rate), `a minute, or ${count(rate / Math.max(1, up))} a live peer`);
-  const done = peers - status.not_done.length - status.retired.length;
-  showFigure("up", `${count(up)} / ${count(peers)}`, `${count(status.down.length)} down, ${count(done)} done`);
-  showFigure("copies", count(status.missing_copies), `the archive keeps ${status.copies} of each`);
-  const left = remaining === null ? "no end foreseen" : `about ${duration(remaining)} left`;
-  showFigure("elapsed", duration(status.elapsed_s), status.state === "running" ? left : status.state);
-  byId("obstacles").replaceChildren(...status.obstacles.map(obstacleItem));
-}
-
-function obstacleItem({ message, peers, remedy }) {
-  const more = peers.length > IDS_SHOWN ? ` and ${count(peers.length - IDS_SHOWN)} more` : "";
-  const ids = peers.length ? ` Ids: ${peers.slice(0, IDS_SHOWN).join(", ")}${more}.` : "";
-  const advice = remedy.split("`").map((part, index) => (index % 2 ? html("code", {}, part) : part));
-  return html("li", {}, message, ids, html("span", { class: "quiet" }, ...advice));
-}
-
-function showRestarts(members) {
-  const restarted = members.filter((member) => member.outcome in RESTORED_FROM).sort((a, b) => b.started - a.started);
-  const row = ({ id, outcome, started }) => {
-    const badge = html("span", { class: `badge ${outcome}` }, outcome);
-    const cells = [id, badge, RESTORED_FROM[outcome], `${duration(peerNow() - started)} ago`];
-    return html("tr", {}, ...cells.map((cell) => html("td", {}, cell)));
-  };
-  byId("restarts").replaceChildren(...restarted.slice(0, ROWS).map(row));
-  const tally = Object.keys(RESTORED_FROM).map(
-    (outcome) => `${count(restarted.filter((member) => member.outcome === outcome).length)} ${outcome}`,
-  );
-  byId("restarts-note").textContent = restarted.length ? `Last starts: ${tally.join(", ")}.` : "No peer has restarted.";
-}
-
-function showCharts() {
-  if (!latest) return;
-  const { status, ring } = latest;
-  const bests = ring.history.filter((sample) => sample.best !== null).map((sample) => [sample.elapsed_s, sample.best]);
-  if (status.best) bests.push([Math.max(status.elapsed_s, bests.at(-1)?.[0] ?? 0), status.best.fitness]);
-  drawChart(byId("fitness"), bests, { stepped: true, label: (value) => significant(value, 6) });
-  const label = (value) => (value < 1000 ? significant(value, 3) : count(value));
-  drawChart(byId("throughput"), rates(ring.history), { fromZero: true, label });
-}
-
-// A row is kept while its candidate stays in the top, so that one that the reader has opened stays open.
-function topRow({ id, fitness }, index) {
-  if (!topRows.has(id)) {
-    const row = { rank: html("span", { class: "quiet" }), fitness: html("b", {}), loaded: false };
-    Object.assign(row, { brief: html("code", {}, "…"), full: html("pre", {}) });
-    const summary = html("summary", {}, row.rank, row.fitness, html("code", { class: "quiet" }, id.slice(0, 8)), row.brief);
-    topRows.set(id, Object.assign(row, { node: html("li", {}, html("details", {}, summary, row.full)) }));
-  }
-  const row = topRows.get(id);
-  row.rank.textContent = index + 1;
-  row.fitness.textContent = significant(fitness, 6);
-  return [id, row];
-}
-
-async function loadStructure([id, row]) {
-  if (row.loaded) return;
-  const entry = await read(`candidates/${id}`);
-  row.brief.textContent = brief(entry.structure).slice(0, 300);
-  row.full.textContent = JSON.stringify(entry, null, 2);
-  row.loaded = true;
-}
-
-async function refreshTop(best) {
-  if (!best || (best.id === topRead.head && performance.now() - topRead.at < TOP_REFRESH_MS)) return;
-  try {
-    const { candidates, unreachable } = await read(`top?k=${ROWS}`);
-    topRead = { at: performance.now(), head: best.id };
-    topRows = new Map(candidates.map(topRow));
-    byId("top").replaceChildren(...[...topRows.values()].map((row) => row.node));
-    byId("top-note").textContent = unreachable ? `Peers that could not be asked: ${count(unreachable)}.` : "";
-    await Promise.all([...topRows].map(loadStructure));
-  } catch (error) {
-    byId("top-note").textContent = `This list may be out of date: ${error.message}`;
-  }
-}
-
+// Only the best, the leaders and the failures make the peer ask others.
 async function refresh() {
-  try {
-    // The history is read first, so that no best in it is newer than the one that ends the curve.
-    const ring = await read("ring");
-    const status = await read("status");
-    latest = { status, ring };
-    byId("offline").hidden = true;
-    showStatus(status);
-    ringView.draw(ring.members, status, peerNow());
-    showRestarts(ring.members);
-    showCharts();
-    await refreshTop(status.best);
-  } catch (error) {
-    const advice = "The page keeps trying; every other peer serves the same one.";
-    Object.assign(byId("offline"), { hidden: false, textContent: `No news from this peer (${error.message}). ${advice}` });
-  }
+  await overview.refresh(readOverview);
+  const status = overview.value?.status;
+  const isFinal = status?.state === "finished" && finalEpoch === status.epoch;
+  if (overview.error || !status.best) {
+    const doubt = new Error(overview.error ? "there is no news from this peer" : "this peer cannot be sure of the best now");
+    if (!isFinal) best.error = leaders.error = doubt;
+    if (overview.error) return;
+  } else best.set(status.best);
+  progress.note(status);
+  membership.note(status);
+  if (status.failure_causes.length && !document.hidden && !isGathering) gatherFailures(status);
+  await Promise.all([
+    ring.refresh(() => read("ring"), LAP_MS_A_PEER * status.peers, `${status.epoch} ${status.state}`),
+    status.best && refreshLeaders(status),
+  ]);
+}
+
+async function refreshLeaders({ best: { id }, state, epoch, elapsed_s: elapsed }) {
+  const depth = byId("depth").value;
+  const isExact = leaders.value?.exact_to >= Math.min(leaders.value?.candidates.length, overview.value.status.leaders);
+  const isSettled = isExact && (elapsed > YOUNG_S || state === "finished");
+  if (state === "finished") finalEpoch = epoch;
+  await leaders.refresh(() => read(`top?k=${depth}`), isSettled ? TOP_REFRESH_MS : 0, `${id} ${epoch} ${depth}`);
+  if (leaders.error) return;
+  const { candidates } = leaders.value;
+  if (candidates.length) best.set(candidates[0]); // it was read after that best, and may be better
+  if (document.hidden && state !== "finished") return;
+  render();
+  await entries.loadSome(candidates.map((each) => each.id));
+}
+
+// It may wait long for peers that are down, so no refresh waits for it.
+async function gatherFailures({ peers, state, failures: total }) {
+  const { causes, unreachable } = failures.value ?? {};
+  if (!failures.error && unreachable?.length === 0 && causes.reduce((sum, cause) => sum + cause.count, 0) === total) return;
+  isGathering = true;
+  await failures.refresh(() => readExactly("failures", 1000 * WATCH_S), Math.max(2 * REFRESH_MS, FAILURES_MS_A_PEER * peers), state);
+  isGathering = false;
+  showFailures(failures, overview.value.status);
 }
 
 async function keepRefreshing() {
   for (;;) {
-    while (document.hidden) await new Promise((shown) => document.addEventListener("visibilitychange", shown, { once: true }));
+    const woken = new Promise((resolve) => (wake = resolve));
     await refresh();
-    await new Promise((waited) => setTimeout(waited, REFRESH_MS));
+    render();
+    const timer = setTimeout(wake, document.hidden ? 1000 * WATCH_S : REFRESH_MS);
+    await woken;
+    clearTimeout(timer);
   }
 }
 
-addEventListener("resize", showCharts);
+// Peers may exit just after the finish, between two refreshes, so one request always waits for it at the peer.
+// A browser makes only six connections to a peer, so one tab waits for all.
+function watchForTheFinish() {
+  const tabs = new BroadcastChannel(viewingKey);
+  const finish = (answer) => {
+    overview.set(answer);
+    showVerdict(overview);
+    wake();
+  };
+  tabs.onmessage = ({ data }) => finish(data);
+  navigator.locks.request(`finish ${viewingKey}`, async () => {
+    for (;;) {
+      const isOver = overview.value?.status.state === "finished";
+      const answer = !isOver && (await read(`overview?wait_s=${WATCH_S}`, 1000 * WATCH_S + TIMEOUT_MS).catch(() => null));
+      if (!answer) await sleep(REFRESH_MS / 3);
+      else if (answer.status.state === "finished") {
+        tabs.postMessage(answer);
+        finish(answer);
+      }
+    }
+  });
+}
+
+function followTheAddress() {
+  const [, kind, id] = location.hash.match(/^#(run|peer|candidate)(?:=(\w+))?$/) ?? [];
+  if (!kind || (kind !== "run" && !id)) return byId("panel").close();
+  panel = { [kind]: id ?? true, generations: GENERATIONS };
+  show("panel-title", { run: "This run", peer: `Peer ${id}`, candidate: `Candidate ${id?.slice(0, 8)}` }[kind]);
+  show("panel-body");
+  byId("panel").showModal();
+  render();
+  if (panel.candidate) loadCandidate(id, entries, panel.generations, render);
+}
+
+async function act({ target }) {
+  const [{ action }, opened] = [target.dataset, panel];
+  if (target.id === "close") byId("panel").close();
+  else if (action === "further") await loadCandidate(opened.candidate, entries, (opened.generations += GENERATIONS), render);
+  else if (action) opened.saving = await download(opened.candidate, action);
+  if (action) render();
+}
+
+byId("panel").addEventListener("click", act);
+byId("panel").addEventListener("close", () => {
+  if (byId("panel").open) return;
+  panel = {};
+  history.replaceState(null, "", location.pathname + location.search);
+});
+byId("metric").addEventListener("input", ({ target }) => sessionStorage.setItem("metric", target.value));
+byId("depth").addEventListener("input", () => wake());
+addEventListener("input", render);
+addEventListener("resize", render);
+addEventListener("hashchange", followTheAddress);
+document.addEventListener("visibilitychange", () => document.hidden || wake());
 keepRefreshing();
+watchForTheFinish();
+if (location.hash) followTheAddress();

@@ -1,0 +1,37 @@
+"""How a run is doing, in a word and in a sentence. `evoring status` and the dashboard both show this verdict."""
+
+from typing import Literal
+
+from evoring.model.views import Obstacle, Status, View
+
+ROUTINE = ("not_started", "not_done", "down", "forgetting", "leaving", "slow")  # by themselves, these do no harm
+
+
+class Health(View, frozen=True):
+    level: Literal["waiting", "healthy", "degraded", "attention", "finished"]
+    label: str
+    headline: str
+    pressing: list[str]  # the kinds of obstacle that somebody should act on
+
+
+def pressing(status: Status) -> list[Obstacle]:
+    """What somebody should act on. Peers that are down are routine until the finish waits for them."""
+    is_blocked = status.stop_reason or set(status.not_done) <= set(status.down)
+    return [each for each in status.obstacles if each.kind not in ROUTINE or (each.kind == "down" and is_blocked)]
+
+
+def health(status: Status) -> Health:
+    kinds: list[str] = [each.kind for each in pressing(status)]
+    reason = f" ({status.stop_reason})" if status.stop_reason else ""
+    if status.state == "finished":
+        return Health("finished", "finished", f"Finished{reason}.", kinds)
+    if status.state == "waiting":
+        headline = f"Waiting for `evoring start`, with {status.up} of {status.peers} peers up."
+        return Health("waiting", "waiting", headline, kinds)
+    label = "finishing" if status.stop_reason else "running"
+    doing = f"{label.capitalize()}{reason}"
+    if kinds:
+        return Health("attention", "needs attention", f"{doing}, and it needs attention: see below.", kinds)
+    if down := len(status.absent):
+        return Health("degraded", f"{label}, {down} down", f"{doing}, with {down} of {status.peers} peers down.", kinds)
+    return Health("healthy", label, f"{doing}, and healthy.", kinds)

@@ -1,0 +1,185 @@
+// Candidates: the leaderboard, fitness against a metric, and one candidate in the panel.
+
+const ENTRIES_KEPT = 2000;
+const READS_A_REFRESH = 40;
+const READS_AT_ONCE = 3;
+const GENERATIONS = 8;
+const WEIGHTS_TIMEOUT_MS = 60000;
+const FOUND_AT = " found at"; // stands among the metrics' names
+
+const candidateLink = (id, text = html("code", {}, id.slice(0, 8))) => html("a", { href: `#candidate=${encodeURIComponent(id)}` }, text);
+
+// Each candidate is read once. Looking for one that is not kept makes the peer ask all others, so a miss is kept too.
+class Entries {
+  #readings = new Map();
+
+  get(id) {
+    return this.#readings.get(id) ?? new Reading();
+  }
+
+  async load(id, again = false) {
+    const reading = this.get(id);
+    this.#readings.delete(id);
+    this.#readings.set(id, reading);
+    if (this.#readings.size > ENTRIES_KEPT) this.#readings.delete(this.#readings.keys().next().value);
+    if (again || !(reading.value || reading.error?.status === 404)) {
+      await reading.refresh(() => readExactly(`candidates/${encodeURIComponent(id)}`));
+      if (reading.value) reading.brief = brief(reading.value.structure).slice(0, 160);
+    }
+    return reading.value;
+  }
+
+  // A few at a time, the best first: early in a run, the whole leaderboard changes between two refreshes.
+  async loadSome(ids) {
+    const due = ids.filter((id) => !this.get(id).value && this.get(id).error?.status !== 404).slice(0, READS_A_REFRESH);
+    const work = async () => {
+      while (due.length) {
+        const id = due.shift();
+        if (!(await this.load(id)) && this.get(id).error.status !== 404) due.length = 0;
+      }
+    };
+    await Promise.all(Array.from({ length: READS_AT_ONCE }, work));
+  }
+}
+
+function showTop({ value: top, time, error }, entries, status) {
+  const reason = error?.message;
+  byId("top-stale").hidden = !(top && reason);
+  byId("top-card").classList.toggle("outdated", Boolean(reason));
+  if (!top) return show("top-note", "No leaderboard can be read yet.");
+  show("top-stale", reason && `Not current: ${reason}. This is the list of ${moment(time)}.`);
+  const { candidates, unreachable, exact_to: exactTo } = top;
+  const digits = digitsFor(candidates.slice(0, 10).map((each) => each.fitness), 6, 10);
+  const row = ({ id, fitness, archived }, index) => [
+    id,
+    `${index + 1}${index < exactTo ? "" : "?"}`,
+    candidateLink(id, significant(fitness, digits)),
+    html("code", {}, id.slice(0, 8)),
+    archived ? "archived" : "leader",
+    html("code", {}, entries.get(id).brief ?? "…"),
+  ];
+  show("top", table({ Rank: "quiet", Fitness: "strong", Id: "quiet optional", Kept: "quiet", Structure: "clipped" }, candidates.map(row)));
+  show(
+    "top-note",
+    !reason && (exactTo < candidates.length ? `Only the first ${count(exactTo)} ranks are sure to be exact. ` : "These ranks are exact. "),
+    unreachable > 0 && `${counted(unreachable, "peer")} could not be asked. `,
+    `An archived candidate is kept for ever, a leader while it is among the best ${count(status.leaders)}.`,
+  );
+}
+
+function showScatter(top, entries, direction) {
+  const leaders = (top?.candidates ?? []).map(({ id }) => entries.get(id).value).filter(Boolean);
+  const numeric = ({ metrics }) => Object.keys(metrics).filter((name) => typeof metrics[name] === "number");
+  const chosen = sessionStorage.getItem("metric");
+  const names = [...new Set([...leaders.flatMap(numeric), ...(chosen ? [chosen] : [])])].filter((name) => name !== FOUND_AT).sort();
+  const metric = chosen ?? names.find((name) => /size|param|weights/i.test(name)) ?? names[0] ?? FOUND_AT;
+  const option = (name) => html("option", { value: name, "data-key": name }, name === FOUND_AT ? "when they were found" : name);
+  show("metric", [...names, FOUND_AT].map(option));
+  if (byId("metric").value !== metric) byId("metric").value = metric;
+
+  const now = peerNow();
+  const valueOf = (entry) => (metric === FOUND_AT ? entry.origin && Math.min(0, entry.origin.time - now) : entry.metrics[metric]);
+  const points = leaders.map((entry) => ({ ...entry, value: valueOf(entry) })).filter(({ value }) => Number.isFinite(value));
+  // They come best first, so one is on the front if none before it has as low a value.
+  const front = [];
+  if (metric !== FOUND_AT) for (const point of points) if (!(front.at(-1)?.value <= point.value)) front.push(point);
+  const onFront = new Set(front.map(({ id }) => id));
+  const legend = front.length > 0 && " Those on the line are beaten by none with a lower value.";
+  show("scatter-note", points.length > 0 && [`${count(points.length)} of the top ${count(top.candidates.length)}.`, legend]);
+  if (!points.length) return drawNothing("scatter");
+  const values = points.map(({ value }) => value);
+  const age = -Math.min(...values);
+  const ages = timeAxis(0, age, 4);
+  const across = metric === FOUND_AT
+    ? { ticks: ages.ticks.map((tick) => -tick), label: (tick) => (tick ? `−${duration(-tick)}` : "now"), share: (value) => 1 - ages.share(-value) }
+    : valueAxis(values);
+  const description = `Fitness, to ${direction}, of ${points.length} leaders against ${metric}`;
+  drawChart("scatter", description, across, valueAxis(points.map(({ fitness }) => fitness)), (x, y) => {
+    const dot = ({ id, fitness, value }) =>
+      svg("a", { href: `#candidate=${id}`, tabindex: -1, "data-key": id },
+        svg("title", {}, `${id.slice(0, 8)}: ${significant(fitness)} at ${significant(value)}`),
+        svg("circle", { cx: x(value), cy: y(fitness), r: 4, class: onFront.has(id) ? "unbeaten" : "" }));
+    const steps = front.map(({ fitness, value }, index) => (index ? `V${y(fitness)}H${x(value)}` : `M${x(value)} ${y(fitness)}`));
+    return [svg("path", { class: "front", d: steps.join("") }), svg("g", {}, points.toReversed().map(dot))];
+  });
+}
+
+// The line of first parents, for as long as they are kept, each with the others that it was bred with.
+function ancestry(entry, entries, generations) {
+  const line = [];
+  for (let child = entry; child?.parents.length && line.length < generations; ) {
+    const parents = [...new Set(child.parents)].slice(0, line.length ? READS_AT_ONCE : Infinity);
+    line.push(parents);
+    child = parents.map((id) => entries.get(id).value).find(Boolean);
+  }
+  return line;
+}
+
+async function loadCandidate(id, entries, generations, onProgress) {
+  let child = await entries.load(id, true);
+  onProgress();
+  for (let generation = 0; child && generation < generations; generation++) {
+    const parents = [...new Set(child.parents)].slice(0, READS_AT_ONCE);
+    child = (await Promise.all(parents.map((parent) => entries.load(parent)))).find(Boolean);
+    onProgress();
+  }
+}
+
+function describeAncestry(entry, entries, generations) {
+  const line = ancestry(entry, entries, generations);
+  if (!line.length) return quiet("It has no parents: it was drawn at random, seeded or submitted.");
+  const parent = (id) => {
+    const { value, error } = entries.get(id);
+    const said = value ? significant(value.fitness) : error?.status === 404 ? "not kept" : error ? "cannot be read" : "";
+    return html("span", { class: "parent" }, candidateLink(id), " ", said, " ");
+  };
+  const name = (index) => ["Parents", "Grandparents"][index] ?? `${index + 1} generations back`;
+  return [
+    facts(line.map((parents, index) => [name(index), parents.map(parent)])),
+    line.length > 1 && quiet("Each row has the parents of the first in the row above that is still kept."),
+    line.length === generations && html("button", { type: "button", "data-action": "further" }, "Further back"),
+  ];
+}
+
+function describeCandidate(id, entries, top, generations, saving) {
+  const { value: entry, error } = entries.get(id);
+  const notKept = "No peer that answered keeps this candidate. Only the leaders and the archive are kept.";
+  if (!entry) return html("p", {}, !error ? "Reading…" : error.status === 404 ? notKept : `It cannot be read: ${error.message}.`);
+  const { fitness, archived, origin, holders, metrics, structure } = entry;
+  const rank = top?.candidates.findIndex((each) => each.id === id) ?? -1;
+  const isArchived = archived || top?.candidates[rank]?.archived;
+  const kept = error?.status === 404 ? "no longer" : [isArchived ? "archived for ever" : "while it is among the best", ", on peers ", peerLinks(holders)];
+  return [
+    facts([
+      ["Fitness", html("b", {}, String(fitness))],
+      rank >= 0 && ["Rank", rank + 1],
+      ["Id", html("code", {}, entry.id)],
+      ["Kept", kept],
+      ["Evaluated", origin ? ["by peer ", peerLink(origin.peer), `, at ${moment(origin.time)}`] : "not recorded"],
+      origin && ["Code", html("code", {}, origin.code)],
+    ]),
+    html("p", { class: "actions", "data-key": "actions" },
+      html("button", { type: "button", "data-action": "weights" }, "Download weights"),
+      html("button", { type: "button", "data-action": "json" }, "Download JSON"),
+      html("span", { role: "status" }, saving)),
+    Object.keys(metrics).length > 0 &&
+      section("Metrics", facts(Object.entries(metrics).map(([name, value]) => [name, value === null ? "missing" : String(value.rawJSON ?? value)]))),
+    section("Ancestors", describeAncestry(entry, entries, generations)),
+    section("Structure", preformatted(JSON.stringify(structure, null, 2))),
+  ];
+}
+
+// A plain link would need the key in its address. Gives what to tell the reader.
+async function download(id, kind) {
+  try {
+    const [path, name] = kind === "weights" ? [`${id}/weights`, `${id}.weights`] : [id, `${id}.json`];
+    const blob = await (await ask(`candidates/${path}`, WEIGHTS_TIMEOUT_MS)).blob();
+    if (!blob.size) return "This candidate has no weights.";
+    const link = html("a", { href: URL.createObjectURL(blob), download: name });
+    link.click();
+    setTimeout(() => URL.revokeObjectURL(link.href), WEIGHTS_TIMEOUT_MS);
+    return `${counted(blob.size, "byte")}.`;
+  } catch (error) {
+    return `It cannot be read: ${error.message}.`;
+  }
+}

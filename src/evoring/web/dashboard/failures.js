@@ -1,0 +1,25 @@
+// Failed evaluations, by cause.
+
+function describeCause({ error, count: times, peers, time, traceback, id, structure }) {
+  const worstFirst = Object.keys(peers).sort((a, b) => peers[b] - peers[a]);
+  const summary = [html("b", {}, `${count(times)} × `), html("code", {}, error), " ", html("span", { class: "quiet" }, `on ${counted(worstFirst.length, "peer")}, last ${ago(time)}`)];
+  return html(
+    "details",
+    { "data-key": error.replace(/[\da-fx.+-]*\d[\da-fx.+-]*/g, "") }, // a cause is named by its last error, whose numbers change
+    html("summary", {}, summary),
+    html("p", {}, "Peers, those with most first: ", peerLinks(worstFirst), "."),
+    traceback && preformatted(traceback),
+    structure !== null && [quiet("The last structure that failed so, ", html("code", {}, id), ":"), preformatted(JSON.stringify(structure, null, 2))],
+  );
+}
+
+function showFailures({ value, time, error }, status) {
+  if (!status.failures && !status.failure_causes.length) return show("failures", quiet("None has failed."));
+  const latest = status.failure_causes.map((cause) => html("p", {}, html("code", {}, cause.error), ` on peer ${cause.peer}, ${ago(cause.time)}`));
+  show(
+    "failures",
+    value ? value.causes.map(describeCause) : latest,
+    error && quiet(value ? `These are the counts of ${moment(time)}: ` : "The counts cannot be read: ", error.message, "."),
+    value?.unreachable.length > 0 && quiet("Not counted, as they cannot be asked: peers ", peerLinks(value.unreachable), "."),
+  );
+}

@@ -1,0 +1,121 @@
+// The peers: their table, their restarts, who has joined and left, and one peer in the panel.
+
+const RECENT_S = 600;
+const PEER_ROWS = 50;
+const IDS_SHOWN = 12;
+const CHANGES_KEPT = 4;
+// The most troubling comes last.
+const STATES = {
+  up: "up",
+  done: "done",
+  retired: "retired",
+  joining: "joining",
+  draining: "draining",
+  recovered: "just recovered",
+  lost: "just lost its state",
+  down: "down",
+};
+const TROUBLE = Object.fromEntries(Object.keys(STATES).map((state, rank) => [state, rank]));
+
+const peerLink = (id) => html("a", { href: `#peer=${id}` }, id);
+
+function peerLinks(ids) {
+  const more = ids.length > IDS_SHOWN && ` and ${count(ids.length - IDS_SHOWN)} more`;
+  return [ids.slice(0, IDS_SHOWN).map((id, index) => [index > 0 && ", ", peerLink(id)]), more];
+}
+
+// The table of a large ring is read less often than the status, so the status says who is down.
+function withStates(members, status) {
+  const [down, now] = [new Set(status.down), peerNow()];
+  const stateOf = ({ id, retired, role, done, outcome, started }) => {
+    if (retired) return "retired";
+    if (down.has(id)) return "down";
+    if (role !== "active") return role;
+    if (done || status.state === "finished") return "done";
+    return outcome in STATES && now - started < RECENT_S ? outcome : "up";
+  };
+  return members.map((member) => ({ ...member, state: stateOf(member) }));
+}
+
+function showPeers(members) {
+  const wanted = byId("filter").value.trim().toLowerCase();
+  const matches = ({ id, address, state }) =>
+    /^\d+$/.test(wanted) ? String(id).startsWith(wanted) : `${address} ${STATES[state]}`.toLowerCase().includes(wanted);
+  const rank = (member) => (String(member.id) === wanted ? Infinity : TROUBLE[member.state]);
+  const found = members.filter(matches).sort((a, b) => rank(b) - rank(a) || a.id - b.id);
+  const row = ({ id, state, address, evaluations, per_minute: rate }) =>
+    [id, peerLink(id), badge(state, STATES[state]), address ?? "–", count(evaluations), state === "down" ? "–" : amount(rate)];
+  const columns = { Peer: "", State: "", Address: "optional", Evaluations: "number", "A minute": "number" };
+  show("peers", table(columns, found.slice(0, PEER_ROWS).map(row)));
+  const more = found.length > PEER_ROWS && `The first ${PEER_ROWS} of ${count(found.length)}, those in trouble first. Search for any other.`;
+  show("peers-note", found.length ? more : "No peer matches.");
+}
+
+function whatWasLost({ outcome, state_time: time, lost_evaluations: evaluations }) {
+  if (outcome === "resumed") return "nothing";
+  const work = outcome === "lost" ? "all its islands" : time ? `any work after ${moment(time)}` : "its last work";
+  return evaluations ? `${work}: at least ${counted(evaluations, "evaluation")}` : work;
+}
+
+function lossesOf(members) {
+  const sum = (field) => count(members.reduce((total, member) => total + member[field], 0));
+  const last = Math.max(0, ...members.map((member) => member.last_loss));
+  if (!last) return "none";
+  return `${sum("times_recovered")} went back to a saved state and ${sum("times_lost")} lost all islands, the last ${ago(last)}`;
+}
+
+function showRestarts(members) {
+  const restarted = members.filter(({ outcome }) => outcome && outcome !== "new").sort((a, b) => b.started - a.started);
+  const row = (member) =>
+    [member.id, peerLink(member.id), badge(member.outcome, member.outcome), whatWasLost(member), ago(member.started)];
+  show("restarts", table({ Peer: "", Outcome: "", "What it lost": "", When: "number" }, restarted.slice(0, PEER_ROWS).map(row)));
+  show("restarts-note", restarted.length ? `Restarts that lost work, in the whole run: ${lossesOf(members)}.` : "No peer has restarted.");
+}
+
+// The status names only the present members, so joins and departures are those that the page has seen.
+class Membership {
+  #members = null;
+  #changes = [];
+
+  note({ members }) {
+    const [before, now] = [this.#members, new Set(members)];
+    if (!now.size) return;
+    this.#members = now;
+    if (!before) return;
+    const changes = [["joined", now.difference(before)], ["left", before.difference(now)]].filter(([, ids]) => ids.size);
+    this.#changes = [...changes.map(([what, ids]) => [peerNow(), what, [...ids]]), ...this.#changes].slice(0, CHANGES_KEPT);
+  }
+
+  draw({ epoch, joining, leaving, retired }) {
+    const groups = Object.entries({ Joining: joining, Draining: leaving, Retired: retired }).filter(([, ids]) => ids.length);
+    show(
+      "membership",
+      html("p", {}, `Epoch ${count(epoch)}.`, groups.map(([name, ids]) => [` ${name}: `, peerLinks(ids), "."])),
+      this.#changes.map(([time, what, ids]) => html("p", {}, `At ${moment(time)}, ${what}: `, peerLinks(ids), ".")),
+    );
+  }
+}
+
+function describePeer(id, members, status) {
+  const member = members.find((each) => String(each.id) === id);
+  if (!member) return html("p", {}, "The ring has no such member now.");
+  const obstacles = status.obstacles.filter(({ peers }) => peers.includes(member.id));
+  return [
+    facts([
+      ["State", badge(member.state, STATES[member.state])],
+      ["Address", member.address ?? "not known"],
+      member.http && ["Its dashboard", dashboardLink(member)],
+      ["Evaluations", `${count(member.evaluations)}${member.state === "down" ? "" : `, ${amount(member.per_minute)} a minute`}`],
+      member.cost_s && ["An evaluation takes", `${significant(member.cost_s, 3)} s`],
+      member.failures > 0 && ["Failed", `${count(member.failures)}, and ${percent(member.failing_share)} of the latest`],
+      member.version && ["Version", member.version],
+      member.code && ["Code", html("code", {}, member.code)],
+      ["Archive room used", percent(member.archive_share)],
+      ["Missing copies", count(member.missing_copies)],
+      member.outcome && ["Last start", `${member.outcome}, at ${moment(member.started)}`],
+      member.outcome && member.outcome !== "new" && ["It lost", whatWasLost(member)],
+      ["Restarts that lost work", lossesOf([member])],
+    ]),
+    obstacles.map(({ message, remedy }) => html("div", { class: "notice degraded" }, withCode(message), quiet(withCode(remedy)))),
+  ];
+}

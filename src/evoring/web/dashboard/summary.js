@@ -1,0 +1,139 @@
+// The top of the page: the peer's verdict on the run, whether that is current, the figures and their history.
+
+const OTHER_PEERS = 6;
+const RECENT_SAMPLES = 1500;
+const LEVEL_COLOURS = { healthy: "0b7d70", finished: "3a5fc4", attention: "c4202e", stale: "596476" };
+
+// So that a row of tabs shows which run needs somebody.
+const icon = (level) =>
+  "data:image/svg+xml,%3Csvg xmlns='http://www.w3.org/2000/svg' viewBox='0 0 16 16'%3E%3Ccircle cx='8' cy='8' r='5.5' " +
+  `fill='none' stroke='%23${LEVEL_COLOURS[level] ?? "cf8100"}' stroke-width='${level === "attention" ? 5 : 3}'/%3E%3C/svg%3E`;
+
+function showVerdict({ value, time, error }) {
+  // A run that has finished is still finished when its peers have exited. Any other state may have changed.
+  const isKnown = value && (!error || value.health.level === "finished");
+  const unknown = { level: "stale", label: error?.status === 401 ? "wrong key" : "no contact", headline: "" };
+  const { level, label, headline } = isKnown ? value.health : unknown;
+  byId("state").className = `badge ${level}`;
+  byId("board").classList.toggle("outdated", !isKnown);
+  if (byId("icon").getAttribute("href") !== icon(level)) byId("icon").href = icon(level);
+  show("state", label);
+  show("headline", withCode(headline));
+  document.title = value ? `${label} · ${value.problem} · evoring` : `${label} · evoring`;
+  if (!value) return;
+  const peer = value.status.peer === null ? "a peer that has yet to join" : `peer ${value.status.peer}`;
+  show("problem", value.problem);
+  show("source", "run ", html("a", { href: "#run" }, html("code", {}, value.run_id)), `, as ${peer} knew it at ${moment(time)}`);
+}
+
+function describeRun({ run_id: id, problem, identity, status }) {
+  const fields = (object) => Object.entries(object).map(([name, value]) => [name, html("code", {}, String(value))]);
+  const about = [["Id", html("code", {}, id)], ["Problem", problem], ["Direction", status.direction]];
+  const floor = status.floor === null ? "none yet" : significant(status.floor);
+  return [
+    facts([...about, ["Leaders kept", count(status.leaders)], ["Worst fitness kept", floor], ["Token", `generation ${status.token.generation}`]]),
+    section("Stop rules", Object.keys(status.stop).length ? facts(fields(status.stop)) : withCode("None: it runs until `evoring stop`.")),
+    Object.keys(status.settings).length > 0 && section("Settings changed since the start", facts(fields(status.settings))),
+    Object.keys(identity).length > 0 && section("The problem's identity", facts(fields(identity))),
+  ];
+}
+
+function showContact({ value, time, error }, members) {
+  byId("offline").hidden = !error;
+  if (!error) return;
+  if (value?.health.level === "finished") {
+    const again = "`evoring export` writes the results, and `evoring run --keep-serving` on its folder serves this page again.";
+    byId("offline").className = "notice finished";
+    return show("offline", html("p", {}, "The run has finished, and this peer has exited."), quiet(withCode(again)));
+  }
+  const problem = error.status === 401
+    ? "The peer at this address refuses the link's key, so it belongs to another run. `evoring status` prints the link of each."
+    : "No news from this peer, and the page keeps trying.";
+  const others = otherPeers(members, value?.status);
+  byId("offline").className = "notice attention";
+  show(
+    "offline",
+    html("p", { role: "alert" }, withCode(problem)),
+    quiet(value && `All below is from ${moment(time)}, ${ago(time)}. `, `The last try gave: ${error.message}.`),
+    others.length > 0 && html("p", {}, "The same page at other peers: ", others.map((member) => [dashboardLink(member), " "])),
+  );
+}
+
+// Spread round the ring, so that they are unlikely to have failed together.
+function otherPeers(members, status) {
+  const down = new Set(status?.down);
+  const known = members.filter((member) => member.http && member.id !== status?.peer);
+  // A peer that was cut off before it fell silent took all the others for down.
+  const others = status?.margin < 0 ? known : known.filter((member) => !down.has(member.id));
+  return others.filter((_, index) => index % Math.ceil(others.length / OTHER_PEERS) === 0);
+}
+
+function dashboardLink({ http }) {
+  const scheme = /^(127\.[\d.]+|\[::1\]):\d+$/.test(http) ? "http" : "https";
+  return html("a", { href: `${scheme}://${http}/?key=${encodeURIComponent(viewingKey)}` }, http);
+}
+
+function showObstacles({ status, health }) {
+  const item = ({ kind, message, peers, remedy }) => {
+    const attributes = { class: `notice ${health.pressing.includes(kind) ? "attention" : "degraded"}`, "data-key": kind };
+    const who = peers.length > 0 && [" Peers: ", peerLinks(peers), "."];
+    return html("li", attributes, html("p", {}, withCode(message), who), quiet(withCode(remedy)));
+  };
+  show("obstacles", status.obstacles.map(item));
+}
+
+function bestFigure(status, { value, time, error }) {
+  const aim = status.direction === "maximize" ? "higher is better" : "lower is better";
+  if (!value) return ["–", "none can be read"];
+  if (error) return ["–", `cannot be read now; it was ${significant(value.fitness)} at ${moment(time)}`];
+  return [candidateLink(value.id, significant(value.fitness)), aim];
+}
+
+function showFigures(status, best, members) {
+  const { peers, up, margin, remaining_s: remaining, evaluations_per_minute: rate } = status;
+  const failed = `${count(status.failures)} failed${status.infeasible ? `, ${count(status.infeasible)} infeasible` : ""}`;
+  const majority = margin < 0 ? `${count(-margin)} short of a majority` : `a majority survives ${counted(margin, "more failure")}`;
+  const fullest = Math.max(0, ...members.map((member) => member.archive_share));
+  const copies = `${status.copies} copies of each, ${status.missing_copies ? count(status.missing_copies) : "none"} missing`;
+  const left = remaining === null ? "no end foreseen" : `about ${duration(remaining)} left`;
+  const figures = [
+    ["best", "Best fitness", ...bestFigure(status, best)],
+    ["evaluations", "Evaluations", count(status.evaluations), failed],
+    ["rate", "Throughput", amount(rate), `a minute, ${amount(rate / Math.max(1, up))} a peer`],
+    ["up", "Peers up", `${count(up)} / ${count(peers)}`, status.members.length ? majority : ""],
+    ["room", "Archive room used", percent(fullest), `where it is fullest; ${copies}`],
+    ["elapsed", "Run time", duration(status.elapsed_s), status.state === "running" ? left : status.state],
+  ];
+  const tile = ([id, name, value, note]) => {
+    const figure = html("b", { id, class: (value.textContent ?? value).length > 8 ? "long" : "" }, value);
+    return html("div", { class: "card" }, html("h2", {}, name), figure, html("p", { id: `${id}-note`, class: "quiet" }, note));
+  };
+  show("figures", figures.map(tile));
+}
+
+// The peer thins its history to a few hundred samples, hours apart in a long run. So the page keeps what it has read.
+class Progress {
+  #recent = [];
+
+  note({ elapsed_s, best, evaluations_per_minute, state }) {
+    const sample = { elapsed_s, best: best?.fitness ?? null, per_minute: state === "running" ? evaluations_per_minute : null };
+    this.#recent = [...this.#recent.filter((each) => each.elapsed_s < elapsed_s).slice(-RECENT_SAMPLES), sample];
+  }
+
+  draw(history, status, best) {
+    const [range, end] = [byId("range").value, status.elapsed_s];
+    const start = { all: 0, half: end / 2 }[range] ?? Math.max(0, end - range);
+    const recent = end - start < end / 3 ? this.#recent : this.#recent.slice(-1);
+    const from = recent[0]?.elapsed_s ?? end;
+    const samples = [...history.filter((sample) => sample.elapsed_s < from), ...recent];
+    const points = (field) => samples.filter((each) => each[field] !== null).map((each) => [each.elapsed_s, each[field]]);
+    // The curve reaches the present only with a best that a majority has just vouched for (P4).
+    const sign = status.direction === "maximize" ? 1 : -1;
+    const records = [];
+    for (const point of points("best")) if (!records.length || sign * point[1] > sign * records.at(-1)[1]) records.push(point);
+    const [vouched, charted] = [best.error ? undefined : best.value?.fitness, records.at(-1)?.[1]];
+    if (vouched !== undefined) records.push([end, sign * charted > sign * vouched ? charted : vouched]);
+    drawCurve("fitness", records, [start, end], { stepped: true });
+    drawCurve("throughput", points("per_minute"), [start, end], { fromZero: true });
+  }
+}
