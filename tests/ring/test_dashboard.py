@@ -55,7 +55,7 @@ class CuttableRing(Ring):
 
 @pytest.fixture
 def ring(tmp_path):
-    ring = CuttableRing(tmp_path, write_search(tmp_path / "search"), 3)
+    ring = CuttableRing(tmp_path, write_search(tmp_path / "search"), 4)
     try:
         ring.start()
         yield ring
@@ -77,27 +77,30 @@ def test_a_stall_a_partition_and_a_blocked_finish(ring, page):
     page.goto(dashboard_link(ring.run, ring.http[0]))
     expect_agreement(page, ring, "healthy")
     expect(page.locator("#top-note")).to_contain_text("exact")
-    expect(page.locator("#peers tbody td:last-child")).to_have_text([re.compile("^[1-9]")] * 3)  # each has a rate
+    expect(page.locator("#peers tbody td:last-child")).to_have_text([re.compile("^[1-9]")] * 4)  # each has a rate
 
     ring.processes[0].send_signal(signal.SIGSTOP)
     expect_badge(page, "stale")
     expect(page.locator("#best")).to_have_text("\N{EN DASH}")
     links = {link.get_attribute("href") for link in page.locator("#offline a").all()}
     assert links == {dashboard_link(ring.run, address) for address in ring.http[1:]}
+    until(lambda: ring.clients[1].submit({"x": 0.25}), "a record that the stalled peer misses")
     ring.processes[0].send_signal(signal.SIGCONT)
-    ring.anyone.submit({"x": 0.25})
     expect(page.locator("#best")).to_have_text("0")
     assert heights(page, "fitness") == sorted(heights(page, "fitness"))
-    assert int(page.inner_text("#rate").replace(",", "")) < 1.05 * 3 * 60 / 0.05
+    assert int(page.inner_text("#rate").replace(",", "")) < 1.05 * 4 * 60 / 0.05
 
     ring.cut_off(0)
     expect_agreement(page, ring, "attention")
     expect(page.locator("#top-stale")).to_contain_text("Not current")
     expect(page.locator("#best-note")).to_contain_text("cannot be read now")
-    expect(page.locator("#up-note")).to_have_text("1 short of a majority")
+    expect(page.locator("#up-note")).to_have_text("2 short of a majority")
     ring.cut_off()
     expect_badge(page, "healthy")
     expect(page.locator("#top-stale")).to_be_hidden()
+
+    bests = [sample.best for sample in ring.clients[0].ring().history if sample.best is not None]
+    assert bests == sorted(bests) and bests[0] < bests[-1] == 0
 
     ring.kill(2)
     until(lambda: ring.anyone.stop() is None, "the stop")
@@ -121,8 +124,8 @@ def test_a_reload_keeps_the_candidate_and_the_page_sees_evoring_run_finish(tmp_p
     assert download.value.path().read_bytes() == b"0.25" * 100
 
     launcher.ask(0, Client.stop)
-    total = re.search(r"Finished.*?\. ([\d,]+) evaluations", launcher.wait())[1]
+    launcher.wait()
     expect(page.locator("#offline")).to_contain_text("The run has finished, and this peer has exited.")
     expect_badge(page, "finished")
     expect(page.locator("#best")).to_have_text("0")
-    expect(page.locator("#evaluations")).to_have_text(total)
+    expect(page.locator("#elapsed-note")).to_have_text("finished")

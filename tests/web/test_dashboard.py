@@ -167,10 +167,14 @@ def test_peers_are_reached_by_pointer_and_by_keyboard(page, small):
     expect(page.locator("#ring")).to_contain_text("peer 5down10.0.0.5:7000")
     page.mouse.move(0, 0)
     reached = []
-    for _ in range(100):
+    while "peers" not in reached and len(reached) < 20:
         page.keyboard.press("Tab")
-        reached.append(page.evaluate("document.activeElement.id || document.activeElement.hash"))
-    assert {"ring", "range", "metric", "filter", *(f"#peer={id}" for id in range(12))} <= set(reached)
+        reached.append(page.evaluate("document.activeElement.id"))
+    assert {"ring", "range", "metric", "top", "restarts", "filter", "peers"} <= set(reached)
+    for _ in range(12):
+        page.keyboard.press("ArrowDown")
+        reached.append(page.evaluate("document.activeElement.hash"))
+    assert set(reached[-12:]) == {f"#peer={id}" for id in range(12)}
     page.locator("#ring").focus()
     for key in ("ArrowRight", "ArrowLeft", "Enter"):
         page.keyboard.press(key)

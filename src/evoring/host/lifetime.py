@@ -84,7 +84,7 @@ class Lifetime:
             http = Address(*self._premises.http.getsockname()[:2])
             is_on_own_host = http.is_wildcard or http.host == parse_address(network.address).host
             served_at = f":{http.port}" if is_on_own_host else str(http)
-            ports = Ports(network, disk, pool, Random(), time.time, self._log_and_label, seat, history, served_at)
+            ports = Ports(network, disk, pool, Random(), time.time, self._log_and_label, seat, history, http=served_at)
             peer = Peer(self._run, folder.peer, self._adapt(ports), self._options.join)
             gc.freeze()
             self._log("listening", peers=network.address, clients=str(http))

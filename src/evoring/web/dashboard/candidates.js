@@ -67,7 +67,7 @@ function showTop({ value: top, time, error }, entries, status) {
   );
 }
 
-function showScatter(top, entries, direction) {
+function showScatter({ value: top, error }, entries) {
   const leaders = (top?.candidates ?? []).map(({ id }) => entries.get(id).value).filter(Boolean);
   const numeric = ({ metrics }) => Object.keys(metrics).filter((name) => typeof metrics[name] === "number");
   const chosen = sessionStorage.getItem("metric");
@@ -85,7 +85,7 @@ function showScatter(top, entries, direction) {
   if (metric !== FOUND_AT) for (const point of points) if (!(front.at(-1)?.value <= point.value)) front.push(point);
   const onFront = new Set(front.map(({ id }) => id));
   const legend = front.length > 0 && " Those on the line are beaten by none with a lower value.";
-  show("scatter-note", points.length > 0 && [`${count(points.length)} of the top ${count(top.candidates.length)}.`, legend]);
+  show("scatter-note", points.length > 0 && [error && "Not current. ", `${count(points.length)} of the top ${count(top.candidates.length)}.`, legend]);
   if (!points.length) return drawNothing("scatter");
   const values = points.map(({ value }) => value);
   const age = -Math.min(...values);
@@ -93,7 +93,7 @@ function showScatter(top, entries, direction) {
   const across = metric === FOUND_AT
     ? { ticks: ages.ticks.map((tick) => -tick), label: (tick) => (tick ? `−${duration(-tick)}` : "now"), share: (value) => 1 - ages.share(-value) }
     : valueAxis(values);
-  const description = `Fitness, to ${direction}, of ${points.length} leaders against ${metric}`;
+  const description = `Fitness of ${points.length} leaders against ${metric}`;
   drawChart("scatter", description, across, valueAxis(points.map(({ fitness }) => fitness)), (x, y) => {
     const dot = ({ id, fitness, value }) =>
       svg("a", { href: `#candidate=${id}`, tabindex: -1, "data-key": id },

@@ -28,7 +28,19 @@ function table(columns, rows) {
   const headings = Object.keys(columns).map((name, at) => html("th", { class: classes[at] }, name));
   const row = ([key, ...cells]) =>
     html("tr", { "data-key": key }, cells.map((cell, at) => html("td", { class: classes[at] }, cell)));
-  return rows.length > 0 && html("table", {}, html("thead", {}, html("tr", {}, headings)), html("tbody", {}, rows.map(row)));
+  const body = html("tbody", {}, rows.map(row));
+  for (const link of body.querySelectorAll("a")) link.tabIndex = -1;
+  return rows.length > 0 && html("table", {}, html("thead", {}, html("tr", {}, headings)), body);
+}
+
+// A table is one stop for the Tab key, however long it is. Within it, the arrow keys go from row to row.
+function moveInTable(event) {
+  const links = [...event.currentTarget.querySelectorAll("tbody tr")].map((row) => row.querySelector("a"));
+  const at = links.indexOf(document.activeElement);
+  const link = links[{ ArrowDown: at + 1, ArrowUp: at - 1, Home: 0, End: links.length - 1 }[event.key]];
+  if (!link) return;
+  event.preventDefault();
+  link.focus();
 }
 
 // Gives an element these children by changing only what differs. What stays is the same node as before, so it keeps

@@ -5,6 +5,8 @@ const TOP_REFRESH_MS = 30000;
 const YOUNG_S = 300; // until then, the leaders change all the time
 const FAILURES_MS_A_PEER = 100; // they are gathered from every peer
 const LAP_MS_A_PEER = 10; // the token brings each peer's row once a lap, so reading the table sooner shows nothing new
+const HIDDEN_LAPS = 30;
+const LAST_COUNTS_MS = 200; // they arrive up to a lap after the finish, when the peer may be about to exit
 const WATCH_S = 25;
 
 const [overview, ring, best, leaders, failures] = Array.from({ length: 5 }, () => new Reading());
@@ -14,6 +16,7 @@ const membership = new Membership();
 const ringView = new RingView(byId("ring"));
 let panel = {}; // what the address's fragment has opened
 let finalEpoch = null; // in which the best was read after the finish, and so stays true without a majority
+let finishedAt = -Infinity;
 let isGathering = false;
 let wake = () => {}; // ends the wait between two refreshes
 
@@ -29,13 +32,13 @@ function render() {
   membership.draw(status);
   progress.draw(ring.value?.history ?? [], status, best);
   showTop(leaders, entries, status);
-  showScatter(leaders.value, entries, status.direction);
+  showScatter(leaders, entries);
   showRestarts(members);
   showPeers(members);
   showFailures(failures, status);
   if (panel.run) show("panel-body", describeRun(overview.value));
   if (panel.peer) show("panel-body", describePeer(panel.peer, members, status));
-  if (panel.candidate) show("panel-body", describeCandidate(panel.candidate, entries, leaders.value, panel.generations, panel.saving));
+  if (panel.candidate) show("panel-body", describeCandidate(panel.candidate, entries, leaders.error ? null : leaders.value, panel.generations, panel.saving));
 }
 
 // An answer that was on its way during the finish must not undo it.
@@ -58,7 +61,7 @@ async function refresh() {
   membership.note(status);
   if (status.failure_causes.length && !document.hidden && !isGathering) gatherFailures(status);
   await Promise.all([
-    ring.refresh(() => read("ring"), LAP_MS_A_PEER * status.peers, `${status.epoch} ${status.state}`),
+    ring.refresh(() => read("ring"), LAP_MS_A_PEER * status.peers * (document.hidden ? HIDDEN_LAPS : 1), `${status.epoch} ${status.state}`),
     status.best && refreshLeaders(status),
   ]);
 }
@@ -92,7 +95,8 @@ async function keepRefreshing() {
     const woken = new Promise((resolve) => (wake = resolve));
     await refresh();
     render();
-    const timer = setTimeout(wake, document.hidden ? 1000 * WATCH_S : REFRESH_MS);
+    const usualMs = document.hidden ? 1000 * WATCH_S : REFRESH_MS;
+    const timer = setTimeout(wake, performance.now() - finishedAt < REFRESH_MS ? LAST_COUNTS_MS : usualMs);
     await woken;
     clearTimeout(timer);
   }
@@ -104,6 +108,7 @@ function watchForTheFinish() {
   const tabs = new BroadcastChannel(viewingKey);
   const finish = (answer) => {
     overview.set(answer);
+    finishedAt = performance.now();
     showVerdict(overview);
     wake();
   };
@@ -148,6 +153,7 @@ byId("panel").addEventListener("close", () => {
 });
 byId("metric").addEventListener("input", ({ target }) => sessionStorage.setItem("metric", target.value));
 byId("depth").addEventListener("input", () => wake());
+for (const region of document.querySelectorAll(".scroll")) region.addEventListener("keydown", moveInTable);
 addEventListener("input", render);
 addEventListener("resize", render);
 addEventListener("hashchange", followTheAddress);
