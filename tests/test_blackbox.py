@@ -33,14 +33,6 @@ def drop_events(launches, *names):
         launch.events = [event for event in launch.events if event["event"] not in names]
 
 
-def a_found_leader(record, call):
-    """One that the search found well before the call, at a peer that never failed."""
-    old = {
-        each.fitness for each in record.launches[4].evaluations if each.end < call.start - 6 and "-" not in each.name
-    }
-    return next(entry for entry in call.body["candidates"][: call.body["exact_to"] - 2] if entry["fitness"] in old)
-
-
 @caught_by(archive.acknowledgements_are_true)
 def two_holders(record):
     last(record, "submit").body["holders"] = [0, 1, 1]
@@ -154,9 +146,10 @@ def a_smaller_side_that_idles(record):
 
 
 @caught_by(leaders.tops_are_true)
-def a_leader_omitted(record):
+def leaders_omitted_for_over_5_s(record):
     call = [call for call in record.answers("top") if call.body["exact_to"] >= 50 == call.request["k"]][-6]
-    call.body["candidates"].remove(a_found_leader(record, call))
+    old = {each.fitness for launch in record.launches for each in launch.evaluations if each.end < call.start - 5}
+    call.body["candidates"] = [entry for entry in call.body["candidates"] if entry["fitness"] not in old]
 
 
 @caught_by(leaders.tops_are_true)

@@ -451,13 +451,16 @@ async def upgrade_and_grow(ring: Ring) -> None:
     await ring.finish()
 
 
-@scenario(peers=8)
+@scenario(peers=12, root=True)
 async def newcomer_retired_at_once(ring: Ring) -> None:
     """Its request to join must not outlive it."""
     await ring.begin(5)
-    for first in (8, 11):
+    for first in (12, 15, 18):
         newcomers = range(first, first + 3)
         ring.launch(newcomers)
+        await ring.clients.insist("peer", first)
+        with ring.partition([0, *newcomers], ring.all[1:]):
+            await sleep(1.3)
         await ring.ids(newcomers)
         await ring.kill(newcomers)
         await ring.order_on("retire", newcomers)
