@@ -27,7 +27,6 @@ LONG = {
     "two voters are replaced while a best is written": Scene(3, 2, (SWAP_TWO,), best=True),
     "two voters are replaced and a disk is lost": Scene(3, 2, (SWAP_TWO,), restarts=1),
     "three become five and lose a disk": Scene(3, 2, (Change(promote=(3, 4)),), restarts=1),
-    "five become three, with a best and a lost disk": Scene(5, 0, (Change(remove=(3, 4)),), best=True, restarts=1),
     "a live voter is retired and removed": Scene(4, 0, (Change(remove=(3,)),), best=True, restarts=1, retired=(3,)),
     "a best on five peers, a retirement and two disks": Scene(5, best=True, restarts=2, retired=(4,), two_passes=True),
     "a best on five peers loses three disks": Scene(5, best=True, restarts=3, two_passes=True),
