@@ -18,6 +18,7 @@ pitch search through crashes and passed every check. `evoring bench` prints its 
 | | [Bad disks](bad-disks.md) | A failed read raises; evaluate only while some disk saves |
 | | [The leaderboard](leaderboard.md) | Two classes in one store; a floor that a hub raises |
 | | [Epochs](epochs.md) | Paxos inside the register; ids by agreement; leaving by ordinary repair |
+| | [Forks](forks.md) | Old results enter a running peer as its own do |
 | | [Congestion](congestion.md) | A window of bytes on archive entries |
 | | [Overload](overload.md) | Timeouts follow measured round trips; no fall-back costs O(N) for every peer |
 | | [Token termination](token-termination.md) | Durable done reports, gathered by the token's holder |
@@ -34,6 +35,7 @@ pitch search through crashes and passed every check. `evoring bench` prints its 
 | | [Three times at 600](six-hundred.md) | Every full-size run, and what differed |
 | | [Against Ray](against-ray.md) | The same cores, costs and crashes |
 | Proof | [Bugs](bugs.md) | Every bug found, how, and where the first design was wrong |
+| | [The agreement, enumerated](agreement-checked.md) | The real code under a small model; three flaws and two limits |
 | | [The simulator](simulator.md) | Our own event loop |
 | | [The checker](checker.md) | Excusing no more than the promises do |
 | | [The drill](drill.md), [the workload](workload.md) | Faults without privileges; a load that does not fade |

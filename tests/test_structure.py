@@ -19,7 +19,9 @@ TREES = {
 FUNCTION_LINES = 70
 
 # Lowest first. A part may import only those before it.
-PACKAGES = ["model", "peer", "web", "client", "host", "launch", "results", "pitch", "proving", "cli", "optimize"]
+PACKAGES = [
+    "model", "peer", "web", "client", "host", "launch", "results", "fork", "pitch", "proving", "cli", "optimize",
+]  # fmt: skip
 PEER_PARTS = [
     "ports", "waiting", "storage", "membership.peerset", "membership.placement", "membership.config",
     "membership.members", "rpc.health", "rpc.calls", "context", "history", "rpc", "membership", "quorum", "archive",

@@ -27,6 +27,7 @@ def command(name: str, function: str, summary: str, parent: App = app) -> None:
 command("run", "run:run", "Run a whole ring on this machine, or resume it.")
 command("init", "init:init", "Write the run file that every peer gets.")
 command("client-file", "init:client_file", "Copy a run file without the peers' secret.")
+command("fork", "fork:fork", "Write the file of a new run that begins with the results of an old one.")
 command("launch", "launch:launch", "Keep this machine's peers running.")
 command("peer", "peer:peer", "Run one peer in the foreground.")
 command("start", "control:start", "Begin the run, once its peers are up.")

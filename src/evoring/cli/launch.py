@@ -12,7 +12,9 @@ from cyclopts import Parameter, validators
 from msgspec.structs import replace
 
 from evoring.cli.exiting import USUAL_EXIT, Exiting, Seconds
+from evoring.cli.fork import Old
 from evoring.cli.terminal import say, warn
+from evoring.fork.folders import peer_options, remember
 from evoring.host.resources import allowed_cores
 from evoring.launch import resume
 from evoring.launch.addresses import address as spell_address
@@ -43,6 +45,7 @@ def launch(
     port: Port = 7000,
     http_port: Port = 8000,
     evaluators: Annotated[int | None, Parameter(validator=validators.Number(gte=1))] = None,
+    old: Old = None,
     exiting: Exiting = USUAL_EXIT,
     patience_s: Seconds | None = None,
 ) -> None:
@@ -73,24 +76,24 @@ def launch(
         The first peer's port for clients; the next ones count up. 0: free ports.
     evaluators
         Evaluator processes for each peer. Default: the allowed cores, shared out.
+    old
+        For a fork: the old run's folder, whose peers' results are imported. It is remembered.
     patience_s
         How long to keep trying while nothing can be started; inf for ever. Default: 10 for peers that refuse to run,
         and none for a wrong run file, folder or address. Once a peer has run, it is always tried again.
     """
-    patience = PATIENCE_S if patience_s is None else patience_s
 
     def prepare(held: ExitStack) -> Supervisor:
-        run, cores = load_run(run_file), allowed_cores()
-        if not run.secret:
-            raise InvalidInput(f"{run_file} is a client's file; peers need the run file that has the `secret`")
+        run, cores = _peers_run(run_file), allowed_cores()
+        patience = PATIENCE_S if patience_s is None else patience_s
         share = _share(run.peers, machine, machines, ids, max(1, cores // run.problem.threads))
         if port and http_port and abs(port - http_port) < (count := len(share) or 1):
             raise InvalidInput(f"--port and --http-port must be at least {count} apart, for {count} peers")
         folder, address = RingFolder(dir), _address(host)
-        _install(run, folder)
+        _install(run, folder, old)
         share = share or [_pick(folder, spell_address(address, port), held)]
         each = evaluators or max(1, cores // len(share) // run.problem.threads)
-        ending = exiting.exit_when_finished, exiting.grace_s, patience, exiting.passed_on()
+        ending = exiting.exit_when_finished, exiting.grace_s, patience, (*exiting.passed_on(), *peer_options(folder))
         plan = Plan(folder, run.run_id, share, address, port, http_port, join, each, *ending)
         held.enter_context(folder.claim(share))
         _announce(run, plan, cores)
@@ -98,6 +101,12 @@ def launch(
 
     with ExitStack() as held:
         _supervise(_retrying(prepare, held, patience_s or 0.0))
+
+
+def _peers_run(run_file: Path) -> Run:
+    if not (run := load_run(run_file)).secret:
+        raise InvalidInput(f"{run_file} is a client's file; peers need the run file that has the `secret`")
+    return run
 
 
 def _retrying(prepare: Callable[[ExitStack], Supervisor], held: ExitStack, patience_s: float) -> Supervisor:
@@ -170,8 +179,9 @@ def _address(host: str) -> str:
     return address
 
 
-def _install(run: Run, folder: RingFolder) -> None:
+def _install(run: Run, folder: RingFolder, old: Path | None) -> None:
     """Peers, and clients given `--dir`, read the folder's own copy of the run file."""
+    remember(run, old, folder)
     folder.create()
     try:
         write_run(run, folder.run_file)

@@ -21,6 +21,9 @@ _LINES = {
     "voting": "Caught up with the ring.",
     "restart": "{message}",
     "started": "The run has been started.",
+    "importing": "Importing {results:,} results from {folder}.",
+    "imported": "Has imported {folder}: {kept:,} kept, {rescored:,} scored again, {failed:,} failed, {dropped:,} "
+    "dropped, {unreadable:,} unreadable, {no_room:,} without room in the archive.",
     "disk_rebuilt": "Warning: the database has been made anew, with what could be saved of it.",
     "stopping": "Finishing up: {reason}.",
     "done": "Done. The run ends when every peer is.",
@@ -31,6 +34,7 @@ _RECURRING = {
     "evaluation_failed": "Warning: an evaluation failed (the event log has each failure): {error}",
     "disk_error": "Warning: the disk fails: {error}",
     "evaluation_paused": "Warning: evaluation waits, since no disk in reach can save the results.",
+    "import_waits": "Warning: the old run's results cannot be imported just now: {error}",
     "refused": "Warning: {message}",
 }
 

@@ -11,6 +11,7 @@ from evoring.cli.narration import Narrator
 from evoring.host.premises import LEAVING_SHARE
 from evoring.host.process import PeerOptions, run_peer
 from evoring.model.files import load_run
+from evoring.model.search import Run
 
 
 def peer(
@@ -27,6 +28,7 @@ def peer(
     events: Path | None = None,
     evaluators: int = 1,
     machine: str | None = None,
+    old: Annotated[Path | None, Parameter(name="--from")] = None,
     exiting: Exiting = USUAL_EXIT,
     left_status: Annotated[int, Parameter(show=False)] = 0,  # a launcher cannot count on the disk to tell it
 ) -> None:
@@ -59,6 +61,8 @@ def peer(
         How many evaluations run at once, each in a process of its own.
     machine
         A name shared by peers that can fail together, so that copies go elsewhere. By default, the advertised host.
+    old
+        For a fork: the old run's folder to import.
     """
     options = PeerOptions(
         id=id,
@@ -75,5 +79,13 @@ def peer(
         linger_s=exiting.linger_s,
         leave_within_s=LEAVING_SHARE * exiting.grace_s if exiting.leave_on_exit else 0.0,
     )
-    if run_peer(load_run(run_file), options, witness=Narrator(id)):
+    if _run(load_run(run_file), options, old):
         sys.exit(left_status)
+
+
+def _run(run: Run, options: PeerOptions, old: Path | None) -> bool:
+    if old is None and not run.fork.run_id:
+        return run_peer(run, options, witness=Narrator(options.id))
+    from evoring.fork.importer import importing
+
+    return run_peer(run, options, importing(run, old, options.data), Narrator(options.id))

@@ -8,12 +8,13 @@ from typing import Annotated
 from cyclopts import Parameter, validators
 from msgspec.structs import replace
 
-from evoring.cli import words
+from evoring.cli import fork, words
 from evoring.cli.board import Board
 from evoring.cli.init import new_run
 from evoring.cli.reading import repeat_assumptions
 from evoring.cli.terminal import say, warn
 from evoring.client import Client, dashboard_link
+from evoring.fork.folders import peer_options, remember, remembered
 from evoring.host.footprint import describe
 from evoring.launch import resume
 from evoring.launch.folder import RingFolder
@@ -21,7 +22,7 @@ from evoring.launch.local import LocalRing
 from evoring.launch.share import local_peers, room_for
 from evoring.launch.supervisor import Plan, Supervisor
 from evoring.model.errors import EvoringError, InvalidInput, NotFound
-from evoring.model.files import load_search, write_run
+from evoring.model.files import write_run
 from evoring.model.health import health
 from evoring.model.search import ArchiveSettings, IslandSettings, ProblemSettings, Run, Search, StopRules
 from evoring.model.views import Status
@@ -46,6 +47,7 @@ def run(
     dir: Path = Path("runs/default"),
     evaluators: Annotated[int, Parameter(validator=validators.Number(gte=1))] = 1,
     keep_serving: bool = False,
+    old: fork.Old = None,
 ) -> None:
     """
     Parameters
@@ -60,9 +62,11 @@ def run(
         Evaluator processes for each peer.
     keep_serving
         After the finish, keep the peers up for clients and the dashboard, until Ctrl-C.
+    old
+        Fork the ring in this folder: begin with its results. The file may then be one that `evoring fork` wrote.
     """
     folder = RingFolder(dir)
-    search = load_search(search_file) if search_file else None
+    search = fork.search_in(search_file, old, folder)
     if folder.launched.exists():  # its other peers would be started a second time
         raise InvalidInput(f"{dir} belongs to `evoring launch`, whose ring may span machines; resume it with that")
     resuming = folder.run_file.exists()
@@ -70,8 +74,10 @@ def run(
         the_run = folder.load_run()
         resume.refuse_changes(folder, the_run, search, peers)
     else:
-        the_run = _create(folder, search, peers, evaluators)
-    plan = Plan(folder, the_run.run_id, folder.remaining(the_run), evaluators=evaluators)
+        forked = old and fork.for_local_ring(search_file, old, folder, peers)
+        the_run = _create(folder, forked or search, peers, evaluators)
+    remember(the_run, old, folder)
+    plan = _plan(folder, the_run, evaluators)
     with folder.claim(plan.peers):
         if search and search.problem != the_run.problem:  # in what may change, such as where the project lies
             write_run(replace(the_run, problem=search.problem), folder.run_file, update=True)
@@ -92,10 +98,16 @@ def run(
 def go_on(folder: RingFolder, changes: Mapping[str, float | None], evaluators: int) -> StopRules:
     """Start the peers of a finished ring, continue the run and see it through. Gives the rules that ended it."""
     the_run = folder.load_run()
-    plan = Plan(folder, the_run.run_id, folder.remaining(the_run), evaluators=evaluators)
+    plan = _plan(folder, the_run, evaluators)
     with folder.claim(plan.peers):
         say(f"Continuing the ring of {len(plan.peers)} in {folder.path}. Ctrl-C pauses it.")
         return _see_through(plan, the_run, None, keep_serving=False, changes=changes).stop
+
+
+def _plan(folder: RingFolder, run: Run, evaluators: int) -> Plan:
+    if run.fork.run_id and not remembered(folder):
+        raise InvalidInput(f"the run in {folder.path} is a fork; give --from, with the old run's folder")
+    return Plan(folder, run.run_id, folder.remaining(run), evaluators=evaluators, options=peer_options(folder))
 
 
 def _create(folder: RingFolder, search: Search | None, peers: int | None, evaluators: int) -> Run:
@@ -105,8 +117,8 @@ def _create(folder: RingFolder, search: Search | None, peers: int | None, evalua
         )
     if peers is None:
         peers = local_peers(search) if search else BUILT_IN_PEERS
-    created = new_run(search or BUILT_IN, peers)
-    room_for(created, folder, list(range(peers)), evaluators)  # refused before there is a run to resume
+    created = search if isinstance(search, Run) else new_run(search or BUILT_IN, peers)
+    room_for(created, folder, list(range(created.peers)), evaluators)  # refused before there is a run to resume
     folder.create()
     write_run(created, folder.run_file)
     return created

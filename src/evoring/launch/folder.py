@@ -3,6 +3,7 @@
     run.toml             the run
     started.json         `evoring run` has started it
     launched             `evoring launch` works here, so the ring may have peers elsewhere
+    from, imports/       for a fork: the old run's folder, and which peer imports each folder in that
     launcher.lock        has a byte for each machine and peer, locked by the launcher that looks after that peer there
     peer-I/              the peer's own data; peer-I.N/ once it has been taken over N times (see takeover.py)
     peer-I.lock          locked for as long as the process in peer-I/ lives; likewise peer-I.N.lock

@@ -1,0 +1,105 @@
+"""`evoring fork`."""
+
+from collections.abc import Sequence
+from pathlib import Path
+from typing import Annotated
+
+from cyclopts import Parameter
+from msgspec.structs import replace
+
+from evoring.cli.init import new_run
+from evoring.cli.terminal import say
+from evoring.fork import folders
+from evoring.host.evaluator.seeding import without_seeds
+from evoring.launch.folder import RingFolder
+from evoring.model.errors import InvalidInput
+from evoring.model.files import is_run_file, load_run, load_search, refuse_existing, write_run
+from evoring.model.search import Fork, Run, Search
+
+CODE_DIGITS = 12
+
+Old = Annotated[Path | None, Parameter(name="--from")]
+
+
+def fork(
+    run_file: Path,
+    /,
+    *,
+    out: Path,
+    search: Path | None = None,
+    peers: int | None = None,
+    rescore: bool = False,
+    drop_peer: tuple[int, ...] = (),
+    drop_code: tuple[str, ...] = (),
+) -> None:
+    """
+    Parameters
+    ----------
+    run_file
+        The old run's file.
+    out
+        Where to write the new run file, which has new keys. An existing file is never replaced.
+    search
+        The new run's search. Default: the old run file's.
+    peers
+        How many ids to set aside. Default: as in the old run file.
+    rescore
+        Score every result again, even if no change of the problem can be seen.
+    drop_peer
+        Leave out the results that this peer evaluated. Repeat it for more.
+    drop_code
+        Leave out the results of this version of the problem's code, the `code` of their origin. Repeat it for more.
+    """
+    old = load_run(run_file)
+    settings = load_search(search) if search else old
+    if wrong := [code for code in drop_code if len(code) != CODE_DIGITS or code.strip("0123456789abcdef")]:
+        raise InvalidInput(f"--drop-code takes a hash of {CODE_DIGITS} hex digits, not {wrong[0]!r}")
+    if min(drop_peer, default=0) < 0:
+        raise InvalidInput(f"--drop-peer takes a peer's id, not {min(drop_peer)}")
+    refuse_existing(out)
+    run = _forked(old, settings, (old.peers or None) if peers is None else peers)
+    run = replace(
+        run, fork=replace(run.fork, rescore=rescore or run.fork.rescore, drop_peers=drop_peer, drop_code=drop_code)
+    )
+    write_run(run, out)
+    say(f"Wrote {out}: run {run.run_id}, a fork of {old.run_id}. Keep it private. {describe(run)}")
+    say("End the old run's peers, and start the new ones in new folders, with `--from` naming the old ones.")
+
+
+def search_in(file: Path | None, old: Path | None, new: RingFolder) -> Search | None:
+    """What `evoring run` was given, unless that is a fork's run file."""
+    if not (file and old and is_run_file(file)):
+        return load_search(file) if file else None
+    if new.run_file.exists() and new.load_run().run_id != load_run(file).run_id:
+        raise InvalidInput(f"{new.path} holds another run than that of {file}; give a new --dir")
+    return None
+
+
+def for_local_ring(file: Path | None, old: Path, new: RingFolder, peers: int | None) -> Run:
+    """From a search file, a fork's run file, or neither."""
+    if file and is_run_file(file):
+        run = load_run(file)
+        run = replace(run, peers=peers or run.peers or len(folders.data_folders(old)))
+    else:
+        before = RingFolder(old).load_run()
+        count = len(folders.data_folders(old)) or None if peers is None else peers
+        run = _forked(before, load_search(file) if file else before, count)
+    folders.check(run, old, new.path)
+    say(describe(run))
+    return run
+
+
+def describe(run: Run) -> str:
+    if run.fork.rescore:
+        return "Every old result will be scored again."
+    return "Old scores will be kept, unless the problem's code has changed or a few of them come out differently."
+
+
+def _forked(old: Run, search: Search, peers: int | None) -> Run:
+    run = new_run(search, peers)
+    rescore = _fitness_of(run) != _fitness_of(old)
+    return replace(run, fork=Fork(old.run_id, old.peers, old.islands.population, old.problem.sign, rescore))
+
+
+def _fitness_of(run: Run) -> Sequence[object]:
+    return run.problem.factory, run.problem.options, without_seeds(run.identity)

@@ -1,0 +1,1 @@
+"""Forks: a new run that imports the results of an old one from its peers' folders, which it never changes."""
