@@ -23,13 +23,14 @@ from evoring.peer.node import Node
 from evoring.peer.peer import Peer
 from evoring.peer.ports import WITHDRAWN, Failed
 from evoring.peer.rpc.calls import ANYONE
-from evoring.peer.waiting import in_turn, within
+from evoring.peer.waiting import in_turn, now, within
 
 P = ParamSpec("P")
 T = TypeVar("T")
 
 ACKNOWLEDGE_S = 10.0
 STATUS_BEST_S = 1.0
+FIRST_VOTERS_S = 5.0
 
 
 def _in_the_node(
@@ -97,6 +98,11 @@ class PeerApi:
         if min_peers is not None and not 1 <= min_peers <= limits.PEERS:
             raise InvalidInput(f"min_peers must be from 1 to {limits.PEERS}")
         await self._start(min_peers)
+        ends = now() + FIRST_VOTERS_S
+        while not self._peer.node.operator.has_its_first_voters(all_that_are_up=now() < ends):  # the node may be new
+            if now() > ends:
+                raise Unsure("the run has begun, but too few of its peers vote yet for it to outlast a failure")
+            await asyncio.sleep(0.05)
 
     @_in_the_node
     async def stop(self) -> None:

@@ -50,6 +50,7 @@ class Wish(Request[Granted], frozen=True):
     evaluations: int = 0
     seat: int = 0
     nonce: int = 0
+    applied_in: int = 0  # the epoch that the applicant knew
 
 
 class Admission:
@@ -142,7 +143,9 @@ class Admission:
             evaluations = config.former_evaluations + sum(wish.evaluations for wish in gone.values())
             config = replace(config.without(gone), former_evaluations=evaluations)
         taken = {member.seat for member in config.members}
-        joining = {wish.seat: wish for wish in wishes if wish.step == Step.JOIN and wish.seat not in taken}
+        # An older application may be a late copy of one that was granted, to a process that has been removed since.
+        current = (wish for wish in wishes if wish.step == Step.JOIN and wish.applied_in >= committed.config.removed_in)
+        joining = {wish.seat: wish for wish in current if wish.seat not in taken}
         newcomers = [(wish.peer, wish.seat, wish.nonce) for wish in joining.values() if wish.peer not in config.by_id]
         return config.joined(newcomers[: limits.PEERS - len(config.members)]) if newcomers else config
 
@@ -153,7 +156,7 @@ class Admission:
 
 
 def _is_wide(up: int, config: Config) -> bool:
-    return (up & config.voters).bit_count() >= WIDE_MARGIN * config.voters.bit_count()
+    return (up & config.voters).bit_count() >= WIDE_MARGIN * config.voters.bit_count() and config.is_larger_side(up)
 
 
 def can_stay_behind(config: Config, committed: Committed, leaving: list[int]) -> bool:

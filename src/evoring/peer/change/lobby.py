@@ -3,7 +3,7 @@
 An *applicant* asks at its join addresses. A member answers with the config and the applicant's id: a new one, or the
 one that its machine and folder had before a wipe. Where nobody knows of a started ring, the applicants all report to
 the one with the lowest nonce. `start` has that one write the first config, with itself as the only voter, so that
-nothing else has to be agreed. The others become voters as any newcomer does.
+nothing else has to be agreed. The others have nothing to copy and vote at once; only then is `start` answered.
 """
 
 import hashlib
@@ -52,6 +52,7 @@ class Answer(Message, frozen=True):
 class Apply(Request[Answer], frozen=True):
     applicant: Applicant
     founder: Applicant
+    epoch: int
 
 
 class Found(Request[str], frozen=True):
@@ -137,7 +138,7 @@ class Lobby:
         return id if config.epoch and id in config.by_id else None
 
     async def _ask(self, address: str) -> None:
-        request = Apply(self._me, self._founder)
+        request = Apply(self._me, self._founder, self._ctx.config.epoch)
         answer = await self._ctx.rpc.call(ANYONE, request, ASK_S, 4 if self._ctx.config.epoch else 2, address)
         self._asking.discard(address)
         if address == self._founder.address and (answer is None or answer.applicant != self._founder):
@@ -145,7 +146,7 @@ class Lobby:
         if answer and answer.run_state and answer.config:
             self._register.merge(answer.run_state, answer.config)
             self._given = answer.id
-            if answer.id is not None:
+            if answer.id is not None or request.epoch < answer.config.removed_in:
                 self._wake.set()
             elif self._me.id is not None and self._me.id >= self._ctx.config.next_id:
                 raise PeerStopped(f"this ring has never had a peer {self._me.id}; leave out --id to join as a new one")
@@ -177,9 +178,9 @@ class Lobby:
             self._applicants[applicant.address] = applicant, now()
             self._hear_of(min(applicant, request.founder))
             return Answer(applicant=self._me, founder=self._founder, waiting=self.waiting)
-        if (id := self._id_of(applicant)) is None:
-            fields = {"seat": applicant.seat, "nonce": applicant.nonce}
-            is_unknown = applicant.id is not None and applicant.id >= ctx.config.next_id
+        is_unknown = applicant.id is not None and applicant.id >= ctx.config.next_id
+        if (id := self._id_of(applicant)) is None and (is_unknown or request.epoch >= ctx.config.removed_in):
+            fields = {"seat": applicant.seat, "nonce": applicant.nonce, "applied_in": request.epoch}
             step = Step.VOTE if is_unknown else Step.JOIN  # which changes nothing, and only brings the latest config
             if ctx.me == ANYONE or not await self._admission.ask(step, applicant.id, **fields):
                 return None

@@ -63,6 +63,13 @@ class Operator:
         await self._await_everyone()
         await self._reconfigurer.change(_started)
 
+    def has_its_first_voters(self, all_that_are_up: bool) -> bool:
+        """A founded ring begins with one voter, and so would not outlast that peer."""
+        config = self._ctx.config
+        awaited = config.staying & ~config.voters & self._ctx.members.up if all_that_are_up else 0
+        is_enough = config.voters.bit_count() >= min(LEAST_MEMBERS, len(config.members))
+        return bool(config.is_started and is_enough and not awaited and self._register.run_state.agreement.carried)
+
     async def stop(self) -> None:
         register = self._register
         await self._require_started()
@@ -118,7 +125,8 @@ class Operator:
             if down := [peer for peer in leaving if not self._ctx.members.is_alive(peer)]:
                 raise Conflict(f"peers {_listed(down)} are down; start them, or give them up with `retire`")
             if leaving and not can_stay_behind(config, committed, leaving):
-                raise Conflict(f"at least {LEAST_MEMBERS} voters, and most of those that remain, must be up and stay")
+                staying = f"at least {LEAST_MEMBERS} voters, and most of those that remain,"
+                raise Conflict(f"{staying} must be up and stay, with disks that can be written")
             return config.changed(leaving, leaving=Leaving.DRAINED) if leaving else config
 
         await self._require_started()
@@ -135,6 +143,9 @@ class Operator:
                 f"peer {_listed(up)} is up; only a peer that is down can be retired, and `drain` takes others"
             )
         await register.decide()
+        if not ctx.config.is_larger_side(answered := (await register.quorum_round(thorough=True)).answered):
+            count = f"{answered.bit_count()} of {len(ctx.config.members)}"
+            raise Unsure(f"this peer reaches {count} members, and a smaller side can retire nobody")
         if not ctx.members.is_majority(register.required_voters & ~peerset.of(peers)):
             raise Conflict("no majority would be left; wait until the peers retired before have been removed")
         for peer in peers:

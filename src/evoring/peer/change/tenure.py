@@ -47,7 +47,7 @@ class Tenure:
 
     async def run(self) -> End:
         """For a member of a started ring."""
-        ctx, asked_to_go = self._ctx, False
+        ctx, asked_to_go, has_nothing_to_copy = self._ctx, False, self._register.run_state.best is None
         while True:
             member, step = ctx.config.by_id.get(ctx.me), None
             if member is None:
@@ -58,7 +58,8 @@ class Tenure:
             elif member.leaving:
                 step = Step.GO if self._has_handed_over() else None
             elif not member.voter:
-                step = Step.VOTE if self._register.caught_up and self._has_its_segments() else None
+                spans = [] if has_nothing_to_copy else ctx.members.spans_held(self._register.copies)
+                step = Step.VOTE if self._register.caught_up and all(map(self._repair.is_caught_up, spans)) else None
             else:
                 await self._wake.wait(3600)
                 continue
@@ -74,7 +75,3 @@ class Tenure:
         if self._ctx.members.stays(self._ctx.me):
             await self._admission.ask(Step.LEAVE_ON_EXIT, self._ctx.me)
         return not self._ctx.members.stays(self._ctx.me)
-
-    def _has_its_segments(self) -> bool:
-        spans = self._ctx.members.spans_held(self._register.copies)
-        return self._register.run_state.best is None or all(map(self._repair.is_caught_up, spans))

@@ -65,6 +65,7 @@ class Config(msgspec.Struct, array_like=True, frozen=True, dict=True):
     settings: dict[str, Any] = {}  # those that replace the run file's, by dotted name
     retired: tuple[int, ...] = ()  # the latest that an operator gave up on
     former_evaluations: int = 0  # of peers that are members no longer
+    removed_in: int = 0  # the latest epoch that removed a member
 
     @classmethod
     def of_roster(cls, peers: int) -> "Config":
@@ -145,7 +146,11 @@ class Config(msgspec.Struct, array_like=True, frozen=True, dict=True):
         return self._with([replace(each, **fields) if each.id in ids else each for each in self.members])
 
     def without(self, ids: Container[int]) -> "Config":
-        return self._with([member for member in self.members if member.id not in ids])
+        return replace(self._with([each for each in self.members if each.id not in ids]), removed_in=self.epoch + 1)
+
+    def is_larger_side(self, peers: int) -> bool:
+        """Those who do not vote yet count too, so that a few old voters cannot give up or leave behind the rest."""
+        return peerset.is_majority(peers, (self.voters, self.everyone))
 
     def _with(self, members: list[Member]) -> "Config":
         members.sort(key=_clockwise)

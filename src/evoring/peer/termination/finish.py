@@ -228,4 +228,5 @@ class Termination:
 def _finished(committed: Committed) -> Config:
     config = committed.config
     is_over = config.phase == Phase.RUNNING and not committed.run_state.awaited(config) and not committed.votes.busy
-    return replace(config, phase=Phase.FINISHED) if is_over else config
+    is_larger_side = config.is_larger_side(committed.votes.voters(caught_up=False))
+    return replace(config, phase=Phase.FINISHED) if is_over and is_larger_side else config
