@@ -58,5 +58,12 @@ is spread over its neighbours. Segments are named by their range of keys, so tho
 
 ## What failed
 
+- **One voter was a majority.** An independent check cut the founder off a second after `start`. It was still the only voter, since the others
+  were copying an archive that had just begun, and it retired all six. Killed instead, it left the ring without a majority. Two old voters
+  could likewise retire nine newcomers. Paxos was never at risk, but the promise is about members. Retiring and finishing now need most of all
+  members, founding members copy nothing, and `start` answers once they vote. Making every member count in every quorum would have let 300
+  newcomers that die at once stop the reads.
+- **A ghost member.** A newcomer joined, died and was retired within 5 s, and a hedged copy of its application then admitted it again. A list
+  of former nonces would overflow when 500 leave at once. The config names the last epoch that removed anyone, and an older application must be made again.
 - Applicants ask at join addresses. A reply from there counted as a sign of life of the peer's *old* address, which was then never found
   dead. A stored random scenario caught it: three damaged disks never caught up.
