@@ -143,6 +143,7 @@ class Lifecycle:
         if await node.tenure.run() == End.LEFT:
             ctx.log("left", epoch=ctx.config.epoch)
             try:
+                await node.tenure.note_left()
                 return await within(HISTORY_S, history.hand_over(ctx))
             finally:  # it has left, even if it is told to exit meanwhile
                 self.is_over.set()

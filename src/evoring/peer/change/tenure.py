@@ -14,10 +14,14 @@ from evoring.peer.change.admission import Admission, Step
 from evoring.peer.context import Context
 from evoring.peer.membership.config import Leaving
 from evoring.peer.quorum.register import Register
-from evoring.peer.waiting import AutoResetEvent
+from evoring.peer.rpc.calls import ANYONE
+from evoring.peer.storage.store import until_readable
+from evoring.peer.waiting import AutoResetEvent, within
 
+GOING = "going"  # the id that has asked to be removed after a drain, and has not seen that through
 LOOK_EVERY_S = 0.25
 OTHERS_SIGNALS_S = 0.5
+SAVE_S = 1.0
 
 
 class End(enum.Enum):
@@ -47,7 +51,8 @@ class Tenure:
 
     async def run(self) -> End:
         """For a member of a started ring."""
-        ctx, asked_to_go, has_nothing_to_copy = self._ctx, False, self._register.run_state.best is None
+        ctx, has_nothing_to_copy = self._ctx, self._register.run_state.best is None
+        asked_to_go = await until_readable(lambda: ctx.store.get(GOING, int)) == ctx.me
         while True:
             member, step = ctx.config.by_id.get(ctx.me), None
             if member is None:
@@ -63,10 +68,16 @@ class Tenure:
             else:
                 await self._wake.wait(3600)
                 continue
+            if member and member.leaving == Leaving.DRAINED and step == Step.GO and not asked_to_go:
+                await within(SAVE_S, ctx.store.put(GOING, ctx.me))  # a stalled disk may be why it is drained
             if step is not None:
                 asked_to_go |= step == Step.GO
                 await self._admission.ask(step, ctx.me, evaluations=self._evaluations())
             await asyncio.sleep(LOOK_EVERY_S + ctx.health.slack_s)
+
+    async def note_left(self) -> None:
+        """The next start of this folder is meant to join again."""
+        await within(SAVE_S, self._ctx.store.put(GOING, ANYONE))
 
     async def begin_leaving(self) -> bool:
         """For a process that has been told to exit. Whether there is a ring to stay behind."""
