@@ -74,6 +74,11 @@ class Epochs:
             config = decided_in(event)
             self.decided.setdefault(config.version, Epoch(event.time, config, event.peer))
         self._machines = machines
+        self._known_as_carried: dict[Version, list[tuple[float, float]]] = defaultdict(list)
+        for process in machines.processes:
+            for event in process.events.get("epoch", ()):
+                if not event.fields["joint"]:
+                    self._known_as_carried[version_in(event)].append((max(event.time, process.begin), process.end))
         changes = [next(same) for _, same in groupby(self._agreed(), key=lambda change: change[1].version)]
         self._times, self._configs = [time for time, _ in changes], [config for _, config in changes]
         layouts = groupby(changes, key=lambda change: change[1].members)
@@ -111,9 +116,7 @@ class Epochs:
         previous = peerset.unpack(config.previous_voters)
         if previous in (0, config.voters):
             return [config.voters]
-        up = (process for process in self._machines.processes if process.begin <= time < process.end)
-        told = (event for process in up for event in process.events.get("epoch", ()) if event.time <= time)
-        is_carried = any(version_in(event) == config.version and not event.fields["joint"] for event in told)
+        is_carried = any(since <= time < until for since, until in self._known_as_carried[config.version])
         return [config.voters] if is_carried else [config.voters, previous]
 
     def _agreed(self) -> Iterator[tuple[float, Config]]:

@@ -184,6 +184,7 @@ class Facts:
 
     def is_majority(self, places: Collection[int], time: float, of: list[int] | None = None) -> bool:
         """Of each electorate, by default the agreed ones."""
+        places = set(places)
         electorates = (self.places(voters, time) for voters in of or self.epochs.electorates(time))
         return all(2 * sum(peer in places for peer in voters) > len(voters) for voters in electorates)
 

@@ -77,7 +77,8 @@ def _window(facts: Facts) -> Window:
 
 
 def service(facts: Facts, window: Window, calls: list[Call]) -> Service | None:
-    changes = sorted([window.begin, *facts.conditions.partition_changes(-inf, inf), *facts.epochs.moves])
+    moves = (*facts.conditions.partition_changes(-inf, inf), *facts.epochs.moves)
+    changes = sorted([window.begin, *(time for time in moves if window.begin < time < window.end)])
     majorities = [
         {peer for side in facts.conditions.sides(time) if facts.is_majority(side, time) for peer in side}
         for time in changes
