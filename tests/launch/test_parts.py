@@ -6,6 +6,7 @@ from hypothesis import given
 from hypothesis import strategies as st
 
 from evoring.launch.addresses import reserve
+from evoring.launch.output import Output
 from evoring.launch.retry import Backoff, Refusals
 from evoring.launch.share import even_share, parse_ids, spell_ids
 from evoring.model.errors import InvalidInput
@@ -33,6 +34,15 @@ def test_an_open_range_takes_one_id_for_each_core_up_to_the_last():
 def test_wrong_ids_are_refused(text):
     with pytest.raises(InvalidInput):
         parse_ids(text, 600, open_length=4)
+
+
+@pytest.mark.parametrize(
+    ("events", "has_finished"),
+    [("", False), ("started finished", True), ("finished continued", False), ("finished started", False)],
+)
+def test_a_finish_does_not_count_once_the_run_has_gone_on(tmp_path, events, has_finished):
+    (tmp_path / "events").write_text("".join(f'{{"event":"{name}"}}\n' for name in events.split()))
+    assert Output(tmp_path / "log", tmp_path / "events").saw_finish() == has_finished
 
 
 def test_pauses_double_to_a_minute_and_are_forgotten_once_a_peer_has_settled():

@@ -46,22 +46,23 @@ class LocalRing:
 
         With `go_on`, a finished run is first continued, with those changes to its rules.
         """
-        began = time.monotonic()
+        began, epoch = time.monotonic(), 0
         while True:
             time.sleep(min(POLL_S, FIRST_POLL_S + (time.monotonic() - began) / 100))  # a short run must not wait long
             self._raise_refusal()
             try:
                 with self.connect() as client:
                     status = client.status()
+                    if status.epoch < epoch:  # it may not have heard that the run goes on
+                        raise Unsure(f"peer {status.peer} is catching up")
                     self._notice_silent(status)
                     if status.state == "waiting":
                         self._start(client, stop, status.retired)
                         continue
                     if go_on is not None:
                         client.continue_run(go_on)
-                        go_on = None
-                        continue
-                    if self._apply(client, stop, status):
+                    if go_on is not None or self._apply(client, stop, status):
+                        go_on, epoch = None, client.status().epoch
                         continue
                     if status.state == "finished":
                         self._await_spread(status)

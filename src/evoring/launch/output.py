@@ -41,8 +41,9 @@ class Output:
         return _tail(self._log, self._log_start).rpartition("evoring: ")[2].strip()[-4000:]
 
     def saw_finish(self) -> bool:
-        """A peer exits with 0 after the finish, but also after a SIGTERM."""
-        return '"event":"finished"' in _tail(self._events, 0)
+        """A peer exits with 0 after the finish, but also after a SIGTERM. A finish may have been continued since."""
+        tail = _tail(self._events, 0)
+        return max(("started", "continued", "finished"), key=lambda name: tail.rfind(f'"event":"{name}"')) == "finished"
 
     def saw_leaving(self) -> bool:
         start = self._events_start if _size(self._events) >= self._events_start else 0  # or it was rotated
