@@ -25,7 +25,7 @@ def follow(scenario, script):
         if not tasks and len(evolving(machines)) == len(machines):
             tasks.append(stage.loop.create_task(script(stage, machines)))
 
-    run = watch(scenario, look, must_pass=False)  # the checker holds a run to the settings that it began with
+    run = watch(scenario, look, must_pass=False)  # the checker does not see the script's requests
     return run, tasks[0].result()
 
 

@@ -144,7 +144,9 @@ class Node:
         ctx, register, reconfigurer = self.ctx, self.register, self.reconfigurer
         admission = self.admission = Admission(ctx, register, reconfigurer, self.progress.evaluations_of)
         self.lobby = Lobby(ctx, register, admission, seeds, seat)
-        self.tenure = Tenure(ctx, register, admission, self.repair, self._hand_over, lambda: self.state.evaluations)
+        self.tenure = Tenure(
+            ctx, register, admission, self.lobby, self.repair, self._hand_over, lambda: self.state.evaluations
+        )
         self.operator = Operator(
             ctx, register, reconfigurer, admission, self.lobby, self.detector, self.termination.rule_met
         )

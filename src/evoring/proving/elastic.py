@@ -132,6 +132,8 @@ class _Changes:
         settings: dict[str, int | float] = {
             "archive.size": rng.choice((5, 20, 100)),
             "archive.disk_mb": round(self._base.search.archive.disk_mb * rng.choice((0.7, 2, 10)), 3),
+            "islands.count": rng.randint(1, 4),
+            "islands.population": rng.randint(2, 8),
             "problem.timeout_s": rng.randint(100, 1000),
             "members.retire_after_s": rng.choice((0, 12)),
         }

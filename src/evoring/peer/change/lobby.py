@@ -120,6 +120,10 @@ class Lobby:
         self._is_applying = False
         return Admitted(id, self._register.run_state, ctx.config, self._me.nonce)
 
+    def is_seated(self) -> bool:
+        """Whether some member has this machine and folder."""
+        return any(member.seat == self._me.seat for member in self._ctx.config.members)
+
     async def start(self, least_peers: int) -> None:
         if self._founder == self._me:
             refusal: str | None = await self._found(least_peers)

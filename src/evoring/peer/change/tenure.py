@@ -11,6 +11,7 @@ from collections.abc import Callable
 
 from evoring.peer.archive.repair import Repair
 from evoring.peer.change.admission import Admission, Step
+from evoring.peer.change.lobby import Lobby
 from evoring.peer.context import Context
 from evoring.peer.membership.config import Leaving
 from evoring.peer.quorum.register import Register
@@ -35,6 +36,7 @@ class Tenure:
         ctx: Context,
         register: Register,
         admission: Admission,
+        lobby: Lobby,
         repair: Repair,
         has_handed_over: Callable[[], bool],
         evaluations: Callable[[], int],
@@ -42,6 +44,7 @@ class Tenure:
         self._ctx = ctx
         self._register = register
         self._admission = admission
+        self._lobby = lobby
         self._repair = repair
         self._has_handed_over = has_handed_over
         self._evaluations = evaluations
@@ -55,6 +58,8 @@ class Tenure:
         asked_to_go = await until_readable(lambda: ctx.store.get(GOING, int)) == ctx.me
         while True:
             member, step = ctx.config.by_id.get(ctx.me), None
+            if member is None and self._lobby.is_seated():  # under a later id, which the ring may be waiting for
+                return End.REMOVED
             if member is None:
                 if await self._admission.ask(Step.GO, ctx.me) and ctx.me not in ctx.config.by_id:
                     return End.LEFT if asked_to_go else End.REMOVED

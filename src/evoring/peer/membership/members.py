@@ -139,7 +139,7 @@ class Members:
         """This peer's segment, and the ones before it of which it is a usual holder."""
         spans, here = self.config.spans, self.positions[self.me]
         nearest = heapq.nsmallest(copies, spans, key=lambda span: (here - spans[span]) % self.size)
-        return nearest if self.me in self._holds else []
+        return nearest if self.stays(self.me) else []
 
     def holders(self, position: int) -> Iterator[int]:
         """The successor list: live peers clockwise, but among the nearest few those on a new host come first."""

@@ -72,13 +72,15 @@ def _revivals(facts: Facts) -> Iterator[tuple[Breach, bool]]:
         since = min((carried.get(each.version, inf) for each in later), default=inf)
         if since < process.begin and (old.ring == agreed.ring or not old.epoch):
             voters = facts.places(old.voters, event.time)
-            is_blank = all(is_lost(facts, peer, facts.began, since + SETTLE_S, event.time) for peer in voters)
+            lost = {p for p in range(facts.peers) if is_lost(facts, p, facts.began, since + SETTLE_S, event.time)}
+            if old.epoch and facts.is_majority(lost, event.time, [agreed.voters]) and not lost.issuperset(voters):
+                continue  # the promises' own limit
             seeds = (
                 peer for peer in process.launch.join if facts.reachable(event.peer, peer, process.begin, event.time)
             )
-            told = any(not is_lost(facts, peer, facts.began, since + SETTLE_S, event.time) for peer in seeds)
+            told = any(peer not in lost for peer in seeds)
             message = f"revived epoch {old.epoch}, whose voters had been replaced at {facts.when(since)}"
-            yield facts.breach(event.time, event.peer, message), is_blank and not told
+            yield facts.breach(event.time, event.peer, message), lost.issuperset(voters) and not told
 
 
 def _forks(facts: Facts) -> Iterator[Breach]:
@@ -189,7 +191,8 @@ def _unfinished_changes(facts: Facts, audit: float) -> Iterator[Breach]:
     for peer in range(facts.peers) if config.is_started else ():
         process = facts.machines.running(peer, audit - QUIET_S, audit)
         member = config.by_id.get(process.id) if process and process.id is not None else None
-        if process and (member is None or not member.voter or member.leaving):
+        is_new = process is not None and audit - QUIET_S < process.first("joined") < inf
+        if process and not is_new and (member is None or not member.voter or member.leaving):
             state = "no member" if member is None else "still leaving" if member.leaving else "no voter"
             yield facts.breach(audit, peer, f"has been up since {facts.when(process.begin)}, and is {state}")
     for call in facts.answered("retire", "drain"):
