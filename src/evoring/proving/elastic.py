@@ -84,7 +84,16 @@ class _Changes:
 
     def _join(self) -> list[Fault]:
         spare = range(self._peers, self._places) if self._rng.random() < 0.8 else ()
-        return [faults.Join(at_s=self._at_s(), victims=self._some(spare), disk=self._rng.choice(("empty", "intact")))]
+        join = faults.Join(at_s=self._at_s(), victims=self._some(spare), disk=self._rng.choice(("empty", "intact")))
+        if len(join.victims if isinstance(join.victims, tuple) else ()) < self._peers or self._rng.random() < 0.6:
+            return [join]
+        # The old voters are the smaller side, and the newcomers do not vote yet.
+        at_s = self._within(join.at_s + self._rng.uniform(1, 5))
+        return [
+            join,
+            faults.Partition(at_s=at_s, for_s=20.0, victims=tuple(range(self._peers))),
+            faults.Retire(at_s=self._within(at_s + 12), victims=join.victims),
+        ]
 
     def _drain(self) -> list[Fault]:
         return [faults.Drain(at_s=self._at_s(), victims=self._some())]

@@ -41,7 +41,7 @@ from evoring.peer.storage.store import Store, Unreadable
 from evoring.peer.termination.finish import Termination
 from evoring.peer.termination.token import TokenRing
 from evoring.proving.check.facts import Facts
-from evoring.proving.faults import Choice, Join, Kill, Leave, Partition, Pause, PowerLoss, Terminate
+from evoring.proving.faults import Choice, Join, Kill, Leave, Partition, Pause, PowerLoss, Retire, Terminate
 from evoring.proving.scenario import Load, Machines, RingSettings, load
 from evoring.proving.sim import simulate
 from evoring.proving.workload import Shape
@@ -95,6 +95,15 @@ SCENARIOS = {
         "duration_s": 20.0,
         "ring": RingSettings(peers=1, spare=4),
         "faults": (Join(victims="everyone"), Kill(at_s=12, for_s=1, victims=(0,), disk="empty")),
+    },
+    "newcomers-cut-off": {
+        "duration_s": 25.0,
+        "ring": RingSettings(peers=3, spare=6),
+        "faults": (
+            Join(victims="everyone"),
+            Partition(at_s=2.5, victims=(0, 1, 2)),
+            Retire(at_s=15, victims=(3, 4, 5, 6, 7, 8)),
+        ),
     },
     "racing-reads": RACING_READS,
     "wiped-voter": WIPED_VOTER,
@@ -411,6 +420,11 @@ def counting_newcomers_towards_the_majority(patch):
     patch(Agreement, "electorates", lambda agreement, config: (config.everyone,))
     patch(Config, "changed", lambda config, ids, **fields: config)
     patch(reconfigure, "_viable", lambda config, committed: config)
+
+
+@bug("members", "newcomers-cut-off", "on the smaller side")
+def letting_the_voters_alone_retire_the_rest(patch):
+    patch(Config, "is_larger_side", lambda *_: True)
 
 
 @bug("members", "standing-order", "no operator had asked")

@@ -144,7 +144,8 @@ class State:
     def merge_members(self, snapshot: Snapshot) -> None:
         head, records = snapshot.manifest.head, snapshot.records
         refs, population = snapshot.manifest.members(), head.population or self._ctx.run_file.islands.population
-        for island, start in enumerate(range(0, len(refs), population)):
+        slots = len(head.courses) * population or len(refs)  # a copy keeps the empty slots of islands that have shrunk
+        for island, start in enumerate(range(0, min(slots, len(refs)), population)):
             members = [records[ref] for ref in refs[start : start + population] if ref in records]
             self.islands.resume(island, head.courses[island] if head.courses else Course(population), members)
         for ref in filter(records.__contains__, head.lineage_bests):

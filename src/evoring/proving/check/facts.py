@@ -81,7 +81,11 @@ class Facts:
             period = next((each.period for each in reversed(known) if each.phase == Phase.FINISHED), None)
             if period is not None or not known or not self.continuations:
                 first[period or 0] = min(time, first.get(period or 0, inf))
-        return [(time, self.continuations.get(period + 1, inf)) for period, time in sorted(first.items())]
+        spans = [(time, self.continuations.get(period + 1, inf)) for period, time in sorted(first.items())]
+        if spans and spans[-1][1] < inf and self.epochs.at(inf).phase == Phase.FINISHED:
+            # The disks that knew of the continuation were lost, and the run finished in an earlier period again.
+            spans += [(event.time, inf) for event in self.events("finished") if event.fields["declared"]][-1:]
+        return spans
 
     @cached_property
     def continuations(self) -> dict[int, float]:

@@ -20,6 +20,7 @@ def check_members(facts: Facts) -> Verdict:
         *_forks(facts),
         *(breach for breach, _ in _revivals(facts)),
         *_unasked_retirements(facts),
+        *_given_up_by_few(facts),
         *_former_members_in_status(facts),
     ]
     for epoch in facts.epochs.decided.values():
@@ -50,7 +51,8 @@ def check_separation(facts: Facts) -> Verdict:
             breaches.append(facts.breach(process.begin, process.peer, "was a member of two rings"))
     foundings = [each for each in facts.epochs.decided.values() if each.config.epoch == 1]
     for time, _, founder in foundings[1:]:
-        for other in facts.machines.processes:
+        seeds = facts.machines.running(founder, time, time)
+        for other in (each for each in facts.machines.processes if seeds and each.peer in seeds.launch.join):
             knew = other.first("epoch") < time - QUIET_S and facts.machines.running(other.peer, time - QUIET_S, time)
             if knew is other and facts.conditions.clear(founder, other.peer, time - QUIET_S, time):
                 breaches.append(facts.breach(time, founder, f"started a second ring, with peer {other.peer} in reach"))
@@ -118,6 +120,20 @@ def _decided_by_few(facts: Facts, epoch: Epoch) -> Iterator[Breach]:
         yield facts.breach(time, decider, message)
 
 
+def _given_up_by_few(facts: Facts) -> Iterator[Breach]:
+    """To retire or to finish takes most members, newcomers included. Any peer may complete that after a new split."""
+    declared = (event for event in facts.events("finished") if event.fields["declared"])
+    for event in (*facts.events("retired"), *declared):
+        time = event.time
+        if facts.conditions.partition_changes(time - QUIET_S, time) or not facts.conditions.partitions:
+            continue
+        heard, configs = in_reach_of(facts, event.peer, time), facts.epochs.during(time - QUIET_S, time)
+        if not any(
+            facts.is_majority(heard, time, [facts.unretired(each.everyone, time - QUIET_S)]) for each in configs
+        ):
+            yield facts.breach(time, event.peer, f"logged {event.event} on the smaller side, with peers {heard}")
+
+
 def _unasked_retirements(facts: Facts) -> Iterator[Breach]:
     for id, time in facts.retired.items():
         asked = any(id in call.ids and call.begin <= time + facts.skew_s for call in facts.calls("retire"))
@@ -169,6 +185,9 @@ def _ids_given(facts: Facts, epoch: Epoch) -> Iterator[Breach]:
         peer = facts.ids.place_of(id, time)
         if any(id in each.by_id for each in _ancestors(facts, before)):
             yield facts.breach(time, peer, f"was given the id {id}, which had been used before")
+        nonces = (member.nonce for each in _ancestors(facts, before) for member in each.members)
+        if config.by_id[id].nonce in nonces:
+            yield facts.breach(time, peer, f"was given the id {id} for an application that had been granted before")
         if places.count(peer) > 1 and not any(map(facts.machines.has_twin, facts.machines.of_peer[peer])):
             yield facts.breach(time, peer, f"was given the id {id}, though it was a member already")
 

@@ -122,7 +122,9 @@ def _is_newcomer(facts: Facts, process: Process) -> bool:
     config = facts.epochs.known(process, process.first("restart"))
     if process.id not in config.by_id or not (nonce := config.by_id[process.id].nonce):
         return False
-    is_its_own = any(event.fields["life"] == nonce for event in process.events.get("applying", ()))
+    own = (each for each in facts.machines.of_peer[process.peer] if each.launch.pid == process.launch.pid)
+    boots = (event for each in own for name in ("applying", "boot") for event in each.events.get(name, ()))
+    is_its_own = any(event.fields["life"] == nonce for event in boots)
     return is_its_own or not any("started" in each.events for each in earlier)
 
 
