@@ -105,7 +105,7 @@ class Config(msgspec.Struct, array_like=True, frozen=True, dict=True):
 
     @functools.cached_property
     def _span_list(self) -> list[Span]:
-        return list(self.spans)
+        return list(self.spans) or [(0, 0)]  # damage may take the config, and leave the entries
 
     def span_of(self, id: bytes) -> Span:
         return self._span_list[bisect.bisect(self._span_list, (int.from_bytes(id[:8]), KEYS)) - 1]
