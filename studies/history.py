@@ -101,7 +101,11 @@ async def fill(folder: Path, peer: int, structures: list[bytes], metrics: dict[s
     log, rng, members = HistoryLog(folder / HISTORY, 200e6), random.Random(peer), list[Record]()
     for number in range(1, ROWS // PEERS + 1):
         figures = {name: value if value == int(value or 0) else rng.random() for name, value in metrics.items()}
-        id, structure, origin = rng.randbytes(16), rng.choice(structures), Origin(peer, 1.8e9 + number * 0.8, "")
+        id, structure, origin = (
+            rng.randbytes(16),
+            rng.choice(structures),
+            Origin(peer, 1.8e9 + number * 0.8, "", f"{number % 4:032x}"),
+        )
         record = seal(id, structure, (), Result(rng.random(), b"", figures), origin)
         job = Evaluate(number, id, structure, tuple(rng.choices(members, k=2) if members else ()), peer=peer)
         log.add(job, Evaluated(number, record, rng.random()), number)

@@ -67,7 +67,7 @@ def racing(count: int, sample: Sample) -> int:
 
 
 def spread(values: list[float]) -> str:
-    return f"{statistics.fmean(values):.3f} +- {statistics.stdev(values) / math.sqrt(len(values)):.3f}"
+    return f"{statistics.fmean(values):.4f} +- {statistics.stdev(values) / math.sqrt(len(values)):.4f}"
 
 
 def report(noise: float, runs: list["evoring.SearchResult"], longer: list["evoring.SearchResult"]) -> None:
@@ -93,8 +93,8 @@ def report(noise: float, runs: list["evoring.SearchResult"], longer: list["evori
             print(f"  {choose.__name__:<8} of {count:>3}  {spread([replay(choose, count, run) for run in runs])}")
 
 
-def main(runs: int = 30) -> None:
-    with ProcessPoolExecutor(3) as pool:
+def main(runs: int = 40) -> None:
+    with ProcessPoolExecutor(6) as pool:
         for noise in NOISES:
             with_repeats = pool.map(search, [noise] * runs, [EVALUATIONS] * runs, [REPEATS] * runs)
             longer = pool.map(search, [noise] * runs, [EVALUATIONS + REPEATS] * runs, [0] * runs)

@@ -64,6 +64,7 @@ def test_any_peer_tells_of_all_failures_and_gives_every_evaluation_once(tmp_path
     best = client.get(client.best().id)
     row = next(row for row in rows if row["id"] == best.id)
     assert (float(row["fitness"]), row["parents"].split()) == (best.fitness, best.parents)
+    assert row["lineage"] == best.origin.lineage
     assert (json.loads(row["structure"]), json.loads(row["metrics"])) == (best.structure, {"note": "=2+2;é"})
     assert "submit" in [row["purpose"] for row in rows if row["id"] == submitted.id]
     assert not any(cell.startswith("=") or ";" in cell for row in rows for cell in row.values())
@@ -117,7 +118,7 @@ def test_reevaluating_ranks_the_leaders_anew_and_changes_nothing_in_the_archive(
     launch("run", search, "--peers", 1, dir=(folder := tmp_path / "run")).wait()
     top, before = ask("top", "-k", 20, "--dir", folder)["candidates"], contents(folder)
     ranking = ask("reevaluate", "--dir", folder, "--evaluations", 2000, "--workers", 2)["reevaluated"]
-    assert 1900 < sum(each["repeats"] for each in ranking) <= 2000 and ranking[0]["repeats"] > 300
+    assert ranking[0]["repeats"] == 300 < ranking[1]["repeats"] and ranking[-1]["repeats"] < 20
     archived = {each["archived_rank"]: (each["id"], each["archived_fitness"]) for each in ranking}
     assert [archived[rank] for rank in range(1, 21)] == [(each["id"], each["fitness"]) for each in top]
     winner, true = ranking[0], [abs(each["structure"]["x"] - 5) for each in ranking]

@@ -66,8 +66,8 @@ def reevaluated(ranking: list[Reevaluated], shown: int = 10) -> str:
         error = "" if each.standard_error is None else f"{each.standard_error:.2g}"
         figures = f"{each.mean:>12.6g}  {error:>10}  {each.repeats:>7,}  {each.archived_fitness:>12.6g}"
         lines.append(f"{each.id}  {figures}  {each.archived_rank:>7}")
-    repeats = sum(each.repeats for each in ranking)
-    return "\n".join([f"{len(ranking):,} leaders, re-evaluated {repeats:,} times in all; the best first:", *lines])
+    title = f"{len(ranking):,} leaders, re-evaluated. The winner is first, and its mean is of repeats after it won:"
+    return "\n".join([title, *lines])
 
 
 def rules(stop: StopRules) -> str:

@@ -17,14 +17,14 @@ from collections.abc import Callable
 from contextlib import suppress
 from fnmatch import fnmatchcase
 from pathlib import Path
-from typing import Any, TypeVar
+from typing import TypeVar
 
 import msgspec
 
 from evoring.model import causes
 from evoring.model.candidate import Metrics, Origin
 from evoring.model.errors import Unsure
-from evoring.model.history import FAILURES, NAME, ROTATED, SEGMENT, Evaluation, Purpose
+from evoring.model.history import FAILURES, NAME, ROTATED, SEGMENT, Evaluation, Outcome, Purpose
 from evoring.model.views import Failure
 from evoring.model.vitals import Build, Gauge, Vitals
 from evoring.peer.ports import Evaluate, Evaluated, Failed, History, until_tick
@@ -34,7 +34,7 @@ T = TypeVar("T")
 HISTORY = "history"  # in the data folder
 SEGMENT_BYTES = 2_000_000  # before it is compressed
 BACKLOG_BYTES = 4_000_000
-WRITE_AFTER_S = 1.0
+WRITE_AFTER_S = 2.0
 CLOSE_S = 3.0
 CAUSES = 32
 EXAMPLE_BYTES = 16_000
@@ -69,27 +69,27 @@ class Files:
     def __init__(self, folder: Path, limit_bytes: float) -> None:
         self._folder = folder
         self._limit_bytes = limit_bytes
-        self._segment: Path | None = None
+        self._segment_bytes = min(SEGMENT_BYTES, limit_bytes / 4)
+        self._segment: int | None = None  # a descriptor
+        self._writes_for = self._size_bytes = 0
         self._is_torn = False
         self._tables: dict[int, tuple[str, list[Failure]]] = {}  # by peer, with the file's name
 
     def append(self, peer: int, lines: deque[bytes]) -> None:
         """Takes lines as they are written, so what a full disk refuses is left for the next attempt."""
         while lines:
-            if self._segment is None or not self._segment.name.startswith(f"{peer}-"):
+            if self._segment is None or self._writes_for != peer or self._size_bytes >= self._segment_bytes:
+                self.close()
                 self._compress_open_segments()
-                self._segment = self._folder / self._new_name(peer, _OPEN)
-            descriptor = os.open(self._segment, os.O_WRONLY | os.O_APPEND | os.O_CREAT, 0o600)
-            try:
-                self._write(descriptor, lines)
-                is_full = os.fstat(descriptor).st_size >= min(SEGMENT_BYTES, self._limit_bytes / 4)
-            except OSError:
-                self._is_torn = True
-                raise
-            finally:
-                os.close(descriptor)
-            if is_full:
-                self._segment = None
+                path = self._folder / self._new_name(peer, _OPEN)
+                self._segment = os.open(path, os.O_WRONLY | os.O_APPEND | os.O_CREAT, 0o600)
+                self._writes_for, self._size_bytes = peer, 0
+            self._write(self._segment, lines)
+
+    def close(self) -> None:
+        descriptor, self._segment = self._segment, None
+        if descriptor is not None:
+            os.close(descriptor)
 
     def count(self, peer: int, failures: list[Failure]) -> None:
         """Counts either all of them or, if it raises, none."""
@@ -107,17 +107,15 @@ class Files:
         self._rotate()
 
     def _write(self, descriptor: int, lines: deque[bytes]) -> None:
-        if self._is_torn:
-            os.write(descriptor, b"\n")
-            self._is_torn = False
         batch = [lines[index] for index in range(min(len(lines), 256))]
-        written = os.write(descriptor, b"".join(batch))
+        newline, self._is_torn = b"\n" * self._is_torn, True
+        self._size_bytes += (written := os.write(descriptor, b"".join([newline, *batch])))
+        written -= len(newline)
         for line in batch:
             if written < len(line) - 1:  # all but the newline is a whole row, which must not be repeated
-                break
+                raise OSError("short write")
             written -= len(lines.popleft())
-        if written:
-            raise OSError("short write")
+        self._is_torn = written < 0
 
     def _new_name(self, peer: int, suffix: str) -> str:
         """Later than any that is here, whatever the clock says, as the order of names is the order of rotation."""
@@ -133,7 +131,7 @@ class Files:
 
     def _rotate(self) -> None:
         names = sorted(find(self._folder, f"*{SEGMENT}", with_contents=False), key=_time_of, reverse=True)
-        room = self._limit_bytes - min(SEGMENT_BYTES, self._limit_bytes / 4)
+        room = self._limit_bytes - self._segment_bytes
         for path in filter(Path.exists, map(self._folder.joinpath, names)):
             if (room := room - path.stat().st_size) < 0:
                 (self._folder / f"{path.name.partition('-')[0]}-0{ROTATED}").touch(0o600)
@@ -179,26 +177,21 @@ class HistoryLog(History):
     def add(self, job: Evaluate, output: Evaluated | Failed, number: int) -> None:
         is_import = job.urgent and bool(job.parents) and job.parents[0].id == job.id
         purpose: Purpose = "check" if job.claimed else "import" if is_import else "submit" if job.urgent else "search"
-        began = time.time() - output.seconds
-        outcome: dict[str, Any]
+        ids = job.parents[0].open().parents if is_import else [parent.id for parent in job.parents]
+        parents, cost_s = tuple(map(bytes.hex, ids)), int(output.seconds * 1e6) / 1e6
+        body = _decode_body(output.record.body) if isinstance(output, Evaluated) else _NO_BODY
+        origin = body.origin or Origin(job.peer, time.time() - cost_s, "")
+        head = job.peer, number, job.id.hex(), int(origin.time * 1e3) / 1e3, cost_s, parents, msgspec.Raw(job.structure)
         if isinstance(output, Evaluated):
-            body = _decode_body(output.record.body)
-            outcome = {"fitness": output.record.fitness, "metrics": body.metrics}
-            if body.origin:
-                began, self._code = body.origin.time, body.origin.code
+            row = Evaluation(*head, output.record.fitness, body.metrics, origin.lineage, purpose=purpose)
+            self._code = origin.code
         else:
-            outcome = {"outcome": "infeasible" if output.infeasible else "failed", "error": output.error}
-            if purpose == "check" and not output.infeasible:  # the peer reports its other failures itself
+            outcome: Outcome = "infeasible" if output.infeasible else "failed"
+            row = Evaluation(*head, outcome=outcome, error=output.error, purpose=purpose)
+            if purpose == "check" and outcome == "failed":  # the peer reports its other failures itself
                 self.add_failure(job.peer, job.id, job.structure, output)
-        if purpose == "search" and outcome.get("outcome") != "infeasible":
-            self._gauge.note(isinstance(output, Failed), output.seconds)
-        parents = tuple(
-            map(bytes.hex, job.parents[0].open().parents if is_import else (each.id for each in job.parents))
-        )
-        times = round(began, 3), round(output.seconds, 6)
-        row = Evaluation(
-            job.peer, number, job.id.hex(), *times, parents, msgspec.Raw(job.structure), purpose=purpose, **outcome
-        )
+        if purpose == "search" and row.outcome != "infeasible":
+            self._gauge.note(row.outcome == "failed", cost_s)
         if not self._lines:
             self._backlog_bytes = 0
         if self._backlog_bytes < BACKLOG_BYTES:
@@ -268,6 +261,8 @@ class HistoryLog(History):
             self._flush()
             chore()
         self._flush()
+        with suppress(OSError):
+            self._files.close()
 
     def _flush(self) -> None:
         with suppress(OSError):
@@ -295,5 +290,6 @@ def _time_of(name: str) -> int:
     return int(name.partition(".")[0].partition("-")[2])
 
 
+_NO_BODY = _Weightless(b"", {}, (), msgspec.Raw())
 _decode_body = msgspec.msgpack.Decoder(_Weightless).decode
 _encode = msgspec.json.Encoder().encode

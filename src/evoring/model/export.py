@@ -57,9 +57,9 @@ class Reevaluated(msgspec.Struct, frozen=True):
     """A leader that was evaluated again, several times if it did well, because the fitness is noisy."""
 
     id: str
-    mean: float  # of the repeats alone
+    mean: float  # of the repeats alone; for the winner, of those made after it had won
     standard_error: float | None  # of the mean; None with one repeat
-    repeats: int
+    repeats: int  # in the mean
     failures: int
     archived_rank: int
     archived_fitness: float

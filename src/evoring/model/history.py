@@ -23,6 +23,7 @@ from evoring.model.errors import NotFound, Unsure
 
 A = TypeVar("A")
 T = TypeVar("T")
+Outcome = Literal["ok", "failed", "infeasible"]
 Purpose = Literal["search", "submit", "check", "import"]
 
 SEGMENT, FAILURES, ROTATED = ".jsonl.gz", ".failures.json", ".rotated"
@@ -42,7 +43,8 @@ class Evaluation(msgspec.Struct, frozen=True, omit_defaults=True, gc=False):
     structure_json: msgspec.Raw = msgspec.field(name="structure")
     fitness: float | None = None
     metrics: Metrics = {}
-    outcome: Literal["ok", "failed", "infeasible"] = "ok"
+    lineage: str = ""  # of a result
+    outcome: Outcome = "ok"
     error: str | None = None
     purpose: Purpose = "search"  # a check repeats an evaluation, to verify that the peers' fitness functions agree
 

@@ -24,6 +24,12 @@ class Arm:
         return statistics.stdev(self.scores) / math.sqrt(len(self.scores)) if len(self.scores) > 1 else None
 
 
+def measure(arm: Arm, sampled: list[float | None]) -> Arm:
+    """The arm with these scores alone. Those that made it the winner flatter it, as they were chosen for being high."""
+    scores = [score for score in sampled if score is not None]
+    return Arm(arm.index, scores or arm.scores, arm.failures + len(sampled) - len(scores))
+
+
 def field_for(budget: int) -> int:
     """The most candidates of which each gets a sample in the first round."""
     return max(min(budget // rounds, 1 << rounds) for rounds in range(1, budget.bit_length() + 2))

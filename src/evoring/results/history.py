@@ -1,6 +1,5 @@
 """The history and the failures of a stopped ring, and the history as a table."""
 
-import csv
 import os
 import tempfile
 from collections.abc import Callable, Iterator, Sequence
@@ -25,12 +24,14 @@ COLUMNS = {
     "time": float,
     "cost_s": float,
     "number": int,
+    "lineage": str,
     "purpose": str,
     "outcome": str,
     "error": str,
     "structure": str,
     "metrics": str,
 }
+_CSV_LINE = ",".join(["%s"] * len(COLUMNS)) + "\r\n"
 Writer = Callable[[History, Path], None]
 
 
@@ -77,11 +78,16 @@ def inert(json: str) -> str:
 
 
 def _write_csv(history: History, path: Path) -> None:
+    """The csv module would take half of the time, and only three columns can need quotes."""
     with path.open("w", newline="", encoding="utf-8") as file:
-        table = csv.writer(file)
-        table.writerow(COLUMNS)
+        file.write(",".join(COLUMNS) + "\r\n")
         for batch in history.batches():
-            table.writerows(_cells(batch, inert, lambda error: inert(_encode(error).decode())))
+            rows = _cells(batch, _quoted, lambda error: _quoted(_encode(error).decode()), absent="")
+            file.write("".join([_CSV_LINE % row for row in rows]))
+
+
+def _quoted(json: str) -> str:
+    return '"' + inert(json).replace('"', '""') + '"'
 
 
 def _write_parquet(history: History, path: Path) -> None:
@@ -97,13 +103,21 @@ def _write_parquet(history: History, path: Path) -> None:
 
 
 def _cells(
-    batch: list[Evaluation], json: Callable[[str], str], text: Callable[[str], str]
+    batch: list[Evaluation], json: Callable[[str], str], text: Callable[[str], str], absent: str | None = None
 ) -> Iterator[tuple[object, ...]]:
     for row in batch:
         yield (
-            *(row.id, row.fitness, " ".join(row.parents), row.peer, row.time, row.cost_s, row.number, row.purpose),
+            row.id,
+            absent if row.fitness is None else row.fitness,
+            " ".join(row.parents),
+            row.peer,
+            row.time,
+            row.cost_s,
+            row.number,
+            row.lineage,
+            row.purpose,
             row.outcome,
-            row.error and text(row.error),
+            absent if row.error is None else text(row.error),
             json(str(row.structure_json, "utf-8", "replace")),
             json(_encode(row.metrics).decode()),
         )

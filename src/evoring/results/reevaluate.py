@@ -23,14 +23,17 @@ from evoring.model.errors import EvaluationFailed, InvalidInput, NotFound
 from evoring.model.export import Reevaluated
 from evoring.model.search import Run
 from evoring.peer.ports import Evaluate, Evaluated, Failed, Output
-from evoring.results.halving import field_for, successive_halving
+from evoring.results.halving import field_for, measure, successive_halving
+
+MEASURING_SHARE = 0.15  # of the budget, for the winner once it is chosen
 
 
 def reevaluate(
     run: Run, leaders: Sequence[Candidate], budget: int, workers: int | None, report: Callable[[str], None]
 ) -> list[Reevaluated]:
     """The best first. `leaders` are in the archive's order; as many take part as the budget of evaluations allows."""
-    leaders = leaders[: field_for(budget)]
+    measuring = int(budget * MEASURING_SHARE) if budget * MEASURING_SHARE >= 2 else 0
+    leaders = leaders[: field_for(budget - measuring)]
     _check(leaders)
     sign, numbers, errors = run.problem.sign, itertools.count(), list[str]()
     with asyncio.Runner() as runner, ExitStack() as held:
@@ -38,12 +41,14 @@ def reevaluate(
         pool = runner.run(_pool(run, workers, held))
 
         def sample(indices: list[int]) -> list[float | None]:
-            report(f"evaluating {len(set(indices)):,} leaders again, {len(indices):,} evaluations in this round")
+            report(f"{len(indices):,} evaluations of the best {len(set(indices)):,}")
             outputs = runner.run(_evaluate(pool, [_job(next(numbers), leaders[index]) for index in indices]))
             errors.extend(each.error for each in outputs if isinstance(each, Failed))
             return [each.record.fitness * sign if isinstance(each, Evaluated) else None for each in outputs]
 
-        arms = [arm for arm in successive_halving(len(leaders), budget, sample) if arm.scores]
+        arms = [arm for arm in successive_halving(len(leaders), budget - measuring, sample) if arm.scores]
+        if arms and measuring:
+            arms[0] = measure(arms[0], sample([arms[0].index] * measuring))
     if not arms:
         raise EvaluationFailed(f"no leader could be evaluated again: {errors[-1]}")
     if errors:
