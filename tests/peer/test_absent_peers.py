@@ -66,6 +66,13 @@ def test_a_peer_that_missed_an_extension_neither_ends_the_run_nor_stays_done():
     assert {each.peer for each in run.history.all(Evaluation) if each.begin > run.zero_s + 45} == set(range(7))
 
 
+def test_a_lone_peer_that_missed_an_extension_goes_on_whether_or_not_it_could_be_done():
+    scenario = calm(stop=StopRules(duration_s=25), duration_s=60, faults=(Partition(at_s=2, for_s=35, victims=(3,)),))
+    run, _ = operate(replace(scenario, settle_s=5), (10, 0, "stop_rules", ({"duration_s": 1e6}, False)))
+    assert events(run, "finished")[0].time > run.zero_s + 60
+    assert {each.peer for each in run.history.all(Evaluation) if each.begin > run.zero_s + 45} == set(range(6))
+
+
 def test_after_most_peers_restart_the_finish_waits_even_for_a_peer_that_is_done():
     """Its disk may be the only one with newer stop rules."""
     last_to_report, done_and_absent = Kill(at_s=3, for_s=12, victims=(0,)), Kill(at_s=12, for_s=28, victims=(9,))

@@ -34,6 +34,22 @@ def test_top_is_at_most_5_s_behind_and_vouches_for_all_that_fits(time, shown, ex
     assert top(found(BEST, SECOND, THIRD), time, shown, exact_to) == outcome
 
 
+@pytest.mark.parametrize(("kind", "details"), [("pause", {}), ("network", {"loss": 0.4})])
+@pytest.mark.parametrize(("victim", "outcome"), [(5, "breached"), (0, "kept"), (1, "kept")])
+def test_only_trouble_at_the_finder_or_the_asked_peer_excuses_a_gap(kind, details, victim, outcome):
+    story = found(BEST, SECOND, THIRD)
+    story.fault(19, 30, kind, peers=(victim,), **details)
+    assert top(story, 26, [BEST, THIRD]) == outcome
+
+
+@pytest.mark.parametrize(("exact_to", "outcome"), [(2, "kept"), (1, "breached")])
+def test_a_slow_verification_excuses_only_the_ranks_from_its_result_down(exact_to, outcome):
+    story = found(BEST, SECOND, THIRD)
+    story.evaluate(27, 2, key(4), 7.5)
+    story.event(31, 2, "fitness_verified", id=key(4))
+    assert top(story, 30, [BEST, SECOND, THIRD], exact_to) == outcome
+
+
 def test_ties_may_be_broken_in_any_way():
     assert top(found(BEST, SECOND, THIRD, (key(4), 7.0)), 26, [BEST, SECOND, THIRD]) == "kept"
 

@@ -121,8 +121,8 @@ class Facts:
         )
 
     def is_connected(self, peer: int, begin: float, end: float) -> bool:
-        """No link was slow or lossy, and all whom this peer could reach could reach each other, throughout."""
-        faults = list(self.conditions.on_links(begin, end))
+        """This peer was not slow or lossy, and all whom it could reach could reach each other, throughout."""
+        faults = [each for each in self.conditions.on_links(begin, end) if peer in each.peers]
         if any(each.fault.kind != "partition" or each.begin > begin or each.end < end for each in faults):
             return False
         side = [

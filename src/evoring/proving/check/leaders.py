@@ -134,7 +134,7 @@ class _Truth:
     def ranks_due(self, call: Call, results: list[Evaluation]) -> int:
         """As many of the best as fit into the leaders' least share of each segment, unless some have been lost."""
         facts = self._facts
-        if not facts.is_calm(call.begin - QUIET_S, call.end) or self._awaits_verification(call):
+        if not facts.is_calm(call.begin - QUIET_S, call.end):
             return 0
         # What had no room in the ring as it once was is gone for good.
         times = [time for time in (facts.began, *facts.epochs.moves, call.end) if time <= call.end]
@@ -149,7 +149,8 @@ class _Truth:
                 owed = [score for score in owed if score > facts.score(result)]  # its ties may rank below it
                 break
             owed += [facts.score(result)] * self.is_owed(result, call)
-        due = min(len(owed), self.size)
+        held = max(map(facts.score, self._held_for_verification(call)), default=-inf)
+        due = min(sum(score > held for score in owed), self.size)
         return 0 if due > call.exact_to and self._has_lost_a_leader(call) else due
 
     def _is_witnessed(self, copied: Acknowledgement, call: Call) -> bool:
@@ -158,14 +159,14 @@ class _Truth:
         are_up = (facts.serving(peer, copied.time - SETTLE_S, end) for peer, end in until.items())
         return len(members) > 2 * len(copied.holders) + 1 and all(are_up)
 
-    def _awaits_verification(self, call: Call) -> bool:
-        """A result that others must first evaluate again holds up its peer's later ones, and the answer says so."""
+    def _held_for_verification(self, call: Call) -> Iterator[Evaluation]:
+        """A result that others must first evaluate again holds up its peer's later ones. No rank below them is sure."""
         facts = self._facts
         for event in facts.events("fitness_verified"):
-            ends = [each.end for each in facts.results_of(event.fields["id"]) if each.peer == event.peer]
-            if min(ends, default=inf) + LEAST_WAIT_S < min(call.end, event.time) and call.begin < event.time + BEHIND_S:
-                return True
-        return False
+            found = min((e.end for e in facts.results_of(event.fields["id"]) if e.peer == event.peer), default=inf)
+            if found + LEAST_WAIT_S < min(call.end, event.time) and call.begin < event.time + BEHIND_S:
+                made = facts.machines.that_logged(event.peer, event.pid, event.time).evaluations
+                yield from (each for each in made if found <= each.end <= event.time)
 
     def _has_lost_a_leader(self, call: Call) -> bool:
         """Nothing can take its place, if the floor has let go of those below it."""
