@@ -105,7 +105,9 @@ def test_the_best_is_not_missed_when_it_moves_off_the_last_good_disk_just_before
         run = watch(scenario, problem=OnePeak(peak))
         reads = [call for call in run.history.all(Call) if call.operation == "best" and call.status == OK]
         if any(call.candidates[0][1] == 9 for call in reads if call.end < run.zero_s + 15):
-            assert min(each.end for each in run.history.all(Evaluation) if each.fitness == 9) > run.zero_s + 2  # the cut
+            assert (
+                min(each.end for each in run.history.all(Evaluation) if each.fitness == 9) > run.zero_s + 2
+            )  # the cut
             assert min(call.candidates[0][1] for call in reads if call.begin > run.zero_s + 17) == 9
             return
     pytest.fail("the peak was never read before the power cut")

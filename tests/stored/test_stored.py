@@ -38,6 +38,10 @@ RENAMED = {
     "Presence": "MemberState",
     "Sheet": "ProgressSnapshot", "boot": "incarnation", "horizon": "watermark", "life": "session", "lineage": "vector",
 }  # fmt: skip
+STORED = {
+    "Best", "Body", "Head", "MemberState", "ProgressSnapshot", "Record", "Row", "Sample", "Session", "Stamp",
+    "VersionVector", "Waiting", "Watermark",
+}  # fmt: skip
 MIGRATED_AWAY = {("ProgressSnapshot", "bar_sample"), ("Row", "fill_percent")}
 
 
@@ -67,8 +71,10 @@ def test_no_stored_field_has_moved_or_gone(folder):
     """Messages are not stored, and peers of another wire version refuse each other."""
     now, then = layouts(), stored_layouts(folder)
     kept = {name for kind in [*META_TYPES.values(), Body] for name in structs_in(msgspec.inspect.type_info(kind))}
-    then = {name: fields for name, fields in then.items() if name in kept}
-    assert {"Best", "Watermark", "Record", "Body", "MemberState"} <= then.keys()
+    assert kept >= STORED
+    run_state = msgspec.inspect.type_info(stored.RunState1).item_types  # read as tuples, so only their places count
+    assert (len(run_state), len(run_state[2].types[0].item_types)) == (len(then["Facts"]), len(then["Rules"]))
+    then = {name: then[name] for name in STORED}
     then = {name: [field for field in fields if (name, field) not in MIGRATED_AWAY] for name, fields in then.items()}
     assert {name: now[name][: len(fields)] for name, fields in then.items()} == then
 

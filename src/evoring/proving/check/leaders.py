@@ -6,7 +6,8 @@ it calls exact, so ties may be broken in any way. And it must call as many ranks
 
 from bisect import insort
 from collections import Counter
-from collections.abc import Iterator
+from collections.abc import Iterable, Iterator
+from functools import lru_cache
 from itertools import takewhile
 from math import inf
 from operator import attrgetter
@@ -82,6 +83,7 @@ def _left_out_of_the_archive(facts: Facts) -> Iterator[Breach]:
 class _Truth:
     def __init__(self, facts: Facts) -> None:
         self._facts = facts
+        self._members = lru_cache(1)(lambda time: set(facts.members(time)))
         # Raising either cannot bring back what is below the floor.
         self.size = int(min(facts.values_of("archive.size", facts.setup.archive_size)))
         self._disk_mb = min(facts.values_of("archive.disk_mb", facts.setup.archive_disk_mb))
@@ -113,13 +115,13 @@ class _Truth:
             return False
         copied = [each for each in self._copied.get(result.id, ()) if each.fitness * facts.sign >= facts.score(result)]
         if timely := [each for each in copied if each.time <= as_of]:
-            holders = self._holders(timely, call)
-            is_intact = set(timely[0].holders) <= set(holders)
+            is_intact = all(peer in self._holders(timely, call) for peer in timely[0].holders)
             was_never_split = not any(facts.conditions.on_links(result.end, call.end))
             if was_never_split and (is_intact or self._is_witnessed(timely[0], call)):
                 return True
+            holders = self._holders(timely, call)
             return self._is_any_in_reach(holders, call, *span) or self._was_handed_over(timely, call, *span)
-        if (lately := [each for each in copied if each.time <= call.end]) and not self._holders(lately, call):
+        if (lately := [each for each in copied if each.time <= call.end]) and self._is_gone(lately, call):
             return False
         finder = facts.serving(result.peer, *span)
         return (
@@ -173,13 +175,17 @@ class _Truth:
         facts = self._facts
         if len(facts.disks_lost(facts.began, call.end)) < facts.copies_due(call.end):
             return False
-        return any(of_id[0].time < call.end and not self._holders(of_id, call) for of_id in self._copied.values())
+        return any(of_id[0].time < call.end and self._is_gone(of_id, call) for of_id in self._copied.values())
 
-    def _holders(self, copied: list[Acknowledgement], call: Call) -> list[int]:
+    def _is_gone(self, copied: list[Acknowledgement], call: Call) -> bool:
+        return next(self._holders(copied, call), None) is None
+
+    def _holders(self, copied: list[Acknowledgement], call: Call) -> Iterator[int]:
+        """The acknowledged ones first. Working out those that repair has added takes far longer."""
         facts = self._facts
         copies = (copy for copy in sure_copies(facts, copied, call.begin) if facts.machines.disk_keeps(*copy, call.end))
-        members = facts.members(call.end)
-        return [c.peer for c in copies if c.peer in members and not facts.is_given_up(c.peer, c.first, call.end)]
+        members = self._members(call.end)
+        return (c.peer for c in copies if c.peer in members and not facts.is_given_up(c.peer, c.first, call.end))
 
     def _was_handed_over(self, copied: list[Acknowledgement], call: Call, begin: float, end: float) -> bool:
         """To peers that the checker cannot name, so all must be in reach, and too few disks lost to take it."""
@@ -191,7 +197,7 @@ class _Truth:
         givers = filter(None, (handed_over(facts, copy, begin) for copy in sure_copies(facts, copied, call.begin)))
         return any(len(facts.disks_lost(leaving_since(facts, each), end)) < facts.copies_due(end) for each in givers)
 
-    def _is_any_in_reach(self, peers: list[int], call: Call, begin: float, end: float) -> bool:
+    def _is_any_in_reach(self, peers: Iterable[int], call: Call, begin: float, end: float) -> bool:
         up = (peer for peer in peers if self._facts.serving(peer, begin, end))
         return any(self._facts.conditions.clear(call.peer, peer, begin, end) for peer in up)
 
