@@ -3,19 +3,21 @@
 import asyncio
 from random import Random
 
+import pytest
 from msgspec.structs import replace
 
 from evoring.model.errors import Unsure
 from evoring.peer.membership.config import Config
 from evoring.peer.membership.members import Members, MemberState
+from evoring.peer.quorum.recovery import Recovery
 from evoring.peer.rpc import calls
 from evoring.peer.rpc.health import MAX_SLACK_S, Health
 from evoring.peer.waiting import Batcher, in_turn, now
 from evoring.proving.check.facts import Facts
 from evoring.proving.check.overload import lasting_overload
-from evoring.proving.faults import BadNetwork
-from evoring.proving.history import Evaluation
-from evoring.proving.scenario import load
+from evoring.proving.faults import BadNetwork, Pause
+from evoring.proving.history import Call, Evaluation
+from evoring.proving.scenario import Load, load
 from evoring.proving.sim import simulate
 from tests.peer.test_waiting import run
 from tests.peer.watched import calm, events, watch
@@ -138,6 +140,26 @@ def test_heavy_loss_costs_few_evaluations_and_few_accusations():
     evaluations = [each for each in simulation.history.all(Evaluation) if began < each.end < began + 25]
     assert len(evaluations) > 0.9 * 12 * 25 / 0.1
     assert len([event for event in events(simulation, "peer_down") if event.time > began]) <= 3
+
+
+@pytest.mark.parametrize("seed", range(3))
+def test_reads_are_quick_again_soon_after_most_peers_were_paused(seed):
+    pauses = Pause(at_s=2, for_s=8, victims=(2, 5)), Pause(at_s=12, for_s=8, victims=(0, 1, 2, 3, 4))
+    reads = Load(per_second=30, best=0.5, top=0.5, get=0, submit=0, zipf=0)
+    simulation = watch(replace(calm(peers=8, duration_s=35, seed=seed, faults=pauses), clients=reads))
+    later = [call for call in simulation.history.all(Call) if 21.5 < call.begin - simulation.zero_s < 35]
+    assert len(later) > 300 and max(call.end - call.begin for call in later) < 0.5
+
+
+def test_a_start_waits_while_slow_peers_keep_catching_up_so_that_none_says_lost(monkeypatch):
+    recover = Recovery.run
+
+    async def recover_late(recovery):
+        await asyncio.sleep(3 * max(0, recovery._ctx.me - 3))
+        await recover(recovery)
+
+    monkeypatch.setattr(Recovery, "run", recover_late)
+    assert [event.fields["outcome"] for event in events(watch(calm(peers=7, duration_s=5)), "restart")] == ["new"] * 7
 
 
 def test_the_checker_catches_timeouts_that_ignore_the_load(monkeypatch):

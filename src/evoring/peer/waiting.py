@@ -103,7 +103,8 @@ async def first_successes(attempts: Iterable[asyncio.Future[T | None]], needed: 
 class Batcher(Generic[Wish, T]):
     """Serves many callers with one round of work, which always begins after each of them has asked.
 
-    Slow rounds are spaced further apart, so that only a few overlap however slow they become.
+    Slow rounds are spaced further apart, so that only a few overlap however slow they become. That lasts only as long
+    as the slow round does, which may have been a pause of this peer.
     """
 
     def __init__(
@@ -114,7 +115,9 @@ class Batcher(Generic[Wish, T]):
         self._spacing_s = spacing_s
         self._queued: list[tuple[Wish, asyncio.Future[T]]] = []
         self._next_start = float("-inf")
+        self._last_start = 0.0
         self._running: list[float] = []  # when each began
+        self._ended = AutoResetEvent()
 
     def join(self, wish: Wish) -> asyncio.Future[T]:
         future: asyncio.Future[T] = asyncio.get_running_loop().create_future()
@@ -125,11 +128,16 @@ class Batcher(Generic[Wish, T]):
 
     async def _run_round(self) -> None:
         await asyncio.sleep(max(0.0, self._next_start - now()))
-        began = now()
+        while self._running:
+            due = self._last_start + (self._last_start - self._running[0]) / OVERLAPPING_ROUNDS
+            if due <= now() or not await self._ended.wait(due - now()):
+                break
+        began = self._last_start = now()
         self._running.append(began)
-        self._next_start = began + max(self._spacing_s(), (began - self._running[0]) / OVERLAPPING_ROUNDS)
+        self._next_start = began + self._spacing_s()
         served, self._queued = self._queued, []
         result = await self._work([wish for wish, _ in served])
         self._running.remove(began)
+        self._ended.set()
         for _, future in served:
             resolve(future, result)

@@ -176,12 +176,17 @@ class Operator:
             raise Conflict("the run has not been started") if self._register.caught_up else self._register.no_majority()
 
     async def _await_everyone(self) -> None:
-        """A peer that is up should see the run waiting, or it would have to report its state as lost."""
-        register, ends = self._register, now() + STRAGGLERS_S
+        """A peer that is up should see the run waiting, or it would have to report its state as lost.
+
+        Stragglers are given up only when none has caught up for a while, since a crowded launch takes long.
+        """
+        register, ready, ends = self._register, 0, now() + STRAGGLERS_S
         while not self._ctx.config.is_started:
             replies = await register.quorum_round(thorough=True, retry=True)
+            if (caught_up := replies.answer.voters(caught_up=True)) & ~ready:
+                ready, ends = ready | caught_up, now() + STRAGGLERS_S + self._ctx.health.slack_s
             is_caught_up, is_late = register.has_quorum(replies, caught_up=True), now() > ends
-            if is_caught_up and (is_late or not replies.answered & ~replies.answer.voters(caught_up=True)):
+            if is_caught_up and (is_late or not self._ctx.members.up & ~ready):
                 return
             if not is_caught_up and (is_late or register.absent()):
                 raise register.no_majority()

@@ -154,9 +154,12 @@ class Rpc:
         self._try(self._last_call)
         return future
 
-    def ask(self, peer: int, request: Request[Reply], timeout_s: float, then: Callable[[Reply | None], None]) -> None:
+    def ask(
+        self, peer: int, request: Request[Reply], timeout_s: float, then: Callable[[Reply | None], None], tries: int = 1
+    ) -> None:
         """A call whose outcome goes to a callback, in a later turn of the loop, unless the node has stopped by then."""
-        self.call(peer, request, timeout_s).add_done_callback(lambda call: then(call.result()) if self._open else None)
+        call = self.call(peer, request, timeout_s, tries)
+        call.add_done_callback(lambda _: then(call.result()) if self._open else None)
 
     def tell(self, peers: Iterable[int], request: Request[None]) -> None:
         """Send once to each of the other peers, wanting no reply."""

@@ -26,6 +26,7 @@ DIRECT_PEERS = 32
 CHEAP_POLL_PEERS = 8
 SEARCHES = 2  # at once
 WAVES_S = (0.15, 0.3, 0.6, 1.5)
+LOOK_EVERY_S = 0.5
 WAVES_FOR_STRAGGLERS = 2  # once a majority has answered
 
 
@@ -91,8 +92,8 @@ class ScatterGather:
                 missing = trusted[: members.config.voters.bit_count() * 6 // 10 + 2]
             awaited = peerset.of(missing)
             self._ask(query, missing, wait_s, count)
-            ends = now() + 1.5 * wait_s
-            while awaited & ~replies.answered and await wake.wait(ends - now()):
+            began = now()
+            while awaited & ~replies.answered and await self._is_woken(wake, began, usual_s):
                 replies.answer = query.combine([replies.answer, *(answer for _, answer in arrived)])
                 for answered, _ in arrived:
                     replies.answered |= answered
@@ -102,6 +103,13 @@ class ScatterGather:
         is_behind = self._ctx.rpc.ahead[0] > members.config.version
         replies.silent = (everyone | members.config.everyone) & (-1 if is_behind else ~replies.answered)
         return replies
+
+    async def _is_woken(self, wake: AutoResetEvent, began: float, usual_s: float) -> bool:
+        """Before the wave ends. The slack is that of now, since what a pause has caused is soon gone."""
+        while (left_s := began + 1.5 * (usual_s + 2 * self._ctx.health.slack_s) - now()) > LOOK_EVERY_S:
+            if await wake.wait(LOOK_EVERY_S):
+                return True
+        return await wake.wait(left_s)
 
     async def search(self, query: Query[Answer], enough: Callable[[Replies[Answer]], bool]) -> Replies[Answer]:
         """A poll that any peer may want at any time, and so the first work to be shed. Raises Unsure."""
