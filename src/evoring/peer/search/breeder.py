@@ -279,7 +279,7 @@ class Breeder:
             else:
                 self._on_verdict(child, verdict)
 
-        self._ctx.rpc.ask(members.owner_of(claim.id), claim, CLAIM_S, on_reply)
+        self._ctx.rpc.ask(members.owner_of(claim.id), claim, CLAIM_S, on_reply, self._ctx.health.tries(1))
 
     def _on_verdict(self, child: Child, verdict: Verdict) -> None:
         id = child.waiting.id
