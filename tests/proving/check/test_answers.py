@@ -132,6 +132,14 @@ def test_a_peer_may_not_fail_by_itself():
     assert "KeyError: 7" in story.evidence("progress")
 
 
+@pytest.mark.parametrize(("error", "is_excused"), [("peer 3 could not save its results", True), ("KeyError: 7", False)])
+def test_a_full_disk_at_sigterm_excuses_only_the_failure_to_save(error, is_excused):
+    story = archived()
+    story.fault(15, 25, "full_disk", peers=(3,))
+    story.add(h.Exit(20, 3, story.pid[3], "term", error, asked_at=19))
+    assert (error not in story.evidence("progress")) == is_excused
+
+
 @pytest.mark.parametrize(("down", "outcome"), [((6,), "breached"), ((), "kept"), ((3, 4, 5, 6), "kept")])
 def test_a_peer_that_is_gone_can_be_retired_while_there_is_a_majority(down, outcome):
     story = audited()

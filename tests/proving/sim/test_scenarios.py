@@ -244,3 +244,10 @@ def test_candidates_on_a_damaged_disk_are_fetched_from_holders(seed):
     reports = events(passing(replace(scenario, seed=seed, faults=terminations)), "restart")
     assert any(report.fields["outcome"] == "recovered" for report in reports)
     assert not any(report.fields["unreadable"] for report in reports)
+
+
+def test_without_verification_no_slow_evaluation_is_repeated():
+    scenario = load("slow-evaluations")
+    search = replace(scenario.search, problem=replace(scenario.search.problem, noisy=True))
+    made = evaluations(passing(replace(scenario, search=search)), 0, 50)
+    assert len(made) >= 10 and not repeated(made)

@@ -39,7 +39,8 @@ def _failed_processes(facts: Facts) -> Iterator[Breach]:
         if not (exit := process.exit) or not exit.error:
             continue
         hopeless = process.evaluations and all(each.fitness is None for each in process.evaluations)
-        unsaved = exit.asked_at is not None and not facts.conditions.well(process.peer, exit.asked_at, exit.time)
+        was_unwell = exit.asked_at is not None and not facts.conditions.well(process.peer, exit.asked_at, exit.time)
+        unsaved = was_unwell and "could not save" in exit.error
         if not hopeless and not unsaved and not facts.machines.has_twin(process):
             yield facts.breach(process.end, process.peer, f"failed by itself: {exit.error}")
 
