@@ -50,6 +50,12 @@ def test_islands_breed_after_a_few_founders_and_the_open_one_gets_the_children_w
     assert Counter(island for island, _ in made)[OPEN] > 1950
 
 
+def test_islands_that_start_full_take_equal_turns():
+    made = evolve(Islands(IslandSettings(population=20, founders=20), 1, Random(0)), 480, lambda *_: next(NUMBERS))
+    assert founders(made[:80]) == {0: 20, 1: 20, 2: 20, 3: 20}
+    assert Counter(island for island, _ in made[80:]) == {0: 100, 1: 100, 2: 100, 3: 100}
+
+
 def test_a_stalled_open_island_breeds_from_more_members_and_leaves_most_children_to_the_others():
     rng, islands = Random(1), Islands(IslandSettings(tournament=1), 1, Random(0))
     for fitness in range(200):

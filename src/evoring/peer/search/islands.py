@@ -12,6 +12,7 @@ or outdone by a whole population. An id is on one island at most, so a migrant t
 """
 
 import bisect
+import itertools
 import math
 from collections.abc import Sequence
 from random import Random
@@ -54,6 +55,7 @@ class Islands:
         self._rng = rng
         self._least_best = -math.inf
         self._children = 0
+        self._turns = itertools.count()
         self._draw_in = self._draw_gap = DRAW_AGAIN
         self.configure(settings)
 
@@ -115,11 +117,14 @@ class Islands:
         return len(each.ranking) < (each.course.size if island else self._founders)
 
     def next_island(self) -> int:
-        if self.is_starting:  # islands that start full are all filled first; otherwise only the open one is founded
-            first = range(self.count if self._founders == self.population else 1)
-            if lacking := list(filter(self.lacks_founders, first)):
+        """Islands that start full are for breadth: all are filled first, and they then take equal turns."""
+        are_full = self._founders == self.population
+        if self.is_starting:
+            if lacking := list(filter(self.lacks_founders, range(self.count if are_full else 1))):
                 return self._rng.choice(lacking)
             self.is_starting = False
+        if are_full:
+            return next(self._turns) % self.count
         stall = self._islands[OPEN].course.children
         if self.count > 1 and self._rng.random() * (stall + STALLED) < SHELTERED_SHARE * stall:
             return self._rng.randrange(1, self.count)
