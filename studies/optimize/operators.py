@@ -15,7 +15,7 @@ import msgspec
 from evoring import Candidate, Float, FunctionProblem
 from evoring.model.candidate import Origin, structure_id
 from evoring.model.record import Record, seal
-from evoring.optimize.api import islands_for
+from evoring.optimize.api import ISLANDS
 from evoring.peer.search.islands import Islands
 from studies.optimize.functions import TUNING
 
@@ -26,7 +26,8 @@ VARIANTS: dict[str, dict[str, Any]] = {
     "two parents": {"parents": 2},
     "4 queued for each": {"under_way": 64},
     "16 queued for each": {"under_way": 256},
-    "population 32": {"population": 32},
+    "no growth": {"founders": 96},
+    "one island": {"count": 1},
     "population 200": {"population": 200},
 }
 
@@ -35,7 +36,7 @@ def search(
     problem: FunctionProblem, evaluations: int, seed: int, sign: float = -1, under_way: int = 16, **settings: int
 ) -> Candidate:
     rng = Random(seed)
-    islands = Islands(msgspec.structs.replace(islands_for(evaluations, peers=1), **settings), sign, rng)
+    islands = Islands(msgspec.structs.replace(ISLANDS, **settings), sign, rng)
     queue: deque[tuple[int, Record, tuple[Record, ...]]] = deque()
     seen: dict[bytes, Candidate] = {}
     while len(seen) < evaluations or queue:

@@ -22,7 +22,7 @@ S = TypeVar("S", bound=Search)
 FILE_BYTES = 4 * 1024 * 1024
 FUNCTION_FACTORY = "evoring:FunctionProblem"
 # Its defaults: it breeds from a model of a whole island, which must be fresh.
-FUNCTION_ISLANDS = {"count": 1, "population": 96, "parents": 98, "lookahead": 2, "exchange_every": 0}
+FUNCTION_ISLANDS = {"population": 96, "founders": 24, "parents": 98, "lookahead": 2}
 
 
 def load_toml(path: Path, schema: type[T]) -> T:

@@ -33,10 +33,7 @@ if TYPE_CHECKING:
 Function = Callable[[Structure], float | Result]
 
 FACTORY = "evoring.optimize.problem:shipped"
-EVALUATIONS_PER_MEMBER = 6
-LEAST_POPULATION = 12
-EVALUATIONS_PER_ISLAND = 4000
-MOST_ISLANDS = 16
+ISLANDS = IslandSettings(**FUNCTION_ISLANDS | {"lookahead": 1})
 
 
 class Options(TypedDict, total=False):
@@ -131,7 +128,7 @@ def _request(function: Function, space: Space, direction: Literal["minimize", "m
     name = re.sub(r"\W", "", getattr(function, "__name__", "function"))
     folder = Path(options.get("dir") or Path("runs", f"{name}-{digest[:8]}"))
     workers = options.get("workers") or min(allowed_cores() // problem.threads, rules.evaluations or sys.maxsize)
-    search = Search(problem=problem, islands=islands_for(rules.evaluations, peers), stop=rules)
+    search = Search(problem=problem, islands=ISLANDS, stop=rules)
     reevaluations = options.get("reevaluations", None if problem.noisy else 0)
     return Request(str(folder), search, identity, peers, max(1, workers // peers), reevaluations)
 
@@ -148,14 +145,6 @@ def _checked(options: Options, caller: str) -> Options:
 def _plain(value: Any) -> object:
     """A path, or one of numpy's numbers."""
     return value.item() if hasattr(value, "item") else os.fspath(value)
-
-
-def islands_for(evaluations: int | None, peers: int) -> IslandSettings:
-    """An island breeds only once it is full, so a small budget gets a small one. A large budget gets several."""
-    share = evaluations // peers if evaluations else EVALUATIONS_PER_ISLAND
-    population = min(max(share // EVALUATIONS_PER_MEMBER, LEAST_POPULATION), FUNCTION_ISLANDS["population"])
-    count = min(max(share // EVALUATIONS_PER_ISLAND, 1), MOST_ISLANDS)
-    return IslandSettings(**FUNCTION_ISLANDS | {"population": population, "count": count, "lookahead": 1})
 
 
 @contextmanager
