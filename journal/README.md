@@ -39,7 +39,8 @@ pitch search through crashes and passed every check. `evoring bench` prints its 
 | | [The simulator](simulator.md) | Our own event loop |
 | | [The checker](checker.md) | Excusing no more than the promises do |
 | | [The drill](drill.md), [the workload](workload.md) | Faults without privileges; a load that does not fade |
-| Search | [Migration](migration.md) | Selection, draws and sheltered islands |
+| Search | [The search policy](search-policy.md) | One open island that grows; lineages that are restarted, and keep their best |
+| | [Migration](migration.md) | The first policy: selection, draws and sheltered islands |
 | | [The pitch model](pitch-model.md), [overfitting](overfitting.md) | Operators, and a charge for each input |
 | | [Pitch's training](pitch-training.md) | Effort grows with each generation; an average whose errors cancel |
 | | [Reading logs](csv-library.md), [clocks](clocks.md) | polars; a name nominates a clock, and its values decide |

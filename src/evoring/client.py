@@ -102,6 +102,10 @@ class Client:
     def top(self, k: int = 10) -> views.Top:
         return self._read(f"/v1/top?k={k:d}", views.Top)
 
+    def lineages(self, k: int = 10) -> views.Lineages:
+        """The best of each of the k leading lineages."""
+        return self._read(f"/v1/lineages?k={k:d}", views.Lineages)
+
     def page(self, after: str | None = None) -> views.Page:
         return self._read(_page_path(after), views.Page)
 

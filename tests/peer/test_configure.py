@@ -17,7 +17,7 @@ from tests.peer.watched import calm, evolving, watch
 SMALL = IslandSettings(count=3, population=6, founders=9)
 
 
-def follow(scenario, script):
+def follow(scenario, script, problem=None):
     """Runs `script(stage, machines)`, a coroutine, beside the scenario, and gives what it returns."""
     tasks = []
 
@@ -25,7 +25,7 @@ def follow(scenario, script):
         if not tasks and len(evolving(machines)) == len(machines):
             tasks.append(stage.loop.create_task(script(stage, machines)))
 
-    run = watch(scenario, look, must_pass=False)  # the checker does not see the script's requests
+    run = watch(scenario, look, problem=problem, must_pass=False)  # the checker does not see the script
     return run, tasks[0].result()
 
 

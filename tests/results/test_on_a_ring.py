@@ -36,6 +36,11 @@ def test_the_winner_beats_persistence_and_ridge_on_flights_that_the_search_never
     disks = contents(tmp_path / "ring")
     evoring("export", "--dir", "ring", "--top", 1, cwd=tmp_path)
     evoring("plot", "--dir", "ring", "--out", "plot.svg", cwd=tmp_path)
+    first, *_, last = ask("top", "--dir", tmp_path / "ring", "--lineages")["candidates"]
+    assert first["lineage"] != last["lineage"] and first["fitness"] > last["fitness"]
+    assert last["lineage"] in evoring("top", "--dir", "ring", "--lineages", cwd=tmp_path).stdout
+    evoring("get", "--dir", "ring", last["id"], "--weights", "last.bin", cwd=tmp_path)
+    Network.decode((tmp_path / "last.bin").read_bytes())
     assert contents(tmp_path / "ring") == disks
     assert "no best has been recorded" not in (drawing := (tmp_path / "plot.svg").read_text())
     assert "Pitch, 1 ahead" in drawing
@@ -63,6 +68,8 @@ def test_the_example_runs_is_exported_from_live_peers_and_seeds_another_run(tmp_
     manifest = ask("export", *ring.at, "--out", out)
     best, entries = ring.anyone.best(), list(ring.anyone.archive())
     assert manifest["notes"] == []
+    lineages = ring.anyone.lineages(8).candidates
+    assert lineages[0].id == best.id and len({ring.anyone.get(each.id).origin.lineage for each in lineages}) == 8
     assert manifest["archive_entries"] == len(entries) == len((out / "archive.csv").read_text().splitlines()) - 1
     assert manifest["candidates"][0]["rescored"] == best.fitness
     route = runpy.run_path(search.parent / "route.py")["Route"]()

@@ -117,6 +117,10 @@ class FakeApi:
         await self._note("top", k)
         return views.Top(self._ranked()[:k], 0, self.exact_to)
 
+    async def lineages(self, k):
+        await self._note("lineages", k)
+        return views.Lineages([views.LineageBest(e.id, e.fitness, e.id, True) for e in self._ranked()[:k]], 0)
+
     async def page(self, after):
         await self._note("page", after)
         rest = sorted((each for each in self._ranked() if each.id > (after or "")), key=lambda each: each.id)

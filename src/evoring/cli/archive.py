@@ -14,6 +14,7 @@ from evoring.cli.words import candidate
 from evoring.model.candidate import Structure
 from evoring.model.errors import InvalidInput
 from evoring.model.files import FILE_BYTES, read_text
+from evoring.model.views import Lineages
 
 
 def best(run_file: RunFile = None, /, *, target: Target = ANY, json: Json = False) -> None:
@@ -27,19 +28,23 @@ def top(
     /,
     *,
     k: Annotated[int, Parameter(name=("--k", "-k"), help="How many.")] = 10,
+    lineages: Annotated[bool, Parameter(help="List only the best of each independent lineage.")] = False,
     target: Target = ANY,
     json: Json = False,
 ) -> None:
     with target.read(run_file) as ring:
-        found = ring.top(k)
+        found = ring.lineages(k) if lineages else ring.top(k)
     if json:
         print_json(found)
         return
     rows = [f"{rank:>5}  {each.id}  {each.fitness!r}" for rank, each in enumerate(found.candidates, 1)]
     heading = f"{'rank':>5}  {'id':<32}  fitness"
-    say("\n".join([heading, *rows]) if rows else "The archive is empty.")
-    if found.exact_to < len(rows) or found.exact_to == len(rows) < k:
+    if isinstance(found, Lineages):
+        notes = [f"{each.lineage or 'unknown'}{' (alive)' * each.alive}" for each in found.candidates]
+        heading, *rows = (f"{row:<65}  {note}" for row, note in zip([heading, *rows], ["lineage", *notes], strict=True))
+    elif found.exact_to < len(rows) or found.exact_to == len(rows) < k:
         warn(f"only the first {found.exact_to:,} ranks are sure to be the true best")
+    say("\n".join([heading, *rows]) if rows else "The archive is empty.")
     if found.unreachable:
         warn(f"{found.unreachable} of the peers did not answer; entries that only they hold are not listed")
 

@@ -29,7 +29,7 @@ STARTED = {  # by the state before
     "finished": "The run has finished. `evoring continue` takes it up again.",
 }
 
-Rule = Literal["evaluations", "evaluations_per_peer", "duration_s", "target_fitness"]
+Rule = Literal["evaluations", "evaluations_per_peer", "duration_s", "target_fitness", "evaluations_without_improvement"]
 
 
 @Parameter(name="*")
@@ -39,6 +39,9 @@ class RuleChanges:
     evaluations_per_peer: Annotated[int | None, Parameter(help="Stop each peer after this many.")] = None
     duration_s: Annotated[float | None, Parameter(help="Stop after running for this long in all.")] = None
     target_fitness: Annotated[float | None, Parameter(help="Stop once the best is at least this good.")] = None
+    evaluations_without_improvement: Annotated[
+        int | None, Parameter(help="Stop once the best has not improved in this many, ring-wide.")
+    ] = None
     remove: Annotated[
         tuple[Rule, ...], Parameter(help="Drop a rule. Rules that are neither given nor removed stay as they are.")
     ] = ()

@@ -21,6 +21,7 @@ def report(status: Status, members: list[Member], link: str) -> str:
         "Progress": progress(status),
         "Ends": _end(status),
         "Best": _best(status),
+        "Search": _search(status),
         "Peers": _peers(status),
         "Members": _members(status),
         "Changed": settings(status.settings),
@@ -76,6 +77,7 @@ def rules(stop: StopRules) -> str:
         f"after {stop.evaluations_per_peer:,} evaluations a peer" if stop.evaluations_per_peer else "",
         f"after {duration(stop.duration_s)}" if stop.duration_s else "",
         f"at a fitness of {stop.target_fitness:g}" if stop.target_fitness is not None else "",
+        f"after {stall:,} evaluations without improvement" if (stall := stop.evaluations_without_improvement) else "",
     ]
     return " or ".join(filter(None, parts)) or "only on `evoring stop`"
 
@@ -130,6 +132,15 @@ def _best(status: Status) -> str:
         return f"{status.best.fitness:.6g}  ({status.best.id})"
     refused = status.state != "waiting" and any(each.kind in UNSURE for each in status.obstacles)
     return "cannot be read now: see below" if refused else "none can be read yet"
+
+
+def _search(status: Status) -> str:
+    since_s, share = status.since_improvement_s, status.success_share
+    if since_s is None:
+        return ""
+    improved = f"the best improved {duration(since_s)} ({status.evaluations_since_improvement:,} evaluations) ago"
+    succeed = "" if share is None else f"; {share:.1%} of children beat their parents"
+    return f"{improved}; {status.lineages:,} lineage{'s' * (status.lineages != 1)} alive{succeed}"
 
 
 def _peers(status: Status) -> str:

@@ -77,6 +77,7 @@ class StopRules(Section, frozen=True, omit_defaults=True):
     evaluations_per_peer: Count | None = None
     duration_s: Seconds | None = None
     target_fitness: Annotated[float, Meta(ge=-1e308, le=1e308)] | None = None
+    evaluations_without_improvement: Count | None = None
 
 
 class Search(Section, frozen=True):

@@ -40,6 +40,7 @@ class Options(TypedDict, total=False):
     evaluations: Count | None
     duration_s: Seconds | None
     target_fitness: float | None
+    evaluations_without_improvement: Count | None
     dir: Any
     workers: Count | None
     threads: Count
@@ -59,7 +60,7 @@ def minimize(function: Function, space: Space, **options: Unpack[Options]) -> "S
 
     Parameters
     ----------
-    evaluations, duration_s, target_fitness
+    evaluations, duration_s, target_fitness, evaluations_without_improvement
         When to stop: at the first that is met, counted over all calls. Give at least one.
     dir
         The search's folder. By default, one under runs/ that is named after the function and the space.

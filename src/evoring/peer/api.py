@@ -23,6 +23,7 @@ from evoring.peer.node import Node
 from evoring.peer.peer import Peer
 from evoring.peer.ports import WITHDRAWN, Failed
 from evoring.peer.rpc.calls import ANYONE
+from evoring.peer.search.lineages import LineageBest, best_of_each
 from evoring.peer.waiting import in_turn, now, within
 
 P = ParamSpec("P")
@@ -160,6 +161,23 @@ class PeerApi:
         head = views.Listed(best.id.hex(), self._fitness(best.score), archived)
         exact_to = self.node.leaderboard.exact_to(top, (best.score, best.id))
         return views.Top([head, *self._listed(below[: k - 1])], unreachable, exact_to)
+
+    @_sheddable
+    @_in_the_node
+    async def lineages(self, k: int) -> views.Lineages:
+        if not 1 <= k <= limits.TOP_K:
+            raise InvalidInput(f"k must be from 1 to {limits.TOP_K}")
+        if (best := await self.member.best.best()) is None:
+            return views.Lineages([], 0)
+        try:
+            origin = (await self.node.lookup.find(best.id)).summary.origin
+        except NotFound:
+            raise Unsure(f"no reachable peer holds the best, {best.id.hex()}") from None
+        head = LineageBest(best.score, best.id, origin.lineage if origin else "")
+        replies = await self.node.lineages.top(k, head[:2])
+        found = best_of_each([head, *replies.answer.bests], head[:2])[:k]
+        listed = [each.view(self.node.ctx.sign, each.lineage in replies.answer.alive) for each in found]
+        return views.Lineages(listed, self.node.listing.unreachable(replies.silent))
 
     @_sheddable
     @_in_the_node

@@ -31,6 +31,7 @@ from evoring.peer.rpc.scatter_gather import ScatterGather
 from evoring.peer.search.breeder import Breeder
 from evoring.peer.search.claims import Claims
 from evoring.peer.search.failures import Failures
+from evoring.peer.search.lineages import Lineages
 from evoring.peer.search.migration import Migration
 from evoring.peer.search.state import State
 from evoring.peer.search.verifier import Verifier
@@ -62,7 +63,9 @@ class Node:
         self.outbox = Outbox(ctx, self.register)
         self.writer = Writer(ctx, self.archive, self.register)
         self.repair = Repair(ctx, self.archive, self.register, self.writer)
-        self.lookup = Lookup(ctx, self.archive, self.register, scatter, self.repair)
+        self.state = State(ctx, self.outbox)
+        self.lineages = Lineages(ctx, self.state.islands, scatter)
+        self.lookup = Lookup(ctx, self.archive, self.register, scatter, self.repair, self.lineages.kept)
         self.listing = Listing(ctx, self.archive, self.outbox, self.register, scatter)
         self.leaderboard = Leaderboard(ctx, self.register, self.listing)
 
@@ -80,7 +83,6 @@ class Node:
         )
         self.token = TokenRing(ctx, self.progress, self.register, self._on_heartbeat)
 
-        self.state = State(ctx, self.outbox)
         self.listing.in_islands = lambda: self.state.islands.records.values()
         self.snapshots = SnapshotStore(ctx)
         surveyor = Surveyor(ctx, self.snapshots, scatter, self.progress.heard_of)

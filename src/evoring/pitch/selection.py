@@ -19,11 +19,17 @@ _BEST, _LINEAGES = 96, 24
 
 
 def shortlist(ranked: Sequence[Candidate]) -> list[Candidate]:
-    """The best of all, and the best of each of the leading lineages. A structure names its lineage's founder."""
-    leaders: dict[object, Candidate] = {}
+    """The best of all, and the best of each of the leading lineages.
+
+    The ring's lineages share no ancestor. Within one, a structure's `founder` marks each fresh start of the weights.
+    """
+    lineages: dict[str, Candidate] = {}
+    founders: dict[object, Candidate] = {}
     for each in ranked:
-        leaders.setdefault(each.structure.get("founder") or each.id, each)
-    return list({each.id: each for each in [*ranked[:_BEST], *list(leaders.values())[:_LINEAGES]]}.values())
+        lineages.setdefault(each.origin.lineage if each.origin else "", each)
+        founders.setdefault(each.structure.get("founder") or each.id, each)
+    listed = [*ranked[:_BEST], *list(founders.values())[:_LINEAGES], *list(lineages.values())[:_LINEAGES]]
+    return list({each.id: each for each in listed}.values())
 
 
 def choose_members(networks: Sequence[Network], data: Dataset) -> list[int]:

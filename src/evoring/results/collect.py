@@ -10,7 +10,7 @@ import time
 from collections.abc import Callable, Iterator, Sequence
 from contextlib import closing, contextmanager, suppress
 from pathlib import Path
-from typing import NamedTuple
+from typing import Literal, NamedTuple
 
 from msgspec.structs import replace
 
@@ -25,6 +25,7 @@ from evoring.model.views import Cause, Described, Listed, Sample, Top
 from evoring.peer.membership.config import Config
 from evoring.peer.quorum import stored
 from evoring.peer.quorum.run_state import Floor, RunState
+from evoring.peer.search.lineages import LineageBest, best_of_each
 from evoring.peer.snapshots.manifest import Head
 from evoring.peer.storage import archive, blobs, format1, meta
 from evoring.peer.storage.archive import Retention
@@ -32,6 +33,7 @@ from evoring.peer.storage.salvage import salvage
 from evoring.peer.termination import progress
 
 _REPORT_EVERY_S = 5.0
+LINEAGES = 32  # that an export of pitch may average
 
 
 class Collected(NamedTuple):
@@ -41,6 +43,7 @@ class Collected(NamedTuple):
     notes: list[str]  # what may be missing
     exact_to: int  # this many are the true best (P8)
     with_weights: int  # the first so many
+    lineages: Sequence[Candidate] = ()  # the best of each of the leading ones, with weights; only for pitch
 
 
 def from_ring(client: Client, top: int, report: Callable[[str], None]) -> Collected:
@@ -67,8 +70,9 @@ def from_ring(client: Client, top: int, report: Callable[[str], None]) -> Collec
             exact_to = min(exact_to, len(best))
     ranked = _ranked([*best, *found.values()], client.run)
     rest = [each for each in ranked[ranked.index(best[-1]) :] if each.id in found] if best else []
+    lineages = list(_lineages_of_ring(client)) if client.run.problem.is_pitch else []
     missing = f"{unreachable} of the peers did not answer; entries that only they hold are missing"
-    return Collected(_ranked(best, client.run) + rest, [missing] if unreachable else [], exact_to, len(best))
+    return Collected(_ranked(best, client.run) + rest, [missing] if unreachable else [], exact_to, len(best), lineages)
 
 
 def from_disks(run: Run, folders: Sequence[Path], top: int) -> Collected:
@@ -81,7 +85,7 @@ def from_disks(run: Run, folders: Sequence[Path], top: int) -> Collected:
     kept = {bytes.fromhex(each.id) for each in listed.candidates}
     floor, config = _agreed(run, databases)
     for database in databases:
-        for record in itertools.chain(_records(database, notes), _outboxes(database)):
+        for record in itertools.chain(_records(database, notes), saved_records(database, "outbox")):
             known, score = found.get(record.id), record.fitness * run.problem.sign
             is_kept = record.id in kept or (score, record.id) >= floor.rank
             if is_kept and (known is None or score > known.fitness * run.problem.sign):
@@ -93,7 +97,26 @@ def from_disks(run: Run, folders: Sequence[Path], top: int) -> Collected:
         notes.append(f"the disks of {read} of {peers} peers were read; what only others hold is missing")
     found |= {id: each.candidate() for id, each in _best(best, top, run).items()}
     ranked = _ranked(list(found.values()), run)
-    return Collected(ranked, list(dict.fromkeys(notes)), listed.exact_to, min(top, len(ranked)))
+    lineages = [each.candidate() for each in lineages_of_disks(run, databases, LINEAGES if run.problem.is_pitch else 0)]
+    return Collected(ranked, list(dict.fromkeys(notes)), listed.exact_to, min(top, len(ranked)), lineages)
+
+
+def _lineages_of_ring(client: Client) -> Iterator[Candidate]:
+    with suppress(Unsure):  # the leaders are worth having without them
+        for each in client.lineages(LINEAGES).candidates:
+            with suppress(NotFound):  # outdone meanwhile
+                yield replace(_candidate(client.get(each.id)), weights=client.weights(each.id))
+
+
+def lineages_of_disks(run: Run, databases: Sequence[Path], count: int) -> list[Record]:
+    """The best of each of the leading lineages, best first."""
+    bests: dict[bytes, Record] = {}
+    for database in databases if count else ():
+        found = [*bests.values(), *saved_records(database, "lineage_bests")]
+        kept = best_of_each(LineageBest.of(record, run.problem.sign) for record in found)[:count]
+        by_rank = {LineageBest.of(record, run.problem.sign): record for record in found}
+        bests = {each.id: by_rank[each] for each in kept}
+    return list(bests.values())
 
 
 def top_of_disks(run: Run, databases: Sequence[Path], notes: list[str]) -> Top:
@@ -175,12 +198,12 @@ def labels(database: Path, notes: list[str]) -> list[archive.Label]:
     return [(record.id, record.fitness, len(record.body), Retention.PINNED) for record in _records(database, notes)]
 
 
-def _outboxes(database: Path) -> Iterator[Record]:
-    """A peer that was killed has results that it saved and had not sent yet."""
+def saved_records(database: Path, part: Literal["outbox", "lineage_bests"]) -> Iterator[Record]:
+    """From the island states on a disk. A peer that was killed has results in its outbox that it had not sent yet."""
     with suppress(OSError, sqlite3.Error, UnicodeDecodeError), untouched(database) as connection:
         for key in meta.keys(connection, "head/"):
             head, owner = meta.get(connection, key, Head), int(key.split("/")[1])
-            yield from filter(None, (blobs.get(connection, owner, ref) for ref in (head.outbox if head else ())))
+            yield from filter(None, (blobs.get(connection, owner, ref) for ref in getattr(head, part, ())))
 
 
 def _databases(run: Run, folders: Sequence[Path]) -> list[Path]:

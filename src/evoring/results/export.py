@@ -3,6 +3,7 @@
 import csv
 import itertools
 import json
+import math
 import os
 import subprocess
 import sys
@@ -61,7 +62,10 @@ def write_export(run: Run, collected: Collected, top: int, out: Path, ranking: S
             weighted = collected.candidates[: collected.with_weights]
             best = [write_candidate(draft, rank, each) for rank, each in enumerate(weighted[:top], 1)]
             to_average = Path(scratch, "candidates")
-            to_average.write_bytes(msgspec.msgpack.encode(weighted[:_AVERAGE_AMONG] if run.problem.is_pitch else []))
+            leaders = weighted[:_AVERAGE_AMONG] if run.problem.is_pitch else []
+            last = leaders[-1].fitness if leaders else -math.inf
+            behind = [each for each in collected.lineages if each.fitness < last]
+            to_average.write_bytes(msgspec.msgpack.encode(leaders + behind))
             entries, exact_to = len(collected.candidates), min(collected.exact_to, len(best))
             notes = collected.notes + [f"only the first {exact_to:,} are sure to be the true best"] * (
                 exact_to < len(best)

@@ -16,9 +16,10 @@ from evoring.model.record import Record
 from evoring.model.search import Run
 from evoring.peer.membership.config import Phase
 from evoring.peer.quorum.run_state import Best
+from evoring.peer.search.lineages import LineageBest, best_of_each
 from evoring.peer.storage import archive
 from evoring.peer.storage.archive import Retention
-from evoring.results.collect import agreed_on, top_of_disks, untouched
+from evoring.results.collect import agreed_on, lineages_of_disks, saved_records, top_of_disks, untouched
 
 
 class FinishedRing:
@@ -62,6 +63,16 @@ class FinishedRing:
         ]
         return views.Top([head, *below][:k], top.unreachable, top.exact_to)
 
+    def lineages(self, k: int) -> views.Lineages:
+        if not 1 <= k <= limits.TOP_K:
+            raise InvalidInput(f"k must be from 1 to {limits.TOP_K}")
+        best, sign = self._champion, self._run.problem.sign
+        origin = self._find(best.id.hex())[0].origin
+        head = LineageBest(best.score, best.id, origin.lineage if origin else "")
+        kept = lineages_of_disks(self._run, [data / DATABASE for data in self._folders.values()], k)
+        found = best_of_each([head, *(LineageBest.of(record, sign) for record in kept)], head[:2])
+        return views.Lineages([each.view(sign, alive=False) for each in found[:k]], 0)
+
     def get(self, id: str, local: bool = False) -> views.Entry:
         found, archived, holders = self._find(id)
         return views.Entry(
@@ -87,6 +98,8 @@ class FinishedRing:
                 if record := archive.get(connection, key):
                     held[peer] = record
                     archived |= archive.retention_of(connection, key) == Retention.ARCHIVED
+        for peer, data in () if held else self._folders.items():
+            held.update((peer, each) for each in saved_records(data / DATABASE, "lineage_bests") if each.id == key)
         if not held:
             raise NotFound(f"no peer's disk holds {key.hex()}")
         best = max(held.values(), key=lambda each: each.fitness * self._run.problem.sign)

@@ -59,6 +59,7 @@ class Routes:
             "/metrics": {"GET": self._metrics},
             "/v1/best": {"GET": _plain(api.best)},
             "/v1/top": {"GET": self._top},
+            "/v1/lineages": {"GET": self._lineages},
             "/v1/candidates": {"GET": self._page, "POST": self._submit},
             "/v1/candidates/*": {"GET": self._get},
             "/v1/candidates/*/weights": {"GET": self._weights},
@@ -110,6 +111,11 @@ class Routes:
     async def _top(self, request: web.BaseRequest) -> web.StreamResponse:
         k = _number("k", request.query.get("k", str(_DEFAULT_TOP_K)), 1, model_limits.TOP_K)
         return await self._listing(self._api.top(k), rows=k)
+
+    async def _lineages(self, request: web.BaseRequest) -> web.StreamResponse:
+        k = _number("k", request.query.get("k", str(_DEFAULT_TOP_K)), 1, model_limits.TOP_K)
+        self._budget.charge(self._poll_price_s)
+        return await self._listing(self._api.lineages(k), rows=k)
 
     async def _page(self, request: web.BaseRequest) -> web.StreamResponse:
         self._budget.charge(self._poll_price_s)
@@ -163,7 +169,9 @@ class Routes:
         await self._api.configure(await _read_json(request, dict[str, Any]))
         return as_json((await self._api.status(read_best=False)).settings)
 
-    async def _listing(self, listing: Awaitable[views.Top | views.Page], rows: int) -> web.StreamResponse:
+    async def _listing(
+        self, listing: Awaitable[views.Top | views.Page | views.Lineages], rows: int
+    ) -> web.StreamResponse:
         """Paid in advance for `rows`, or hundreds would be under way before the first was charged."""
         self._budget.charge(rows * limits.ROW_PRICE_S)
         try:

@@ -3,7 +3,7 @@
 import asyncio
 import contextlib
 import itertools
-from collections.abc import Awaitable, Sequence
+from collections.abc import Awaitable, Callable, Sequence
 
 import msgspec
 
@@ -80,13 +80,14 @@ class Fetch(Request[list[Record]], frozen=True):
 class Sightings(Message, frozen=True):
     holders: bytes
     caught_up: bytes
+    makers: bytes  # who keep it as the best of a lineage
 
 
 class WhoHolds(Query[Sightings], frozen=True):
     id: bytes
 
     def combine(self, answers: list[Sightings]) -> Sightings:
-        return Sightings(peerset.union(a.holders for a in answers), peerset.union(a.caught_up for a in answers))
+        return Sightings(*(peerset.union(getattr(a, name) for a in answers) for name in Sightings.__struct_fields__))
 
 
 class Found(msgspec.Struct, frozen=True):
@@ -97,7 +98,13 @@ class Found(msgspec.Struct, frozen=True):
 
 class Lookup:
     def __init__(
-        self, ctx: Context, archive: ArchiveStore, register: Register, scatter: ScatterGather, repair: Repair
+        self,
+        ctx: Context,
+        archive: ArchiveStore,
+        register: Register,
+        scatter: ScatterGather,
+        repair: Repair,
+        lineage_best: Callable[[bytes], list[Record]],
     ) -> None:
         self.best_record: Record | None = None  # every peer keeps the best, beside its store
         self._ctx = ctx
@@ -105,10 +112,11 @@ class Lookup:
         self._register = register
         self._scatter = scatter
         self._repair = repair
+        self._lineage_best = lineage_best
         self._summaries: dict[bytes, Summary] = {}  # least recently read first
         ctx.rpc.serve(Describe, self._on_describe)
         ctx.rpc.serve(DescribeBatch, self._on_describe_batch)
-        ctx.rpc.serve(Fetch, lambda request, _: self._here(request.id))
+        ctx.rpc.serve(Fetch, self._on_fetch)
         ctx.rpc.serve(WhoHolds, self._on_who_holds)
         ctx.rpc.serve(HasRoom, self._on_has_room)
 
@@ -150,6 +158,8 @@ class Lookup:
         usual = list(filter(members.stays, members.order[segment:] + members.order[:segment]))[: self._register.copies]
         if replies.silent and not peerset.of(usual) & peerset.unpack(replies.answer.caught_up):
             raise Unsure(f"peers {usual}, which would hold it, are down or still catching up")
+        if record := await self.fetch(id, makers := peerset.ids(peerset.unpack(replies.answer.makers))):
+            return Found(_summary(record), False, makers)
         raise NotFound(f"no reachable peer holds {id.hex()}", tuple(peerset.ids(replies.silent)))
 
     async def find_nearby(self, id: bytes) -> Found | None:
@@ -234,6 +244,9 @@ class Lookup:
             return [best]
         return await self._archive.get([id])
 
+    async def _on_fetch(self, request: Fetch, sender: int) -> list[Record]:
+        return await self._here(request.id) or self._lineage_best(request.id)
+
     def _is_archived(self, id: bytes) -> bool:
         label = self._archive.label(id)
         return label is not None and label.retention == Retention.ARCHIVED
@@ -271,7 +284,7 @@ class Lookup:
         me = peerset.pack(1 << self._ctx.me)
         holds = self._archive.score(query.id) is not None or (self.best_record and self.best_record.id == query.id)
         caught_up = self._repair.is_caught_up(self._ctx.config.span_of(query.id))
-        return Sightings(me if holds else b"", me if caught_up else b"")
+        return Sightings(me if holds else b"", me if caught_up else b"", me if self._lineage_best(query.id) else b"")
 
     async def _fetch_again(self, label: Label) -> None:
         id = label.id

@@ -88,7 +88,7 @@ class Termination:
         counts = (self._progress.evaluations_of(peer) for peer in self._ctx.config.by_id)
         if rules.evaluations_per_peer and min(counts) >= rules.evaluations_per_peer:
             return f"every peer has made {rules.evaluations_per_peer:,} evaluations"
-        return self._ring_wide_reason(rules)
+        return self._ring_wide_reason(rules) or self._stall_reason(rules)
 
     def look(self) -> None:
         self._apply_ring_wide_rules()
@@ -111,7 +111,9 @@ class Termination:
     async def on_heartbeat(self) -> None:
         """Spreads the run state, gathers done reports, and finishes the run if it can."""
         register = self._register
-        await register.read_with_writeback(thorough=True)
+        # Only after a majority has answered: a side that is cut off does not hear of improvements.
+        if await register.read_with_writeback(thorough=True):
+            self._stop_for(self._stall_reason(self.rules))
         for pause_s in PROMOTION_PAUSES_S:  # the peers have just learned that it is time to archive the leaders
             if (
                 register.finished
@@ -193,14 +195,19 @@ class Termination:
                 breeder.feed()
 
     def _apply_ring_wide_rules(self) -> None:
+        self._stop_for(self._ring_wide_reason(self.rules))
+
+    def _stop_for(self, reason: str | None) -> None:
         run_state = self._register.run_state
-        if (
-            self._ctx.config.phase == Phase.RUNNING
-            and self._ctx.me in self._ctx.config.by_id  # or its evaluations would count twice
-            and not run_state.stop_reason
-            and (reason := self._ring_wide_reason(self.rules))
-        ):
+        if reason and self._ctx.config.phase == Phase.RUNNING and not run_state.stop_reason:
             self._register.merge(RunState(term=run_state.term, rule_met=reason))
+
+    def _stall_reason(self, rules: StopRules) -> str | None:
+        best, limit = self._register.run_state.best, rules.evaluations_without_improvement
+        made = self._progress.others_evaluations + self._state.evaluations
+        if best and limit and self._progress.since_improvement(best.score, made)[0] >= limit:
+            return f"the best has not improved in {limit:,} evaluations"
+        return None
 
     def _note_exhaustion(self) -> None:
         """Rows are up to a lap old, so they have to agree for longer than that."""

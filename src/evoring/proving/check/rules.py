@@ -94,6 +94,7 @@ def _is_met(facts: Facts, rules: StopRules, process: Process, time: float) -> bo
     target = inf if rules.target_fitness is None else rules.target_fitness * facts.sign
     return (
         len(made) >= (rules.evaluations or inf)
+        or len(made) > (rules.evaluations_without_improvement or inf)  # what the ring knew of as its best is not logged
         or own >= (rules.evaluations_per_peer or inf)
         or time - began >= (rules.duration_s or inf)
         or max(map(facts.score, made), default=-inf) >= target

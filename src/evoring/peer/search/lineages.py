@@ -1,0 +1,67 @@
+"""The best of each lineage, read from the peers that made them.
+
+They are island state and no part of the leaderboard or the archive, so P2 covers them, and P1 and P8 are untouched.
+"""
+
+import itertools
+import math
+from collections.abc import Iterable
+from typing import NamedTuple
+
+from evoring.model import views
+from evoring.model.record import Record
+from evoring.peer.archive.store import Rank
+from evoring.peer.context import Context
+from evoring.peer.rpc.calls import Message
+from evoring.peer.rpc.scatter_gather import Query, Replies, ScatterGather
+from evoring.peer.search.islands import Islands
+
+
+class LineageBest(NamedTuple):
+    score: float
+    id: bytes
+    lineage: str
+
+    @classmethod
+    def of(cls, record: Record, sign: float) -> "LineageBest":
+        return cls(record.fitness * sign + 0.0, record.id, record.lineage)
+
+    def view(self, sign: float, alive: bool) -> views.LineageBest:
+        return views.LineageBest(self.id.hex(), self.score * sign + 0.0, self.lineage, alive)
+
+
+def best_of_each(found: Iterable[LineageBest], head: Rank = (math.inf, b"")) -> list[LineageBest]:
+    """Best first. What is above the head does not have its copies yet, and naming it would break P4."""
+    return sorted({each.lineage: each for each in sorted(found) if each[:2] <= head}.values(), reverse=True)
+
+
+class Bests(Message, frozen=True):
+    bests: list[LineageBest]
+    alive: set[str]  # the lineages that head an island
+
+
+class AskLineages(Query[Bests], frozen=True):
+    count: int
+    head: Rank
+
+    def combine(self, answers: list[Bests]) -> Bests:
+        bests = best_of_each(itertools.chain.from_iterable(each.bests for each in answers), self.head)
+        return Bests(bests[: self.count], {lineage for each in answers for lineage in each.alive})
+
+
+class Lineages:
+    def __init__(self, ctx: Context, islands: Islands, scatter: ScatterGather) -> None:
+        self._ctx = ctx
+        self._islands = islands
+        self._scatter = scatter
+        ctx.rpc.serve(AskLineages, self._on_ask)
+
+    async def top(self, count: int, head: Rank) -> Replies[Bests]:
+        return await self._scatter.search(AskLineages(count, head), lambda _: False)
+
+    def kept(self, id: bytes) -> list[Record]:
+        return [record for record in self._islands.bests.values() if record.id == id]
+
+    def _on_ask(self, query: AskLineages, sender: int) -> Bests:
+        bests = [LineageBest.of(record, self._ctx.sign) for record in self._islands.bests.values()]
+        return query.combine([Bests(bests, {record.lineage for record in self._islands.heads()})])
