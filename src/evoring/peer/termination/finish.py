@@ -198,8 +198,9 @@ class Termination:
         self._stop_for(self._ring_wide_reason(self.rules))
 
     def _stop_for(self, reason: str | None) -> None:
-        run_state = self._register.run_state
-        if reason and self._ctx.config.phase == Phase.RUNNING and not run_state.stop_reason:
+        """A peer that has been removed would count its evaluations twice, since the config has them too."""
+        run_state, config = self._register.run_state, self._ctx.config
+        if reason and config.phase == Phase.RUNNING and self._ctx.me in config.by_id and not run_state.stop_reason:
             self._register.merge(RunState(term=run_state.term, rule_met=reason))
 
     def _stall_reason(self, rules: StopRules) -> str | None:
