@@ -47,6 +47,7 @@ pitch search through crashes and passed every check. `evoring bench` prints its 
 | Trust | [The wire envelope](wire-envelope.md) | A key for each process, and no handshake |
 | | [TLS and the link](tls-and-the-link.md), [HTTP under a flood](http-under-flood.md) | Trust from the run file; a budget of loop time |
 | Use | [Settings files](settings-files.md), [the launcher](launcher.md) | |
+| | [The dashboard](dashboard.md) | Each peer measures its own rate; one request waits for the finish |
 | | [Clusters](clusters.md) | Every address is a seed; a dead node's folder is copied, and its lock never broken |
 | | [Changing a run](changing-a-run.md) | A launcher takes the first folder that nobody runs; a marker for each id |
 | | [A peer's footprint](footprint.md) | One trial evaluation; refuse new peers only below the least |

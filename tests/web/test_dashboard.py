@@ -289,6 +289,36 @@ def test_it_says_when_its_peer_is_silent_and_recovers(served, page):
     expect(page.locator("#best")).to_have_text("0.38")
 
 
+def test_an_answer_that_it_cannot_draw_does_not_leave_the_last_verdict_up(page, small):
+    visit(page, small)
+    small.api.changes = {"token": None}
+    expect(page.locator("#state")).to_have_text("no contact")
+    small.api.changes = {}
+    page.evaluate("wake()")
+    expect(page.locator("#state")).to_have_text("running, 1 down")
+
+
+def test_a_peer_that_has_yet_to_join_has_a_page_too(page):
+    api = FakeApi(peers=0, entries=0)
+    api.samples, api.changes = [], {"state": "waiting", "peer": None, "elapsed_s": 0.0}
+    with serving(api, make_run(0)) as served:
+        visit(page, served, "#peer=3")
+        expect(page.locator("#state")).to_have_text("waiting")
+        expect(page.locator("#panel")).to_contain_text("no such member")
+
+
+def test_it_shows_the_lineages_and_how_the_search_is_going(page, small):
+    founder = "cd" * 16
+    best = add(small.api, "a record", 0.9, origin=Origin(1, 0, "c0de", founder))
+    small.api.changes = {"since_improvement_s": 7200.0, "evaluations_since_improvement": 9000, "success_share": 0.25}
+    visit(page, small)
+    for text in ("2 h, 9,000 evaluations", "25%"):
+        expect(page.locator("#search")).to_contain_text(text)
+    page.locator("#lineages a").first.click()
+    expect(page.locator("#panel")).to_contain_text(best.id)
+    expect(page.locator("#panel")).to_contain_text(f"founded by {founder[:8]}")
+
+
 def test_a_missing_or_wrong_key_gets_a_page_that_says_what_to_do(page):
     with serving(FakeApi(peers=3), make_run(3)) as served:
         for query in ("", "?key=0123"):

@@ -104,6 +104,19 @@ function showScatter({ value: top, error }, entries) {
   });
 }
 
+function showSearch(status, { value, time, error }) {
+  const { since_improvement_s: stalledS, evaluations_since_improvement: stalled, success_share: share } = status;
+  show("search", facts([
+    ["Since the best improved", stalledS === null ? "–" : `${duration(stalledS)}, ${counted(stalled, "evaluation")}`],
+    ["Children that beat their parents", share === null ? "–" : percent(share)],
+    ["Lineages that head an island", count(status.lineages)],
+  ]));
+  const row = ({ id, fitness, lineage, alive }) =>
+    [lineage, html("code", {}, lineage.slice(0, 8)), candidateLink(id, significant(fitness)), alive ? "heads an island" : "heads none"];
+  show("lineages", table({ Lineage: "", "Its best": "strong", State: "quiet" }, value?.candidates.map(row) ?? []));
+  show("lineages-note", value && error && `Not current: ${error.message}. This is the list of ${moment(time)}.`);
+}
+
 // The line of first parents, for as long as they are kept, each with the others that it was bred with.
 function ancestry(entry, entries, generations) {
   const line = [];
@@ -156,6 +169,7 @@ function describeCandidate(id, entries, top, generations, saving) {
       ["Id", html("code", {}, entry.id)],
       ["Kept", kept],
       ["Evaluated", origin ? ["by peer ", peerLink(origin.peer), `, at ${moment(origin.time)}`] : "not recorded"],
+      origin?.lineage && ["Lineage", ["founded by ", candidateLink(origin.lineage)]],
       origin && ["Code", html("code", {}, origin.code)],
     ]),
     html("p", { class: "actions", "data-key": "actions" },

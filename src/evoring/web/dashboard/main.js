@@ -3,13 +3,14 @@
 const REFRESH_MS = 3000;
 const TOP_REFRESH_MS = 30000;
 const YOUNG_S = 300; // until then, the leaders change all the time
-const FAILURES_MS_A_PEER = 100; // they are gathered from every peer
+const SURVEY_MS_A_PEER = 100; // lineages and failures are gathered from every peer
+const LINEAGES = 20;
 const LAP_MS_A_PEER = 10; // the token brings each peer's row once a lap, so reading the table sooner shows nothing new
 const HIDDEN_LAPS = 30;
 const LAST_COUNTS_MS = 200; // they arrive up to a lap after the finish, when the peer may be about to exit
 const WATCH_S = 25;
 
-const [overview, ring, best, leaders, failures] = Array.from({ length: 5 }, () => new Reading());
+const [overview, ring, best, leaders, lineages, failures] = Array.from({ length: 6 }, () => new Reading());
 const entries = new Entries();
 const progress = new Progress();
 const membership = new Membership();
@@ -33,6 +34,7 @@ function render() {
   progress.draw(ring.value?.history ?? [], status, best);
   showTop(leaders, entries, status);
   showScatter(leaders, entries);
+  showSearch(status, lineages);
   showRestarts(members);
   showPeers(members);
   showFailures(failures, status);
@@ -47,22 +49,24 @@ async function readOverview() {
   return known?.status.state === "finished" && known.status.epoch > answer.status.epoch ? known : answer;
 }
 
-// Only the best, the leaders and the failures make the peer ask others.
+// Only the best, the leaders, the lineages and the failures make the peer ask others.
 async function refresh() {
   await overview.refresh(readOverview);
   const status = overview.value?.status;
   const isFinal = status?.state === "finished" && finalEpoch === status.epoch;
   if (overview.error || !status.best) {
     const doubt = new Error(overview.error ? "there is no news from this peer" : "this peer cannot be sure of the best now");
-    if (!isFinal) best.error = leaders.error = doubt;
+    if (!isFinal) best.error = leaders.error = lineages.error = doubt;
     if (overview.error) return;
   } else best.set(status.best);
   progress.note(status);
   membership.note(status);
   if (status.failure_causes.length && !document.hidden && !isGathering) gatherFailures(status);
+  const lineagesMs = Math.max(TOP_REFRESH_MS, SURVEY_MS_A_PEER * status.peers);
   await Promise.all([
     ring.refresh(() => read("ring"), LAP_MS_A_PEER * status.peers * (document.hidden ? HIDDEN_LAPS : 1), `${status.epoch} ${status.state}`),
     status.best && refreshLeaders(status),
+    status.best && !document.hidden && lineages.refresh(() => read(`lineages?k=${LINEAGES}`), lineagesMs, `${status.best.id} ${status.epoch}`),
   ]);
 }
 
@@ -85,16 +89,22 @@ async function gatherFailures({ peers, state, failures: total }) {
   const { causes, unreachable } = failures.value ?? {};
   if (!failures.error && unreachable?.length === 0 && causes.reduce((sum, cause) => sum + cause.count, 0) === total) return;
   isGathering = true;
-  await failures.refresh(() => readExactly("failures", 1000 * WATCH_S), Math.max(2 * REFRESH_MS, FAILURES_MS_A_PEER * peers), state);
+  await failures.refresh(() => readExactly("failures", 1000 * WATCH_S), Math.max(2 * REFRESH_MS, SURVEY_MS_A_PEER * peers), state);
   isGathering = false;
   showFailures(failures, overview.value.status);
+}
+
+// Whatever goes wrong in the page, it must not go on showing the last verdict, nor stop asking.
+function showOwnFault(error) {
+  overview.error = error;
+  showVerdict(overview);
+  showContact(overview, []);
 }
 
 async function keepRefreshing() {
   for (;;) {
     const woken = new Promise((resolve) => (wake = resolve));
-    await refresh();
-    render();
+    await refresh().then(render).catch(showOwnFault);
     const usualMs = document.hidden ? 1000 * WATCH_S : REFRESH_MS;
     const timer = setTimeout(wake, performance.now() - finishedAt < REFRESH_MS ? LAST_COUNTS_MS : usualMs);
     await woken;
@@ -159,5 +169,5 @@ addEventListener("resize", render);
 addEventListener("hashchange", followTheAddress);
 document.addEventListener("visibilitychange", () => document.hidden || wake());
 keepRefreshing();
-watchForTheFinish();
 if (location.hash) followTheAddress();
+watchForTheFinish();

@@ -45,7 +45,7 @@ function showPeers(members) {
   const found = members.filter(matches).sort((a, b) => rank(b) - rank(a) || a.id - b.id);
   const row = ({ id, state, address, evaluations, per_minute: rate }) =>
     [id, peerLink(id), badge(state, STATES[state]), address ?? "–", count(evaluations), state === "down" ? "–" : amount(rate)];
-  const columns = { Peer: "", State: "", Address: "optional", Evaluations: "number", "A minute": "number" };
+  const columns = { Peer: "", State: "", Address: "optional", Evaluations: "number optional", "A minute": "number" };
   show("peers", table(columns, found.slice(0, PEER_ROWS).map(row)));
   const more = found.length > PEER_ROWS && `The first ${PEER_ROWS} of ${count(found.length)}, those in trouble first. Search for any other.`;
   show("peers-note", found.length ? more : "No peer matches.");

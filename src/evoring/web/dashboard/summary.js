@@ -42,7 +42,8 @@ function showContact({ value, time, error }, members) {
   byId("offline").hidden = !error;
   if (!error) return;
   if (value?.health.level === "finished") {
-    const again = "`evoring export` writes the results, and `evoring run --keep-serving` on its folder serves this page again.";
+    const again = "Its counts may lack the last seconds. `evoring export` writes the results, and " +
+      "`evoring run --keep-serving` on the run's folder serves this page again.";
     byId("offline").className = "notice finished";
     return show("offline", html("p", {}, "The run has finished, and this peer has exited."), quiet(withCode(again)));
   }

@@ -1,0 +1,54 @@
+# The dashboard
+
+0.2.0's page was right while all went well. It stayed green without a majority and after `evoring run` had exited, its chart of the
+best could go down, and its throughput was wrong for a minute after any change. Most of that was not the page's fault.
+
+## Throughput
+
+It was the growth of the ring-wide count over 60 s. But counts reach a peer in lumps, and after a pause or a partition all at once. A
+shorter window would forget sooner and overshoot further, and at 2,000 peers a lap of the token alone takes 20 s. So each peer now
+measures its own rate and puts it in its row, and the ring's rate is the sum over the peers that are up. A stale row is a slightly old
+rate, where a stale count was a wrong one.
+
+Five simulated peers, 0.2 s an evaluation, a fault of 20 s; the worst answer of any peer after the fault has ended:
+
+| Fault | Too high by, before | Within 10% after, before | Too high by, now | Within 10% after, now |
+|---|---|---|---|---|
+| One peer paused | 37% | 61 s | 1% | 12 s |
+| One cut off | 29% | 62 s | 1% | at once |
+| Two crash | 9% | 46 s | 1% | 2 s |
+| One returns with an empty disk | 40% | 12 s | 2% | 2 s |
+
+A fixed window of 10 s would mostly read zero when an evaluation takes minutes, so it runs from one change of the count to another and holds
+at least four. The price is a few bytes in each row, and a stall shows only after four of the longest recent intervals.
+
+## The best that went down
+
+A peer that wakes from a pause takes a sample with its own clock, which is right, and the best that it last heard of, which is old.
+Then it merges the others' history. On real peers paused for 20 s, that showed in one run of two. Our simulated pauses and partitions never showed it,
+and two tests that we first wrote for it passed on the old code; the test of the table itself and the one on real peers replaced them.
+
+The obvious fix, a running maximum, has a trap. A restarted peer can hear of the best before it hears how long the ring has run, and
+would date today's best back to its crash. The maximum would then flatten the whole curve, for good, on every peer. So a peer takes no sample until it has
+merged another's table.
+
+## Seeing the finish
+
+`evoring run` stops its peers within a second of the finish, and the page asks every 3 s. Keeping the peers up longer would slow every short
+run for the sake of a page that is seldom open. Instead one request always waits at the peer, and is answered at the finish. That works in a hidden
+tab too, whose timers the browser slows. It reads no best, since the majority may be about to exit; the page asks for that next, and says so if it came too late.
+A browser opens only six connections to a host, so six such tabs would block a seventh. One tab holds a lock and tells the others.
+
+The last counts arrive up to a lap after the finish. The page asks every 0.2 s for a while, but its final count can still be a few seconds' work short, and it says so.
+In six short runs, half of them with the tab reported as hidden, it showed the finish and the final best each time.
+
+## Smaller decisions
+
+- **One verdict.** `model/health.py` gives the badge and the first line of `status`. Writing it once showed that the command line had
+  the same fault: a finish that waited for a dead peer did not "need attention".
+- **No framework.** The page builds fresh elements and some 40 lines copy the differences into the old ones, so focus, scrolling, selection and
+  open rows survive without code of their own. At 2,000 members the ring is one path for each state, and the table shows 50 rows and a search box.
+- **Not current is not faint.** The old page dimmed itself to half, which no contrast survives. Now it loses its colour, and a test computes the
+  ratio of every text in both themes.
+- **Fitness against a metric** uses the leaders, each read once. A page of the archive would be a fair sample, but makes the peer ask every other.
+- **Ancestors** end where the ring has not kept them. The history of evaluations has no index by id.
