@@ -36,6 +36,8 @@ All simulated. Of the first 200 random scenarios with changes, 41 failed, most t
 | A founder that is alone has no token | It waited for a majority of the run file's roster | It looks at the present config |
 | An acknowledgement with two copies | The coordinator still knew a ring of two | The sender counts the holders |
 | An applicant that members ping never joins | Its join addresses had all moved | It also asks its last caller |
+| A peer crashes when it restores after `configure` | A holder's copy keeps the empty slots of islands that have shrunk | They are skipped |
+| A peer crashes at every start | Damage took the config and left the entries; without a roster there was no segment for them | One segment until a config is known |
 | Two rings never notice each other | A whole ring did not look at its join addresses | It does every 30 s |
 
 One guess was wrong. A calm ring claimed no exact ranks, and I blamed the outbox for passing a crowded-out result's age on to all
@@ -54,8 +56,10 @@ split 0.1 ms before. It needs enough newcomers in one step for the old and the n
 - **A revived epoch cannot always be noticed.** If every voter of an earlier config returns with an empty or old disk, and none of
   their join addresses answers, they cannot tell that from a ring that never grew. In a ring that grew from 3 to 600 that takes
   three disks, not a majority. They show an old best until a member reaches them.
-- **A ring without a roster hangs on its founder for its first 4 s,** as the only voter. If the founder loses its disk or is cut off just after
-  `start`, a repeated `start` makes a second ring, and peers that had heard of the first stay with it.
+- **A ring without a roster hangs on its founder for its first seconds,** as the only voter. `start` now answers only after that. But if the founder
+  loses its disk or is cut off meanwhile, a repeated `start` makes a second ring, and peers that had heard of the first stay with it.
+- `top` can call its ranks exact while it leaves out an entry that had all its copies, if the peer that knew this was cut off before it told
+  anyone of the new best. The list begins at the agreed best, and entries above that are taken to be on their way (`--random 1 --elastic --peers 4-12 --seed 20194`).
 - The checker judges no promises in such runs, nor after a restart of a ring that had lost every disk. They are 2 to 5% of the random scenarios with changes.
 - A newcomer that is cut off and terminated before others have confirmed its first result exits with 0 and without that result.
-  Its next start reports the loss. The checker calls this a breach of P2 (`--random 1 --elastic --peers 4-12 --seed 1362`).
+  Its next start reports the loss. The checker calls this a breach of P2.

@@ -186,8 +186,10 @@ def _ids_given(facts: Facts, epoch: Epoch) -> Iterator[Breach]:
         if any(id in each.by_id for each in _ancestors(facts, before)):
             yield facts.breach(time, peer, f"was given the id {id}, which had been used before")
         nonces = (member.nonce for each in _ancestors(facts, before) for member in each.members)
-        if config.by_id[id].nonce in nonces:
-            yield facts.breach(time, peer, f"was given the id {id} for an application that had been granted before")
+        live = (each for each in facts.machines.processes if each.begin <= time <= each.end + SETTLE_S)
+        boots = (event for each in live for name in ("applying", "boot") for event in each.events.get(name, ()))
+        if (nonce := config.by_id[id].nonce) in nonces and all(event.fields["life"] != nonce for event in boots):
+            yield facts.breach(time, peer, f"was given the id {id} for an old application of a process that is gone")
         if places.count(peer) > 1 and not any(map(facts.machines.has_twin, facts.machines.of_peer[peer])):
             yield facts.breach(time, peer, f"was given the id {id}, though it was a member already")
 
