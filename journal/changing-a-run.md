@@ -43,4 +43,13 @@ almost never have been accepted. The command now drains those that are up, names
 - A wiped newcomer never got its id back. The member that it asked first probed the old address, which takes 1.75 s when nothing
   answers, and the applicant gave up on each request after 1 s.
 - A newcomer that was cut off 0.3 s after it joined evaluated nothing for 12 s. It keeps its evaluator free until its first result has been
-  checked by others, and waited for each unreachable checker in turn. It now goes on evaluating once the check is overdue.
+  checked by others, and waited for each unreachable checker in turn. Letting it go on once the check is overdue cured that in the
+  simulator, at 0.5 s an evaluation. It was not enough at 600 peers: results that wait count against the look-ahead, so four newcomers made six
+  cheap ones and idled for up to 16 s more. Lifting that limit would let cheap results fill the memory. The vote itself should end sooner, by
+  asking all checkers at once when the first is silent; that is not built.
+- A drill on one machine audited 1.3 s after the finish, when status still lacked one evaluation: counts travel with the token. It now
+  waits 3 s, as the simulator does.
+- Judging the 600-peer logs with a later commit gave false breaches. The config had gained a field, so its digests no longer matched those in the logs.
+
+[Performance](../docs/performance.md#growing-and-shrinking) has the figures. A change of 300 is over in 13 s where 120 are allowed, and costs the others
+6 to 10 points of goodput for that long where 3 are allowed. Pacing the copies would probably trade the one for the other; we have not tried it.
