@@ -126,6 +126,11 @@ class Peers:
                 self.send(slot, signal.SIGKILL)
             await asyncio.sleep(0.02)
 
+    def not_left(self, slots: list[int]) -> list[int]:
+        """To launch a peer that has logged `left` is to ask for a new member."""
+        self.collect_logs()
+        return [slot for slot in slots if not self.current[slot].logged("left")]
+
     def collect_logs(self) -> None:
         for index, launch in enumerate(self.record.launches):
             logs = self.folder / "logs" / f"{index}-slot-{launch.slot}"

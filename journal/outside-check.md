@@ -46,7 +46,7 @@ windows, such as the seconds in which few members vote, and from random mixes.
 | Leaders that were lost with three disks left `exact_to` whole, to the finish | `three-neighbours` |
 | After a majority had been paused for 8 s, reads of the best took up to 8 s for another 15 s | `pauses` |
 | A dead newcomer's request to join was granted a second time, after its retirement | `mixed-9`, once |
-| Leavers that crashed just before their exit came back as new members | `mixed-24` |
+| Leavers that crashed just before their exit came back as new members | `mixed-24`, `leavers-killed-once-removed` |
 | A peer that had paused for want of a disk went on evaluating submits | `all-full-then-killed` |
 
 ## The harness's own errors
@@ -56,3 +56,4 @@ windows, such as the seconds in which few members vote, and from random mixes.
 - Its stalled syncs also stalled the event log, which looked like a lost token.
 - It demanded a drain onto disks that were already full, which the ring rightly refuses. The disks now fill during the drain.
 - It took a read that began before the finish for a final one, and named a newcomer that had no id yet.
+- It launched a peer again that had logged `left`, which asks for a new member.

@@ -162,3 +162,20 @@ async def several_evaluators(ring: Ring) -> None:
     await sleep(5)
     await ring.crash(ring.all)
     await ring.finish()
+
+
+@scenario(peers=9)
+async def every_triple_in_turn(ring: Ring) -> None:
+    """Whichever peers keep track of the leaders, some triple has them in it."""
+    await ring.begin(12)
+    order = await ring.neighbours(0, 1)
+    while len(order) < len(ring.all):
+        order += (await ring.neighbours(order[-1], 2))[1:]
+    for first in (0, 3, 6):
+        with ring.paused(order[first : first + 3]):
+            await sleep(6)
+        await sleep(6)
+    for first in (0, 3, 6):
+        await ring.crash(order[first : first + 3], "empty")
+        await sleep(12)
+    await ring.finish(2)

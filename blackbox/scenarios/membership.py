@@ -31,10 +31,6 @@ async def have_exited(ring: Ring, slots: Sequence[int], within_s: float = CHANGE
     ring.require("members", f"slots {list(slots)} exit within {within_s} s", await ring.eventually(within_s, are_gone))
 
 
-def back_unless_left(ring: Ring, slots: Sequence[int]) -> None:
-    ring.launch([slot for slot in slots if ring.peers.current[slot].exit_status != 0])
-
-
 async def is_refused(ring: Ring, *words: object, at: Sequence[int]) -> None:
     command = await ring.command(*words, at=at)
     ring.record.commands.remove(command)  # so that it excuses nothing
@@ -129,7 +125,7 @@ async def power_cut_during_drain(ring: Ring) -> None:
     await ring.begin(15)
     await ring.order_on("drain", [0, 1, 2, 3])
     await ring.kill(ring.all)
-    back_unless_left(ring, ring.all[:-1])
+    ring.launch(ring.peers.not_left(ring.all[:-1]))
     await sleep(6)
     ring.launch([7])
     await have_exited(ring, [0, 1, 2, 3])
@@ -466,4 +462,19 @@ async def newcomer_retired_at_once(ring: Ring) -> None:
         await ring.order_on("retire", newcomers)
         await sleep(5)
         await members_become(ring, ring.all, 15)
+    await ring.finish()
+
+
+@scenario(peers=7)
+async def leavers_killed_once_removed(ring: Ring) -> None:
+    """Each dies between the epoch that removes it and its exit, and must not come back as a newcomer."""
+    await ring.begin()
+    for slot in (0, 1, 2):
+        await ring.order_on("drain", [slot])
+        while slot in (await ring.clients.insist("status", 6)).body["members"]:
+            await sleep(0.01)
+        await ring.kill([slot])
+        ring.launch(ring.peers.not_left([slot]))
+        await have_exited(ring, [slot], 20)
+    await members_become(ring, ring.all[3:])
     await ring.finish()

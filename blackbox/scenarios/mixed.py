@@ -52,7 +52,7 @@ class Mixer:
         await self.ring.ids([slot for slot in slots if slot in self.leaving])
         await self.ring.kill(slots)
         await sleep(self.random.uniform(0, 3))
-        slots = [slot for slot in slots if self.ring.peers.current[slot].exit_status != 0]
+        slots = self.ring.peers.not_left(slots)
         if len(slots) == 1 and self.disks_to_lose and slots[0] not in self.leaving:
             self.disks_to_lose -= 1
             self.ring.launch(slots, "empty")
