@@ -115,7 +115,9 @@ def _one_token(facts: Facts, audit: float) -> Iterator[Breach]:
 
 
 def _left_behind(facts: Facts, audit: float) -> Iterator[Breach]:
-    expected = ["restart"] if facts.events("started") else []
+    # A ring that has lost every disk rightly waits for the rest of its roster.
+    is_wiped = facts.epochs.decided and not facts.epochs.at(audit).is_started and not can_read(facts, audit)
+    expected = ["restart"] if facts.events("started") and not is_wiped else []
     expected += ["sure"] if expected and can_read(facts, audit) else []
     is_forgotten = facts.epochs.at(audit).phase != Phase.FINISHED and not can_read(facts, audit)
     expected += ["finished"] if facts.finished_at < audit and not is_forgotten else []
