@@ -72,6 +72,7 @@ class Polled(NamedTuple):
     silent: int = -1
     known: int = 0  # the peers whose entries are in the ranking, from this poll or from those before
     overdue: Rank = LOWEST
+    settled: Rank = LOWEST
 
 
 class Leaderboard:
@@ -196,9 +197,8 @@ class Leaderboard:
         if self._missing and not asked_for:
             self._polls.join((depth, floor))
         known = self._polled.known if witnessed.is_confirmed and began - self._polled.began < REMEMBER_S else 0
-        self._polled = Polled(
-            began, depth, least, epoch, replies.silent, known | replies.answered, replies.answer.overdue
-        )
+        overdue, settled = replies.answer.overdue, replies.answer.settled
+        self._polled = Polled(began, depth, least, epoch, replies.silent, known | replies.answered, overdue, settled)
         if depth >= self._full_depth:
             self._polled_in_full_at = began
         self._raise_floor()
@@ -234,7 +234,7 @@ class Leaderboard:
 
     def _exact_to(self, ranking: list[Entry], unacknowledged: int) -> int:
         floor = self._register.run_state.floor
-        if self._may_lack_a_segment():
+        if self._may_lack_a_segment() or self._polled.settled > self._register.run_state.best_rank:
             return 0
         exact_to = _count_from(floor.rank, ranking) if floor.leaders else self._budget.leaders + len(ranking)
         if exact_to >= self._polled.depth:  # the poll did not go as deep as the floor

@@ -11,7 +11,7 @@ from typing import NamedTuple
 from evoring.model.candidate import ID_BYTES
 from evoring.model.errors import Unsure
 from evoring.model.record import Record
-from evoring.peer.archive.outbox import Outbox
+from evoring.peer.archive.outbox import OVERDUE_S, Outbox
 from evoring.peer.archive.store import ArchiveStore, Label, Rank
 from evoring.peer.context import Context
 from evoring.peer.quorum.register import Register
@@ -19,6 +19,7 @@ from evoring.peer.quorum.run_state import Floor, RunState
 from evoring.peer.rpc.calls import Message
 from evoring.peer.rpc.scatter_gather import Query, Replies, ScatterGather
 from evoring.peer.storage.archive import Retention
+from evoring.peer.waiting import now
 
 PAGE_ENTRIES = 2000
 LAST_KEY = 2 ** (8 * ID_BYTES) - 1
@@ -49,6 +50,7 @@ class Ranking(Message, frozen=True):
     entries: list[Entry]  # best first
     overdue: Rank  # the best result that is stuck in an outbox
     run_state: RunState  # only the best and the floor, and only if above the asker's
+    settled: Rank  # the best entry that has been on a disk for so long that it should be the run's best by now
 
 
 class AskTop(Query[Ranking], frozen=True):
@@ -64,7 +66,8 @@ class AskTop(Query[Ranking], frozen=True):
         for answer in answers:
             run_state = run_state.merge(answer.run_state)
         overdue = max((answer.overdue for answer in answers), default=LOWEST)
-        return Ranking(sorted(entries.values(), reverse=True)[: self.count], overdue, run_state)
+        settled = max((answer.settled for answer in answers), default=LOWEST)
+        return Ranking(sorted(entries.values(), reverse=True)[: self.count], overdue, run_state, settled)
 
 
 class AskPage(Query[list[Entry]], frozen=True):
@@ -128,7 +131,9 @@ class Listing:
         labels = itertools.takewhile(lambda label: label >= query.least, self._archive.top(query.count))
         is_ahead = run_state.best_rank > query.best or run_state.floor > query.floor
         news = RunState(best=run_state.best, floor=run_state.floor) if is_ahead else RunState()
-        return Ranking(self._entries(labels), self._outbox.best_overdue(), news)
+        is_settled = self._archive.ranking and now() - self._archive.best_since > OVERDUE_S
+        settled = self._archive.ranking[-1][:2] if is_settled else LOWEST
+        return Ranking(self._entries(labels), self._outbox.best_overdue(), news, settled)
 
     def _on_ask_page(self, query: AskPage, sender: int) -> list[Entry]:
         first, last = (int.from_bytes(id[:8].ljust(8, b"\0")) for id in (query.after, query.last))

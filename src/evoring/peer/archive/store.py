@@ -8,6 +8,7 @@ import asyncio
 import bisect
 import contextlib
 import functools
+import math
 import sqlite3
 import struct
 from collections import Counter
@@ -23,7 +24,7 @@ from evoring.peer.quorum.run_state import Floor
 from evoring.peer.storage import archive, schema
 from evoring.peer.storage.archive import Retention
 from evoring.peer.storage.store import until_readable
-from evoring.peer.waiting import AutoResetEvent
+from evoring.peer.waiting import AutoResetEvent, now
 
 Rank = tuple[float, bytes]  # score, id
 
@@ -75,6 +76,7 @@ class ArchiveStore:
     def __init__(self, ctx: Context, register: Register) -> None:
         self.segments: dict[Span, Segment] = {}
         self.ranking: list[Label] = []  # of all segments, worst first
+        self.best_since = -math.inf  # when the last of them arrived
         self.size_bytes = 0  # with the displaced, and those being written
         self.largest_bytes = charge(0)  # of any entry in this incarnation
         self.arriving: Counter[bytes] = Counter()  # being fetched or written, so neither asked for again nor dropped
@@ -145,8 +147,11 @@ class ArchiveStore:
             self.size_bytes += size_bytes
             stored = await self._write(evicted, work, commit_delay_s)
             self.size_bytes -= size_bytes
+            best = self.top(1)
             for label in stored or ():
                 self._add(self._from_disk(label))
+            if [each[:2] for each in self.top(1)] > [each[:2] for each in best]:
+                self.best_since = now()
         self._make_room()
         return stored is not None
 

@@ -24,6 +24,7 @@ WITNESSES = 4
 SEEDS_AT_ONCE = 4
 SEEDS_ASKED = 16
 SEEDS_EVERY_TURNS = 30
+FIRST_TURNS = 6  # a peer that is launched with this one may not be listening yet
 CHECKS_WHEN_OVERLOADED = 2
 
 
@@ -116,7 +117,8 @@ class FailureDetector:
             if members.is_majority(1 << self._ctx.me):
                 self.joined.set()
             lonely = not self.joined.is_set() or members.margin < 0
-            if lonely or turn % (3 if len(members.alive()) < members.size else SEEDS_EVERY_TURNS) == 0:
+            every = 3 if len(members.alive()) < members.size else SEEDS_EVERY_TURNS
+            if lonely or turn < FIRST_TURNS or turn % every == 0:
                 self._greet_seeds(everyone=not self.joined.is_set())
             here, gap = members.positions[self._ctx.me], members.positions[members.next_alive()]
             if skipped := (gap - here - 1) % members.size:

@@ -181,7 +181,8 @@ class Verifier:
         for round in range(TIED_ROUNDS):
             voters = list(itertools.islice(ctx.members.successors(ctx.me), VOTERS - 1))
             for peer in voters:
-                if peer not in votes and (vote := await ctx.rpc.call(peer, Reevaluate(reference), timeout_s, TRIES)):
+                is_due = peer not in votes and ctx.members.is_alive(peer)
+                if is_due and (vote := await ctx.rpc.call(peer, Reevaluate(reference), timeout_s, TRIES)):
                     votes[peer] = vote
                     if is_first and vote.agrees and not vote.verified and majority > 2:
                         await asyncio.sleep(result.seconds / 8)  # for its own vote on another's, which ends about now
