@@ -27,6 +27,16 @@ class SteadyDraws(Today):
         pass
 
 
+class OwnStall(Today):
+    """A migrant that is a new best does not shorten the stall."""
+
+    def add_migrant(self, record: Any) -> bool:
+        children = (course := self._islands[0].course).children
+        entered = super().add_migrant(record)
+        course.children = children
+        return entered
+
+
 class LocalMigration(Today):
     """Owners take nobody in, and a peer draws only from the open islands of its neighbours."""
 
@@ -38,6 +48,8 @@ class LocalMigration(Today):
         return False
 
     def migrate(self, ring: Ring) -> None:
+        if not ring.connected:
+            return
         if not self._near:
             at = ring.peers.index(self)
             self._near = [ring.peers[(at + step) % len(ring.peers)] for step in range(-NEIGHBOURS, NEIGHBOURS + 1)]
@@ -54,5 +66,6 @@ POLICIES: dict[str, Callable[[Random], Peer]] = {
     "no sheltered islands": partial(Today, count=1),
     "equal shares": EqualShares,
     "steady draws": SteadyDraws,
+    "own stall": OwnStall,
     "local migration": LocalMigration,
 }

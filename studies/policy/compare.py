@@ -112,12 +112,17 @@ def small(*problems: str, peers: int = 8, evaluations: int = 50_000, seeds: int 
 
 @app.command
 def isolated(
-    *problems: str, peers: int = 16, evaluations: int = 160_000, seeds: int = 5, jobs: int | None = None
+    *problems: str,
+    policies: tuple[str, ...] = BOTH,
+    peers: int = 16,
+    evaluations: int = 160_000,
+    seeds: int = 5,
+    jobs: int | None = None,
 ) -> None:
     """The share of the evaluations in which a ring has the final best of the same peers in isolation."""
     print("| Problem | Policy | Isolated | Ring | Share |")
     for problem in problems or HELD_OUT:
-        for name in BOTH:
+        for name in policies:
             arm = Arm(POLICIES[name], peers, evaluations)
             alone, ring = run({"alone": arm._replace(connected=False), "ring": arm}, problem, seeds, jobs).values()
             cells = _losses(alone), _losses(ring), _share(ring, alone, evaluations)
