@@ -24,6 +24,47 @@ their results were read only after the last choice. The first trials used a thro
 We expected early restarts to try more hills and so do better. They killed lineages before these had shown their worth, and 70% of the children then
 entered an island, against 44% with patience. Each of those is copied three times. We took 48.
 
+## The alternatives at 600 peers
+
+`python -m studies.policy large PROBLEM --evaluations 6000000 --seeds 3 --policies NAME`. Median losses after 600,000 evaluations; after 6 million.
+This table was run after the choice, to check it.
+
+| Policy | Ridge | Rastrigin | Spin glass | Hills |
+|---|---|---|---|---|
+| 0.2.0 | 55; 0.07 | 180; 3e-4 | 161; 79.0 | 0.46; 0.15 |
+| 0.2.0, islands of 20 | 2.9; 1e-5 | 4.7; 2e-9 | 85; 76.5 | 0.34; 0.32 |
+| **today** | 0.84; 2e-9 | 0.02; 2e-10 | 79; 78.1 | 0.09; 0.08 |
+| no restarts | 0.84; 1e-9 | 0.02; 2e-10 | 79; 77.6 | 0.09; 0.09 |
+| no sheltered islands | 0.90; 1e-9 | 0.03; 1e-10 | 80; 75.8 | 0.49; 0.49 |
+| equal shares | 8.4; 4e-5 | 7.2; 3e-9 | 91; 79.5 | 0.19; 0.15 |
+| steady draws | 0.78; 8e-9 | 0.03; 4e-10 | 86; 75.2 | 0.29; 0.13 |
+| local migration | 13; 6e-4 | 16; 7e-9 | 91; 74.3 | 0.41; 0.11 |
+| own stall | 1.1; 2e-8 | 0.04; 4e-9 | 83; 75.3 | 0.23; 0.05 |
+
+Growth and the share of children carry the gain, and sheltered islands carry the hills. Restarts show no gain at this length, when an island has had only
+a few thousand children; in a run of weeks it has hundreds of thousands. Slower mixing ends better on the spin glass. We did not build age layers.
+
+## Where it misses
+
+We tuned against 0.2.0 and not against isolated peers, and found only at the end that these now often win on problems with many optima. On the
+tuning problems the ring needs 0.26, 0.13, 0.82 and 0.30 of their evaluations, and on the reported ones it never gets there. Our reading is that a migrant's
+tiny gain shortens every peer's stall, so that a ring explores less than a lone peer. "Own stall" ignores migrants: it ends better on both rugged tuning problems and
+a little later on the smooth ones. It came after the reported problems had been read, so it needs new ones before it can be taken.
+
+## Pitch
+
+Real rings of 8 peers for 180 s on nine flights, in three folds with two seeds each. The mean held-out error, 10 rows ahead:
+
+| Islands | Best network | Average |
+|---|---|---|
+| 0.2.0's policy | 5.02 | 4.78 |
+| **200 founders, equal turns, and each lineage's best offered to the average** | 5.01 | 4.73 |
+| 199 founders, so that turns follow the stall | 5.01 | 4.79 |
+| 40 founders | 4.96 | 4.80 |
+
+All are within the noise, and the row in bold was already the default. On the test flights its average has 4.30 and 0.356, against 4.27 and 0.354 before,
+with overlapping ranges. We did not repeat the run of 1,800 s, so we do not know whether lineages cure its rising error.
+
 ## Why it has this shape
 
 - **Growth is a window on a full ranking.** An island of w members is the best w of all that it was offered. So the open island keeps 200 and
