@@ -53,4 +53,5 @@ pitch search through crashes and passed every check. `evoring bench` prints its 
 | | [Changing a run](changing-a-run.md) | A launcher takes the first folder that nobody runs; a marker for each id |
 | | [A peer's footprint](footprint.md) | One trial evaluation; refuse new peers only below the least |
 | | [The Python API](python-api.md), [its operators](operators.md) | Shipping a closure; a surrogate that needs no state |
+| | [The history](history.md), [a noisy winner](noisy-winner.md) | Gzipped JSON lines on one disk; successive halving, then a fresh measurement |
 | Reviews | [Structure](structure.md), [the first hour](first-hour.md), [dependencies](dependencies.md) | What fresh eyes found |
