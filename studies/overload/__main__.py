@@ -2,6 +2,7 @@
 
     python -m studies.overload studies/overload/launch.toml     simulates the scenario
     python -m studies.overload LOGS                             reads the logs of `evoring drill SCENARIO --logs LOGS`
+    python -m studies.overload LOGS OUTSIDE                     with the faults of `evoring drill check --outside`
 
 For a drill, give it as many cores as the scenario's `machines.cores`, with `taskset`.
 """
@@ -12,6 +13,7 @@ from pathlib import Path
 
 import msgspec
 
+from evoring.model.files import load_toml
 from evoring.peer.rpc.calls import Envelope
 from evoring.proving.check import check
 from evoring.proving.drill.logs import collect
@@ -33,9 +35,10 @@ def simulated(path: Path, messages: defaultdict[int, Counter[str]]) -> History:
     return run.history
 
 
-def main(path: Path) -> None:
+def main(path: Path, outside: Path | None = None) -> None:
     messages: defaultdict[int, Counter[str]] = defaultdict(Counter)
-    history = collect([path], OutsideFaults()) if path.is_dir() else simulated(path, messages)
+    faults = load_toml(outside, OutsideFaults) if outside else OutsideFaults()
+    history = collect([path], faults) if path.is_dir() else simulated(path, messages)
     began = min(launch.time for launch in history.all(Launch))
     lines: defaultdict[int, Counter[str]] = defaultdict(Counter)
 
@@ -56,11 +59,11 @@ def main(path: Path) -> None:
     for step in range(max(lines) + 1):
         busiest = (f"{kind or 'replies'} {number}" for kind, number in messages[step].most_common(6))
         print(f"{step * STEP_S:4}", *(f"{lines[step][name]:{max(len(name), 6)}}" for name in COLUMNS), "", *busiest)
-    print("marks:", *(f"{mark.name} {mark.time - began:.0f}" for mark in history.all(Mark)))
+    print("marks:", *dict.fromkeys(f"{mark.name} {mark.time - began:.0f}" for mark in history.all(Mark)))
     for verdict in check(history).verdicts:
         if verdict.breaches:
             print(f"{verdict.name} breached {verdict.breach_count} times: {verdict.breaches[0].message[:150]}")
 
 
 if __name__ == "__main__":
-    main(Path(sys.argv[1]))
+    main(*map(Path, sys.argv[1:]))
