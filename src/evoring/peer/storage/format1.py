@@ -8,6 +8,7 @@ from evoring.peer.storage.archive import Retention
 
 _ARCHIVED = f"{Retention.ARCHIVED:d}"  # format 1 archived all that it kept
 _ROW_FILL = 9
+_LEDGER_FIELDS = 4  # later formats have more
 
 
 def is_used_by(connection: sqlite3.Connection) -> bool:
@@ -22,7 +23,8 @@ def upgrade(connection: sqlite3.Connection) -> None:
 
 
 def upgrade_values(connection: sqlite3.Connection) -> None:
-    if progress := meta.get(connection, "ledger", list[Any]):
+    """Damage can make a later database look like one of format 1, so each value must show its own format."""
+    if len(progress := meta.get(connection, "ledger", list[Any]) or []) == _LEDGER_FIELDS:
         rows, elapsed_s, _, history = progress
         meta.put(connection, "ledger", [[row[:_ROW_FILL] + row[_ROW_FILL + 1 :] for row in rows], elapsed_s, history])
 
