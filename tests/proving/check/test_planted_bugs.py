@@ -418,6 +418,7 @@ def forgetting_the_count_of_a_peer_that_leaves(patch):
 @bug("members", "newcomers-on-the-smaller-side", "the voters were")
 def counting_newcomers_towards_the_majority(patch):
     patch(Agreement, "electorates", lambda agreement, config: (config.everyone,))
+    patch(Config, "is_larger_side", lambda config, peers: peerset.is_majority(peers, (config.everyone,)))
     patch(Config, "changed", lambda config, ids, **fields: config)
     patch(reconfigure, "_viable", lambda config, committed: config)
 
