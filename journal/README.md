@@ -38,6 +38,7 @@ pitch search through crashes and passed every check. `evoring bench` prints its 
 | | [The agreement, enumerated](agreement-checked.md) | The real code under a small model; three flaws and two limits |
 | | [The simulator](simulator.md) | Our own event loop |
 | | [The checker](checker.md) | Excusing no more than the promises do |
+| | [The outside check](outside-check.md) | Real peers, the public interface, and nothing shared with the simulator |
 | | [Checking membership](checking-membership.md) | Places, ids and agreed configs; what random changes found |
 | | [The drill](drill.md), [the workload](workload.md) | Faults without privileges; a load that does not fade |
 | Search | [The search policy](search-policy.md) | One open island that grows; lineages that are restarted, and keep their best |
