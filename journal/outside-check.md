@@ -49,6 +49,9 @@ windows, such as the seconds in which few members vote, and from random mixes.
 | Leavers that crashed just before their exit came back as new members | `mixed-24`, `leavers-killed-once-removed` |
 | A peer that had paused for want of a disk went on evaluating submits | `all-full-then-killed` |
 
+With those mended, one run of all 70 scenarios on commit `210b83d` found no breach. It took 5 min 14 s on about 10 cores, at slept cost. The
+second admission was seen only once and no scenario brings it about at will, so that run says little about its fix.
+
 ## The harness's own errors
 
 - It counted refused submits as lost work of the islands. They now have a check of their own.
