@@ -31,7 +31,7 @@ Counting messages by kind showed a different loop in each case. All figures here
 
 ## What was chosen
 
-**Timeouts follow measurements** (`ring/health.py`). A request carries its caller's clock and the reply echoes it, plus the time
+**Timeouts follow measurements** (`rpc/health.py`). A request carries its caller's clock and the reply echoes it, plus the time
 that the handler took. So a reply that is too late for its call still gives a round trip, and those are the ones that matter.
 Four times the larger of the median round trip and the loop's own lag is added to every timeout, when it expires.
 
@@ -76,5 +76,30 @@ each, with weights of 2 KB. The others are single runs on 6 cores of a machine t
 | 100 peers, 600 reads a second, on 6 cores | 2% answered after the heal; the run never finished | Finished, but shed up to a quarter of the reads in later bursts, which the checker counts as a breach |
 | 30 of 120 return at once, on 6 cores | Recovered within 20 s; 81 MB of disk a peer | Recovered within 10 s; 62 MB |
 
-Not run on real processes: 120 of 480 returning, and 40% loss. The simulator does not show the fall to 68% of the cores that real loss
-caused in 0.2.0, so nothing here shows that it is cured. It does show the accusations falling from 480 to 1.
+### Across machines
+
+All four cases then ran to the end of their audits, once on each of three commits. The manual has the last.
+
+| Case | Before epochs | With epochs | With the fixes below |
+|---|---|---|---|
+| 119 of 480 return | Normal within 20 s; 1 `lost` | The same | The same |
+| 140 peers, many reads, cut one way | 74% answered in the worst 10 s, then all | 73% | 73% |
+| 40% real loss, 32 peers: cores evaluating before, and during | 94.8%, 89.2% | 94.4%, 88.2% | 92.3%, 88.0% |
+| 480 launched on 14 cores | Booted in 40 s; all vote within 50 s | All vote within 60 s, but **91 said `lost`** | None `lost`; booted in 70 s, and the checker found reads shed too long |
+
+The last column ran on other machines. Whether they or the code made booting slower is not known.
+
+- **A start gave stragglers a fixed 5 s.** A peer that had not caught up by then could not know that it had no past. The start now waits for
+  as long as more keep catching up. The checker had passed the run, since `lost` is never a wrong answer where no copy exists.
+- **Loss.** The fall to 68% of 0.2.0 is gone, but 90% is missed. The evaluator hardly waits: the core goes to three times as many messages, and to the
+  kernel and the tunnel. The drill's own `bad_network` drops whole messages above the sockets, and so hides that TCP stalls: deltas fell from 190 to 4 KB/s.
+  In two runs a verification that was stuck in TCP also idled an evaluator for 6 to 12 s.
+- **Sending a lost claim again** was expected to halve the claims. Simulated on 16 peers it did not (48 against 51 a second), but pings fell from 24 to 14 and
+  repeats from 37 to 4. It is kept for the repeats. On real machines it made no measurable difference to the cores.
+- **A pause was taken for load.** After 5 of 8 peers were stopped for 8 s, reads stayed slow for 15 s. A round that spanned the pause spaced the next by half
+  its age, even once it had ended, and a poll kept the 4 s of slack from the moment of waking. Both now look again. Simulated, the slowest read after waking fell from 4 s to 0.2 s.
+- **P8 in the small run of many reads** was flagged again, just after a submitted record had waited over 1.5 s for other peers to evaluate it. The ring said truly that fewer ranks were
+  exact. The checker now excuses the ranks from such a result down, and no others. The breach of `progress` did not recur there, but its kind did in the last launch:
+  the checker allows a refusal for 10 s after the last boot, and does not know that the cores are still full.
+- **The checker missed the worst collapse.** With fixed timeouts and epochs, nobody in `crowded-launch` votes or is accused, so there was no late event to flag. It now flags a missing vote.
+- **The checker's hang** reproduced on these logs. It worked out every repair of every leader for every `top`, and walked the ring at each step. It now stops at the first holder that will do.

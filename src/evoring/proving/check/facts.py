@@ -261,7 +261,9 @@ class Facts:
         if not self.knows_the_members(source, begin, end):
             return
         hosts = {self.machines.host(source)}
-        one_host = len({self.machines.host(peer) for peer in self.clockwise(0, begin)}) == 1
+        everywhere = map(self.machines.host, self.clockwise(0, begin))
+        first_host = next(everywhere, None)
+        one_host = all(host == first_host for host in everywhere)
         for peer in self.clockwise(position, begin):
             if not self.machines.ran_within(peer, begin - SETTLE_S, end):
                 continue
