@@ -78,14 +78,14 @@ each, with weights of 2 KB. The others are single runs on 6 cores of a machine t
 
 ### Across machines
 
-All four cases then ran to the end of their audits, once on each of three commits. The manual has the last.
+All four cases then ran to the end of their audits, on each of three commits. The manual has the last.
 
 | Case | Before epochs | With epochs | With the fixes below |
 |---|---|---|---|
 | 119 of 480 return | Normal within 20 s; 1 `lost` | The same | The same |
 | 140 peers, many reads, cut one way | 74% answered in the worst 10 s, then all | 73% | 73% |
 | 40% real loss, 32 peers: cores evaluating before, and during | 94.8%, 89.2% | 94.4%, 88.2% | 92.3%, 88.0% |
-| 480 launched on 14 cores | Booted in 40 s; all vote within 50 s | All vote within 60 s, but **91 said `lost`** | None `lost`; booted in 70 s, and the checker found reads shed too long |
+| 480 launched on 14 cores | Booted in 40 s; all vote within 50 s | All vote within 60 s, but **91 said `lost`** | Two runs: none `lost`; booted in 60 and 70 s; reads shed for about 30 s after the start, a breach |
 
 The last column ran on other machines. Whether they or the code made booting slower is not known.
 
