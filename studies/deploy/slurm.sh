@@ -22,11 +22,11 @@ declare -A init  # each node's first process
 
 start_controller() {
     hostname head
-    { echo 127.0.0.1 localhost; echo 10.77.0.100 head; for n in {1..5}; do echo "10.77.0.$n node$n"; done; } >hosts
+    { echo 127.0.0.1 localhost; echo 192.168.77.100 head; for n in {1..5}; do echo "192.168.77.$n node$n"; done; } >hosts
     mount --bind hosts /etc/hosts
     ip link set lo up
     ip link add name switch type bridge
-    ip address add 10.77.0.100/24 dev switch
+    ip address add 192.168.77.100/24 dev switch
     ip link set switch up
     cat >slurm.conf <<END
 ClusterName=trial
@@ -57,7 +57,7 @@ END
 start_node() {
     unshare --net --uts --pid --mount-proc --fork bash -c "
         hostname node$1
-        until ip address add 10.77.0.$1/24 dev eth0; do sleep 0.1; done
+        until ip address add 192.168.77.$1/24 dev eth0; do sleep 0.1; done
         ip link set lo up; ip link set eth0 up
         slurmd -D -N node$1 & wait" 2>"node$1.log" &
     until init[node$1]=$(pgrep --parent $!); do sleep 0.1; done

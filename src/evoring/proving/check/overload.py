@@ -1,4 +1,4 @@
-"""Overload must not feed itself: 30 s after the last launch, exit or fault, a whole ring is back to normal."""
+"""Overload must not feed itself: 30 s after the last launch, exit, retirement or fault, a whole ring is back to normal."""
 
 from collections.abc import Iterator
 from itertools import pairwise
@@ -16,7 +16,7 @@ def lasting_overload(facts: Facts) -> Iterator[Breach]:
     changes = [time for process in facts.machines.processes for time in (process.begin, process.end)]
     changes += [time for each in facts.conditions.all for time in (each.begin, each.end)]
     changes += [event.time for name in ("boot", "started") for event in facts.events(name)]
-    changes += facts.epochs.moves
+    changes += [*facts.epochs.moves, *facts.retired.values()]  # until its retirement, a recovery waits for a peer
     last = min(facts.mark("audit"), facts.ended)
     for changed, end in pairwise(sorted([*(time for time in changes if time < last), last])):
         begin = changed + RECOVERY_S
