@@ -115,6 +115,8 @@ class Writer:
         return holders
 
     async def _coordinate(self, request: Coordinate, sender: int) -> list[int]:
+        if not self._ctx.config.members:  # damage has taken the config, and it has not been fetched again
+            return []
         record = request.record
         keep = Keep(record, Retention.PINNED if request.submitted else Retention.LEADER, request.commit_delay_s)
 

@@ -134,10 +134,9 @@ class SnapshotStore:
 
 def read_everything(connection: sqlite3.Connection) -> tuple[dict[int, dict[int, Manifest]], dict[int, set[bytes]]]:
     manifests: dict[int, dict[int, Manifest]] = {}
-    for key in meta.keys(connection, "head/"):
-        head = meta.get(connection, key, Head)
-        slots = meta.get(connection, key.replace("head/", "slots/"), bytes)
-        if slots is not None:  # or a rebuild could not save them
+    all_slots = meta.items(connection, "slots/", bytes)
+    for key, head in meta.items(connection, "head/", Head).items():
+        if (slots := all_slots.get(key.replace("head/", "slots/"))) is not None:  # or a rebuild could not save them
             _, owner, session = key.split("/")
             manifests.setdefault(int(owner), {})[int(session)] = Manifest(head, slots)
     return manifests, blobs.inventory(connection)

@@ -34,6 +34,13 @@ def keys(connection: sqlite3.Connection, prefix: str) -> list[str]:
     return [key for (key,) in rows if isinstance(key, str) and key.startswith(prefix)]
 
 
+def items(connection: sqlite3.Connection, prefix: str, kind: Any) -> dict[str, Any]:
+    found = {key: get(connection, key, kind) for key in keys(connection, prefix)}
+    if None in found.values():
+        raise sqlite3.DatabaseError("the index of the meta table lists a key that it cannot find")
+    return found
+
+
 def is_intact(key: object, checksum: object, value: object) -> bool:
     return isinstance(key, str) and isinstance(value, bytes) and checksum == _checksum(key, value)
 
