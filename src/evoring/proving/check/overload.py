@@ -1,4 +1,4 @@
-"""Overload must not feed itself: 30 s after the last launch, exit, retirement or fault, a whole ring is back to normal."""
+"""Overload must not feed itself: 30 s after the last change or fault, a whole ring is back to normal."""
 
 from collections.abc import Iterator
 from itertools import pairwise
