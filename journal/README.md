@@ -36,6 +36,7 @@ pitch search through crashes and passed every check. `evoring bench` prints its 
 | | [Against Ray](against-ray.md) | The same cores, costs and crashes |
 | Proof | [Bugs](bugs.md) | Every bug found, how, and where the first design was wrong |
 | | [The agreement, enumerated](agreement-checked.md) | The real code under a small model; three flaws and two limits |
+| | [Open failures](open-failures.md) | What 30,000 random scenarios found, and what is not fixed |
 | | [The simulator](simulator.md) | Our own event loop |
 | | [The checker](checker.md) | Excusing no more than the promises do |
 | | [The outside check](outside-check.md) | Real peers, the public interface, and nothing shared with the simulator |

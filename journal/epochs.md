@@ -63,6 +63,10 @@ is spread over its neighbours. Segments are named by their range of keys, so tho
   could likewise retire nine newcomers. Paxos was never at risk, but the promise is about members. Retiring and finishing now need most of all
   members, founding members copy nothing, and `start` answers once they vote. Making every member count in every quorum would have let 300
   newcomers that die at once stop the reads.
+- **A drained peer came back.** Killed between its removal and its exit, it could not tell that from a retirement, and joined again. It now notes on
+  its disk that it has asked to go.
+- **Leaving waited for three timers**: the 2 s of deltas, the 1 s look at others' copies and the 2 s of repair. A drill that cuts another peer's power
+  2 s after a SIGTERM failed now and then, which was first put down to load. A leaver now wakes whichever is behind, and is removed about 1 s after the signal.
 - **A ghost member.** A newcomer joined, died and was retired within 5 s, and a hedged copy of its application then admitted it again. A list
   of former nonces would overflow when 500 leave at once. The config names the last epoch that removed anyone, and an older application must be made again.
 - Applicants ask at join addresses. A reply from there counted as a sign of life of the peer's *old* address, which was then never found

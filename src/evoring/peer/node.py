@@ -170,4 +170,7 @@ class Node:
             return False
         self.breeder.pause()
         is_working = bool(self.outbox) or (self.breeder.is_evaluating and now() < self.evaluates_until)
-        return not is_working and all(part.has_handed_over() for part in (self.replicator, self.replica, self.repair))
+        behind = [part for part in (self.replicator, self.replica, self.repair) if not part.has_handed_over()]
+        for part in behind:
+            part.hurry.set()
+        return not is_working and not behind

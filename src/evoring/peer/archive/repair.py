@@ -84,9 +84,9 @@ class Repair:
         self._offers_due = now() + 2 * LOOK_EVERY_S
         self._config = ctx.config
         self._held: list[Span] = []
-        self._wake = AutoResetEvent()
+        self.hurry = AutoResetEvent()
         register.listeners.append(self._on_run_state)
-        ctx.members.listeners.append(lambda peer: self._wake.set())
+        ctx.members.listeners.append(lambda peer: self.hurry.set())
         ctx.rpc.serve(Offer, self._on_offer)
         ctx.rpc.serve(ListSegment, self._on_list)
         ctx.rpc.serve(Pull, self._on_pull)
@@ -122,7 +122,7 @@ class Repair:
                     self._ctx.spawn(self._keep_supplied(span, peer))
             if self._register.copies == 1 and self._archive.ranking:
                 await self._offer_best(self._archive.ranking[-1][:2])
-            if await self._wake.wait(self._ctx.tick_in(LOOK_EVERY_S)):
+            if await self.hurry.wait(self._ctx.tick_in(LOOK_EVERY_S)):
                 await asyncio.sleep(self._ctx.tick_in(0.0))  # changes come in bursts
 
     async def hand_over(self, duplicate_address: str) -> bool:
@@ -156,7 +156,7 @@ class Repair:
             self._behind_until = {span: until for span, until in self._behind_until.items() if span in config.spans}
             if (held := self._ctx.members.spans_held(self._register.copies)) != self._held:
                 self._held, self._offers_due = held, now() + 2 * LOOK_EVERY_S
-            self._wake.set()
+            self.hurry.set()
 
     def _confirmation(self, span: Span, peer: int) -> Confirmation | None:
         confirmed = self._confirmed.get((span, peer))
@@ -190,7 +190,7 @@ class Repair:
                 await self._offer_best(min((each.best for each in confirmations), default=None))
         else:
             await asyncio.sleep(RETRY_S)
-            self._wake.set()
+            self.hurry.set()
         self._offering.discard((span, peer))
 
     async def _supply(self, span: Span, peer: int) -> bool:

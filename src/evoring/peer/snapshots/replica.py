@@ -32,7 +32,7 @@ from evoring.peer.snapshots.transfer import (
     pull_records,
 )
 from evoring.peer.storage.store import Unreadable
-from evoring.peer.waiting import now
+from evoring.peer.waiting import AutoResetEvent, now
 
 LOOK_EVERY_S = 1.0
 STALE_S = 5.0
@@ -45,6 +45,7 @@ class SnapshotReplica:
     def __init__(
         self, ctx: Context, snapshots: SnapshotStore, replicator: Replicator, adopt: Callable[[Snapshot], None]
     ) -> None:
+        self.hurry = AutoResetEvent()
         self._adopt = adopt
         self._adopted: set[tuple[int, Session]] = set()
         self._ctx = ctx
@@ -82,7 +83,7 @@ class SnapshotReplica:
     async def run(self) -> None:
         self._ctx.spawn(self._clear_unfinished())
         while True:
-            await asyncio.sleep(self._ctx.tick_in(LOOK_EVERY_S))
+            await self.hurry.wait(self._ctx.tick_in(LOOK_EVERY_S))
             for owner, manifests in self._snapshots.manifests.items():
                 is_live_copy = len(manifests) == 1 and now() - self._updated.get(owner, -STALE_S) < STALE_S
                 is_live_copy &= owner in self._ctx.config.by_id and self._ctx.members.stays(self._ctx.me)

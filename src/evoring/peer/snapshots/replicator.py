@@ -54,6 +54,7 @@ class Replicator:
     ) -> None:
         """`take_from(holder, version)` merges what a holder has before its copy is replaced."""
         self.is_running = False
+        self.hurry = AutoResetEvent()
         self.settled_claims = 0  # as in the newest version that is safe on another peer
         self._ctx = ctx
         self._snapshots = snapshots
@@ -125,7 +126,7 @@ class Replicator:
         while True:
             next_round = now() + self._ctx.tick_in(DELTA_EVERY_S)
             await self._send_round()
-            await asyncio.sleep(next_round + AFTER_RESULTS_S - now())
+            await self.hurry.wait(next_round + AFTER_RESULTS_S - now())
 
     async def flush(self) -> None:
         """Bring the disk and every holder up to the present. Neither waits for the other to recover."""
