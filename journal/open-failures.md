@@ -10,8 +10,9 @@ about 1 in 900. A seed names the same faults on later code, but any change to a 
 |---|---|---|
 | 8601463, 8606304, 8803776, 8809915 | A damaged index listed a saved state that it could not find, and the peer crashed | Fixed: the database is rebuilt. The first two were replayed |
 | 8601315, 8601797, 8602975, 8603638, 8606687; by their message 8804825, 8809626 | The checker wanted votes 30 s after a power cut, while the ring rightly waited for a `retire` | The check now counts from the retirement. The first five were replayed |
-| 8801212, 8808931 | **P8:** the final `top` calls ranks exact and lacks a result. In the first its finder and seven others were retired; in the second the finder is up | Open, cause unknown |
-| 8804003, 8808838 | **P2:** `recovered` on an intact disk, without 20 and 18 results | Open. Probably held for a verification; see below |
+| 8801212 | **P8:** the final `top` calls 20 ranks exact without an archived entry. Its three holders were among eight peers that died and were retired | Open. Why the witnesses missed it is unknown |
+| 8808931 | **P8:** the same, for a result that a power cut rolled back although its peer said `resumed`. Disks were full | Open. Probably P2's limit on the last 10 s |
+| 8804003, 8808838 | **P2:** `recovered` on an intact disk, without 20 and 18 results | Open. The first were held for a verification for 38 s, and probably the second too |
 | 8805966 | **P2:** a peer gave up 4 candidates of which a holder had a copy | Open, cause unknown |
 | 8803322 | **P5:** one peer was not done 34 s after a stop, after floods of submits | Open |
 | 8607860, 8609766, 8801385, 8804937 | Reads time out, are refused or call no rank exact. The first two have 21 and 38 peers burning on one core | Open |
@@ -23,6 +24,16 @@ and dropped: it would fail any orderly stop that meets a verification, and saves
 
 **Ties crowd one segment.** Ranks order ties by id, and the id's first bytes choose the segment. So on a plateau the best ties all lie in one segment, and a
 tight budget fits fewer leaders than it could: 29 for 39 in seed 8400865. Breaking ties by the id's last bytes would spread them.
+
+## Checks that are still too loose
+
+A review by a model that wrote none of them found these.
+
+- The excuse for a revived epoch counts retired voters with intact disks, which P4 and P7 do not allow.
+- `rules` accepts any stop for an exhausted space, and any for a stall once the total has passed the limit.
+- The check of the standing order passes any ring that is not steady.
+- The rule against admitting one application twice was loosened for live processes, and has no planted bug.
+- Forks are not in the simulator, so no promise has been judged in one.
 
 ## Changing members: 51 of 10,032
 

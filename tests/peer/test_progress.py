@@ -78,6 +78,14 @@ def test_throughput_follows_a_change_and_the_charted_best_never_falls(name):
         assert all(each.per_minute < 1.1 * after for each in ring.history if each.elapsed_s > warm_s), (time, peer)
 
 
+def test_the_samples_of_both_sides_of_a_partition_merge_into_a_best_that_never_falls():
+    _, said = observe((Partition(at_s=2, for_s=20, victims=(1,)), Kill(at_s=23, for_s=1, victims=(1,))), duration_s=30)
+    for time, peer, _, ring in said:
+        bests = [sample.best for sample in ring.history if sample.best is not None]
+        assert bests == sorted(bests), (time, peer)
+    assert len(set(bests)) > 5
+
+
 def test_neither_a_stale_clock_nor_a_stale_best_gets_into_the_history():
     """A restarted peer may hear of the best before it hears how long the ring has run. A paused one, the reverse."""
 
