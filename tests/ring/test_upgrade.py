@@ -22,6 +22,7 @@ def old(tmp_path_factory):
 
 
 @pytest.mark.parametrize("finishes", [False, True])
+@pytest.mark.skipif(not hasattr(os, "memfd_create"), reason="0.2.0 cannot start an evaluator on this Python")
 def test_a_run_of_the_last_release_opens_whole_and_then_grows(tmp_path, old, finishes, request):
     ring = Ring(tmp_path, write_search(tmp_path, stop="duration_s = 5000"), 5, env=old)
     request.addfinalizer(ring.close)
