@@ -16,7 +16,9 @@ TIMEOUT_S = 8
 PATHS = {
     "best": "/v1/best",
     "top": "/v1/top?k={k}",
+    "partial": "/v1/top?k={k}&partial=true",
     "status": "/v1/status",
+    "overview": "/v1/overview?wait_s={wait_s}",
     "peer": "/v1/peer",
     "islands": "/v1/peer/islands",
     "page": "/v1/candidates?{query}",
@@ -39,13 +41,15 @@ class Clients:
     async def call(self, kind: str, slot: int, timeout_s: float = TIMEOUT_S, **request: Any) -> Call:
         url, start = f"http://{self.peers.http(slot)}{PATHS[kind].format(**request)}", time.time()
         method, payload = ("POST", request) if kind == "submit" else ("GET", None)
-        status, body, is_audit = 0, None, self.is_audit
+        status, is_audit = 0, self.is_audit
+        body: Any = None
         try:
             timeout = aiohttp.ClientTimeout(total=timeout_s)
             async with self.session.request(method, url, json=payload, timeout=timeout) as response:
                 raw, status = await response.read(), response.status
             is_bytes = kind == "weights" and status == 200
             body = hashlib.sha256(raw).hexdigest() if is_bytes else msgspec.json.decode(raw)
+            body = body["status"] if kind == "overview" and status == 200 else body
         except (aiohttp.ClientError, TimeoutError):
             pass
         call = Call(kind, slot, start, time.time(), status, request, body, is_audit)
@@ -74,7 +78,7 @@ class Clients:
             await asyncio.sleep(0.2)
 
     def anyone(self) -> int:
-        return self.random.choice(self.peers.live() or [0])
+        return self.random.choice([slot for slot in self.peers.live() if not self.peers.current[slot].is_wrong] or [0])
 
     async def submit(self, slot: int, score: float, timeout_s: float = TIMEOUT_S) -> Call:
         structure = {"name": f"submit-{len(self.submitted)}", "f": self.record.setup.sign * score}

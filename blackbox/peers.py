@@ -43,6 +43,10 @@ class Peers:
     def data(self, slot: int) -> Path:
         return self.disk(slot) / "data"
 
+    def planted(self, slot: int) -> Path:
+        """A structure in this file is the next that the slot breeds."""
+        return self.folder / f"planted-{slot}.json"
+
     def live(self) -> list[int]:
         """Also notes who has exited."""
         for slot, process in list(self._processes.items()):
@@ -51,28 +55,33 @@ class Peers:
                 del self._processes[slot]
         return sorted(self._processes)
 
-    def launch(self, slot: int, disk: Disk, *options: str, peer: int | None = None, join: list[int]) -> Launch:
+    def launch(
+        self, slot: int, disk: Disk, *options: str, peer: int | None = None, join: list[int], error: float = 0
+    ) -> Launch:
+        """This machine's fitness function is off by `error`."""
         assert slot not in self.live()
         setup, logs = self.record.setup, self.folder / "logs" / f"{len(self.record.launches)}-slot-{slot}"
         logs.mkdir(parents=True)
         self._prepare(slot, disk)
+        options += ("--leave-on-exit",) * setup.leave_on_exit
         if peer is None and setup.numbered and slot < setup.peers:
             peer = slot
-        machines = [machine for machine, count in enumerate(setup.machines) for _ in range(count)]
         command = [
             *(WITHOUT_OVERRIDE if os.geteuid() == 0 else []),
             *(["taskset", "-c", ",".join(map(str, self.cores))] if self.cores else []),
             *(self.evoring, "peer", "run.toml", "--data", str(self.data(slot)), "--events", str(logs / "events")),
             *("--listen", f"{self.host(slot)}:{PEER_PORT}", "--http", self.http(slot)),
-            *("--machine", f"machine-{machines[slot] if slot < len(machines) else slot}"),
+            *("--machine", f"machine-{setup.machine(slot)}"),
             *(["--id", str(peer)] if peer is not None else []),
             *(word for other in join for word in ("--join", f"{self.host(other)}:{PEER_PORT}")),
             *("--evaluators", str(setup.evaluators), *options),
         ]
-        environment = os.environ | {"BLACKBOX_LOG": str(logs / "evaluations")}
+        environment = os.environ | {"BLACKBOX_LOG": str(logs / "evaluations"), "BLACKBOX_ERROR": str(error)}
+        environment["BLACKBOX_PLANTED"] = str(self.planted(slot))
         if setup.stalling_disks:
             environment |= {"LD_PRELOAD": str(self.folder / "stall.so"), "BLACKBOX_DISK": str(self.disk(slot))}
         self.current[slot] = Launch(slot, peer, disk, time.time(), leaves_on_exit="--leave-on-exit" in options)
+        self.current[slot].is_wrong = self.current[slot].may_exit = bool(error)
         self.record.launches.append(self.current[slot])
         with open(logs / "output", "wb") as output:
             self._processes[slot] = subprocess.Popen(

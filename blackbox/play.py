@@ -34,13 +34,16 @@ direction = "{"maximize" if setup.sign > 0 else "minimize"}"
 origin = {origin}
 cost_s = {setup.cost_s}
 weight_bytes = {setup.weight_bytes}
+padding = {setup.padding}
 ties = {str(setup.ties).lower()}
 sign = {setup.sign}
+rise_per_s = {setup.rise_per_s}
 [islands]
 count = 4
 population = {setup.population}
 [archive]
 size = {setup.size}
+copies = {setup.copies}
 disk_mb = {setup.disk_mb}
 [stop]
 {setup.stop}
@@ -78,10 +81,11 @@ async def play(name: str, evoring: str, folder: Path, cores: list[int]) -> None:
             for task in ring.tasks:
                 task.cancel()
             await peers.end(peers.live(), signal.SIGKILL)
+            peers.collect_logs()
+            (folder / "unfinished.json").write_bytes(msgspec.json.encode(record))  # evidence, if the harness has failed
     if ring.errors:
         raise ring.errors[0]
-    peers.collect_logs()
-    (folder / "record.json").write_bytes(msgspec.json.encode(record))
+    (folder / "unfinished.json").rename(folder / "record.json")
 
 
 if __name__ == "__main__":

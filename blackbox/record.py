@@ -9,7 +9,19 @@ from msgspec import Struct
 
 NEVER = 1e18
 Disk = Literal["own", "empty", "old", "damaged"]
-FaultKind = Literal["pause", "partition", "one-way", "loss", "full", "unreadable", "stall", "overload"]
+FaultKind = Literal[
+    "pause",
+    "partition",
+    "one-way",
+    "loss",
+    "full",
+    "unreadable",
+    "stall",
+    "overload",
+    "shrunk",  # the ring may have as few members as these slots
+    "split",  # `recover` has given up members that still exist, so each side is a ring
+    "wild",  # a planted result is so good that it is evaluated again
+]
 
 
 class Setup(Struct, frozen=True):
@@ -17,19 +29,28 @@ class Setup(Struct, frozen=True):
     numbered: bool = True  # `init --peers` and `--id`, or neither
     cost_s: float = 0.1
     weight_bytes: int = 2_000
+    padding: int = 0  # random bytes in each structure, and so in the history
     ties: bool = False
     sign: int = 1  # -1 minimizes
+    rise_per_s: float = 0.1  # against noise of 1, so over half of the best hundred are older than P8's 5 s
     population: int = 20
     size: int = 100
+    copies: int = 3
     disk_mb: float = 200
     requests_per_s: float = 30
+    submits_per_s: float = 2
     machines: tuple[int, ...] = ()  # how many peers each has; by default one
     cores: int = 0  # shared by all peers; 0 leaves them unpinned
     small_disks: bool = False
     stalling_disks: bool = False
     evaluators: int = 1
+    leave_on_exit: bool = False
     upgrade: bool = False  # it begins with the command in BLACKBOX_PREVIOUS
     stop: str = ""  # lines of the search file's [stop]
+
+    def machine(self, slot: int) -> int:
+        machines = [machine for machine, count in enumerate(self.machines) for _ in range(count)]
+        return machines[slot] if slot < len(machines) else slot
 
 
 class Evaluation(Struct):
@@ -50,8 +71,14 @@ class Launch(Struct):
     exit_status: int | None = None
     may_exit: bool = False  # the scenario expects it to give way
     leaves_on_exit: bool = False
+    is_wrong: bool = False  # its machine computes another fitness
     events: list[dict[str, Any]] = []
     evaluations: list[Evaluation] = []
+
+    @property
+    def ids(self) -> set[int]:
+        """A process that finds itself removed joins again under another."""
+        return {peer for peer in (self.peer, *(event.get("peer") for event in self.logged("boot"))) if peer is not None}
 
     def logged(self, *names: str) -> list[dict[str, Any]]:
         return [event for event in self.events if event["event"] in names]

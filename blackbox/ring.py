@@ -59,10 +59,12 @@ class Ring:
 
     # Processes
 
-    def launch(self, slots: Sequence[int], disk: Disk = "own", *options: str, peer: int | None = None) -> list[Launch]:
+    def launch(
+        self, slots: Sequence[int], disk: Disk = "own", *options: str, peer: int | None = None, error: float = 0
+    ) -> list[Launch]:
         others = self.peers.live() or slots
         join = sorted({*others[:2], *others[-2:], *slots[:1]})
-        launches = [self.peers.launch(slot, disk, *options, peer=peer, join=join) for slot in slots]
+        launches = [self.peers.launch(slot, disk, *options, peer=peer, join=join, error=error) for slot in slots]
         for launch in launches:
             self.background(self.clients.greet(launch))
         return launches
@@ -91,7 +93,9 @@ class Ring:
 
     async def neighbours(self, slot: int, count: int = 3) -> list[int]:
         """This slot and those of its next successors."""
-        successors = (await self.clients.insist("peer", slot)).body["successors"]
+        answer = await self.clients.insist("peer", slot)
+        self.require("progress", f"slot {slot} answers within 15 s", answer.status == 200)
+        successors = answer.body["successors"]
         live = self.peers.live()
         slot_of = dict(zip(await self.ids(live), live, strict=True))
         return [slot, *(slot_of[peer] for peer in successors[: count - 1])]
@@ -107,12 +111,14 @@ class Ring:
 
     # The operator
 
-    async def command(self, *words: object, at: Sequence[int] = (), wait_s: float = 0) -> Command:
+    async def command(
+        self, *words: object, at: Sequence[int] = (), wait_s: float = 0, run_file: str = "run.toml"
+    ) -> Command:
         name, *rest = map(str, words)
         slots, start = list(at or self.peers.live()[:8]), time.time()
         addresses = [word for slot in slots for word in ("--at", self.peers.http(slot))]
         process = await asyncio.create_subprocess_exec(
-            *(self.peers.evoring, name, "run.toml", *rest, *addresses, *(["--wait", str(wait_s)] if wait_s else [])),
+            *(self.peers.evoring, name, run_file, *rest, *addresses, *(["--wait", str(wait_s)] if wait_s else [])),
             cwd=self.peers.folder,
             stdout=subprocess.PIPE,
             stderr=subprocess.STDOUT,
@@ -148,12 +154,27 @@ class Ring:
     async def begin(self, warm_up_s: float = 8, *options: object, slots: Sequence[int] = (), wait_s: int = 60) -> None:
         self.launch(slots or self.all)
         await self.order("progress", "start", *options, wait_s=wait_s)
+        self.start_clients()
+        await asyncio.sleep(warm_up_s)
+
+    def start_clients(self, *, submit: bool = True) -> None:
+        setup = self.record.setup
+        self.stop_clients()
         self._load = [
-            self.repeat(self.clients.read, self.record.setup.requests_per_s),
-            self.repeat(self.clients.write, 2),
+            self.repeat(self.clients.read, setup.requests_per_s),
             self.repeat(self.clients.survey, min(len(self.all) * 2, 20)),
         ]
-        await asyncio.sleep(warm_up_s)
+        if submit and setup.submits_per_s:
+            self._load.append(self.repeat(self.clients.write, setup.submits_per_s))
+
+    def stop_clients(self) -> None:
+        for task in self._load:
+            task.cancel()
+
+    async def give_up(self, slots: Sequence[int], due: float, by: str) -> None:
+        """Tells the checker that these peers may be removed from then on, as if they were retired."""
+        ids = ",".join(map(str, await self.ids(slots)))
+        self.record.commands.append(Command(["retire", ids], [], due, due + 20, 0, by))
 
     async def finish(self, calm_s: float = 14) -> None:
         await asyncio.sleep(calm_s)
@@ -165,8 +186,7 @@ class Ring:
         await self.everywhere("P5", "the run has finished", within_s, lambda status: status["state"] == "finished")
 
     async def audit(self) -> None:
-        for task in self._load:
-            task.cancel()
+        self.stop_clients()
         await audit(self.clients)
         await self.order("P8", "export", "--out", "export")
         self.record.exported = read_export(self.peers.folder / "export")

@@ -1,4 +1,4 @@
-# Prometheus alert rules for evoring. Every peer reports the whole ring, so scraping a few is enough; docs/api.md has
+# Prometheus alert rules for evoring. Every peer reports the whole ring, so scraping a few is enough; docs/reference.md has
 # a scrape configuration. Peers that crash and return are normal, and raise nothing by themselves.
 groups:
   - name: evoring

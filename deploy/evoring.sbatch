@@ -26,8 +26,8 @@ if [[ ${1-} =~ ^[0-9]+$ ]]; then
     set -- --machines "$@"
 fi
 
-# The default grace of 20 s fits within Slurm's default KillWait of 30 s. Slurm does not requeue a task that exits
-# by itself, so the launcher's patience must outlast a file server's restart.
+# The default grace of 20 s fits within Slurm's default KillWait of 30 s, and within the warning of the time limit.
+# Slurm does not requeue a task that exits by itself, so the launcher's patience must outlast a file server's restart.
 evoring launch "$run_file" --dir "$folder" --host "${EVORING_HOST:-$SLURMD_NODENAME}" --port 0 --http-port 0 \
     --machine "${SLURM_ARRAY_TASK_ID:?$usage}" --exit-when-finished \
     --patience-s "${EVORING_PATIENCE_S:-900}" "$@" &

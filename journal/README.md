@@ -16,44 +16,66 @@ pitch search through crashes and passed every check. `evoring bench` prints its 
 | | [Ordering lives](ordering-lives.md) | By boot id and by time, heeding both; since replaced |
 | | [Three wrong answers](wrong-answers.md) | Lives are not ranked; every peer is heard twice; what no protocol can tell |
 | | [Bad disks](bad-disks.md) | A failed read raises; evaluate only while some disk saves |
-| | [The leaderboard](leaderboard.md) | Two classes in one store; a floor that a hub raises |
+| | [The leaderboard](leaderboard.md) | Two classes in one store |
+| | [The index of the leaders](index-of-leaders.md) | On every peer, merged by each heartbeat's poll |
 | | [Epochs](epochs.md) | Paxos inside the register; ids by agreement; leaving by ordinary repair |
 | | [Forks](forks.md) | Old results enter a running peer as its own do |
 | | [Congestion](congestion.md) | A window of bytes on archive entries |
 | | [Overload](overload.md) | Timeouts follow measured round trips; no fall-back costs O(N) for every peer |
+| | [Aged disks](aged-disks.md) | A poll passes on only what can rank |
+| | [Many readers, and lost packets](many-readers.md) | Close unopened what has waited; retry a hub before asking another |
 | | [Token termination](token-termination.md) | Durable done reports, gathered by the token's holder |
-| | [One fitness](one-fitness.md) | Results in doubt wait for a second evaluation |
-| | [The budget](budget.md) | Reservations that only the token's holder changes |
+| | [One fitness](one-fitness.md) | Test the evaluator against a reference; a vote on results failed |
+| | [The budget](budget.md) | Shares from a hub that first freezes the peers; credits for former members |
+| | [Twins](twins.md), [a bug stops the peer](crash-on-a-bug.md) | The incumbent wins; exit without saving |
 | Trade-offs | [Claims](claims.md) | The owner alone, with no hand-over, and its ids on disk |
 | | [The third copy](third-copy.md) | Wait for a holder, unless the other two are neighbours |
 | | [The delta interval](delta-interval.md) | 2 s |
 | Speed | [The beat](the-beat.md) | Wake-ups are the cost, so all peers work on one beat |
+| | [A quiet peer](quiet-peer.md) | Deltas are the pings, a poll is the heartbeat, and silence grants a claim |
+| | [Reads of the best](read-committee.md) | A committee of 24, which cannot be replaced and need not be |
 | | [The evaluator's channel](evaluator-channel.md) | Batches, and a spool for crashes |
+| | [The hot path](hot-path.md) | One queue, parents by name, losers dropped; cold code is the cost |
+| | [Where the waste goes](where-the-waste-goes.md) | Parts taken out one by one; bytes hardly matter; two designs for claims that lost |
 | | [Disk and memory](disk-and-memory.md) | One thread, shared commits |
 | | [Full pages](full-pages.md) | Export asks one holder for a batch |
 | | [Soak and scale](soak-and-scale.md) | What levels off, and 2,000 peers |
-| | [Three times at 600](six-hundred.md) | Every full-size run, and what differed |
+| | [Hours on real machines](long-run.md) | A search and a fleet, judged by the fitness function's own log |
+| | [Runs at full size](six-hundred.md) | Every full-size run, and what differed |
 | | [Against Ray](against-ray.md) | The same cores, costs and crashes |
+| | [Earlier figures](earlier-figures.md) | The tables for 512 cores, and for growing and shrinking |
 | Proof | [Bugs](bugs.md) | Every bug found, how, and where the first design was wrong |
 | | [The agreement, enumerated](agreement-checked.md) | The real code under a small model; three flaws and two limits |
 | | [Open failures](open-failures.md) | What 30,000 random scenarios found, and what is not fixed |
+| | [Scenarios that could not fail](harder-scenarios.md) | Wide peers, long evaluations, finite spaces and wrong machines, and what they found |
 | | [The simulator](simulator.md) | Our own event loop |
 | | [The checker](checker.md) | Excusing no more than the promises do |
 | | [The outside check](outside-check.md) | Real peers, the public interface, and nothing shared with the simulator |
 | | [Checking membership](checking-membership.md) | Places, ids and agreed configs; what random changes found |
+| | [Late, stuck, and over the budget](late-and-stuck.md) | A clock that counted twice, waits without a bound, and two excuses less |
 | | [The drill](drill.md), [the workload](workload.md) | Faults without privileges; a load that does not fade |
 | Search | [The search policy](search-policy.md) | One open island that grows; lineages that are restarted, and keep their best |
+| | [Groups](groups.md) | Two thirds of a large ring search as small rings; an average chosen on the training flights |
+| | [Search quality](search-quality.md) | The policy's rules, and every target for the search with its result |
 | | [Migration](migration.md) | The first policy: selection, draws and sheltered islands |
 | | [The pitch model](pitch-model.md), [overfitting](overfitting.md) | Operators, and a charge for each input |
 | | [Pitch's training](pitch-training.md) | Effort grows with each generation; an average whose errors cancel |
 | | [Reading logs](csv-library.md), [clocks](clocks.md) | polars; a name nominates a clock, and its values decide |
+| | [Columns that change](changing-columns.md) | A row's true width, and series that go on in another column |
 | Trust | [The wire envelope](wire-envelope.md) | A key for each process, and no handshake |
 | | [TLS and the link](tls-and-the-link.md), [HTTP under a flood](http-under-flood.md) | Trust from the run file; a budget of loop time |
 | Use | [Settings files](settings-files.md), [the launcher](launcher.md) | |
 | | [The dashboard](dashboard.md) | Each peer measures its own rate; one request waits for the finish |
 | | [Clusters](clusters.md) | Every address is a seed; a dead node's folder is copied, and its lock never broken |
 | | [Changing a run](changing-a-run.md) | A launcher takes the first folder that nobody runs; a marker for each id |
+| | [Founding once](found-once.md), [the next members](next-config.md) | Applicants and a ticket; wishes and downtime in gossip rows |
+| | [Recovering a ring](recover.md), [starting once, and notice](start-and-notice.md) | Stand-ins that are only counted; numbered ticket files; SIGTERM as the one channel |
 | | [A peer's footprint](footprint.md) | One trial evaluation; refuse new peers only below the least |
-| | [The Python API](python-api.md), [its operators](operators.md) | Shipping a closure; a surrogate that needs no state |
-| | [The history](history.md), [a noisy winner](noisy-winner.md) | Gzipped JSON lines on one disk; successive halving, then a fresh measurement |
+| | [The Python API](python-api.md), [the caller's function](the-callers-function.md), [its operators](operators.md) | A launcher process; fork first, ship if that fails; a surrogate that needs no state |
+| | [Long evaluations](long-evaluations.md) | Shared words and a shared folder; a model of the rungs; a race that is still lost |
+| | [Editing a search](editing-a-search.md) | Points and earlier results enter as a fork's do |
+| | [The history](history.md), [a noisy winner](noisy-winner.md) | Gzipped JSON lines on two machines; successive halving, then a fresh measurement |
+| | [Upgrades](upgrades.md), [true alarms](true-alarms.md) | Pin what is stored, not what is sent; a deadband in the gauge |
+| | [The manual](manual.md) | By task, with its examples run; the guarantees' exceptions, counted |
+| | [The size of the protocol](size.md) | It was to shrink by a tenth and grew by a seventh; the cuts that were weighed |
 | Reviews | [Structure](structure.md), [the first hour](first-hour.md), [dependencies](dependencies.md) | What fresh eyes found |

@@ -1,5 +1,37 @@
 # Against Ray
 
+## Ray at its best
+
+The first comparison, below, gave the ring a lead of 3 to 10 times under churn. It said that shared storage and a register of ids should close most of that.
+With both, Ray is ahead. [Performance](../docs/performance.md#against-earlier-releases-and-ray) has every run, and `studies/against_ray` the code.
+
+| Part | How |
+|---|---|
+| Search | One actor a core, with a peer's 4 islands of 200 and the same workload. It is pinned, and Ray's own processes share those cores. |
+| Register | One actor. A searcher claims 8 s of children in one call, a batch ahead, and migrants ride on that call. No run had a repeat. |
+| Checkpoints | Appended and synced by another thread; only results that enter an island keep their weights. A local folder stands in for shared storage. |
+| Ray's background | No dashboard, metrics, task events, log monitor or autoscaler. |
+| Crashes | SIGKILL, from the scenario's own schedule. Time counts from the call that makes the new actor. |
+| Goodput | From the fitness function's log. A result is kept if it is the first of its id in a checkpoint. |
+
+In Ray's favour: its head, register and storage never fail and cost no network; a crash spares the raylet; its processes may use the core of an actor that is
+down; parents are up to 16 s old; and it keeps no archive and serves no clients.
+
+Tuning was on 7 cores at 50 ms without faults, one run each. Runs side by side differ by about 0.3 point, so only the trends count.
+
+| Checkpoint every, s (batches of 4 s) | 0.1 | 0.25 | 0.5 | 1 | 2 |
+|---|---|---|---|---|---|
+| Waste, points | 2.92 | 2.44 | 2.87 | 2.24, 1.69 | 1.62 |
+
+Batches of 1, 2 and 8 s wasted 1.98, 1.86 and 1.75. Ray gets 8 s, and saves every 2 s without faults and every 0.25 s under churn, where it rolls back 0.1 point.
+
+Two bugs of ours cost Ray before we found them. A batch sized for the cheap fill held 100 full evaluations, so an actor reported nothing for 80 s, and 14 to 28%
+counted as rolled back. And in the second round we could not read Ray's figures, probably as it printed a notice after them; that round's two runs were made again.
+
+The ring's case against this Ray is that it has no head, register or storage to lose. It is not speed.
+
+## The first comparison
+
 Ray with one actor an island is what a lab would otherwise use. The aims: within 1 point of it with no faults, and at
 most half its waste under churn. Waste is 100% less goodput. Measured on commit `c97c68d` against Ray 2.61.0, with burnt
 costs, on the same 16 cores of a 32-core AMD EPYC VM with ext4. Medians of three alternating runs:
@@ -16,7 +48,7 @@ One case misses: 50 ms at the standard rate without rediscovery, where both side
 The lead comes from empty disks and repeats. Forgive Ray its empty disks and leave out rediscovery, and the ratios are
 0.76 (50 ms) and 0.44 (0.8 s) at the raised rate, and 0.89 and 0.52 at the standard one.
 
-## Method
+### Method
 
 The ring ran `evoring drill FILE --cost burnt --pin --json`; no run breached a promise. Ray's harness is not part of this
 repository. It has 16 detached actors with `max_restarts=-1` and a steady-state search in each. An actor sends its best
@@ -40,7 +72,7 @@ wait before a third holder is replaced (133 s), which about a ninth of the stand
 A set of seen ids in each actor would save Ray only 1.5 to 2.5 points, as most repeats are another island's. Shared
 storage for checkpoints and a central actor for ids should remove most of its remaining loss. We did not build those.
 
-## Ray's checkpoint interval
+### Ray's checkpoint interval
 
 One run each, at 50 ms under the 9 crashes, without rediscovery. A checkpoint took 23 to 27 ms.
 
@@ -53,7 +85,7 @@ One run each, at 50 ms under the 9 crashes, without rediscovery. A checkpoint to
 Ray gets 3 s under these crashes. Young's rule, the root of 2 x cost x time between crashes, gives that too, and 12 s at
 the standard rate. The runs without faults use 12 s; saving then costs Ray 0.2 to 0.35 points.
 
-## Every run
+### Every run
 
 | Goodput, % | 50 ms: round 1 | 2 | 3 | 0.8 s: round 1 | 2 | 3 |
 |---|---|---|---|---|---|---|
@@ -73,7 +105,7 @@ tenants: Ray's checkpoint took 34 to 44 ms and then 26. So round 3's pair withou
 the ring's own CPU was 1.9 to 2.0 ms an evaluation there. On the VM of the interval runs, one pair without faults gave the
 ring 97.36 (commit `097c568`, 1.33 ms) and Ray 97.81 (200 candidates, saved every 10 s).
 
-## The standard rate, computed
+### The standard rate, computed
 
 The 9 crashes in 1,420 available core-seconds are 12.7 times the standard rate. The ring's figure is its waste without
 faults, plus a 12.7th of what the crashes added, plus its repeats. Ray's is its waste without faults, plus these shares of

@@ -22,11 +22,11 @@ All hold unless a majority of some epoch's voters have lost their disks, or are 
 The model allows more than the peers do. Askers are not voters, gossip can bring an asker anything that was ever written, an old disk is an
 empty one that gossip fills, and no crash vector is inherited. It leaves out steps that only make a peer know more or vote less. Those
 reductions are argued by hand, so three *step by step* scenes put them back. Peers that a scene treats alike are sorted. It assumes that a
-new incarnation outranks the earlier ones, and that digests do not collide. Founding a ring is not modelled.
+new incarnation outranks the earlier ones, and that digests do not collide.
 
 ## The scenes
 
-`python -m tests.agreement` runs all, in about half an hour of CPU and 3 GB for the largest. The first seven take seconds, and run with the tests.
+`python -m tests.agreement` runs all, in about half an hour of CPU and 3 GB for the largest. The first seven, and six of those further down, take seconds and run with the tests.
 Each proposer has one number, and goes on into the next epoch if another's config is decided first.
 
 | Peers | Scene | Lost disks | States |
@@ -71,6 +71,30 @@ The tests plant each, and require a breach.
 | Catching up from any majority | Revival | 12 | 343 |
 | Voting in a superseded epoch | Revival | 8 | 67 |
 
+## Founding, and the choice of the next config
+
+Two smaller models stand beside the register's. They take it as given that a config is agreed.
+
+`founding.py` gives each state to the real `Founding`. Any process may report to any other, timers have always run out, and a ticket that
+was ever shown may arrive again. One ring is founded at most, all its founders vote, and no two processes take one id.
+
+`choice.py` runs the real `next_config`, and the real choice of a peer's wish. Any peers get notice, at any moment; a fault is a crash,
+a restart, a drain or a retirement. Each config has a caught-up majority and removes only whom it was asked to. It also checks progress:
+from every state in which a majority is up and one member stays, four epochs grant every wish. If the leavers have no time to hand over, the
+rest are still a majority when they have gone.
+
+| Scene | States |
+|---|---|
+| Three are started on every node; four | 1,763; 521,844 |
+| Three are started, and two are wiped | 776,039 |
+| Without a ticket file: three with no ids; two of a roster of three | 6,371; 41,514 |
+| Three voters, one fault; four, two faults; five, none | 5,773; 215,576; 68,115 |
+| Two voters and a newcomer, three faults; three and one, one fault | 354,737; 178,267 |
+| Three applicants, two of them on one seat, whose applications arrive at any later time | 352 |
+
+None has a breach, and neither model found a flaw. Eight planted bugs are each found, among them a founder that takes any ticket, a leaver that keeps its vote, and a
+late application. One more is a limit and no bug: operators with a ticket file each found two rings.
+
 ## What was wrong
 
 Nothing in `Agreement`. The first two flaws were suspected while the model was being written; it confirms them, and they stay as planted bugs.
@@ -104,8 +128,8 @@ The second row's removals are dear, and stay so. Consecutive ids of a roster are
 
 **Two passes can be beaten without a majority.** With five voters, a best is on peers 0, 1 and 2, and peer 2 loses its disk. It hears from
 peer 1 just after that has lost its own. Peer 1 recovers, peer 0 loses its disk and answers twice. Peer 0 recovers, peer 1 loses its disk
-again and answers. That takes four lost disks during one recovery, none of whose own rounds has a quorum; three are not enough. It is one of
-[the chains](wrong-answers.md) that only a wait for a quiet ring would end. A test keeps the trace.
+again and answers. That takes four lost disks during one recovery, none of whose own rounds has a quorum; three are not enough. So it is a majority's loss
+[within one recovery](wrong-answers.md#what-a-fall-still-takes), though not at one instant. A test keeps the trace.
 
 **A superseded epoch never heals.** Former members do not catch up, so what they lose stays lost. We first counted a retired peer as a
 lost disk only while its epoch lasted, and got a revival in 14 steps: the joint round's majority was a peer that had been retired unknown to

@@ -41,3 +41,42 @@ With 120 simulated peers and a budget of 100, nobody had room to vote on a first
 check finds only noise, and is now skipped when the budget has no room for it.
 
 The two sides of a partition each take the other for down, and so may each spend what is left.
+
+## Shares from a hub
+
+The reservations made the token a lock, though a second token is meant to be harmless, and reading a row fed the breeder. A peer with new rules
+also began a job on each evaluator before the token came, so a `continue` for 10 more made 40 on four peers of 12 evaluators.
+
+| Option | Why not, or why |
+|---|---|
+| Shares in the config, shared again by an epoch | The smaller side of a partition cannot make an epoch, and would idle once its share is spent, against P7. Taking from a live peer is also unsafe without a second phase. |
+| Escrow: a peer that runs out is given half of a neighbour's rest | Exact only if each gift is synced, and a down peer's part needs a rule of its own. |
+| **A poll that freezes, then shares** | Chosen, and the only one built. Nothing is stored: a new hub polls again. |
+
+A frozen peer keeps evaluating what it has begun, so a sharing idles nobody. If all that is left has been queued, the peers first withdraw their
+queues, or four jobs would wait behind one of an hour. Far from the end, absent peers get a share too, so that a restart costs one call.
+
+| Peers × evaluators, real and slept, one run each | Cost | Budget | Calls | Took | Before |
+|---|---|---|---|---|---|
+| 3 × 1 | 5 ms | 100 | 100 | 0.2 s | 0.3 s |
+| 3 × 8 | 0.2 s | 100 | 100 | 1.0 s | 1.2 s |
+| 6 × 1 | 5 ms | 5,000 | 5,000 | 4.9 s | 5.3 s |
+| 4 × 4 | 1 s | 50 | 50 | 4.2 s | 5.1 s |
+
+We had expected less code. It is about 70 lines more, since the token had given the lock, the poll and the broadcast for nothing.
+
+The first real founding made 184 of 150, which no simulated one had. Each founder knew of no other live peer yet, took itself for the hub, and
+shared the whole budget with itself. A hub now waits up to 3 s after its start until it has heard of every member.
+
+A budget cannot be exact while a peer is out of reach, unless its share waits for it. We keep P7 and busy cores instead. The checker allows one
+extra evaluation for each that the ring may not have heard of.
+
+## Totals
+
+A retired peer was credited with its row, and what it made while it was cut off was never counted. Failures fell with each leaver. Rows of former
+members could have stayed in the table, but nothing may grow with them. The config now lists the latest 512 with their credits, and the table carries
+only what exceeds a credit, until the next epoch takes it in. Whoever adopts a former member's state reports its counts, so a leaver need not.
+
+Random scenarios then found three faults. A removed peer still answered a sharing while the config credited it too, so the run stopped short. The last peer to hear a
+leaver's late counts lost them in a power cut, so they are now saved at once. And a sharing just after a removal used the stale credit and overshot, so a leaver does
+tell everyone its last row before it asks to go.

@@ -51,5 +51,5 @@ almost never have been accepted. The command now drains those that are up, names
   waits 3 s, as the simulator does.
 - Judging the 600-peer logs with a later commit gave false breaches. The config had gained a field, so its digests no longer matched those in the logs.
 
-[Performance](../docs/performance.md#growing-and-shrinking) has the figures. A change of 300 is over in 13 s where 120 are allowed, and costs the others
+[Earlier figures](earlier-figures.md#growing-and-shrinking) has the figures. A change of 300 is over in 13 s where 120 are allowed, and costs the others
 6 to 10 points of goodput for that long where 3 are allowed. Pacing the copies would probably trade the one for the other; we have not tried it.

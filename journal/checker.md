@@ -214,3 +214,44 @@ What the wider scenarios found in the new peer code:
 | storage | Displaced leaders went only when the next entry came, so the first burst left disks at up to 9 times their budget. 9 of 250 seeds |
 | P2 | Every read between two writes cost a sync. With 3 s syncs the disk's queue never drained, and a peer's own state waited 25 s |
 | P8 | The floor rose on an entry above the acknowledged best, so for a moment a calm ring called one rank too few exact. 2 of 700 seeds |
+
+## A review of one day's excuses
+
+About 60 changes to checks, tests and the simulator were made in one day of campaigns. A model that had written none of them read each against the
+promises, with one rule: only an injected fault may excuse a check. Each excuse had a true cause, and none was taken out. But 15 covered more than their cause.
+For each of those a small history was written that holds a breach, and that the checker passed. It now catches them.
+
+| The excuse | What else it let through | Now |
+|---|---|---|
+| A wiped member cannot vote while its fitness is checked | A check that never ends, and so a ring that never votes or finishes | For 5 s and three evaluations after the last fault on its machine |
+| No rank is due while a wild record is held | A hold without end | The same limit |
+| The finish may take a third evaluation | Any evaluation that was slow, for whatever reason | Only with a held record |
+| A leaver's work in flight may be done again | All that it began after its wish to go | Only what it had begun |
+| Clocks differ by what the machines measured | A peer that tells a wrong time could excuse any fall of the best | At most 0.5 s |
+| Too few members are up to archive a leader | A leader that is not even listed | It must be listed |
+| A holder's disk was once damaged | Candidates that were made afterwards | Only older ones |
+| A bad disk leaves results in the spools at a power cut | A disk that had long worked again | The fault must last until the cut |
+| `recover` may decide an epoch of which nobody in reach had heard | A peer that already followed a later epoch had "not heard" | Later epochs count |
+| After `recover`, retired members count towards a majority | Runs without a `recover` | It needs one |
+| Voters that lost their disks may decide an epoch again | Disks that were wiped in turn, long before, under a decider that stayed up. That would have hidden a fault in Paxos | The decider must have been launched since |
+| No vote is due while a former voter is awaited | False accusations and replaced tokens | Only votes and reads |
+| A twin has a disk of its own | One id named twice as a holder | Two ids |
+| Migrants that a bad disk did not save may have outdone a result | A disk that had long worked again | The fault must last until the crash |
+| A side may not have seen a change of voters end | A ring that never spreads that news | A fault within 5 s of the end |
+
+Eleven seeds behind these excuses were replayed on the commits on which they had failed. Each fails there, and passes with the narrower rule.
+
+The other changes are as strict as what they replaced, or stricter. Five tests changed their workload or timing, because they depended on a race or on luck, and compare what they did
+before. The test of spare copies still catches a peer that drops them too soon. With OpenMP's threads set to sleep, the plain fork that one of them guards against still hangs or crashes.
+
+The last ten or so excuses came with the final campaign, and were only read. Each needs an injected fault or a budget that is spent. One scenario of the outside check got 30 s more
+to plant its record after it had failed; what it then demands is the same.
+
+**Do the fixes have tests?** Thirty commits that mend the product were taken out again, one at a time, and each time a test of that commit failed. One fix had no test, and has one now.
+Another had lost its test: a later commit wrote a new file under the same name. A list of the test names that have gone found that.
+
+**A planted bug stopped being caught.** After a shift in timing, `forgetting_the_leaders_of_retired_peers` passed with six leaders missing from an exact list. Five other seeds caught it,
+and changing the seed would have hidden an old gap: a leader counted as indexed only if nothing had changed in the 10 s before its copies, which is never so just after the launch.
+It now counts once a ring that has had no fault has been whole for 15 s. Leaders that get their copies near a later fault are still not owed in that way.
+
+[Open failures](open-failures.md) has what is still looser than the promises.

@@ -51,15 +51,46 @@ ids, a new id for a wiped peer, dropped islands, a forgotten count, a patch of s
 The missing joint quorum is the hardest, and no timetable hit it: the test runs a scenario once to learn when a decision is made, and again with the
 split 0.1 ms before. It needs enough newcomers in one step for the old and the new voters to have majorities that share nobody.
 
+## Judging every run
+
+A run that made two rings, or revived an epoch, used to be set aside: 3% of those with changes. So the ring's own misbehaviour
+turned the checks off, and it hid two faults that needed no lost disk at all.
+
+| Option | |
+|---|---|
+| Judge everything, with more excuses | After a fork there is no agreed config, and nearly every check begins from one |
+| Two spans in every run that loses most disks | A quarter of all runs would lose P5 to P8 from then on, though nearly all of them keep one line of configs |
+| **Two spans only if the line does break, from the injected fault that allows it** | A break without such a fault is a breach. The rest are judged in full, as before |
+
+The first span is judged on a copy of the history that ends there, so no check had to learn about spans.
+
+**The operator knows no remedy.** It used to start ids on empty disks, and to start a wiped ring again, when it saw fit. That proved that a way out existed, and not
+that a user would find it. Now it runs the commands that `status` and refusals name, and every run must finish. In its first 150 runs that found two dead ends, in 8 runs: a lone survivor
+whose join addresses were gone could not start anew, and applicants of a ring with no member left were told to ask a member. Both needed only
+other words.
+
+**The standing order** passed in any ring that was not steady, because the peer that completes a change need not be the one that proposed it. The order is now logged by the peer that
+gives it, so each one is judged. Its deadline is demanded through joins and restarts, whenever three quarters of the voters were up throughout.
+
+**An application granted twice** took three tries. "No nonce twice" is wrong, because a process that is removed applies again with its nonce. "Only after it logged
+`removed`" is wrong too, because an applicant can be granted an id and retired without ever hearing of it. The rule is that the process must have seen that its id is gone, and must not have left.
+
+## What the harder campaigns found
+
+All simulated, in about 14,000 seeds. About half of the failures were the checks' own, nearly all of one kind: a rule that was written for three copies, or for one history,
+met a ring of one, a `start --anew` or a fork. These were the peer's:
+
+| Found | Cause | Now |
+|---|---|---|
+| A drained peer is leaving for ever (9 in 6,700) | A `stop` had put off its fork's import, and it leaves only after that | A stop lets it go |
+| The run never finishes, and status names no remedy | Most members had failed to leave and were down. They were done, so nothing awaited them, but a finish needs most members | Status says so, and advises `recover` |
+| `recover` retires live newcomers, and says that it gave up nobody | It removed whoever had not answered its first round, from a config that had grown since | It refuses if members have joined meanwhile |
+| After a mass loss an applicant takes 9 s to hear of its id | It asks one random address at a time, and most are dead | It asks again where it got news |
+| An applicant waits for ever after `start --anew` | It had heard one message of the old ring, and kept to that | Only until that ring has been silent for 5 s |
+| A fork never says that its old folders may go | A crash came between the import's last save and its event | A restart says it again |
+
 ## What remains
 
-- **A revived epoch cannot always be noticed.** If every voter of an earlier config returns with an empty or old disk, and none of
-  their join addresses answers, they cannot tell that from a ring that never grew. In a ring that grew from 3 to 600 that takes
-  three disks, not a majority. They show an old best until a member reaches them.
-- **A ring without a roster hangs on its founder for its first seconds,** as the only voter. `start` now answers only after that. But if the founder
-  loses its disk or is cut off meanwhile, a repeated `start` makes a second ring, and peers that had heard of the first stay with it.
-- `top` can call its ranks exact while it leaves out an entry that had all its copies, if the peer that knew this was cut off before it told
-  anyone of the new best. The list begins at the agreed best, and entries above that are taken to be on their way (`--random 1 --elastic --peers 4-12 --seed 20194`).
-- The checker judges no promises in such runs, nor after a restart of a ring that had lost every disk. They are 2 to 5% of the random scenarios with changes.
-- A newcomer that is cut off and terminated before others have confirmed its first result exits with 0 and without that result.
-  Its next start reports the loss. The checker calls this a breach of P2.
+**A revived epoch cannot always be noticed.** If every voter of an earlier config that heard of a later one returns with an old or empty disk, and none of
+their join addresses answers, they cannot tell that from a ring that never grew. In a ring that grew from 3 to 600 that takes
+three disks, not a majority. They show an old best until a member reaches them.

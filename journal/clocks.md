@@ -70,7 +70,7 @@ On ten logs processes lost, 1.4 s to 0.8 s, so there is one for each 16 MB.
 
 Against 0.2.0 on an idle machine, three alternating runs each: checking 1,000 logs went from 25-30 s to 7.9-8.8 s, a first start on
 them from 22-28 s to 7.0-8.0 s, and predicting one log of 350 MB from 11-13 s to 5.0-5.6 s. Short logs did not change.
-[docs/flights.md](../docs/flights.md) has today's figures.
+[Reading logs](csv-library.md#whole-commands) has today's figures.
 
 ## The extra
 

@@ -84,3 +84,28 @@ peers that were taken over said `recovered` later, when the woken processes show
 
 Stopped processes on a local disk stand in for NFS here: their locks stay, as a server would keep them. That shows nothing about
 NFS's caching of names and attributes. `studies/deploy/systemd.sh` made 15 restarts under systemd 252, all `resumed`.
+
+## Locks, and Slurm's settings
+
+An NFSv3 server keeps the locks of a node that has died. A launcher that meets such a lock waits until the holder has neither
+answered nor written for 15 s. It then copies `peer-I` to `peer-I.1`, and starts the peer there. The old folder can be deleted.
+If its process was only paused, that process saves its state and exits; the two never share a folder.
+`evoring peer` by itself exits with status 1 at such a lock. Give it a copy of the folder.
+
+Slurm's own settings (`scontrol show config`) decide how long a task is away:
+
+| Setting | Default | Effect |
+|---|---|---|
+| `cred_expire` in `AuthInfo` | 120 s | A requeued task is held this long, with the reason `BeginTime`, and then queues again. A short time limit wastes this each time. |
+| `SlurmdTimeout` | 300 s | A node's failure is noticed, and its task requeued, only after this. |
+| `KillWait` | 30 s | From SIGTERM to SIGKILL. If it is shorter, give a smaller `--grace-s`. |
+| `MaxBatchRequeue` | 5, where Slurm has the setting | A task that Slurm has requeued this often by itself may be held. Watch `squeue` for that, and use `scontrol release`. |
+| `PreemptMode` | `OFF` | With `CANCEL`, a preempted task ends for good; submit it again. |
+| `MaxArraySize` | 1001 | The most tasks. |
+
+`studies/deploy/slurm.sh` runs the script on Slurm 22.05, with five nodes that are namespaces of one machine. It goes through a
+start in batches, a requeue of all tasks, a node that falls silent with its locks held, a node that crashes, and the time
+limit. Its shared folder is a local disk: no real NFS, Lustre or GPFS has been tried.
+
+`studies/deploy/systemd.sh` runs the unit under systemd 252 in a container, through a restart, a killed launcher, a missing
+data file, a reboot and the death of every process.

@@ -25,7 +25,7 @@ cell in its message.
 
 The whole reader is much slower than the table suggests, since it also finds empty and overlong rows, reads the clock
 and looks for unread numbers: 62 MB/s on that log. Trimming with the default white space in place of our own list of
-characters made it 70. [docs/flights.md](../docs/flights.md) has the figures for 10 and 1,000 flights.
+characters made it 70. [The last section](#whole-commands) has the figures for 10 and 1,000 flights.
 
 A surprise came after the parser. `evoring data check` on five logs took 17 s and 7 CPU-minutes on a busy 32-core
 machine, as BLAS spread the small products of the ridge baseline over every core. The command now uses one thread.
@@ -56,3 +56,17 @@ checksummed at every start, which is why a start takes 0.4 s with 1,000 flights 
 
 The mapped pages set a trap: the watch for leaking evaluators counted them as growth, and would have replaced a healthy
 evaluator again and again. We saw that in the code before it happened, and the watch now leaves mapped files out.
+
+## Whole commands
+
+`python studies/reading.py FOLDER` times whole commands on generated logs that are in the page cache, here on an
+idle machine with 32 AMD EPYC cores. Each is the slowest of three runs. A start constructs `PitchProblem`, with two small logs added.
+
+| Logs | `data check` | First start | Later starts | `predict` | Memory of the largest process |
+|---|---|---|---|---|---|
+| One of 0.3 MB | 0.7 s | 0.9 s | 0.3 s | 0.6 s | 120 MB |
+| 10, 24 MB | 1.4 s | 1.3 s | 0.3 s | | 200 MB |
+| 1,000, 800 MB | 8.8 s | 8.0 s | 0.4 s | | 390 MB |
+| One of 350 MB | 6.4 s | 5.5 s | 0.3 s | 5.6 s | 1,770 MB |
+
+Up to eight processes read at once. The first start on 1,000 logs takes about 45 s of CPU time, and so is much slower on one core.

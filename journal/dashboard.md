@@ -52,3 +52,17 @@ In six short runs, half of them with the tab reported as hidden, it showed the f
   ratio of every text in both themes.
 - **Fitness against a metric** uses the leaders, each read once. A page of the archive would be a fair sample, but makes the peer ask every other.
 - **Ancestors** end where the ring has not kept them. The history of evaluations has no index by id.
+
+## What the page costs
+
+The page reads `overview` every 3 s, and `ring` once a lap of the token. It reads the top when the best changes or after 30 s, and at
+every refresh in a run's first five minutes or while ranks are not exact. It reads each candidate once, and lineages and failures less often the
+larger the ring is. A hidden tab asks every 25 s.
+
+| Ring | Measure | Figure |
+|---|---|---|
+| 5 real peers, evaluations slept | CPU that an open page adds to its peer; to each other | 0.3% to 0.8% of a core in three turns; at most 0.2% |
+| 2,000 members, made-up rows | CPU and traffic of an open page, without the reads of the best and the top | 0.2% of a core, 51 KB/s |
+| | A refresh of everything, median and worst of 20; of that, drawing | 87 and 145 ms; 13 and 36 ms |
+
+These are from `python -m tests.web.measure_dashboard real` and `large`, in headless Chromium on a busy 32-core machine.

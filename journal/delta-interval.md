@@ -29,3 +29,5 @@ Work is lost in whole evaluations, so a problem whose evaluations take 2 s can l
 ```sh
 python -m studies.tradeoffs delta-bytes --jobs 3    # also: delta-loss, delta-cpu
 ```
+
+Deltas have since gone to [one holder a second, in turn](quiet-peer.md).

@@ -1,5 +1,7 @@
 # Getting results from the evaluator to the ring process
 
+Jobs now travel through [a shared queue](hot-path.md). Results still travel as below.
+
 ## The problem
 
 All of the ring's own CPU may be 1.5 ms for each 50 ms evaluation, on the same core. An evaluation leaves the caches cold,

@@ -42,7 +42,37 @@ A rule such as "old id modulo the new count" fails for peers without ids, and a 
 machines. Claims, as links in the new folder, serve every case with one mechanism. A peer claims its own when its process starts, and
 others only once the run has. At first a peer without one took any at once, and in a ring that had grown it took a slower peer's.
 
+## One way in, and a simulation
+
+The importer first reached into nine parts of the node and opened its files itself, so no promise had been judged in a fork. Now `intake.py` alone knows
+the node, and the old folders are a port. The simulator runs an old ring until a power cut, and hands its disks to the real importer. Where
+the fitness has changed, every old score is 100 too high, so a single one that is kept tops the new run and the checker sees it.
+
+The first old run had smaller islands than the new one. The workload's drift depends on that size, so "the same fitness" was not, and the check failed
+once the timing shifted.
+
 ## What is left out
 
 The ids that the old run had tried are not imported, so a structure that it found may be evaluated once more. Nor are its history, its
 waiting children, or leaders that were already below its floor.
+
+## The rules as built
+
+`run` takes the file that `fork` wrote in place of a search file. For `peer`, `--from` names that peer's old data folder. A launcher's
+peers each take the old folder of their own name, and share out the rest, so the two rings may differ in size. An old folder that no
+machine is given is not imported: its entries and outbox have copies, but its islands are left out unless the old ring was local. To keep
+those, `retire` that peer in the old run first.
+
+Old and new scores never mix. A result is scored again if any of these holds, and is otherwise kept as it is:
+
+- the problem's `factory`, `options` or `identity` has changed;
+- the problem's source differs from that which produced the result;
+- one of up to three old results, which each peer evaluates again first, comes out differently. A `noisy` problem has no such check.
+
+Scoring again calls the problem's `rescore`, which keeps the weights, or else `evaluate` with the parents that the old folder still has.
+Results that fail are left out. These evaluations come before the search's own and count towards the stop rules, but the run does not
+finish until the import has. Only `evoring stop` cuts it short, and `continue` takes it up again. What was archived is archived again,
+as far as `archive.disk_mb` has room.
+
+An import survives crashes like any other work. Launchers remember `--from`; give `peer` the same option at each start. Once every peer has
+logged `imported`, the old folders may go. A peer leaves the ring only after its import. One that is retired before that, or leaves after a `stop`, leaves the rest of its old folder out.

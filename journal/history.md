@@ -35,7 +35,7 @@ history and 14 without. The first version ("Gather the history and the failures,
 closed its file every second, and cost 0.09, 0.13 and 0.03 points, each ± 0.03. Its CSV took 22 to 25 s for a million rows, twice as long
 as Parquet, and the difference was the csv module. Both were too close to their targets. The file now stays open and is written every 2 s,
 and a line of CSV is one format string. That halved the CSV's time; the saving of CPU is within the noise.
-[The figures](../docs/history.md#every-evaluation) are of that version.
+[The figures](#the-figures) are of that version.
 
 ## Gathering and draining
 
@@ -58,3 +58,53 @@ samples. A slow peer does not change the headline, or a ring of mixed machines w
 
 Those 8 bytes shifted the timing of two old simulated scenarios into other bugs. In one, two copies of a token kept putting off the next
 heartbeat for ever. In the other, a result that waited 17 s for its verification was lost with a power cut.
+
+## A second copy
+
+With one copy, runs under churn lost 9 to 50% of their rows. Leavers gave their files to one heir, heirs passed the pile on, and one crash then took up
+to 90% of the leavers' rows.
+
+| Where the copy goes | Why not, or why |
+|---|---|
+| In the deltas of the islands | They reach three holders every 2 s for nothing, but carry only the newest rows. A leaver's old files and a wiped holder's need a second mechanism anyway. |
+| In the archive, as entries | Repair would come free, but the rows would share a budget and a database with the results, and the open file changes all the time. |
+| With the writer's successor | Few partners, but every join moves 200 MB, and leavers still pile up. |
+| **With the peer after the hash of the file's name** | Chosen, and the only one built. It uses the ring's placement and the call that leavers had. |
+
+Files only grow, so the whole protocol is one call: "I have this many bytes; here they are from that offset", answered with the receiver's size. Sizes are
+of the rows before compression. Otherwise a writer that came back from an old disk would close its shorter file, and that would replace the longer copy.
+
+A peer that is down keeps its place for 5 minutes, since replacing it at once would move 400 MB for every crash. A wiped peer is refilled by hundreds
+of partners at once, so it refuses what exceeds 8 MB a second.
+
+Six real peers were replaced twice over, and then the one with the most files was killed: it took none of the 2,997 rows of the twelve leavers.
+The price is disk. The estimate for a standard peer rises from 995 to 1,195 MB, above the goal of 1 GB. Halving the limit would have rotated away rows
+that older folders hold.
+
+`studies/history.py`, now with rings of two, could not resolve the cost on a busy machine: 0.06, 0.31 and 0.35 points. Timing the history's own calls and
+thread gave 0.12 to 0.15 points in three runs, of which about half was there before. That is above the target of 0.1, so copies now go every 8 s and not 5.
+
+## The figures
+
+| On 32 cores of an AMD EPYC VM, three runs | Target | Measured |
+|---|---|---|
+| A million generated rows of the pitch problem's shape, from 4 running peers, as CSV | 30 s | 13 to 15 s, in 94 MB of memory |
+| The same as Parquet | 30 s | 13 to 16 s, in 780 MB |
+| CPU that keeping it in two copies costs, at 50 ms slept, on a busy machine | 0.1% of a core | **0.06 to 0.35**, each ± 0.1 to 0.2, with copies every 5 s |
+
+`python -m studies.history gather` and `keep 4 25` repeat these.
+
+## What the history can lose
+
+Each [file of rows](../src/evoring/host/README.md#the-data-folder) is on its writer's disk and on a second machine, which is brought up to date every 8 s. A copy that is
+gone is made again: within a minute if its peer was wiped or removed, and after 5 minutes if it is only down. The command lists each row once, compares
+the rows with each peer's count, and says how many are missing and why.
+
+| When | The history loses |
+|---|---|
+| A peer is killed | About its last 2 s |
+| Its machine vanishes, or its disk is wiped | At most its last 15 s |
+| It drains | Nothing: it spreads its files over the peers that stay, for as long as that makes progress |
+| Two machines vanish at once | The files that only those two had |
+| A peer's files and copies pass twice `history.disk_mb`, 200 by default | The oldest rows. A row of the pitch problem takes 165 bytes, so 1.2 million fit for each member. |
+| Its disk is full or hangs | What exceeds 4 MB of waiting rows. The search does not wait. |

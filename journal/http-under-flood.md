@@ -58,6 +58,48 @@ before they reach the slots under test. That is intended, so the test now lifts 
 The shares add up to 35% of a core, and a flood that uses both took 37%. Smaller shares would start to slow a hot peer's
 few hundred requests a second. Prices are fixed, so on a much slower machine the real share is larger.
 Neither the evaluation of a submit nor the work of answering another peer's lookups is charged. Strangers who hold all 400 connections delay new clients by seconds, though
-not those already connected. The table in [docs/security.md](../docs/security.md) was taken again after these prices, on a core
+not those already connected. [The last table](#the-bounds-and-the-last-measurement) was taken again after these prices, on a core
 of its own; the worst flood took 41%. An earlier repeat, while other jobs shared the pinned core (load 39), gave the evaluator as
 little as 3% and lags of up to 0.5 s.
+
+## The bounds, and the last measurement
+
+| What | Limit | Past it |
+|---|---|---|
+| Request body | 256 KiB, within 10 s | 413; 408 |
+| Request line or header | 8 KiB | 400 |
+| All headers | About 32 KiB | No more is read, and the connection times out |
+| Submits in flight at a peer | 64 | 503 |
+| Requests in flight | 256 | 429 |
+| Downloads of weights and of full pages | 8 at once, each within 30 s | The others wait; the slow one is cut off |
+| Connections | 400 | New ones wait, and are closed after 2 s if clients fill the table. Those silent for 0.5 s are closed, strangers first. |
+| Time to show a token; idle time after that | 10 s; 75 s | Closed |
+| CPU for requests with a token | 20% of the peer's cores, and at most 70% of one | Requests wait their turn, and get 429 after 1 s |
+| CPU for accepting, for handshakes, and for all that has shown no token | 15% of them, and at most 25% of one | They wait their turn; a handshake at most 1 s |
+
+Rate is limited in CPU time, so cheap requests can come faster than costly ones. Keep connections open: a TLS handshake
+costs as much as 2 to 20 requests, depending on the curve that the system's OpenSSL prefers. An open TLS connection takes
+about 30 KB of the peer's memory, whatever it has carried ([method](disk-and-memory.md#memory-under-tls-clients)).
+
+`python -m tests.web.flood CORE` pins the real server, around a stand-in for one peer of 600, to one core of a Xeon
+virtual machine beside a spinning evaluator, and floods it with wrk for 5 s. Lag is the worst delay of a 10 ms timer on
+the peer's event loop; a peer is suspected after about 3 s of silence. The last column is the worst wait of an ordinary
+client that connects anew for each request. Each cell is the worst of three runs, with no other job on that core.
+
+| Flood | Answers a second | Evaluator's share of the core | Worst lag | Another client waits |
+|---|---|---|---|---|
+| `best`, 64 connections | 1,517 | 80% | 4 ms | 0.05 s |
+| `best`, 2,000 connections | 1,552 | 59% | 44 ms | 2.1 s |
+| `best`, pipelined | 1,860 | 78% | 30 ms | 0.06 s |
+| `best`, a new connection each | 1,047 | 67% | 4 ms | 0.07 s |
+| `best`, a TLS handshake (P-384) each | 53 | 83% | 56 ms | 1.2 s |
+| `ring`, 300 connections | 675 | 77% | 61 ms | 0.5 s |
+| `/metrics`, 300 connections | 280 | 76% | 85 ms | 1.1 s, or 429 |
+| Oversized submits | 13 | 87% | 108 ms | 1.1 s, or 429 |
+| No token, 300 connections | 1,092 | 83% | 40 ms | 0.09 s |
+| No token, 8 MB bodies | 150 | 81% | 30 ms | 0.4 s |
+| 2,000 silent connections | 0 | 91% | 28 ms | 2.5 s |
+
+So a flood leaves heartbeats alone, but can take two fifths of the flooded peer's evaluation time. Lookups also cost the peers
+that hold the entries. On a real ring of 4 with 20,000 entries of 25 KB, 200 connections that asked for the same full page
+brought the flooded peer to 28% of a core and the holder to 39%, from about 5% (the worst of three floods of 8 s).

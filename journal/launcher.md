@@ -66,3 +66,17 @@ are untried.
   have started all 600 ids a second time. `run` now refuses a folder of `launch`.
 
 The last two were found by reading the code again, and have tests.
+
+## What `run` does when
+
+| When | Then |
+|---|---|
+| Ctrl-C or SIGTERM | Every peer saves and stops. The same command resumes. |
+| The launcher is killed, or loses its terminal | The ring keeps working. The same command takes the peers over. |
+| A peer dies | It is started again: at once, then after pauses that double from 0.25 s to 60 s while it keeps dying young. The launcher prints what it resumed from. |
+| A peer hangs | The launcher names it and its pid after 10 s. Kill it, and it is started again. |
+| A peer refuses to run, as when its data is missing or every evaluation fails | Its message is shown, and it is tried again. If it has done nothing else since the command began, the ring is stopped after 10 s and three tries. |
+| `[stop]` has changed in the file | The new rules replace the ring's, even if that ends the run. A finished run goes on under them. |
+| The run has finished | Its result is printed again. [`continue`](../docs/changing.md#continue) takes it further. |
+| Anything else has changed, or `--peers` | It is refused by name. |
+| Every peer's folder is gone | It is refused: a run is started once. Delete `DIR/started.json` to begin again. |

@@ -16,6 +16,7 @@ Real processes, 3 peers, 30,000 improving results of 25 KB with the default budg
 
 ### Who knows the floor
 
+This choice, and the witnesses below, were later [replaced](index-of-leaders.md) by the second option.
 None of these was built but the last; the figures are arithmetic.
 
 | Option | Why not |
@@ -61,3 +62,15 @@ for archived, they pin a whole cache for ever; taken for leaders, they break P1.
 - **`exact_to` was too high** by the entries that `top` leaves out above the acknowledged best. The new check of P8 found it.
 - **Eviction only on writes** left a slow search at 6 to 9 times its budget after the burst of the first fill. It now follows the floor too.
 - Writes in flight were not counted against the budget, which was passed by 10%.
+
+## How the disk is shared out
+
+A leader leaves only when that many better ones have all their copies, and its room is needed. The *floor* is the last leader's fitness.
+`archive.disk_mb` is shared out like this:
+
+| Share | For |
+|---|---|
+| What the leaders need, up to 90% | The leaderboard. All of it is archived at the finish |
+| A tenth of the rest | Archiving results as they come |
+| Up to half of the rest | Archiving the best leaders, at a falling pace: half of this share takes a week |
+| The remainder | Submits. When it is used they are refused, before they are evaluated |

@@ -106,7 +106,7 @@ thousands of generations, and without it the ring would be down to a few familie
 ## The result
 
 On two sets of flights that tuning never saw, the ring needed a median of 50% and 57% of the evaluations
-([docs/search-quality.md](../docs/search-quality.md)). The first set alone would have let us call the target met; we ran the
+([Search quality](search-quality.md)). The first set alone would have let us call the target met; we ran the
 second because it was so close. Shelter may account for the miss; we did not run these two sets without it.
 
 ## Not tried

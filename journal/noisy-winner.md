@@ -31,5 +31,20 @@ each mean, and we thought that enough. It was not: the repeats that pick a winne
 the truth was within two standard errors in 43 of 60 runs. Now the last 15% of the budget measure the winner afresh, and it is in 76 of 80.
 The table of a close contest can therefore show the winner with a worse mean than the runner-up, whose mean is still flattered.
 
-That first study found a gain of about half in true loss, and a better winner in 42 of 60 runs. [The second](../docs/history.md#a-noisy-fitness) found
+That first study found a gain of about half in true loss, and a better winner in 42 of 60 runs. [The second](#the-second-study) found
 30%, and 48 of 80. Fewer repeats now go to choosing, and the islands' policy changed in between; we did not separate the two.
+
+## The second study
+
+The table gives the true loss on a sphere in 5 dimensions, whose optimum is 0, with Gaussian noise; and in brackets the loss reported.
+Each cell is the mean of 40 calls of `minimize`, with its standard error. `python -m studies.optimize.noisy` repeats it.
+
+| The noise's standard deviation | 0.1 | 1 |
+|---|---|---|
+| The best of 1,000 evaluations | 0.0115 ± 0.0018 (-0.31) | 0.216 ± 0.019 (-3.14) |
+| The best of 1,200 | 0.0111 ± 0.0015 (-0.32) | 0.222 ± 0.025 (-2.98) |
+| The winner of 1,000 and 200 repeats | 0.0079 ± 0.0012 (0.007) | 0.154 ± 0.013 (0.10) |
+| Calls in which it was truly better than the best; worse | 18; 19 | 30; 9 |
+| Calls in which its true loss was within two standard errors of its mean | 38 | 38 |
+
+The gain is about 30% on average. With little noise the leaders hardly differ, and the winner is worse as often as it is better.

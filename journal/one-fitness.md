@@ -13,40 +13,89 @@ machine that computed differently, mixed its scores with the rest. P4 then keeps
 | `init` evaluates a few structures and puts them in the run file | It needs no protocol. But `init` would take as long as those evaluations, on a login node; random structures say little about the region of the best; and old run files have none. |
 | Score known results before each start | A slow evaluation misses the 2 s to the first evaluation at every restart. |
 | Another machine confirms every record | The only option that lets no false best through. But a search that improves steadily sets records with a large share of its results, and repeats may be 0.1%. |
-| **Doubt, hold, and check** | Chosen. Only this one was built. |
+| Doubt, hold, and vote | Built first, and removed; see below. |
+| **A reference, and a test of the evaluator** | The second row, with its three objections answered. Chosen in the end. |
+
+## The vote, and why it went
+
+A peer held a doubtful result, and all later ones, while other peers evaluated it again. It took 367 lines and state in four other
+classes, and was removed by "Delete the vote on fitness". Every fault had one of two causes.
+
+| Cause | Seen |
+|---|---|
+| Held results were outside the saved state | With 10 s evaluations and SIGTERM every 17 s, a real ring kept 0 of 7 results and exited 0 |
+| The judges were whoever was near | 8 stale machines that joined together confirmed each other, and all of the top 50 were wrong. One that was cut off for 5 s confirmed itself. Refused newcomers were voters already, and took the majority |
+
+A peer's own best was its yardstick, so one fluke barred an id for good, and a loss that had converged to 0 failed on one bit of rounding.
+20,000 random scenarios saw none of this, since their fitness was never wrong and their evaluations were short.
 
 ## The design
 
 The evaluator fingerprints its *inputs*: the machine, the environment, and the size and time of each file that the problem opens
-(an audit hook sees those) or names. A fingerprint decides only *when* to check. What decides is always a second evaluation.
+(an audit hook sees those) or names. A fingerprint decides only *when* to check. The check is in `host/evaluator/check.py`, the simulator runs the same
+class, and `peer` knows nothing of it.
 
-The gate is on results, not on starting. So one rule covers a restart, a recycled evaluator and a data file that changes between
-two evaluations, and no evaluator idles during a slow check.
+| Objection to a reference | Answer |
+|---|---|
+| `init` would take as long as an evaluation | It gives up after 10 s and records only a hash of the code and data. A machine with that hash needs no test |
+| A random structure says little about the best | Changed code must also reproduce one of three best results |
+| Old run files have none | The first two results stand in. Peers give them to anyone who has the secret, beneath membership |
 
-- A peer with results of its own must reproduce its first and its best. They are saved with their parents, as part of the island state. That
-  needs nobody else, so it holds when the whole ring restarts on edited code. The accepted fingerprints are copied with them, so an
-  unchanged peer with an empty disk pays nothing.
-- A peer with none sends its first result to its successors, other machines first. Being a voter counts as a vote for the voter too,
-  and one verified voter is enough. On real processes that cost 3 evaluations with 3 peers, and 8 with 6.
-- A record by a wide margin goes to the same vote. So does any record after the ring has made 1,000 evaluations without one.
-  At 600 peers that is nearly every record, and it cannot cost more than 0.1% of repeats.
+Choices that were not obvious:
+
+- **The worker holds a doubtful result, not the peer.** The worker takes no other job, so no order of results is disturbed. A result under which an input changed is
+  not spooled, since the edit may be undone before the next start. A wild record is.
+- **Any one of several samples is enough, and one sample alone convicts nobody.** Selection gathers flukes at the top. The price is an edit that touches only the very best.
+- **`init` takes the median of up to five results.** The reference scales the tolerance. For a quadratic loss in float32, 7% of single draws are too near 0 for that.
+- **The run file names the data files that its hash covers.** Otherwise a log that the source names, and that exists only after the first evaluation, would change the hash and stop a noisy run.
+- **A refusal is remembered,** or a restart would trust the unchanged fingerprint.
 
 The tolerance is 1e-4. The pitch problem, with OpenBLAS held to its Nehalem and Sandy Bridge kernels and numpy's AVX2 off, moved 24 results by
 at most 5e-8 of their fitness (`python -m studies.rounding`). Longer training may amplify that, so two results also agree if `rescore` confirms each.
 
 ## What failed
 
-- A check's result was first counted but thrown away. The checker saw at once that a restart report then counts a result which the
-  islands lack. A check is now an ordinary result.
-- A voter that disagreed doubted itself by dropping its fingerprints, and so abstained for the next asker. Two wrong peers of five then
-  won a vote. Doubt is now a flag of its own.
-- With slow evaluations the first results were held for three of them, as each check queued behind a second child. Until a peer is
-  verified it now leaves one evaluator without a queue, which makes it two.
+- Every wide record was first held for two more evaluations, whatever they cost. The checker found P8 breached within 30 seeds: after 8 results an honest
+  record can be 3 times the usual distance, and 1.8 s evaluations then hide it for over 5 s. Where the check took over 2 s, the margin became 30.
+- That was not enough. On 32 real peers on one core, the messages of a quick check alone hid records for up to 6.1 s. And a held record was in no spool, so a kill lost it
+  without a report, and the checker excused that. See below.
 - A file that is newer than the evaluation that read it was taken for that evaluation's output. An edit within 10 ms of the start got one wrong
   result through, seen on a busy machine. A file that is known as an input now always counts.
 
+## Holding a record, again
+
+| Option | Why not, or why |
+|---|---|
+| Hold nothing | The least code, and no exception to P8. But a broken device that makes a loss 0 once would own the best for good (P4), and end a run that has a target |
+| Hold a wide record for at most 1 s | A timer, and a second rule for when a difference has shown but is not confirmed yet. It protects only evaluations under 0.5 s |
+| Have the next process repeat a spooled record | The parents must be kept too, and the restart waits for two evaluations. A restart holds none of its first 8 results anyway |
+| **Hold only a wild record, and spool it at once** | One rule whatever an evaluation costs. A process that finds a check cut short reads the spool only once it has reproduced the reference |
+
+The price: where evaluations take under 1 s, a machine that goes wrong can now set one false record that is wide but not wild, as it always could where they take longer.
+It is stopped right after. A wild record is in no list until it has passed, which may be more than P8's 5 s.
+
 ## What is left
 
-A machine that goes wrong while it runs, with no file changed, is found by its first rare or wide record or within 5,000 evaluations. Its scores count
-until then. Of two peers that differ from the start, neither can be believed, and both stop. The majority at the start defines the
-run's fitness, not the code that `init` saw.
+A machine that goes wrong while it runs, with no file changed, is found by its first wide record or within 2,000 references' worth of time. Its scores count
+until then. With evaluations over 10 s, a difference that no hashed file shows, such as an environment variable, passes at the start. A run file with
+neither reference nor hash takes its fitness from whoever founds the ring.
+
+## When a machine is checked
+
+| When | What is evaluated again |
+|---|---|
+| A restart with the same code, data, environment and machine | Nothing |
+| A new machine or data folder | The reference, once for all evaluators. Nothing, if that takes over 10 s and the hash of the code and data is the run's |
+| The code or a data file has changed, also under a running peer | The reference, and one of the peer's three best results with its parents. A newcomer fetches those from the ring |
+| A record by 3 times the usual distance from the best, or the peer's first in 4,000 results | The reference, after the record has been handed over |
+| A *wild* record: by 30 times that distance, and by as much as the best itself | The record and the reference, before the record counts. It is in the spool meanwhile |
+| While running | The reference, for 0.05% of the time |
+
+These evaluations are in no count, budget or history, and have `EVORING_CHECK=1` in their environment. A score that differs is
+tried again, so one fluke stops nobody. An evaluation that fails, say for a missing file, is reported and tried again until it works.
+
+If an evaluation takes over 10 s, `init` records only the hash, and the run's first two results take the reference's place. They also do in
+a run file from before 0.3.0, and in `minimize`. Until those results exist, a machine with another hash waits for them.
+
+Files count if Python opens them, or if the source or an option names them. The hash leaves out comments, installed packages, and
+files that the problem writes. A machine that goes wrong with no such file changed is found by the last three rows, and its scores count until then.

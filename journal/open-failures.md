@@ -1,52 +1,127 @@
 # Open failures
 
-Three campaigns of 10,032 random scenarios ran on commit `210b83d`, simulated. Local campaigns of a few hundred had been passing, and hid a rate of
-about 1 in 900. A seed names the same faults on later code, but any change to a peer shifts the timing, so replay on that commit:
-`evoring simulate --random 1 --seed SEED --timeline`, with `--elastic` for the second table.
+All campaigns are simulated. One of a few hundred seeds often passes with a failure rate of 1 in 1,000, and so shows little. Any change to a peer shifts the timing, so replay a seed
+on its commit: `evoring simulate --random 1 --seed SEED --timeline`, with `--elastic` for changing members.
 
-## A fixed roster: 22 of 20,064
+## The last campaign
 
-| Seeds | What | State |
+On `35cc440`, 9 of 29,827 seeds with a fixed roster fail (from 42500000), and 12 of 30,000 with `--elastic` (from 42000000). None is unjudged. The checker was corrected about 60
+times since `b69b13e`, in both directions, so the fall from 1 in 1,000 and 1 in 440 is not all the ring's. A cause below comes from one reading of the timeline.
+
+| Seeds | What |
+|---|---|
+| 42015525 | **P1:** an entry is missing after a ring shrank to one peer, which had just started on a damaged disk |
+| 42524569, 42517681 | **P2:** the islands lack a result that was reported as kept. Earlier failures of this kind were the checker's |
+| 42020300 | **P8:** an exact list lacks a result whose finder was down, after every other disk had been wiped or had left |
+| 42523432, 42026704 | **P5:** a peer evaluates after it was done |
+| 42520350, 42025143 | The budget is exceeded, by at least 3 and 24 |
+| 42025727, 42005902 | A peer with notice exits as a member and does not say so. In the first it was waiting for room to rebuild its database, and `Peer.run` then never tries to leave |
+| 42000873 | The count lacks 12 evaluations at the finish |
+| 42006716 | A retirement is logged on what the checker takes for the smaller side |
+| 42512890, 42521247, 42524312 | Too few ranks are exact in a run's first 13 s |
+| 42009284, 42022121 | After the finish exactly half of the members are up, and `retire` is refused |
+| 42000125, 42000639, 42502938, 42507189 | A twin with a full disk wins; a stop under a rule that was replaced at that instant; a `top` is not answered; a lone peer shows an old epoch |
+
+Two things were tried last, and have only this campaign behind them: a pause when two hubs void each other's shares, which has no test of its own, and polls for a peer whose clock is ahead.
+
+## A fixed roster
+
+| Commit | Seeds | Failed |
 |---|---|---|
-| 8601463, 8606304, 8803776, 8809915 | A damaged index listed a saved state that it could not find, and the peer crashed | Fixed: the database is rebuilt. The first two were replayed |
-| 8601315, 8601797, 8602975, 8603638, 8606687; by their message 8804825, 8809626 | The checker wanted votes 30 s after a power cut, while the ring rightly waited for a `retire` | The check now counts from the retirement. The first five were replayed |
-| 8801212 | **P8:** the final `top` calls 20 ranks exact without an archived entry. Its three holders were among eight peers that died and were retired | Open. Why the witnesses missed it is unknown |
-| 8808931 | **P8:** the same, for a result that a power cut rolled back although its peer said `resumed`. Disks were full | Open. Probably P2's limit on the last 10 s |
-| 8804003, 8808838 | **P2:** `recovered` on an intact disk, without 20 and 18 results | Open. The first were held for a verification for 38 s, and probably the second too |
-| 8805966 | **P2:** a peer gave up 4 candidates of which a holder had a copy | Open, cause unknown |
-| 8803322 | **P5:** one peer was not done 34 s after a stop, after floods of submits | Open |
-| 8607860, 8609766, 8801385, 8804937 | Reads time out, are refused or call no rank exact. The first two have 21 and 38 peers burning on one core | Open |
-| 8801687 | `exact_to` is one short | Open |
+| `210b83d`, with the earlier and milder scenarios | 20,064 | 22 |
+| `14c8f46` | 700 | 7 |
+| `fb0d214` | 2,850 | 11 |
+| `eaba2e3` | 950 | 0 |
+| `b69b13e` | 10,150 | 10 |
+| `4c5c1d6` | 4,350 | 5 |
+| `6a39a01` | 1,000 | 1 |
+| `c7d5429` | 2,654 | 3 |
+| `d372d7d` | 2,776 | 2 |
+| `a39be87` | 3,671 | 0 |
+| `01abfa2` | 4,302 | 2 |
+| `a616714` | 4,470 | 3 |
+| `d3e9ed2` | 4,179 | 1 |
+| `91a5a0a` | 4,784 | 0 |
+| `9b03f6b` | 4,092 | 2 |
+| `29ba642` | 12,307 | 4 |
 
-**Held results are not saved.** A result in doubt holds up all later ones of its peer, and none is in the saved state. Under slow links or absent
-voters that lasts tens of seconds, so a crash or a SIGTERM loses more than P2's 15 s. The report does say `recovered`. Exiting 1 on SIGTERM was tried
-and dropped: it would fail any orderly stop that meets a verification, and saves nothing. The held results should be saved, and verified again at the start.
+[Another page](harder-scenarios.md#the-last-one-in-a-thousand) has the causes that are mended.
+
+**A new best voids one list** (40514243, `29ba642`). A `top` showed the old best, and called no rank exact, 70 ms after a better result had got its copies. Probably the poll or the index
+had that result before the best did, and `exact_ranks` gives 0 if either is above the head. That is inferred from the times. It is cautious, not wrong: a result under 5 s old could be left out.
 
 **Ties crowd one segment.** Ranks order ties by id, and the id's first bytes choose the segment. So on a plateau the best ties all lie in one segment, and a
-tight budget fits fewer leaders than it could: 29 for 39 in seed 8400865. Breaking ties by the id's last bytes would spread them.
+tight budget fits fewer leaders than it could: 29 for 39 in seed 8400865. No list is wrong for it. Breaking ties by the id's last bytes would spread them, but a rank is
+compared as a plain pair in about 90 places, and stored floors and exports have that order.
 
-## Checks that are still too loose
+## Changing members
 
-A review by a model that wrote none of them found these.
+The aim is 30,000 fresh seeds that pass on one commit. It is not met. Every run is judged.
 
-- The excuse for a revived epoch counts retired voters with intact disks, which P4 and P7 do not allow.
-- `rules` accepts any stop for an exhausted space, and any for a stall once the total has passed the limit.
-- The check of the standing order passes any ring that is not steady.
-- The rule against admitting one application twice was loosened for live processes, and has no planted bug.
-- Forks are not in the simulator, so no promise has been judged in one.
+| Commit | Seeds | Failed |
+|---|---|---|
+| `210b83d`, with the earlier and milder scenarios | 10,032 | 51, and 307 were not judged |
+| `1715008` | about 6,700 | 47 |
+| `0506c73` | 700 | 2 |
+| `344c170` | 500 | 1 |
+| `b69b13e` | 10,150 | 23 |
+| `4c5c1d6` | 2,800 | 2 |
+| `c7d5429` | 5,671 | 7 |
+| `a616714` | 5,970 | 5 |
+| `91a5a0a` | 6,526 | 3 |
+| `29ba642` | 17,060 | 4 |
 
-## Changing members: 51 of 10,032
+[Another page](checking-membership.md#what-the-harder-campaigns-found) has the causes that are mended. These are not:
 
-Another 307 made two rings or revived an old one, and P1 to P8 are not judged in those. Few of the 51 have been diagnosed.
-
-| Seeds, for example | What |
+| Seed, commit | What |
 |---|---|
-| 8700556, 8702997, 8708650 | A wiped ring waits for its whole roster, and the audit's `start` is refused |
-| 8703831, 8708506, 8706171, 8701054 | A peer that is gone cannot be retired: only half of the members are up, or an earlier retirement is not complete |
-| 8703807, 8704295, 8709612 | Two live processes get one id, and one exits. In the first, the history had forked |
-| 8701222, 8702211, 8705095, 8705310 | Epoch 0 is revived |
-| 8702021, 8706962, 8707025, 8708285 | A peer shows old rules just as a change is acknowledged |
-| 8708469, 8702871, 8709895 | **P1:** a 404 after the only voter was wiped; an acknowledgement with two holders |
-| 8705361, 8706678, 8702557 | **P8**, **P2** (`new` after a fork) and **P5** (never finished), once each |
-| 8701651, 8703108, 8703228, 8700836 | A retired peer is still a member; a live one is none; a second ring is started with the first in reach |
-| 8702674 | A peer whose config was damaged crashed when asked to coordinate. Fixed |
+| 9507332, `07d67a9` | The first process of a newcomer gives way to a twin whose disk is full. Both were launched within 15 ms |
+
+The failures of those campaigns are traced, and mended in the ring or in the checker: [those after a `recover` or a return on old disks](recover.md#becoming-one-ring-again), and
+[the rest](late-and-stuck.md).
+
+Some other failures of `1715008` pass on later commits without a known cause: 9502129 and 9512151 (P7), 9507105 (P2), 9517320 (P8), 9517396 (notice) and 9509258 (an exit as a twin).
+The timing may merely have shifted.
+
+**What the checker still takes on trust.** A lost disk counts as lost until its peer says that it has caught up, so a ring that is slow to catch up widens the span in which
+a majority may be lost. After a fork that a fault allowed, P5 to P7 are not judged, and P8 only in the audit. Once a majority has lost its disks and some leader all its copies, no least
+`exact_to` is due again: the ring knows that a leader is missing, and not which.
+
+[A review by a model](checker.md#a-review-of-one-days-excuses) left these looser than the promises as the lab wrote them:
+
+| Promise | What passes |
+|---|---|
+| P1 | While all but one or two members are leaving, an acknowledgement has only that many copies, though more peers are up |
+| P1, P4 | The sides of a fork need not meet until 20 s after the *last* fault of a run, however long they have been in reach. If one side is gone for good, an entry whose holders the checker cannot name is never demanded |
+| P2 | A copy that was damaged on its holder's disk need never be mended, so two damaged disks add up however far apart |
+| P2 | A state from a copy may lack named candidates that the checker cannot date, if any other peer came back on a damaged disk about then, holder or not |
+| P4 | After a return on old disks the best may fall although a later member has the value, until the two meet |
+| P7 | A smaller side may idle once the whole budget or space has been begun, even if a crash then undid some of that work |
+| P8 | A wild record is listed up to three evaluations late, where 5 s are promised. No rank is called exact meanwhile, but the checker demands that only in a calm ring, and a drill cannot see it |
+| P8 | After a majority has lost its disks, new leaders fill the index again, and ranks are then called exact without the forgotten ones |
+| A fork imports every old folder | One that a peer has claimed stays unimported if that peer is given up, and the run finishes without saying so |
+| A wrong machine is never a member | On a member's own disk it votes and holds copies until its check fails |
+| Right machines found a ring | Not if every join address is a wrong machine. They could before founders waited for their check, and the test gave up that case |
+| Reads under overload | `crowd-at-one-peer` allows unanswered requests in its first 5 s. That was added after it had failed on a machine with a load of 5.7 a core |
+
+## On real processes
+
+| Where | What |
+|---|---|
+| 10,000 reads a second at 64 peers | The busiest peer is near the limit of its loop, and reads wait for seconds while clients open connections to it. [The collapse](many-readers.md) is mended |
+| `python -m blackbox crowded-reads` | **P8:** where other jobs share its one core, too few ranks are exact in the first 15 s. In one run of 20, on a commit before [the fixes](many-readers.md), an exact list lacked one result; that was not traced |
+| `python -m blackbox id-moved-from-a-paused-peer` | **P8, a wrong answer,** in 1 of 4 runs. A peer was frozen for 14 s, and its id started elsewhere. In the half second between waking and exiting, it answered six `top` with its old list, and called 44 ranks exact. Not traced. All six were answered at once, so a guess is that the event loop's cached time was still that of before the pause |
+| `status` right after the finish | It waits up to 2 s for the last counts. In a ring of over 200 peers the token may take longer to bring them, as it does with 48 on one core (`crowded-rejoin`). A peer that is killed just after its `done` can be undercounted until it is back (`finish-under-churn`) |
+
+## Three faults that only a shift in timing showed
+
+**A dropped result hid the others.** An outbox remembers only the best result that it has dropped, and no list is exact from there down. If that one result
+reached the index all the same, by a write that was under way, it counted as found, and so did all below it. A test of this very case had passed until an
+unrelated change to claims moved the timing. The mark now holds for everything below the result.
+
+**A dropped submit freed a share of the budget** (seed 7720454). Submits are never refused, so they can exceed the budget. A peer's share covered all that it had
+begun, and when a submit's clients went away, a child took its place. A share now leaves out submits when more is begun than is left.
+
+**`points` could exceed the budget**, in 10 of 40 calls with two peers. The first sharing came before a peer had submitted its points, or before it had
+its state, so the search got their part. A peer now reserves its points at once, and a hub that has just started waits up to a second for a peer that
+answers without a state. Then 60 of 60 calls kept the budget.

@@ -43,3 +43,22 @@ Carrying a covariance in the weights was the alternative; we did not build it, a
 - Optuna's CMA-ES does better a generation at a time than with every worker kept busy, at equal evaluations and at equal time
   (Levy after 8 s: 4e-5 against 0.11), so the comparison runs it that way.
 - TPE often finds its best early. Counted to that moment instead of its end, we matched it in 0.05 to 0.34 of the time (worst run 0.51).
+
+## Against Optuna, on new functions
+
+Most of the first 96 children come from a Gaussian process, and the rest from differential evolution, screened by a model of the island. The table compares that with Optuna 5.1 on five functions
+of 10 floats, none of them used in tuning: 2,000 evaluations, 16 workers, 50 ms slept in each. Cells give the median of 6 seeds and, in
+brackets, the worst. Times count from the launch of the process, on 32 cores of an AMD EPYC VM.
+`python -m studies.optimize.against_optuna` repeats it, and describes Optuna's set-up.
+
+| | Best: evoring | TPE | CMA-ES | Time to match TPE, as a share of its run | CMA-ES |
+|---|---|---|---|---|---|
+| Rotated ellipsoid | 8e-22 (2e-21) | 12,000 (23,000) | 8.9 (40) | 0.03 (0.04) | 0.15 (0.21) |
+| Rosenbrock | 0.17 (1.0) | 37 (43) | 4.4 (6.0) | 0.05 (0.07) | 0.36 (0.46) |
+| Rastrigin | 4.5 (9.2) | 45 (79) | 8.4 (31) | 0.05 (0.09) | not in 3 of 6 runs |
+| Ackley | 3e-11 (3e-11) | 5.4 (5.6) | 0.0006 (0.0008) | 0.05 (0.06) | 0.28 (0.32) |
+| Schwefel | 180 (570) | 1,300 (1,800) | 1,500 (2,400) | 0.05 (0.06) | 0.15 (0.19) |
+
+The target was half their time; it is missed against CMA-ES on Rastrigin. A whole run took 11 s, against 50 s for TPE and 16 s for CMA-ES.
+These functions suit the model: the ellipsoid is a quadratic, and the last three are built from one term for each axis. Small budgets and
+spaces with choices are [compared apart](long-evaluations.md#the-last-measurements). The runs had no Gaussian process, and one island of 96 that started full; the [journal](search-policy.md) compares that with today's islands.

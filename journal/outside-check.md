@@ -52,6 +52,60 @@ windows, such as the seconds in which few members vote, and from random mixes.
 With those mended, one run of all 70 scenarios on commit `210b83d` found no breach. It took 5 min 14 s on about 10 cores, at slept cost. The
 second admission was seen only once and no scenario brings it about at will, so that run says little about its fix.
 
+## After the manual was rewritten
+
+A second model, which had not read the peer or the simulator either, compared the new manual with the list of checks. It added 3 checks and 17 scenarios,
+and narrowed three excuses.
+
+| The check used to | Now |
+|---|---|
+| Drop P5 to P8 for the whole of a run with a mistaken `recover` | The split is a fault with a beginning and an end. Clients use both sides, and each side owes what was shown before |
+| Accept one copy for as long as the harness kept the ring small | It also needs an epoch, in force at that moment, in which one member stays |
+| Ask only that an absent peer leaves `down` after a requeue | It must be retired on time, and out of the members within 10 s of the last absent peer's time |
+
+Six of the new scenarios are for recent fixes, so each was played once on `b69b13e`, from before them. All six fail there.
+
+| Scenario | On `b69b13e` |
+|---|---|
+| `switched-off-after-the-drain` | `drain --until-left` returned early, and hundreds of each leaver's rows were lost |
+| `finish-watched-everywhere` | `finished` with as few as 1,364 of 2,000 evaluations |
+| `wrong-machines-make-no-majority` | Three wrong machines voted, and made a majority with two sound ones |
+| `records-under-a-slow-check` | `top` called 10 ranks exact without a record that was over 5 s old |
+| `finders-of-records-die` | A kill lost a held record. At first it passed: the next process evaluated the record again, and the count was not checked |
+| `crowd-at-one-peer` | No answer for 5 s, and refusals after the crowd had gone |
+
+On `ed6f451` the new scenarios found two faults, and three places where the manual promised more than the design.
+
+| Finding | Outcome |
+|---|---|
+| 1,200 readers over TLS made a peer exit: it resumed reading on a closed connection | It did so in 2 of 5 runs, one of them after a first fix that missed TLS. With `9c8b981`, in none of 6 |
+| Wrong machines that waited for the start founded the ring before their check of 6 s had ended, and stayed as members that were down | Fixed in `db53672` |
+| A submit was acknowledged on one disk while six members were up, five of them leaving | The manual now counts the members that stay |
+| A wrong machine votes during its check if it has a member's own disk | In the manual. The disk is sound, and the machine evaluates nothing |
+| After a requeue with two absent, the first to be retired is listed as a member until the second is | In the manual |
+
+### Every whole run
+
+Evaluations slept, and 10 to 14 scenarios ran at once on 32 cores that other jobs shared. At least a tenth of the machine was idle during the third run, and a third during the last.
+
+| Commit | Pass | Failure |
+|---|---|---|
+| `ed6f451` | 97 of 98 | `crowded-reads`: 46 of 100 ranks exact, 12.5 s after the flood. The check allows 10 s, and the manual 30 |
+| `38398fc` | 112 of 115 | `packet-loss`, **a wrong answer:** 2 s after 40% loss, one `top` called its head exact, and lacked a better result of a live peer from 10 s before. `8586d7d` is for that |
+| | | `crowded-reads`: 8 ranks exact for 0.7 s, before any fault |
+| | | `crowd-at-one-peer`: 0 to 36 answers a second, from the same fault as the exit |
+| `29ba642` | 113 of 115 | `crowded-rejoin`: two statuses said `finished` with 3,097 and 3,114 of 3,116 evaluations. The wait for the last counts is bounded, and **this is not fixed** |
+| | | `records-under-a-slow-check`: the planted record was bred after 20 s, and missed the scenario's own wait of 30 s. That wait now counts from the breeding, and the scenario then passed once |
+| `35cc440` | 111 of 115 | `id-moved-from-a-paused-peer`, **a wrong answer, not fixed:** on waking from 14 s, the old process called 44 ranks of its old list exact, and then exited. Its three earlier runs had passed |
+| | | `crowded-rejoin`: as before, with as few as 3,646 of 3,696 evaluations |
+| | | `finish-under-churn`: a peer was killed just after its `done`, and until it was back all said `finished` with 2,999 of 3,000. A run of 14 chosen scenarios on this commit had failed only there, with 2,989 |
+| | | `crowded-reads`: 10 ranks exact for about a second, just after the `stop` |
+
+`packet-loss` was then played 12 more times on `29ba642`. None gave a wrong answer, which says little about a fault that was seen once. One failed for
+calling only 21 ranks exact until 12 s after the loss. The check's 10 s are stricter there than the manual's 30, and were left so.
+
+When 200 readers open TLS connections to one peer at once, over half fail at their first try. They then get about 3,000 answers a second, and 1,200 readers get 600 to 1,800.
+
 ## The harness's own errors
 
 - It counted refused submits as lost work of the islands. They now have a check of their own.
@@ -60,3 +114,4 @@ second admission was seen only once and no scenario brings it about at will, so 
 - It demanded a drain onto disks that were already full, which the ring rightly refuses. The disks now fill during the drain.
 - It took a read that began before the finish for a final one, and named a newcomer that had no id yet.
 - It launched a peer again that had logged `left`, which asks for a new member.
+- It expected one side of a mistaken `recover` to find the other's entries, and a crowd's first handshakes all to succeed.

@@ -102,4 +102,8 @@ The last column ran on other machines. Whether they or the code made booting slo
   exact. The checker now excuses the ranks from such a result down, and no others. The breach of `progress` did not recur there, but its kind did in the last launch:
   the checker allows a refusal for 10 s after the last boot, and does not know that the cores are still full.
 - **The checker missed the worst collapse.** With fixed timeouts and epochs, nobody in `crowded-launch` votes or is accused, so there was no late event to flag. It now flags a missing vote.
+- **The first results were the last cause in the launch.** On `fb0d214` all 480 voted at once and none said `lost`, but for 25 s most reads of the top timed out. With no floor yet
+  every result was a leader, so 9,000 were copied and 3,400 archived for a leaderboard of 100, and the polls that would have raised the floor waited behind them. A peer now sends only twice its
+  share until there is a floor. Simulated with 140 peers on 2 cores, that took the results copied from 2,248 to 1,091, and those archived from 1,871 to 210.
+  On `b69b13e` the real launch then copied 2,600 results in 9 s, and passed. It is one run, on other machines that booted 20 s sooner, so its clients began after that burst and not in it.
 - **The checker's hang** reproduced on these logs. It worked out every repair of every leader for every `top`, and walked the ring at each step. It now stops at the first holder that will do.

@@ -91,7 +91,7 @@ The same rings, under the rule in bold:
 With islands of 8 and no fresh starts, the best 16 have 5.26, the founders' best 5.05, and forward selection 5.19 among the best 96 and 5.06
 with the founders' best added. It is the one rule that is good in both cases. The export keeps the first so many members as do best in
 validation, so that a short run's poor networks stay out. We measured that only afterwards: 4.99, and 0.3% behind a fixed 16 over all sets of rings. The choice uses the validation flights twice, so `is_better` is
-nearly always true. Averaging hides most differences between searches.
+nearly always true. Averaging hides most differences between searches. [Groups](groups.md#the-average) later replaced this rule.
 
 ## What failed: ten times the CPU
 

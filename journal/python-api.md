@@ -4,6 +4,8 @@ Tuning a scikit-learn model took 39 lines and a search file, against Optuna's 15
 
 ## Getting the function to the evaluators
 
+This choice gave wrong answers. [Evaluators are now forks](the-callers-function.md), and shipping is the fallback.
+
 | Option | Why not |
 |---|---|
 | Import it by name | A closure or a notebook's function has none, and a script without a main guard would run again. Search files still do this. |

@@ -8,7 +8,7 @@ open island, and a sheltered island that had stalled went on for ever. After 2 m
 ## Method
 
 `studies/policy` runs the peers' own `Islands` in a model of the ring, with children bred six evaluations ahead, the floor, owners and draws.
-All choices were made on four problems (`TUNING`); the three of [Search quality](../docs/search-quality.md) were fixed beforehand, and
+All choices were made on four problems; Rosenbrock, NK and the two funnels were fixed beforehand, and
 their results were read only after the last choice. The first trials used a throwaway prototype with 1 to 5 seeds, so only large differences count.
 
 ## What the prototype showed
@@ -49,7 +49,7 @@ a few thousand children; in a run of weeks it has hundreds of thousands. Slower 
 We tuned against 0.2.0 and not against isolated peers, and found only at the end that these now often win on problems with many optima. On the
 tuning problems the ring needs 0.26, 0.13, 0.82 and 0.30 of their evaluations, and on the reported ones it never gets there. Our reading is that a migrant's
 tiny gain shortens every peer's stall, so that a ring explores less than a lone peer. "Own stall" ignores migrants: it ends better on both rugged tuning problems and
-a little later on the smooth ones. It came after the reported problems had been read, so it needs new ones before it can be taken.
+a little later on the smooth ones. It came after the reported problems had been read. With more seeds it did not hold up, and [groups](groups.md) took its place.
 
 ## Pitch
 

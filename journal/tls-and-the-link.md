@@ -34,3 +34,27 @@ A link is printed, and so lands in batch logs and browser histories. The usual e
 token there, and cookies ignore ports, so every local web server would receive it. A key in the URL's fragment would
 stay out of proxies' logs, but the page would have to be served to anyone. The link therefore carries a derived key that
 only reads, the page is one request with everything inlined, and its script sends that key as a bearer token.
+
+## As built
+
+One port serves both protocols. Plain HTTP is accepted only from a loopback address. From anywhere else it gets 401
+even with the right token. The CLI and the Python client use TLS everywhere, on loopback too. TLS 1.3 is accepted from anywhere.
+
+Each run has its own certificate authority, derived from the secret. A peer signs a certificate for the IP address or
+the name at which it is called, so peers can move freely. Every such certificate also names `peer.evoring.invalid`.
+
+| Client | How it trusts a peer |
+|---|---|
+| CLI, Python | By itself. It trusts the run's authority and no other, and sends the token only after checking it. |
+| curl, Prometheus | Save `certificate` to a file, as [the reference](../docs/reference.md#http) shows. Behind NAT, have it check the name `peer.evoring.invalid`. |
+| Browser | Use an SSH tunnel to the peer's loopback, or accept the warning; the certificate stays the same across restarts. Importing the authority removes the warning, but lets holders of the secret vouch for any site, so do that only in a profile kept for the purpose. |
+
+Any process may take the port of a peer that has stopped, and only the certificate tells the two apart. So give curl and your own
+clients `https://` on loopback too. The targets that launchers write for Prometheus have it. Given a file with only the token, the CLI and the
+Python client reach loopback alone, and first have the server prove that it knows the token.
+
+The link holds the viewing key and never the token. Peers keep no access log. The page sets no cookie, so another site
+cannot make a browser act for it. Its content security policy allows only its own script and style and requests to its
+own peer, and forbids turning strings into markup. An open page sends the key only within a second of a challenge (`GET /v1/proof`, which needs no
+credential) that the server has answered with a keyed hash. Opening or reloading a plain `http://` link does send it unchecked.
+A browser without the key gets a fixed page that says how to get the link.

@@ -30,6 +30,28 @@ costs nothing if all are up. Under standard churn it is dear: a simulated ring o
 with one pass, and for 1, 154, 53, 318 and 264 s with two (`python -m tests.peer.measure_rescues`). We pay that once, as a wait is better than a
 wrong answer. A third pass would pay as much again for a chain of three.
 
+### What a fall still takes
+
+The [model](agreement-checked.md#two-limits) lowers the best of five voters with four lost disks, of which no three are blank at one moment. Is that outside
+the promise's limit?
+
+Take the first recovery that ends without a value which a majority W has synced. Until then, a member of W lacks the value only from the loss of its disk until
+it has caught up. If the recovery ended by a round, that round had a caught-up member of W in it, or every voter agreed to it and so all of W were blank together. So take
+one that ended by passes. It heard every member of W in its second pass, and none had the value. Therefore **each peer of a majority had lost its disk, and had
+not yet caught up, at some moment of one pass of one recovery; and no other voter had the value when it answered.**
+
+That is the promise's limit if "at once" means "within one recovery", much as P1's means "within 30 s". It is not if it means "at one instant". The manual says which.
+The span is short unless the recovering peer stays without a quorum: it tries a round about once a second, and in the model's trace three voters are caught up nearly throughout.
+
+We looked for a rule that gives the stricter reading, on paper only:
+
+| Rule | Verdict |
+|---|---|
+| Count the second answer only from the incarnation that gave the first | Exact: all of W are then blank between the passes. But any restart spoils a pass, and at 100 peers under churn a pass takes minutes, so it would seldom end |
+| The same, in small rings only | Exact there. But a small ring with one peer always restarting would never finish, against P5 |
+| A peer writes back what it has read before it counts as caught up | Ends this trace. The same chain then needs more losses |
+| Use passes only while half of the voters stay not caught up, and add a third that writes to all | We believe that it is exact. It adds half to a wait that is already minutes long, and a second kind of evidence to the hardest protocol here. Not built |
+
 ## A second rollback of the whole ring
 
 The ring is rolled back and works on. Then one peer and its holders come back on backups of the abandoned history, with higher boot ids.

@@ -1,1 +1,1 @@
-"""Measurements that take too long for the tests. The pages under docs/ have their commands and results."""
+"""Measurements that take too long for the tests. The docs and the journal have their commands and results."""

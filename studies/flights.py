@@ -28,7 +28,7 @@ def errors(evoring: list[str], search: dict[str, Any], peers: int, folder: Path)
     export = json.loads(output)
     (best,) = export["candidates"]
     average = export.get("average")
-    used = average if average and average["is_better"] else best
+    used = average if average and average.get("is_better", True) else best
     return {
         "ridge, test": best["assessment"]["test_ridge_mse"],
         "best, validation": best["metrics"]["validation_mse"],

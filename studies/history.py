@@ -1,7 +1,7 @@
 """What the history costs. `python -m studies.history keep [PAIRS [SECONDS]]`, and `python -m studies.history gather`.
 
-`keep` pins rings of one peer to a core each, with the standard workload burning 50 ms, and compares the CPU time of the
-peer's process with the history and without. That comes out of the evaluator's core, so its share is points of goodput.
+`keep` runs rings of two peers, with the standard workload sleeping 50 ms, and compares the CPU time of a peer's process
+with the history and its copies, and without. That comes out of the evaluator's core, so its share is points of goodput.
 `gather` gives four peers a million rows, with the pitch problem's structures and metrics, and times the command.
 """
 
@@ -37,18 +37,16 @@ ROWS, PEERS = 1_000_000, 4
 WARM_UP_S = 12
 
 
-def serve(run: Run, options: PeerOptions, core: int | None, with_history: bool) -> None:
-    if core is not None:
-        os.sched_setaffinity(0, [core])
+def serve(run: Run, options: PeerOptions, with_history: bool) -> None:
     run_peer(run, options, lambda ports: ports if with_history else dataclasses.replace(ports, history=History()))
 
 
-def start(run: Run, folder: Path, held: ExitStack, core: int | None = None, keeps: bool = True) -> tuple[int, Client]:
+def start(run: Run, folder: Path, held: ExitStack, keeps: bool = True) -> tuple[int, Client]:
     """The last peer's process id, and a client of it."""
     listen, http = ([f"127.0.0.1:{reserve('127.0.0.1', 0, held)}" for _ in range(run.peers)] for _ in range(2))
     for id in range(run.peers):
         options = PeerOptions(id=id, data=folder / f"peer-{id}", listen=listen[id], http=http[id], join=(*listen[:id],))
-        process = multiprocessing.get_context("spawn").Process(target=serve, args=(run, options, core, keeps))
+        process = multiprocessing.get_context("spawn").Process(target=serve, args=(run, options, keeps))
         process.start()
         held.callback(process.join)
         held.callback(process.terminate)
@@ -67,11 +65,11 @@ def cpu_s(pid: int) -> float:
 
 
 def keep(folder: Path, pairs: int = 2, seconds: int = 30) -> None:
-    cores, run = sorted(os.sched_getaffinity(0)), workload(1, "burnt")
+    run = workload(2, "slept")
     sides = [True, False] * pairs
     random.shuffle(sides)
     with ExitStack() as held:
-        pids = [start(run, folder / str(n), held, cores[n], keeps)[0] for n, keeps in enumerate(sides)]
+        pids = [start(run, folder / str(n), held, keeps)[0] for n, keeps in enumerate(sides)]
         time.sleep(WARM_UP_S)
         before = list(map(cpu_s, pids))
         time.sleep(seconds)
@@ -111,7 +109,7 @@ async def fill(folder: Path, peer: int, structures: list[bytes], metrics: dict[s
         log.add(job, Evaluated(number, record, rng.random()), number)
         members = [*members[-799:], record] if number % 4 == 0 else members
         if number % 1000 == 0:
-            await log.find("", False)
+            await log.sizes()
     log.close()
 
 

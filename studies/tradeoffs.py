@@ -71,11 +71,11 @@ def waits(name: str, changes: Changes, waits_s: tuple[int, ...], label: str = ""
 
 
 def intervals(name: str, changes: Changes, label: str = "") -> list[Side]:
-    """Three limits on a copy's age have to grow with the interval."""
-    factors = {"DELTA_EVERY_S": 1.0, "LAGGING_S": 3.0, "STALE_S": 2.5, "COPY_LAG_S": 2.5}
+    """Of one holder's deltas. Limits on a copy's age have to grow with it."""
+    factors = {"DELTA_S": 1 / 3, "LAGGING_S": 2.0, "STALE_S": 5 / 3, "COPY_LAG_S": 5 / 3}
     return [
         Side(f"{label}{every_s} s", changed(name, changes), {key: each * every_s for key, each in factors.items()})
-        for every_s in (1, 2, 4, 8)
+        for every_s in (3, 6, 12)
     ]
 
 

@@ -43,6 +43,22 @@ def a_holder_without_it(record):
     next(call for call in record.answers("local") if call.start > Timeline(record).started + 12).status = 404
 
 
+@caught_by(archive.acknowledgements_are_true)
+def one_copy_before_the_ring_has_shrunk(record):
+    record.faults.append(Fault("shrunk", [[0]], record.start))
+    last(record, "submit").body["holders"] = [0]
+
+
+@caught_by(archive.holders_could_sync)
+def holders_behind_a_partition(record):
+    record.faults.append(Fault("partition", [[0, 1], [2, 3], [4]], record.start))
+
+
+@caught_by(archive.holders_could_sync)
+def holders_on_one_machine(record):
+    record.setup = msgspec.structs.replace(record.setup, machines=(5,))
+
+
 @caught_by(archive.acknowledged_entries_survive)
 def an_acknowledged_entry_not_found(record):
     call = last(record, "get")
@@ -83,6 +99,13 @@ def exit_0_with_results_unsaved(record):
     report.update(outcome="recovered", evaluations=report["evaluations"] - 5)
 
 
+@caught_by(restarts.finished_results_are_kept)
+def a_slow_result_lost_at_sigterm(record):
+    reports = restart(record, 1)[2]
+    record.setup = msgspec.structs.replace(record.setup, cost_s=1)
+    reports[-1]["evaluations"] -= 1
+
+
 @caught_by(restarts.islands_hold_recent_work)
 def starting_over_in_secret(record):
     for call in record.answers("islands"):
@@ -108,6 +131,18 @@ def a_best_that_falls(record):
 @caught_by(best.best_never_falls)
 def a_best_that_vanishes(record):
     last(record, "best").status = 404
+
+
+@caught_by(best.best_never_falls)
+def a_best_from_before_a_split_that_vanishes(record):
+    call = last(record, "best")
+    call.status = 404
+    record.faults += [Fault(kind, [[0, 1], [2, 3, 4]], call.start, call.end) for kind in ("split", "partition")]
+
+
+@caught_by(ending.finished_counts_are_final)
+def finished_before_the_last_counts(record):
+    next(call for call in record.answers("status") if call.body["state"] == "finished").body["evaluations"] -= 1
 
 
 @caught_by(ending.finish_follows_every_done)
@@ -176,6 +211,18 @@ def an_invented_fitness(record):
 @caught_by(archive.answers_are_true)
 def wrong_weights(record):
     last(record, "weights").body = "0" * 64
+
+
+@caught_by(archive.entries_are_fresh)
+def a_holder_long_dead(record):
+    holder = last(record, "get").body["holders"][0]
+    record.launches = [launch for launch in record.launches if launch.peer != holder or launch.end < record.end]
+
+
+@caught_by(archive.entries_are_fresh)
+def no_longer_archived(record):
+    for call in record.answers("get"):
+        call.body["archived"] = False
 
 
 @caught_by(archive.copies_are_restored)

@@ -23,9 +23,10 @@ PACKAGES = [
     "model", "peer", "web", "client", "host", "launch", "results", "fork", "pitch", "proving", "cli", "optimize",
 ]  # fmt: skip
 PEER_PARTS = [
-    "ports", "waiting", "storage", "membership.peerset", "membership.placement", "membership.config",
-    "membership.members", "rpc.health", "rpc.calls", "context", "history", "rpc", "membership", "quorum", "archive",
-    "snapshots", "search", "restart", "termination", "change", "node", "lifecycle", "status", "peer", "api",
+    "ports", "waiting", "storage", "membership.peerset", "membership.placement", "membership.totals",
+    "membership.config", "membership.members", "rpc.health", "rpc.calls", "context", "history", "rpc", "membership",
+    "quorum", "archive", "snapshots", "search", "restart", "termination", "change", "node", "lifecycle", "status",
+    "peer", "api",
 ]  # fmt: skip
 
 # All that protocol code may use. The running loop is its clock, and the rest of the world comes through its ports.
@@ -135,6 +136,12 @@ def test_each_part_imports_only_lower_ones(parent, order):
         if rank.get(innermost(imported, rank), -1) > rank[innermost(name, rank)]
     ]
     assert upward == []
+
+
+@pytest.mark.parametrize("module", ["evoring.host.evaluator.worker", "evoring.cli.peer"])
+def test_the_workers_start_before_anything_imports_the_event_loop(module):
+    program = f"import sys, {module}; print(*sys.modules)"
+    assert "asyncio" not in subprocess.check_output([sys.executable, "-c", program], text=True).split()
 
 
 def test_no_modules_import_each_other():

@@ -8,7 +8,10 @@ from typing import Any
 from blackbox.checks.timeline import BAD_DISKS, CUTS, Timeline
 from blackbox.checks.verdict import Verdict
 from blackbox.fitness import weights_of
-from blackbox.record import Call, Record
+from blackbox.record import Call, Launch, Record
+
+CACHE_S = 4  # docs/reference.md
+SETTLED_S = 10
 
 
 @dataclass
@@ -33,15 +36,59 @@ def acknowledgements(record: Record) -> dict[str, Acknowledgement]:
     return first
 
 
+def copies_owed(timeline: Timeline, slot: int, start: float, end: float) -> int:
+    """Fewer only if the harness has shrunk the ring, and only as few as stay by an epoch that was in force then."""
+    record = timeline.record
+    if not (shrunk := timeline.faults(start, end, "shrunk")):
+        return record.setup.copies
+    epochs = [(launch.slot, event) for launch, event in record.logged("epoch") if event["time"] <= end]
+    followed = max((event["epoch"] for where, event in epochs if where == slot and event["time"] <= start), default=0)
+    first = {event["epoch"]: event for _, event in reversed(epochs) if event["epoch"] >= followed}
+
+    def is_leaving(launch: Launch, epoch: dict[str, Any]) -> bool:
+        has_asked = any(wish["to"] == "leave" and wish["time"] < epoch["time"] for wish in launch.logged("wish"))
+        return has_asked and not any(left["epoch"] <= epoch["epoch"] for left in launch.logged("left"))
+
+    stay = min(each["members"] - sum(is_leaving(launch, each) for launch in record.launches) for each in first.values())
+    return int(min(record.setup.copies, max(stay, len(shrunk[0].slots))))
+
+
 def acknowledgements_are_true(record: Record, timeline: Timeline, verdict: Verdict) -> None:
-    said = [event for _, event in record.logged("archived")] + [call.body for call in record.answers("submit")]
-    for each in said:
-        verdict.demand(len(set(each["holders"])) >= 3, f"{each['id']} was acknowledged on {each['holders']}")
+    said = [(launch.slot, event["time"], event["time"], event) for launch, event in record.logged("archived")]
+    said += [(call.slot, call.start, call.end, call.body) for call in record.answers("submit")]
+    for slot, start, end, each in said:
+        copies = copies_owed(timeline, slot, start, end)
+        evidence = f"at {record.at(end)} slot {slot} acknowledged {each['id']} on {each['holders']}, not on {copies}"
+        verdict.demand(len(set(each["holders"])) >= copies, evidence)
     for call in record.calls:
         if call.kind == "local" and "acknowledged" in call.request and call.status in (200, 404):
             moved = not timeline.is_calm(call.request["acknowledged"] - 10, call.end)
             evidence = f"at {record.at(call.end)} slot {call.slot} lacks {call.request['id']}, just acknowledged on it"
             verdict.demand(call.status == 200 or moved, evidence)
+
+
+def holders_could_sync(record: Record, timeline: Timeline, verdict: Verdict) -> None:
+    """A new structure's holders were in reach during its submit, on several machines, and no wrong newcomers."""
+    first = {
+        call.request["structure"]["name"]: call
+        for call in sorted((call for call in record.calls if call.kind == "submit"), key=lambda call: -call.start)
+    }
+    for call in (call for call in first.values() if call.status == 200):
+        cuts = [cut for cut in timeline.faults(call.start, call.start, "partition") if cut.end > call.end]
+        able = {
+            peer: launch.slot
+            for launch in record.launches
+            if launch.start < call.end and launch.end > call.start
+            if not launch.is_wrong or launch is not timeline.launches(launch.slot)[0]
+            if not any(call.slot in side and launch.slot not in side for cut in cuts for side in cut.sides)
+            for peer in launch.ids
+        }
+        holders = set(call.body["holders"])
+        said = f"at {record.at(call.end)} slot {call.slot} acknowledged {call.body['id']} on {holders}"
+        verdict.demand(holders <= set(able), f"{said}, with only {set(able)} in reach")
+        if record.setup.machines and timeline.is_calm(call.start - SETTLED_S, call.end):
+            machines = {record.setup.machine(able[peer]) for peer in holders & set(able)}
+            verdict.demand(len(machines) > 1, f"{said}, which share a machine")
 
 
 def acknowledged_entries_survive(record: Record, timeline: Timeline, verdict: Verdict) -> None:
@@ -50,6 +97,10 @@ def acknowledged_entries_survive(record: Record, timeline: Timeline, verdict: Ve
     def may_be_lost(candidate: str, time: float) -> bool:
         groups = timeline.disks_lost_together(acknowledged[candidate].time, time)
         return any(len(acknowledged[candidate].holders - group) == 0 for group in groups)
+
+    def is_in_the_other_ring(candidate: str, call: Call) -> bool:
+        sides = [side for split in timeline.faults(call.start, call.end, "split") for side in split.sides]
+        return any(call.slot in side and not acknowledged[candidate].holders & timeline.ids(side) for side in sides)
 
     for call in record.calls:
         candidate = call.request.get("id")
@@ -60,10 +111,14 @@ def acknowledged_entries_survive(record: Record, timeline: Timeline, verdict: Ve
             troubled |= {
                 slot for fault in timeline.faults(call.start - 5, call.end, *BAD_DISKS) for slot in fault.slots
             }
-            is_out_of_reach = len(troubled) >= 3 or timeline.faults(call.start - 5, call.end, *CUTS, "loss", "overload")
+            is_cut = timeline.faults(call.start - 5, call.end, *CUTS, "loss", "overload")
+            is_out_of_reach = len(troubled) >= record.setup.copies or is_cut
             says_so = call.status == 404 and call.body.get("unreachable")
             verdict.demand(
-                call.status == 200 or (says_so and is_out_of_reach) or may_be_lost(candidate, call.end),
+                call.status == 200
+                or (says_so and is_out_of_reach)
+                or may_be_lost(candidate, call.end)
+                or is_in_the_other_ring(candidate, call),
                 f"at {record.at(call.start)} slot {call.slot} gave {call.status} {call.body} for {candidate}, "
                 f"acknowledged at {record.at(acknowledged[candidate].time)} on {acknowledged[candidate].holders}",
             )
@@ -96,6 +151,10 @@ def nothing_is_listed_twice(record: Record, timeline: Timeline, verdict: Verdict
         verdict.demand(len(given) == 1, f"retries of {name} got the ids {given}")
 
 
+def digest_of(name: str, record: Record) -> str:
+    return hashlib.sha256(weights_of(name, record.setup.weight_bytes)).hexdigest()
+
+
 def answers_are_true(record: Record, timeline: Timeline, verdict: Verdict) -> None:
     evaluated = {each.fitness for launch in record.launches for each in launch.evaluations}
     fitness_of: dict[str, float] = {}
@@ -113,8 +172,23 @@ def answers_are_true(record: Record, timeline: Timeline, verdict: Verdict) -> No
         scores = [record.setup.sign * entry["fitness"] for entry in entries(call)]
         verdict.demand(scores == sorted(scores, reverse=True), f"top at {record.at(call.end)} is out of order")
     for call in record.answers("weights"):
-        true = hashlib.sha256(weights_of(call.request["name"], record.setup.weight_bytes)).hexdigest()
+        true = digest_of(call.request["name"], record)
         verdict.demand(call.body == true, f"wrong weights for {call.request['id']} at {record.at(call.end)}")
+
+
+def entries_are_fresh(record: Record, timeline: Timeline, verdict: Verdict) -> None:
+    """`get` may answer from memory, but with nothing older than `CACHE_S`."""
+    acknowledged = acknowledgements(record)
+    for call in record.answers("get"):
+        if "archived" not in call.body:  # 0.2.0
+            continue
+        since, said = call.start - CACHE_S, f"at {record.at(call.start)} slot {call.slot} said of {call.body['id']}"
+        ran = {peer for each in record.launches if each.start < call.end and each.end > since for peer in each.ids}
+        dead = set(call.body["holders"]) - ran
+        verdict.demand(not dead, f"{said} that {dead} hold it, over {CACHE_S} s after their end")
+        known = acknowledged.get(call.body["id"])
+        if known and known.time < since and timeline.is_calm(min(known.time, since - SETTLED_S), call.end):
+            verdict.demand(call.body["archived"], f"{said} that it is not archived, as at {record.at(known.time)}")
 
 
 def copies_are_restored(record: Record, timeline: Timeline, verdict: Verdict) -> None:
@@ -123,4 +197,4 @@ def copies_are_restored(record: Record, timeline: Timeline, verdict: Verdict) ->
         if call.audit:
             holders[call.request["id"]].add(call.slot)
     for candidate, slots in holders.items():
-        verdict.demand(len(slots) >= 3, f"after the finish {candidate} is only in the slots {slots}")
+        verdict.demand(len(slots) >= record.setup.copies, f"after the finish {candidate} is only in the slots {slots}")

@@ -13,7 +13,7 @@ IDLE_S = 10
 def phases(record: Record) -> list[tuple[float, float]]:
     """When the run was started or continued, and the first sign of the finish after that."""
     signs = [event["time"] for _, event in record.logged("finished")]
-    signs += [call.end for call in record.answers("status") if call.body["state"] == "finished"]
+    signs += [call.end for call in record.answers("status", "overview") if call.body["state"] == "finished"]
     found = [(record.start, min(signs, default=NEVER))]
     declared = [event["time"] for _, event in record.logged("finished") if event["declared"]]
     for command in record.commanded("continue"):
@@ -28,7 +28,8 @@ def finish_follows_every_done(record: Record, timeline: Timeline, verdict: Verdi
         if finish == NEVER:
             continue
         worked = {each.peer for each in record.launches if each.evaluations and each.evaluations[0].start < finish}
-        listed = [call.body.get("members", []) for call in record.answers("status") if call.end < finish]
+        merged = max((split.end for split in timeline.faults(0, finish, "split")), default=0)  # one side got new ids
+        listed = [call.body.get("members", []) for call in record.answers("status") if merged < call.end < finish]
         done = {launch.peer for launch, event in record.logged("done") if start <= event["time"] <= finish}
         for peer in worked.union(*listed) - {None}:
             evidence = f"the run finished at {record.at(finish)} before peer {peer} was done"
@@ -49,6 +50,26 @@ def finish_has_a_reason(record: Record, timeline: Timeline, verdict: Verdict) ->
         if finish != NEVER and not has_rules:
             is_asked = any(start < command.start < finish for command in record.commanded("stop"))
             verdict.demand(is_asked, f"the run finished at {record.at(finish)}, which nobody had asked for")
+
+
+def finished_counts_are_final(record: Record, timeline: Timeline, verdict: Verdict) -> None:
+    """Every status that says `finished` has one count. If no process has ended, that is the fitness function's."""
+    for _, finish in phases(record):
+        resumed = min((each.start for each in record.commanded("continue") if each.end > finish), default=NEVER)
+        restarted = min(
+            (each.start for each in record.launches if finish < each.start and each.disk != "own"), default=NEVER
+        )
+        said = [
+            call
+            for call in record.answers("status", "overview")
+            if call.body["state"] == "finished" and finish <= call.end < min(resumed, restarted)
+        ]
+        made = sum(each.end < finish for launch in record.launches for each in launch.evaluations)
+        is_whole = not any(each.evaluations and each.end < min(resumed, record.end) for each in record.launches)
+        for call in said:
+            final = made if is_whole else said[-1].body["evaluations"]
+            evidence = f"at {record.at(call.end)} slot {call.slot} said finished with {call.body['evaluations']}"
+            verdict.demand(call.body["evaluations"] == final, f"{evidence} evaluations, not {final}")
 
 
 def token_is_replaced(record: Record, timeline: Timeline, verdict: Verdict) -> None:

@@ -16,8 +16,9 @@ def peers_stay_up(record: Record, timeline: Timeline, verdict: Verdict) -> None:
         if not launch.signal and not launch.may_exit:
             verdict.demand(gone.get(launch.peer or 0, NEVER) < launch.end and launch.exit_status == 0, exit_)
         if launch.signal == "SIGTERM" and not timeline.faults(launch.signalled, launch.end, "full", "stall"):
-            verdict.demand(launch.exit_status == 0, f"{exit_}, on SIGTERM")
-        bugs = launch.logged("internal_error", "fitness_differs", "evaluation_failed")
+            stays = launch.leaves_on_exit and launch.logged("not_left") and not launch.logged("left", "finished")
+            verdict.demand(launch.exit_status == (3 if stays else 0), f"{exit_}, on SIGTERM")
+        bugs = launch.logged("internal_error", *(() if launch.is_wrong else ("evaluation_failed", "fitness_differs")))
         verdict.demand(not bugs, f"slot {launch.slot} logged {bugs[:1]}")
 
 

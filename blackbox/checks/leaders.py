@@ -5,7 +5,7 @@ from collections import Counter
 from dataclasses import dataclass
 
 from blackbox.checks.restarts import FRESH_S, missing
-from blackbox.checks.timeline import Timeline
+from blackbox.checks.timeline import CUTS, Timeline
 from blackbox.checks.verdict import Verdict
 from blackbox.record import Call, Launch, Record
 
@@ -82,7 +82,8 @@ def tops_are_true(record: Record, timeline: Timeline, verdict: Verdict) -> None:
     fit = record.setup.size if record.leaders_that_fit is None else OR_SO * record.leaders_that_fit
     for call in record.answers("top"):
         since = call.start - SETTLED_S
-        if timeline.faults(since, call.end, "partition", "one-way") and not call.audit:
+        is_apart = timeline.faults(since, call.end, *CUTS) or timeline.faults(call.start, call.end, "split")
+        if is_apart and not call.audit:
             continue
         in_reach = {slot for slot in slots if timeline.is_up(slot, since, call.end)}
         in_reach |= slots - timeline.absent(since, call.end)

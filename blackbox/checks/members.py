@@ -8,13 +8,19 @@ from blackbox.checks.verdict import Verdict
 from blackbox.record import NEVER, Call, Record
 
 
-def statuses(record: Record) -> list[Call]:
-    return [call for call in record.answers("status") if call.body.get("members") and call.body["state"] != "waiting"]
+def statuses(timeline: Timeline) -> list[Call]:
+    """Those of a started ring that is not split in two."""
+    return [
+        call
+        for call in timeline.record.answers("status")
+        if call.body.get("members") and call.body["state"] != "waiting"
+        if not timeline.faults(call.start, call.end, "split")
+    ]
 
 
 def epochs_agree(record: Record, timeline: Timeline, verdict: Verdict) -> None:
     first: dict[int, Call] = {}
-    for call in statuses(record):
+    for call in statuses(timeline):
         status, where = call.body, f"slot {call.slot} at {record.at(call.end)}"
         other = first.setdefault(status["epoch"], call)
         for field in ("members", "stop", "settings"):
@@ -32,11 +38,15 @@ def epochs_agree(record: Record, timeline: Timeline, verdict: Verdict) -> None:
 
 def only_the_operator_removes(record: Record, timeline: Timeline, verdict: Verdict) -> None:
     asked = timeline.leavers() | timeline.removals("retire")
-    first = {call.body["epoch"]: call for call in reversed(statuses(record))}
+    first = {call.body["epoch"]: call for call in reversed(statuses(timeline))}
     removed: set[int] = set()
     for before, after in pairwise(first[epoch] for epoch in sorted(first)):
         members, epoch = set(after.body["members"]), after.body["epoch"]
         verdict.demand(not members & removed, f"{members & removed} are members again in epoch {epoch}")
-        for peer in set(before.body["members"]) - members:
-            removed.add(peer)
-            verdict.demand(asked.get(peer, NEVER) < after.end, f"peer {peer} was removed unasked by epoch {epoch}")
+        gone = set(before.body["members"]) - members
+        sides = [side for split in timeline.faults(before.end, after.end, "split") for side in split.sides]
+        has_lost = any(gone <= timeline.ids(side) for side in sides)
+        removed |= gone
+        for peer in gone:
+            is_asked = has_lost or asked.get(peer, NEVER) < after.end
+            verdict.demand(is_asked, f"peer {peer} was removed unasked by epoch {epoch}")

@@ -9,6 +9,8 @@ from blackbox.checks.verdict import Verdict
 from blackbox.record import NEVER, Launch, Record
 
 FRESH_S = 15
+SLOW_S = 1
+HANDOVER_S = 0.1  # from the fitness function's return to its result being safe from a kill
 Report = dict[str, Any]
 
 
@@ -90,13 +92,28 @@ def states_are_fresh(record: Record, timeline: Timeline, verdict: Verdict) -> No
             )
 
 
+def finished_results_are_kept(record: Record, timeline: Timeline, verdict: Verdict) -> None:
+    """With slow evaluations hardly any has only just returned, so the allowance of one for each evaluator can go."""
+    for before, after in restarts(record, timeline):
+        is_troubled = any(fault.kind != "wild" for fault in timeline.faults(before.start, after.start))
+        if record.setup.cost_s < SLOW_S or after.disk != "own" or is_troubled:
+            continue
+        killed = before.signalled if before.signal == "SIGKILL" else NEVER
+        in_flight = sum(each.end > killed - HANDOVER_S for each in before.evaluations)
+        lacks = missing(before, after.logged("restart")[-1])
+        evidence = (
+            f"slot {after.slot} lacks {lacks} finished results after {before.signal} at {record.at(before.signalled)}"
+        )
+        verdict.demand(lacks <= in_flight, f"{evidence}, with {in_flight} in flight")
+
+
 def islands_hold_recent_work(record: Record, timeline: Timeline, verdict: Verdict) -> None:
     for before, after in restarts(record, timeline):
         report = after.logged("restart")[0]
         reads = [call for call in record.answers("islands") if call.slot == after.slot and call.start > after.start]
         recent = {each.fitness for each in before.evaluations if each.end > before.evaluations[-1].end - FRESH_S}
         is_prompt = reads and reads[0].end < min(after.end, report["time"] + 3)
-        if is_prompt and len(recent) >= 20 and work_lost_s(record, before, report) < 3:
+        if is_prompt and record.setup.rise_per_s > 0 and len(recent) >= 20 and work_lost_s(record, before, report) < 3:
             members = {member["fitness"] for island in reads[0].body["islands"] for member in island}
             evidence = f"slot {after.slot} said {report['outcome']} at {record.at(report['time'])}"
             verdict.demand(members & recent, f"{evidence}, but its islands hold nothing of its last {FRESH_S} s")

@@ -26,6 +26,9 @@ class Timeline:
     def launches(self, slot: int) -> list[Launch]:
         return [launch for launch in self.record.launches if launch.slot == slot]
 
+    def ids(self, slots: list[int]) -> set[int]:
+        return {peer for launch in self.record.launches if launch.slot in slots for peer in launch.ids}
+
     def is_up(self, slot: int, start: float, end: float) -> bool:
         covers = any(each.start <= start and end <= min(each.end, each.signalled) for each in self.launches(slot))
         return covers and not self.faults(start, end, "pause", "unreadable", slot=slot)
@@ -58,10 +61,10 @@ class Timeline:
         return losses
 
     def disks_lost_together(self, since: float, until: float) -> list[set[int | None]]:
-        """Groups of three or more peers whose disks failed within 30 s."""
+        """Groups of as many peers as there are copies, or more, whose disks failed within 30 s."""
         losses = [(peer, crash) for peer, crash, back in self.disk_losses() if back >= since and crash <= until]
         groups = [{peer for peer, crash in losses if first <= crash <= first + 30} for _, first in losses]
-        return [group for group in groups if len(group) >= 3]
+        return [group for group in groups if len(group) >= self.record.setup.copies]
 
     def absent(self, start: float, end: float) -> set[int]:
         """Slots of members that were not up all that time."""

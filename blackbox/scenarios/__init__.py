@@ -1,6 +1,11 @@
 """The scenarios, by name. Importing a module registers its own."""
 
-from blackbox.scenarios import crashes, disks, load, membership, mixed, network
+import importlib
+import pkgutil
+
 from blackbox.scenarios.registry import SCENARIOS
 
-__all__ = ["SCENARIOS", "crashes", "disks", "load", "membership", "mixed", "network"]
+__all__ = ["SCENARIOS"]
+
+for module in pkgutil.iter_modules(__path__):
+    importlib.import_module(f"{__name__}.{module.name}")

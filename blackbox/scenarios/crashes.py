@@ -4,6 +4,7 @@ from asyncio import sleep
 
 from blackbox.record import Disk
 from blackbox.ring import Ring
+from blackbox.scenarios.demands import have_exited, members_become
 from blackbox.scenarios.registry import scenario
 
 
@@ -179,3 +180,73 @@ async def every_triple_in_turn(ring: Ring) -> None:
         await ring.crash(order[first : first + 3], "empty")
         await sleep(12)
     await ring.finish(2)
+
+
+async def interrupt_evaluations(ring: Ring) -> None:
+    cost_s = ring.record.setup.cost_s
+    await ring.begin(8 + 3 * cost_s)
+    for turn, slots in enumerate([[0], [1, 2], ring.all, [3], ring.all]):
+        await (ring.terminate if turn < 3 else ring.kill)(slots)
+        ring.launch(slots)
+        await sleep(6 + (2 + turn / 5) * cost_s)
+    await ring.terminate([0])
+    ring.launch([0])
+    await ring.finish(8)
+
+
+@scenario(peers=4, evaluators=2, cost_s=6, submits_per_s=0, size=20)
+async def slow_evaluations_interrupted(ring: Ring) -> None:
+    await interrupt_evaluations(ring)
+
+
+@scenario(peers=4, evaluators=16, cost_s=1, weight_bytes=25_000, submits_per_s=0)
+async def wide_peers_interrupted(ring: Ring) -> None:
+    await interrupt_evaluations(ring)
+
+
+@scenario(peers=5)
+async def twin_refused(ring: Ring) -> None:
+    await ring.begin()
+    for slot, peer in ((5, 1), (6, 4)):
+        ring.stop_clients()
+        (twin,) = ring.launch([slot], peer=peer)
+        twin.may_exit = True
+        await have_exited(ring, [slot], 15)
+        ring.start_clients()
+        ring.peers.collect_logs()
+        claim = f"a second peer {peer} refuses to start: status {twin.exit_status}, {len(twin.evaluations)} evaluations"
+        ring.expect("progress", claim, bool(twin.exit_status) and not twin.evaluations)
+        await sleep(3)
+    await ring.finish()
+
+
+@scenario(peers=5)
+async def id_moved_from_a_paused_peer(ring: Ring) -> None:
+    await ring.begin(12)
+    old = ring.peers.current[1]
+    old.may_exit = True
+    with ring.paused([1]):
+        await sleep(8)
+        ring.launch([5], peer=1)
+        await members_become(ring, [0, 2, 3, 4, 5])
+        await sleep(5)
+    await have_exited(ring, [1], 30)
+    ring.expect("progress", "the old process gives way, and the new one stays", 5 in ring.peers.live())
+    await ring.finish()
+
+
+@scenario(peers=7)
+async def work_goes_on_after_a_power_cut(ring: Ring) -> None:
+    """While one peer is absent the best cannot be read, but the search, `submit` and `export` go on."""
+    await ring.begin(12)
+    await ring.kill(ring.all)
+    launches = ring.launch(ring.all[1:])
+    await sleep(12)
+    for slot in ring.all[1:]:
+        answer = await ring.clients.submit_poor(slot)
+        ring.expect("progress", f"slot {slot} takes a submit: {answer.body}", answer.status == 200)
+    await ring.order("progress", "export", "--out", "meanwhile")
+    ring.peers.collect_logs()
+    ring.expect("progress", "all evaluate", all(len(launch.evaluations) > 20 for launch in launches))
+    ring.launch([0])
+    await ring.finish()

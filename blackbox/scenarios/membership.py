@@ -1,64 +1,10 @@
-"""Changes of the members and of the rules, with faults in the middle."""
+"""Joins, drains and retirements, with faults in the middle."""
 
-import json
-import time
 from asyncio import gather, sleep
-from collections.abc import Sequence
 
-from blackbox.record import Command
-from blackbox.ring import JOIN_S, Ring, Status
+from blackbox.ring import JOIN_S, Ring
+from blackbox.scenarios.demands import have_exited, is_refused, members_become
 from blackbox.scenarios.registry import scenario
-
-CHANGE_S = 60
-
-
-async def members_become(ring: Ring, slots: Sequence[int], within_s: float = CHANGE_S) -> None:
-    """Exactly these, all of them up and voting."""
-
-    def is_so(status: Status) -> bool:
-        ids = {ring.peers.current[slot].peer for slot in slots}
-        return set(status["members"]) == ids and not (status["down"] or status["joining"] or status["leaving"])
-
-    await ring.everywhere("members", f"the members are the slots {list(slots)}", within_s, is_so, at=slots)
-    margin = (await ring.clients.insist("status", slots[0])).body["margin"]
-    ring.expect("members", f"{len(slots)} members have the margin {margin}", margin == (len(slots) - 1) // 2)
-
-
-async def have_exited(ring: Ring, slots: Sequence[int], within_s: float = CHANGE_S) -> None:
-    async def are_gone() -> bool:
-        return not set(slots) & set(ring.peers.live())
-
-    ring.require("members", f"slots {list(slots)} exit within {within_s} s", await ring.eventually(within_s, are_gone))
-
-
-async def is_refused(ring: Ring, *words: object, at: Sequence[int]) -> None:
-    command = await ring.command(*words, at=at)
-    ring.record.commands.remove(command)  # so that it excuses nothing
-    ring.expect("members", f"`{' '.join(command.words)}` is refused at slots {list(at)}", command.exit_status != 0)
-
-
-@scenario(peers=7)
-async def start_with_those_there(ring: Ring) -> None:
-    await ring.begin(8, "--min-peers", 4, slots=[0, 2, 3, 5])
-    await members_become(ring, [0, 2, 3, 5], 5)
-    ring.launch([1, 4])
-    await ring.crash([0], "empty", down_s=1)
-    await members_become(ring, [0, 1, 2, 3, 4, 5])
-    await ring.finish()  # without the seventh
-
-
-@scenario(peers=5, numbered=False)
-async def crash_during_start(ring: Ring) -> None:
-    async def crash() -> None:
-        while not ring.record.commanded("start") or len(ring.record.answers("peer")) < 5:
-            await sleep(0.05)
-        for slot in ring.all:
-            await sleep(0.4)
-            await ring.crash([slot], down_s=0)
-
-    await gather(ring.begin(8, "--min-peers", 3), crash())
-    await members_become(ring, ring.all)
-    await ring.finish()
 
 
 @scenario(peers=4, numbered=False)
@@ -163,22 +109,6 @@ async def every_machine_replaced(ring: Ring) -> None:
     await ring.finish()
 
 
-@scenario(peers=7, numbered=False)
-async def leave_on_exit(ring: Ring) -> None:
-    await ring.begin(8, "--min-peers", 7)
-    await ring.terminate(ring.all)
-    ring.launch(ring.all, "own", "--leave-on-exit")
-    await members_become(ring, ring.all)
-    await sleep(5)
-    await ring.terminate([0, 1])
-    await members_become(ring, ring.all[2:], 10)
-    await ring.terminate(ring.all[2:])  # at once, so that not all can leave
-    ring.launch(ring.all[2:])
-    await sleep(10)
-    await members_become(ring, ring.peers.live())
-    await ring.finish()
-
-
 @scenario(peers=10)
 async def retire_down_to_four(ring: Ring) -> None:
     await ring.begin(20)
@@ -217,25 +147,6 @@ async def retired_behind_a_partition(ring: Ring) -> None:
     await ring.finish()
 
 
-@scenario(peers=6)
-async def continue_twice(ring: Ring) -> None:
-    """A peer sleeps through each `continue`, with its done report of the phase before."""
-    await ring.begin()
-    for sleeper in (4, 5):
-        await ring.order("P5", "stop")
-        await ring.finished()
-        await ring.kill([sleeper])
-        await ring.order("P5", "continue", "--duration-s", 9_000)
-        await ring.crash([1], "empty" if sleeper == 4 else "own", down_s=0)
-        await ring.everywhere("P5", "the run goes on", 15, lambda status: status["state"] == "running")
-        await sleep(4)
-        if sleeper == 4:
-            await ring.order("P5", "stop")
-            await sleep(8)
-        ring.launch([sleeper])
-    await ring.finish()
-
-
 @scenario(peers=5, numbered=False)
 async def join_at_the_finish(ring: Ring) -> None:
     await ring.begin(8, "--min-peers", 5)
@@ -248,112 +159,6 @@ async def join_at_the_finish(ring: Ring) -> None:
     members = (await ring.clients.insist("status", 0)).body["members"]
     await ring.terminate([slot for slot, launch in ring.peers.current.items() if launch.peer not in members])
     await ring.audit()
-
-
-@scenario(peers=6, root=True, size=40)
-async def configure(ring: Ring) -> None:
-    await ring.begin()
-    with ring.partition([0, 1], [2, 3, 4, 5]):
-        await ring.order("members", "configure", "islands.population=8", "archive.size=60", at=[2])
-        await ring.crash([3], "empty")
-    await gather(
-        ring.order("members", "configure", "archive.disk_mb=50", at=[0]),
-        ring.order("members", "configure", "islands.count=3", at=[4]),
-    )
-    await ring.crash(ring.all)
-    wanted = {"islands.population": 8, "archive.size": 60, "archive.disk_mb": 50, "islands.count": 3}
-    await ring.everywhere("members", f"the settings are {wanted}", 20, lambda status: status["settings"] == wanted)
-    await sleep(20)
-    for slot in ring.all:
-        sizes = [len(island) for island in (await ring.clients.insist("islands", slot)).body["islands"]]
-        ring.expect("members", f"slot {slot} has 3 islands of up to 8: {sizes}", len(sizes) == 3 and max(sizes) <= 8)
-    exact_to = (await ring.clients.insist("top", k=60)).body["exact_to"]
-    ring.expect("P8", f"the raised archive.size of 60 is exact: {exact_to}", exact_to >= 60)
-    await ring.finish(0)
-
-
-@scenario(peers=7, root=True)
-async def concurrent_stop_rules(ring: Ring) -> None:
-    """Three operators each raise a rule of their own, at once. None may undo another's acknowledged change."""
-    await ring.begin(3)
-    acknowledged: dict[str, int] = {}
-
-    async def raise_rule(rule: str, value: int, slot: int) -> None:
-        earlier = dict(acknowledged)
-        answer = await ring.command("stop-rules", f"--{rule.replace('_', '-')}", value, "--json", at=[slot])
-        if answer.exit_status == 0:
-            acknowledged[rule], rules = value, json.loads(answer.output)
-            is_kept = all((rules.get(name) or 0) >= least for name, least in earlier.items())
-            ring.expect("members", f"the rules {rules} include the acknowledged {earlier}", is_kept)
-
-    async def rounds(first: int) -> None:
-        for turn in range(first, first + 3):
-            rules = enumerate(("evaluations", "evaluations_per_peer", "duration_s"))
-            await gather(*(raise_rule(rule, 100_000 + turn, (turn + 2 * index) % 7) for index, rule in rules))
-
-    await rounds(0)
-    await gather(rounds(3), ring.crash([4], "empty"), ring.crash([6], down_s=1))
-    with ring.partition([0, 1], [2, 3, 4, 5, 6]):
-        await rounds(6)
-    await rounds(9)
-    await ring.everywhere(
-        "members",
-        f"the rules include the acknowledged {acknowledged}",
-        15,
-        lambda status: all((status["stop"].get(name) or 0) >= least for name, least in acknowledged.items()),
-    )
-    await is_refused(ring, "stop-rules", "--evaluations", 1, at=[2])  # it would end the run, so it needs confirming
-    await ring.finish()
-
-
-@scenario(peers=6, root=True, stop="duration_s = 25")
-async def missed_extension(ring: Ring) -> None:
-    await ring.begin(5)
-    with ring.partition([0], [1, 2, 3, 4, 5]):
-        await ring.order("members", "stop-rules", "--duration-s", 9_000, at=[1])
-        await sleep(25)
-    await gather(*(ring.order("members", "stop-rules", "--evaluations", 900_000, at=[slot]) for slot in (0, 2)))
-    await sleep(15)
-    await ring.everywhere("P5", "the extended run goes on", 5, lambda status: status["state"] == "running")
-    await ring.finish(0)
-
-
-async def founder(ring: Ring) -> tuple[int, list[int]]:
-    """Starts a ring, and at once returns the slot with the lowest id, and the others."""
-    await ring.begin(0, "--min-peers", len(ring.all))
-    first, *others = (slot for _, slot in sorted(zip(await ring.ids(ring.all), ring.all, strict=True)))
-    await ring.clients.submit(first, 50)
-    await ring.clients.insist("best", first)
-    return first, others
-
-
-@scenario(peers=7, numbered=False)
-async def founder_wiped(ring: Ring) -> None:
-    first, _ = await founder(ring)
-    await ring.crash([first], "empty")
-    await members_become(ring, ring.all)
-    await ring.finish()
-
-
-@scenario(peers=7, numbered=False)
-async def founder_never_returns(ring: Ring) -> None:
-    first, others = await founder(ring)
-    await ring.kill([first])
-    await ring.order_on("retire", [first])
-    await members_become(ring, others)
-    await ring.finish()
-
-
-@scenario(peers=7, numbered=False, root=True)
-async def founder_cut_off(ring: Ring) -> None:
-    first, others = await founder(ring)
-    with ring.partition([first], others):
-        await sleep(10)
-        await is_refused(ring, "retire", ",".join(map(str, await ring.ids(others))), at=[first])
-        await ring.command("stop", at=[first])
-        await sleep(10)
-    await members_become(ring, ring.all)
-    await ring.finish()
 
 
 @scenario(peers=3, numbered=False, root=True)
@@ -373,21 +178,6 @@ async def old_voters_cut_off(ring: Ring) -> None:
         await is_refused(ring, "retire", ",".join(map(str, await ring.ids(range(2, 11)))), at=[0, 1])
         await sleep(3)
     await members_become(ring, range(11))
-    await ring.finish()
-
-
-@scenario(peers=8, root=True)
-async def standing_order(ring: Ring) -> None:
-    """It retires a dead peer, but neither side of a split."""
-    await ring.begin()
-    await ring.order("members", "configure", "members.retire_after_s=10")
-    with ring.partition([0, 1, 2], [3, 4, 5, 6, 7]):
-        await sleep(25)
-    await members_become(ring, ring.all, 15)
-    await ring.kill([7])
-    due = time.time() + 10
-    ring.record.commands.append(Command(["retire", "7"], [], due, due + 20, 0, "the standing order"))
-    await members_become(ring, ring.all[:7], 30)
     await ring.finish()
 
 
@@ -413,22 +203,6 @@ async def leavers_lose_their_disks(ring: Ring) -> None:
     await have_exited(ring, [0, 2])
     await members_become(ring, [3, 4, 5, 6])
     await ring.finish()
-
-
-@scenario(peers=5, stop="evaluations = 600")
-async def continue_to_a_count(ring: Ring) -> None:
-    await ring.begin(0)
-    for limit in (600, 1400):
-        await ring.finished(60)
-        made = (await ring.clients.insist("status")).body["evaluations"]
-        ring.expect(
-            "P5", f"a run of {limit} evaluations ends there: {made}", limit <= made <= limit + 2 * len(ring.all)
-        )
-        if limit == 600:
-            await is_refused(ring, "continue", at=[0])
-            await ring.order("P5", "continue", "--evaluations", 1400)
-            await ring.everywhere("P5", "the run goes on", 10, lambda status: status["state"] == "running")
-    await ring.audit()
 
 
 @scenario(peers=6, upgrade=True)

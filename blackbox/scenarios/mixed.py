@@ -8,7 +8,7 @@ from random import Random
 
 from blackbox.record import Setup
 from blackbox.ring import Ring
-from blackbox.scenarios.membership import CHANGE_S, members_become
+from blackbox.scenarios.demands import CHANGE_S, members_become
 from blackbox.scenarios.registry import SCENARIOS, Scenario
 
 ROUNDS = 8

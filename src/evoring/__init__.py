@@ -3,12 +3,13 @@
 import importlib
 from typing import TYPE_CHECKING
 
-from evoring.model.candidate import Candidate, Infeasible, Problem, Result, Structure
+from evoring.model.candidate import Candidate, Infeasible, Problem, Pruned, Result, Structure
 from evoring.model.errors import EvoringError
 from evoring.optimize.space import Choice, Float, Int, List
 
 if TYPE_CHECKING:
     from evoring.client import Client
+    from evoring.host.evaluator.trial import Trial, trial
     from evoring.optimize.api import maximize, minimize
     from evoring.optimize.outcome import SearchResult, load
     from evoring.optimize.problem import FunctionProblem
@@ -18,9 +19,11 @@ else:
         "Client": "evoring.client",
         "FunctionProblem": "evoring.optimize.problem",
         "SearchResult": "evoring.optimize.outcome",
+        "Trial": "evoring.host.evaluator.trial",
         "load": "evoring.optimize.outcome",
         "maximize": "evoring.optimize.api",
         "minimize": "evoring.optimize.api",
+        "trial": "evoring.host.evaluator.trial",
     }
 
     def __getattr__(name):
@@ -43,10 +46,13 @@ __all__ = [
     "Int",
     "List",
     "Problem",
+    "Pruned",
     "Result",
     "SearchResult",
     "Structure",
+    "Trial",
     "load",
     "maximize",
     "minimize",
+    "trial",
 ]

@@ -1,8 +1,10 @@
 """A synchronous client of a ring's HTTP API. Every call is safe to repeat, so a failed one moves to the next peer."""
 
+import itertools
 import os
 import time
 from collections.abc import Iterator, Mapping, Sequence
+from contextlib import suppress
 from pathlib import Path
 from typing import Any, Self, TypeVar
 
@@ -14,6 +16,7 @@ from evoring.model.errors import Conflict, EvaluationFailed, EvoringError, Inval
 from evoring.model.files import load_run
 from evoring.model.history import History, Store
 from evoring.model.search import Run, StopRules
+from evoring.model.tickets import Tickets
 from evoring.web.access import viewing_key
 from evoring.web.link import Endpoint, Link, Request
 
@@ -22,6 +25,9 @@ AnyPage = TypeVar("AnyPage", views.Page, views.FullPage)
 
 _RETRY_PAUSE_S = 0.25
 _REASONS_SHOWN = 5
+_PARTIAL = "&partial=true"
+_PROBES = 64
+_PROBE_S = 2.0
 _FINAL_ERRORS: dict[int, type[EvoringError]] = {
     400: InvalidInput,
     403: InvalidInput,
@@ -53,6 +59,7 @@ class Client:
         patience_s: float = 0.0,
     ) -> None:
         self.run = run if isinstance(run, Run) else load_run(Path(run))
+        self.folder = None if isinstance(run, Run) else Path(run).absolute().parent
         listed = [addresses] if isinstance(addresses, str) else addresses
         if not listed:
             raise InvalidInput("give the HTTP address of at least one peer, as HOST:PORT")
@@ -65,9 +72,29 @@ class Client:
         """The peer that answered last, and will be asked first."""
         return self._links[self._current].endpoint.address
 
-    def start(self, min_peers: int | None = None) -> None:
-        """With `min_peers`, the run begins with the peers that are there, once there are that many."""
-        self._call(_change("POST", "/v1/start", {"min_peers": min_peers}))
+    def ticket(self, min_peers: int | None = None) -> str:
+        """Names the one process that may found the ring. Keep the first, and give it to every `start`."""
+        return _decode(self._call(_change("POST", "/v1/ticket", {"min_peers": min_peers})), views.Ticket).ticket
+
+    def start(self, min_peers: int | None = None, ticket: str | None = None, *, anew: bool = False) -> None:
+        """With `min_peers`, the run begins with the peers that are there, once there are that many.
+
+        Unless a `ticket` is given, one is kept in `folder`. Raises Conflict if the run was started before and these
+        peers know nothing of that; with `anew`, it then begins again.
+        """
+        if ticket or not self.folder:
+            self._call(_change("POST", "/v1/start", {"min_peers": min_peers, "ticket": ticket, "anew": anew}))
+            return
+        tickets = Tickets(self.folder, self.run.run_id)
+        if count := tickets.count():
+            try:
+                self.start(min_peers, tickets.read(count - 1))
+            except Conflict:
+                if not anew:
+                    raise
+            else:
+                return
+        self.start(min_peers, tickets.keep(count, self.ticket(min_peers)))
 
     def stop(self) -> None:
         self._call(Request("POST", "/v1/stop"))
@@ -79,6 +106,24 @@ class Client:
     def drain(self, peer: int, *others: int) -> None:
         """Returns once the peers have begun to leave. They have left when `status().members` lacks them."""
         self._call(_change("POST", "/v1/drain", {"peers": [peer, *others]}))
+
+    def recover(self, *, confirm: bool = False) -> views.Recovery:
+        """Whom a ring without a majority would give up, and what that would lose. With `confirm`, it does so.
+
+        Raises Conflict if one of them answers this client: the network is then split, and they are not gone.
+        """
+        plan = _decode(self._call(Request("POST", "/v1/recover")), views.Recovery)
+        given_up = set(plan.given_up)
+        if alive := self.answering([each for each in self.ring().members if each.id in given_up]):
+            raise Conflict(
+                f"peer {alive.id} answers at {alive.http}, though {self.address} cannot reach it, so the network is "
+                "split. Mend it, or stop the peers that are to be given up"
+            )
+        if not confirm:
+            return plan
+        done = _decode(self._call(Request("POST", "/v1/recover?confirm=1")), views.Recovery)
+        # A try whose answer was lost may have done it, and the counts went with the members.
+        return done if done.given_up else msgspec.structs.replace(plan, members=done.members, confirmed=True)
 
     def set_stop_rules(self, rules: StopRules, *, confirm: bool = False) -> None:
         """Replace all the stop rules. Rules that would end the run at once need `confirm`."""
@@ -99,8 +144,9 @@ class Client:
     def best(self) -> views.Best:
         return self._read("/v1/best", views.Best)
 
-    def top(self, k: int = 10) -> views.Top:
-        return self._read(f"/v1/top?k={k:d}", views.Top)
+    def top(self, k: int = 10, *, partial: bool = False) -> views.Top:
+        """With `partial`, a peer without a majority answers too, and calls no rank exact."""
+        return self._read(f"/v1/top?k={k:d}{_PARTIAL * partial}", views.Top)
 
     def lineages(self, k: int = 10) -> views.Lineages:
         """The best of each of the k leading lineages."""
@@ -109,13 +155,16 @@ class Client:
     def page(self, after: str | None = None) -> views.Page:
         return self._read(_page_path(after), views.Page)
 
-    def pages(self) -> Iterator[views.Page]:
-        """The whole archive and leaderboard. Each page says how many peers could not be asked."""
-        return self._pages("", views.Page)
+    def pages(self, *, partial: bool = False) -> Iterator[views.Page]:
+        """The whole archive and leaderboard. Each page says how many peers could not be asked.
 
-    def full_pages(self) -> Iterator[views.FullPage]:
+        If that is most of them it raises Unsure, unless a `partial` listing will do.
+        """
+        return self._pages(_PARTIAL * partial, views.Page)
+
+    def full_pages(self, *, partial: bool = False) -> Iterator[views.FullPage]:
         """The same, with each entry's structure, metrics and parents."""
-        return self._pages("&full=true", views.FullPage)
+        return self._pages("&full=true" + _PARTIAL * partial, views.FullPage)
 
     def archive(self) -> Iterator[views.Listed]:
         """Every entry that a reachable peer holds, each once."""
@@ -150,11 +199,12 @@ class Client:
 
         def store(peer: int) -> Store:
             path = f"/v1/peers/{peer}/history"
-            return Store(
-                f"peer {peer}",
-                lambda: self._read(path, views.HistoryFiles).names,
-                lambda name: self._call(Request("GET", f"{path}?file={name}")),
-            )
+
+            def sizes() -> dict[str, int]:
+                files = self._read(path, views.HistoryFiles)
+                return dict(zip(files.names, files.sizes, strict=True))
+
+            return Store(f"peer {peer}", sizes, lambda name: self._call(Request("GET", f"{path}?file={name}")))
 
         return History([store(each.id) for each in members], {each.id: each.evaluations for each in members}, total)
 
@@ -167,6 +217,19 @@ class Client:
     def metrics(self) -> str:
         """One peer's metrics, as Prometheus text."""
         return self._call(Request("GET", "/metrics")).decode()
+
+    def answering(self, members: list[views.Member]) -> views.Member | None:
+        """One of a sample of these that is up, as seen from here."""
+        from concurrent.futures import ThreadPoolExecutor
+
+        def answers(member: views.Member) -> bool:
+            with suppress(EvoringError), Client(self.run, member.http or [], timeout_s=_PROBE_S) as peer:
+                return peer.this_peer().id == member.id
+            return False
+
+        sample = members[:: len(members) // _PROBES + 1]
+        with ThreadPoolExecutor(_PROBES) as threads:
+            return next(itertools.compress(sample, threads.map(answers, sample)), None)
 
     def close(self) -> None:
         for link in self._links:

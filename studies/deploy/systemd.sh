@@ -1,5 +1,5 @@
 #!/usr/bin/env bash
-# Runs deploy/evoring.service under a live systemd, by the steps of docs/operations.md, in a container that has no
+# Runs deploy/evoring.service under a live systemd, by the steps of docs/cluster.md, in a container that has no
 # network. As root on Debian:
 #
 #     apt-get install --no-install-recommends debootstrap systemd-container python3-venv jq

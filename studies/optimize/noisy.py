@@ -72,12 +72,12 @@ def spread(values: list[float]) -> str:
 
 def report(noise: float, runs: list["evoring.SearchResult"], longer: list["evoring.SearchResult"]) -> None:
     winners = [each.reevaluated[0] for each in runs]
-    lucky, chosen = ([true_loss(each.structure) for each in some] for some in ([r.best for r in runs], winners))
+    lucky, chosen = ([true_loss(each.structure) for each in some] for some in ([r.top[0] for r in runs], winners))
     covered = sum(abs(w.mean - true) < 2 * (w.standard_error or 0) for w, true in zip(winners, chosen, strict=True))
     print(f"\nnoise {noise}, {len(runs)} runs: true loss, then the loss reported")
-    print(f"  best of {EVALUATIONS}   {spread(lucky)}   {spread([each.best.fitness for each in runs])}")
-    more = [true_loss(each.best.structure) for each in longer]
-    print(f"  best of {EVALUATIONS + REPEATS}   {spread(more)}   {spread([each.best.fitness for each in longer])}")
+    print(f"  best of {EVALUATIONS}   {spread(lucky)}   {spread([each.top[0].fitness for each in runs])}")
+    more = [true_loss(each.top[0].structure) for each in longer]
+    print(f"  best of {EVALUATIONS + REPEATS}   {spread(more)}   {spread([each.top[0].fitness for each in longer])}")
     print(f"  re-evaluated   {spread(chosen)}   {spread([each.mean for each in winners])}")
     print(f"  better than the best in {sum(map(float.__lt__, chosen, lucky))}", end=", ")
     print(f"worse in {sum(map(float.__gt__, chosen, lucky))}; true loss within two standard errors in {covered}")

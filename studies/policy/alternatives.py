@@ -12,6 +12,11 @@ from studies.policy.peers import Today
 NEIGHBOURS = 2
 
 
+class NoGroups(Today):
+    def sheltered_group(self, peer: int, cores: int, members: int) -> None:
+        pass
+
+
 class NoRestarts(Today):
     def _review(self, island: int) -> None:
         pass
@@ -31,13 +36,13 @@ class OwnStall(Today):
     """A migrant that is a new best does not shorten the stall."""
 
     def add_migrant(self, record: Any) -> bool:
-        children = (course := self._islands[0].course).children
+        children = (stats := self._islands[0].stats).children
         entered = super().add_migrant(record)
-        course.children = children
+        stats.children = children
         return entered
 
 
-class LocalMigration(Today):
+class LocalMigration(NoGroups):
     """Owners take nobody in, and a peer draws only from the open islands of its neighbours."""
 
     def __init__(self, rng: Random) -> None:
@@ -47,12 +52,9 @@ class LocalMigration(Today):
     def add_migrant(self, record: Any) -> bool:
         return False
 
-    def migrate(self, ring: Ring) -> None:
-        if not ring.connected:
-            return
+    def migrate(self, ring: Ring, me: int) -> None:
         if not self._near:
-            at = ring.peers.index(self)
-            self._near = [ring.peers[(at + step) % len(ring.peers)] for step in range(-NEIGHBOURS, NEIGHBOURS + 1)]
+            self._near = [ring.peers[(me + step) % len(ring.peers)] for step in range(-NEIGHBOURS, NEIGHBOURS + 1)]
         if self.is_time_to_draw() and (other := ring.rng.choice(self._near)).best_score > self.best_score:
             self.add(0, other.heads()[0])
             self.draw_again_soon()
@@ -62,6 +64,7 @@ POLICIES: dict[str, Callable[[Random], Peer]] = {
     "0.2.0": Before,
     "today": Today,
     "0.2.0, islands of 20": partial(Before, population=20),
+    "no groups": NoGroups,
     "no restarts": NoRestarts,
     "no sheltered islands": partial(Today, count=1),
     "equal shares": EqualShares,

@@ -37,7 +37,10 @@ class Before:
     def add_migrant(self, member: Member) -> bool:
         return self._add(min(self._rng.sample(self._open, len(self._open)), key=len), member)
 
-    def migrate(self, ring: Ring) -> None:
+    def is_sheltered(self, ring: Ring, me: int) -> bool:
+        return False
+
+    def migrate(self, ring: Ring, me: int) -> None:
         self._evaluations += 1
         if self._evaluations % 50:
             return
@@ -69,5 +72,5 @@ class Single(Before):
     def __init__(self, rng: Random, population: int, tournament: int) -> None:
         super().__init__(rng, 1, population, tournament)
 
-    def migrate(self, ring: Ring) -> None:
+    def migrate(self, ring: Ring, me: int) -> None:
         pass

@@ -6,10 +6,8 @@ Figures are medians over the seeds. A seed also draws the instance of a problem,
 import math
 import multiprocessing
 import os
-from collections.abc import Callable
-from concurrent.futures import ProcessPoolExecutor
+from concurrent.futures import ProcessPoolExecutor, ThreadPoolExecutor
 from functools import partial
-from random import Random
 from statistics import median
 from typing import NamedTuple
 
@@ -17,29 +15,29 @@ import cyclopts
 import numpy as np
 
 from evoring.host.evaluator.child import ONE_THREAD
-from studies.policy import simulated
+from studies.policy import native, simulated
 from studies.policy.alternatives import POLICIES
 from studies.policy.baselines import Single
-from studies.policy.model import AHEAD, Peer, Ring
+from studies.policy.model import Ring
 from studies.policy.problems import PROBLEMS, REPORTED
 
 app = cyclopts.App()
 HELD_OUT = tuple(make.__name__ for make in REPORTED)
 BOTH = ("0.2.0", "today")
+SPAWN = multiprocessing.get_context("spawn")
 SINGLES = [(population, tournament) for population in (10, 50, 200, 1000) for tournament in (2, 8)]
 
 
 class Arm(NamedTuple):
-    policy: Callable[[Random], Peer]
+    policy: str | tuple[int, int]  # a name, or the population and the tournament of a single island
     peers: int
     evaluations: int
-    connected: bool = True
-    ahead: int = AHEAD
+    rings: int = 1  # that share the peers and the evaluations, and know nothing of each other
+    is_native: bool = False
 
 
 class Outcome(NamedTuple):
     records: list[tuple[int, float]]
-    entered_share: float
 
     def after(self, evaluations: float = math.inf) -> float:
         return min(loss for made, loss in self.records if made <= evaluations)
@@ -49,14 +47,25 @@ class Outcome(NamedTuple):
 
 
 def search(arm: Arm, problem: str, seed: int) -> Outcome:
-    ring = Ring(arm.policy, arm.peers, seed, arm.connected)
-    records = ring.search(PROBLEMS[problem](np.random.default_rng(seed)), arm.evaluations, arm.ahead)
-    return Outcome(records, ring.entered / arm.evaluations)
+    found = (_one_ring(arm, problem, seed, seed + 1000 * ring) for ring in range(arm.rings))
+    return Outcome(sorted((made * arm.rings, loss) for records in found for made, loss in records))
+
+
+def _one_ring(arm: Arm, problem: str, instance: int, seed: int) -> list[tuple[int, float]]:
+    peers, evaluations = arm.peers // arm.rings, arm.evaluations // arm.rings
+    if arm.is_native:
+        return native.search(str(arm.policy), problem, instance, seed, peers, evaluations)
+    made = PROBLEMS[problem](np.random.default_rng(instance))
+    if isinstance(arm.policy, str):
+        return Ring(POLICIES[arm.policy], peers, seed).search(made, evaluations)
+    single = partial(Single, population=arm.policy[0], tournament=arm.policy[1])
+    return Ring(single, 1, seed).search(made, evaluations, ahead=1)
 
 
 def run(arms: dict[str, Arm], problem: str, seeds: int, jobs: int | None) -> dict[str, list[Outcome]]:
     os.environ.update(ONE_THREAD)
-    with ProcessPoolExecutor(jobs, multiprocessing.get_context("spawn")) as pool:
+    are_native = all(arm.is_native for arm in arms.values())
+    with ThreadPoolExecutor(jobs or os.cpu_count()) if are_native else ProcessPoolExecutor(jobs, SPAWN) as pool:
         running = {name: pool.map(partial(search, arm, problem), range(seeds)) for name, arm in arms.items()}
         return {name: list(outcomes) for name, outcomes in running.items()}
 
@@ -76,21 +85,28 @@ def _share(outcomes: list[Outcome], rivals: list[Outcome], evaluations: float) -
 @app.command
 def large(
     *problems: str,
-    policies: tuple[str, ...] = BOTH,
+    policies: tuple[str, ...] = native.POLICIES,
     peers: int = 600,
     evaluations: int = 20_000_000,
+    apart: tuple[int, ...] = (8,),
+    native: bool = False,
     seeds: int = 5,
     jobs: int | None = None,
 ) -> None:
-    """Losses after a tenth of the run and at its end, and how soon each policy has the first one's tenth."""
-    print("| Problem | Policy | A tenth | End | Share of the tenth | Children that enter |")
+    """Losses after a tenth of the run and at its end, and how soon each policy has what its rivals have.
+
+    The rivals are the first policy after a tenth, and the same peers as independent rings of each size in `apart`.
+    """
+    rivals = {f"rings of {size}": Arm("today", peers, evaluations, peers // size, native) for size in apart}
+    arms = {name: Arm(name, peers, evaluations, 1, native) for name in policies} | rivals
+    print("| Problem | Policy | A tenth | End | Share of the tenth |", *(f"Share of {name} |" for name in rivals))
     for problem in problems or HELD_OUT:
-        found = run({name: Arm(POLICIES[name], peers, evaluations) for name in policies}, problem, seeds, jobs)
+        found = run(arms, problem, seeds, jobs)
         for name, outcomes in found.items():
-            cells = _losses(outcomes, evaluations / 10), _losses(outcomes)
-            share = _share(outcomes, found[policies[0]], evaluations / 10)
-            entered = median(each.entered_share for each in outcomes)
-            print(f"| {problem} | {name} | {' | '.join(cells)} | {share} | {entered:.0%} |", flush=True)
+            cells = [_losses(outcomes, evaluations / 10), _losses(outcomes)]
+            cells.append(_share(outcomes, found[policies[0]], evaluations / 10))
+            cells += [_share(outcomes, found[rival], evaluations) for rival in rivals]
+            print(f"| {problem} | {name} | {' | '.join(cells)} |", flush=True)
 
 
 @app.command
@@ -101,42 +117,24 @@ def small(*problems: str, peers: int = 8, evaluations: int = 50_000, seeds: int 
     """
     print("| Problem | Single population | Its loss | Policy | Loss | Multiple |")
     for problem in problems or HELD_OUT:
-        sizes = {str(each): partial(Single, population=each[0], tournament=each[1]) for each in SINGLES}
-        singles = run({name: Arm(make, 1, evaluations, ahead=1) for name, make in sizes.items()}, problem, seeds, jobs)
+        singles = run({str(each): Arm(each, 1, evaluations) for each in SINGLES}, problem, seeds, jobs)
         tuned = min(singles, key=lambda name: median(each.after() for each in singles[name]))
-        rings = run({name: Arm(POLICIES[name], peers, 6 * evaluations) for name in BOTH}, problem, seeds, jobs)
+        rings = run({name: Arm(name, peers, 6 * evaluations) for name in BOTH}, problem, seeds, jobs)
         for name, outcomes in rings.items():
             cells = _losses(outcomes, evaluations), _share(outcomes, singles[tuned], evaluations)
             print(f"| {problem} | {tuned} | {_losses(singles[tuned])} | {name} | {' | '.join(cells)} |", flush=True)
 
 
 @app.command
-def isolated(
-    *problems: str,
-    policies: tuple[str, ...] = BOTH,
-    peers: int = 16,
-    evaluations: int = 160_000,
-    seeds: int = 5,
-    jobs: int | None = None,
-) -> None:
-    """The share of the evaluations in which a ring has the final best of the same peers in isolation."""
-    print("| Problem | Policy | Isolated | Ring | Share |")
-    for problem in problems or HELD_OUT:
-        for name in policies:
-            arm = Arm(POLICIES[name], peers, evaluations)
-            alone, ring = run({"alone": arm._replace(connected=False), "ring": arm}, problem, seeds, jobs).values()
-            cells = _losses(alone), _losses(ring), _share(ring, alone, evaluations)
-            print(f"| {problem} | {name} | {' | '.join(cells)} |", flush=True)
-
-
-@app.command
 def check(*problems: str, peers: int = 8, evaluations: int = 16_000, seeds: int = 5, jobs: int | None = None) -> None:
-    """The model beside simulated peers."""
+    """The two models beside simulated peers."""
     print("| Problem | Ring | A quarter | End |")
     for problem in problems or HELD_OUT:
-        found = run({"model": Arm(POLICIES["today"], peers, evaluations)}, problem, seeds, jobs)
-        with ProcessPoolExecutor(jobs, multiprocessing.get_context("spawn")) as pool:
+        arm = Arm("today", peers, evaluations)
+        found = run({"model": arm}, problem, seeds, jobs)
+        found |= run({"native": arm._replace(is_native=True)}, problem, seeds, jobs)
+        with ProcessPoolExecutor(jobs, SPAWN) as pool:
             runs = pool.map(partial(simulated.losses, peers, evaluations, problem), range(seeds))
-            found["simulator"] = [Outcome(records, math.nan) for records in runs]
+            found["simulator"] = list(map(Outcome, runs))
         for name, outcomes in found.items():
             print(f"| {problem} | {name} | {_losses(outcomes, evaluations / 4)} | {_losses(outcomes)} |", flush=True)

@@ -42,17 +42,17 @@ class Peer(Protocol):
 
     def add_migrant(self, member: Any) -> object: ...
 
-    def migrate(self, ring: "Ring") -> None:
+    def is_sheltered(self, ring: "Ring", me: int) -> bool: ...
+
+    def migrate(self, ring: "Ring", me: int) -> None:
         """After each evaluation."""
 
 
 class Ring:
-    def __init__(self, make: Callable[[Random], Peer], peers: int, seed: int, connected: bool = True) -> None:
+    def __init__(self, make: Callable[[Random], Peer], peers: int, seed: int) -> None:
         self.rng = Random(seed)
         self.peers = [make(self.rng) for _ in range(peers)]
-        self.connected = connected and peers > 1
         self.shelves: list[list[tuple[float, int, Member]]] = [[] for _ in range(peers)]  # the best few, worst first
-        self.entered = 0
         self._numbers = np.random.default_rng(seed)
         self._leaders = [-math.inf] * LEADERS
 
@@ -66,10 +66,10 @@ class Ring:
             for member in sent:
                 self._deliver(member)
             sent, floor = [], self._leaders[0]
-            for peer, (island, parents, member) in zip(self.peers, queue.popleft(), strict=True):
-                self.entered += bool(peer.add_result(island, member, parents))
-                peer.migrate(self)
-                if member.fitness > floor and self.connected:
+            for me, (peer, (island, parents, member)) in enumerate(zip(self.peers, queue.popleft(), strict=True)):
+                peer.add_result(island, member, parents)
+                peer.migrate(self, me)
+                if member.fitness > floor and len(self.peers) > 1:
                     sent.append(member)
                 if -member.fitness < least:
                     least = -member.fitness
@@ -102,7 +102,8 @@ class Ring:
         if any(id == member.id for _, id, _ in self.shelves[owner]):
             return
         heapq.heappushpop(self._leaders, member.fitness)
-        self.peers[owner].add_migrant(member)
+        if not self.peers[owner].is_sheltered(self, owner):
+            self.peers[owner].add_migrant(member)
         for holder in range(owner, owner + min(COPIES, len(self.peers))):
             shelf = self.shelves[holder % len(self.peers)]
             bisect.insort(shelf, entry, key=lambda each: each[0])

@@ -4,7 +4,7 @@ from random import Random
 from typing import Any
 
 from evoring.model.search import IslandSettings
-from evoring.peer.search.islands import Islands
+from evoring.peer.search.islands import OPEN, Islands
 from studies.policy.model import Ring
 
 
@@ -16,8 +16,17 @@ class Today(Islands):
         island = self.next_island()
         return island, () if self.lacks_founders(island) else self.parents(island)
 
-    def migrate(self, ring: Ring) -> None:
-        if self.is_time_to_draw() and (shelf := ring.rng.choice(ring.shelves)):
-            best: Any = shelf[-1][2]
-            if best.fitness > self.best_score and self.add_migrant(best):
-                self.draw_again_soon()
+    def is_sheltered(self, ring: Ring, me: int) -> bool:
+        return bool(self.sheltered_group(me, 1, len(ring.peers)))
+
+    def migrate(self, ring: Ring, me: int) -> None:
+        best: Any = self._draw(ring, me) if self.is_time_to_draw() else None
+        if best and best.fitness > self.best_score and self.add_migrant(best):
+            self.draw_again_soon()
+
+    def _draw(self, ring: Ring, me: int) -> object:
+        if not (group := self.sheltered_group(me, 1, len(ring.peers))):
+            return (shelf := ring.rng.choice(ring.shelves)) and shelf[-1][2]
+        at = ring.rng.randrange(group.start, min(group.stop, len(ring.peers)))
+        other: Any = ring.peers[at]
+        return other.is_sheltered(ring, at) and other.size(OPEN) and other.heads()[OPEN]

@@ -111,6 +111,24 @@ def two_funnels(rng: Generator) -> Problem:
     return Vectors(loss)
 
 
-TUNING = (ridge, rastrigin, spin_glass, hills)
-REPORTED = (rosenbrock, nk, two_funnels)
+def ellipsoid(rng: Generator) -> Problem:
+    """Convex and rotated at random, with a condition number of 1,000."""
+    axes = np.linalg.qr(rng.standard_normal((DIMENSIONS, DIMENSIONS)))[0] * np.geomspace(1, 1000**0.5, DIMENSIONS)
+    return Vectors(lambda x: ((x @ axes) ** 2).sum(axis=1))
+
+
+def max_sat(rng: Generator) -> Problem:
+    """The weight of the unsatisfied among 1,200 random clauses, each of three of 200 variables."""
+    variables, wanted = rng.integers(200, size=(3, 1200)), rng.integers(2, size=(3, 1200), dtype=np.uint8)
+    weights = 0.5 + rng.random(1200)
+    return Bits(200, lambda x: (x[:, variables] ^ wanted).all(axis=1) @ weights)
+
+
+def traps(rng: Generator) -> Problem:
+    """Twenty blocks of ten bits. A block of all ones costs nothing, and in any other each one adds to the loss."""
+    return Bits(200, lambda x: ((x.reshape(len(x), 20, 10).sum(axis=2) + 1.0) % 11).sum(axis=1))
+
+
+TUNING = (ridge, rastrigin, spin_glass, hills, rosenbrock, nk, two_funnels)
+REPORTED = (ellipsoid, max_sat, traps)
 PROBLEMS = {make.__name__: make for make in (*TUNING, *REPORTED)}

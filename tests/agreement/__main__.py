@@ -9,17 +9,24 @@ import multiprocessing
 import sys
 import time
 
+from tests.agreement import choice, founding, scenes
 from tests.agreement.model import Model
-from tests.agreement.scenes import LONG, SHORT
 from tests.agreement.search import explore
 
-SCENES = SHORT | LONG
+SCENES = scenes.SHORT | scenes.LONG | scenes.FOUNDING_SHORT | scenes.FOUNDING_LONG
+SCENES |= scenes.CHOICE_SHORT | scenes.CHOICE_LONG
 
 
 def check(name: str) -> bool:
     gc.disable()  # nothing is garbage until the process ends
-    began, outcome = time.process_time(), explore(Model(SCENES[name]))
-    summary = f"{name}: {outcome.states:,} states, {outcome.epochs} epochs, {time.process_time() - began:.0f} s"
+    began, scene = time.process_time(), SCENES[name]
+    if isinstance(scene, founding.Scene):
+        outcome, _ = founding.Model(scene).explore()
+    elif isinstance(scene, choice.Scene):
+        outcome, _ = choice.explore(scene)
+    else:
+        outcome = explore(Model(scene))
+    summary = f"{name}: {outcome.states:,} states, {time.process_time() - began:.0f} s"
     print(summary, *outcome.trace, sep="\n    ", flush=True)
     return not outcome.breach
 

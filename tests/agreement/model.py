@@ -24,7 +24,7 @@ from typing import NamedTuple
 from evoring.peer.membership import peerset
 from evoring.peer.membership.config import Config
 from evoring.peer.quorum.run_state import RunState
-from tests.agreement.states import Change, States
+from tests.agreement.states import Change, States, mask_of, peers_in
 
 TWO_CONFIGS = "an epoch has two configs"
 BEST_FELL = "the best has gone down"
@@ -85,15 +85,15 @@ class Model:
     def __init__(self, scene: Scene) -> None:
         self.scene = scene
         self.peers = range(scene.voters + scene.newcomers)
-        self.everyone = peerset.of(self.peers)
+        self.everyone = mask_of(self.peers)
         self.states = States(Config.of_roster(len(self.peers)).changed(self.peers[scene.voters :], voter=False))
-        self.has_majority = functools.cache(peerset.is_majority)
+        self.has_majority = functools.cache(lambda mask, of: peerset.is_majority(peers_in(mask), map(peers_in, of)))
 
     def first(self) -> World:
         states, scene = self.states, self.scene
         askers = [Asker(Role.PROPOSER, count) for count in range(1, len(scene.changes) + 1)]
         askers += [Asker(Role.WRITER, known=states.best, read=states.best)] * scene.best
-        written = {states.number(RunState(retired=peerset.pack(1 << peer))) for peer in scene.retired}
+        written = {states.number(RunState(retired=peerset.pack(peerset.of([peer])))) for peer in scene.retired}
         disks = (states.empty,) * len(self.peers)
         return World(disks, self.everyone, 0, tuple(askers), frozenset(written), (0, False), scene.restarts)
 
@@ -144,7 +144,7 @@ class Model:
         for each in rounds:
             is_open = each.role == Role.RECOVERY and self.scene.two_passes
             useful = -1 if is_open else states.views[each.known].required & world.caught_up
-            for peer in peerset.ids(useful & ~each.answered & ~each.abstain & self.everyone):
+            for peer in peers_in(useful & ~each.answered & ~each.abstain & self.everyone):
                 if (read := self.answer(each, world.disks[peer])) is not None:
                     for following in self._count(world, each._replace(read=read), peer):
                         yield (peer, "agrees with", each), following
@@ -215,7 +215,7 @@ class Model:
     def _having_heard(self, world: World, known: int, answered: int) -> list[int]:
         """The states that gossip may bring a peer to, in which it has nobody else to wait for."""
         choices = self.states.choices(known, world.written, False)
-        return [each for each in choices if not self.states.views[each].witnesses & ~answered]
+        return [each for each in choices if not self.states.views[each].must_answer & ~answered]
 
     def _admit(self, world: World, peer: int, known: int) -> World:
         world = self._synced(world, peer.bit_length() - 1, known)
@@ -251,11 +251,11 @@ class Model:
         if not world.lost:
             return False
         views = [self.states.views[each] for each in (self.states.empty, *world.written)]
-        carried = max(view.epoch for view in views if len(view.electorates) == 1)
+        transferred = max(view.epoch for view in views if len(view.electorates) == 1)
         for view in views:
-            is_founder = view.epoch < carried and view.electorates[0].bit_count() == 1
+            is_founder = view.epoch < transferred and view.electorates[0].bit_count() == 1
             voters = self.everyone if is_founder else view.electorates[0]
-            if self.has_majority(world.lost | peerset.of(self.scene.retired), (voters,)):
+            if self.has_majority(world.lost | mask_of(self.scene.retired), (voters,)):
                 return True
         return False
 

@@ -1,5 +1,6 @@
 """What is enumerated. The first few take seconds, and run with the tests."""
 
+from tests.agreement import choice, founding
 from tests.agreement.model import Scene
 from tests.agreement.states import Change
 
@@ -32,4 +33,27 @@ LONG = {
     "a best on five peers loses three disks": Scene(5, best=True, restarts=3, two_passes=True),
     "a change and a restart, step by step": Scene(3, changes=(SETTING,), restarts=1, two_passes=True, literal=True),
     "a replacement, step by step": Scene(3, 1, (SWAP_ONE,), literal=True),
+}
+
+FOUNDING_SHORT = {
+    "three are started on every node": founding.Scene(3),
+    "two are started, and one is wiped": founding.Scene(2, restarts=1),
+    "a whole roster is started without a ticket": founding.Scene(2, roster=2, least=2, restarts=1, has_file=False),
+}
+FOUNDING_LONG = {
+    "four are started on every node": founding.Scene(4),
+    "three are started, and two are wiped": founding.Scene(3, roster=2, restarts=2),
+    "three are started without a ticket": founding.Scene(3, has_file=False),
+    "most of a roster is started without a ticket": founding.Scene(3, roster=3, least=2, has_file=False),
+}
+CHOICE_SHORT = {
+    "three voters get notice, with one fault": choice.Scene(3, faults=1),
+    "two voters and a newcomer get notice": choice.Scene(2, 1),
+    "a voter and two newcomers get notice": choice.Scene(1, 2),
+}
+CHOICE_LONG = {
+    "two voters and a newcomer, with three faults": choice.Scene(2, 1, faults=3),
+    "four voters, with two faults": choice.Scene(4, faults=2),
+    "three voters and a newcomer, with one fault": choice.Scene(3, 1, faults=1),
+    "five voters get notice": choice.Scene(5),
 }

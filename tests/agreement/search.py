@@ -6,8 +6,8 @@ import operator
 from collections import deque
 from typing import NamedTuple
 
-from evoring.peer.membership import peerset
 from tests.agreement.model import Asker, Model, World
+from tests.agreement.states import mask_of, peers_in
 
 SETS = slice(Asker._fields.index("peer"), None)
 
@@ -46,7 +46,7 @@ class Symmetry:
 
     def _move(self, order: tuple[int, ...]) -> tuple[list[int], operator.itemgetter]:
         place = dict(zip(order, self._places, strict=True))
-        sets = [peerset.of(place[peer] for peer in peerset.ids(each)) for each in range(1 << len(order))]
+        sets = [mask_of(place[peer] for peer in peers_in(each)) for each in range(1 << len(order))]
         return sets, operator.itemgetter(*sorted(place, key=place.__getitem__))
 
     def _rename(self, asker: Asker, order: tuple[int, ...]) -> Asker:
@@ -77,9 +77,7 @@ def _trace(model: Model, parents: dict[World, World | None], last: World) -> tup
     names, lines = list(model.peers), []
     for world, target in itertools.pairwise(reversed(path)):
         words, following = next(step for step in model.steps(world) if symmetry.canonical(step[1]) == target)
-        admitted = [
-            f"; peer {names[peer]} has caught up" for peer in peerset.ids(following.caught_up & ~world.caught_up)
-        ]
+        admitted = [f"; peer {names[peer]} has caught up" for peer in peers_in(following.caught_up & ~world.caught_up)]
         lines.append(" ".join(_spell(model, word, names) for word in words) + "".join(admitted))
         names = symmetry.follow(following, names)
     return (*lines, last.breach)

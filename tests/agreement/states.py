@@ -1,6 +1,7 @@
 """Real run states and configs, numbered, so that the model compares integers and runs each real call once."""
 
 import functools
+from collections.abc import Iterable
 from typing import NamedTuple
 
 import msgspec
@@ -8,8 +9,17 @@ from msgspec.structs import replace
 
 from evoring.peer.membership import peerset
 from evoring.peer.membership.config import Config
+from evoring.peer.membership.peerset import PeerSet
 from evoring.peer.quorum.agreement import Agreement
 from evoring.peer.quorum.run_state import Best, RunState
+
+
+def mask_of(peers: Iterable[int]) -> int:
+    return sum(1 << peer for peer in peers)
+
+
+def peers_in(mask: int) -> PeerSet:
+    return peerset.of(peer for peer in range(mask.bit_length()) if mask >> peer & 1)
 
 
 class Change(NamedTuple):
@@ -28,9 +38,9 @@ class View(NamedTuple):
 
     epoch: int
     version: tuple[int, int]
-    electorates: tuple[int, ...]
+    electorates: tuple[int, ...]  # the model's sets of peers are bit masks
     required: int
-    witnesses: int
+    must_answer: int
     has_best: bool
 
 
@@ -54,8 +64,9 @@ class States:
         number = self._numbers.setdefault(msgspec.msgpack.encode(state), len(self.real))
         if number == len(self.real):
             self.real.append(state)
-            required, witnesses = state.required_voters(config), state.witnesses(config)
-            self.views.append(View(config.epoch, config.version, electorates, required, witnesses, bool(state.best)))
+            required, must_answer = mask_of(state.required_voters(config)), mask_of(state.must_answer(config))
+            electorates = tuple(map(mask_of, electorates))
+            self.views.append(View(config.epoch, config.version, electorates, required, must_answer, bool(state.best)))
         return number
 
     def _merge(self, one: int, other: int) -> int:
@@ -98,13 +109,15 @@ class States:
         state = self.real[number]
         agreement: Agreement = state.agreement
         words = [f"epoch {agreement.version[0]} {self._voters(self.configs[agreement.version])}"]
-        words += ["joint"] * (not agreement.carried) + [f"promise {agreement.promised[0]}"] * any(agreement.promised)
+        words += ["joint"] * (not agreement.transferred) + [f"promise {agreement.promised[0]}"] * any(
+            agreement.promised
+        )
         if agreement.accepted:
             words.append(f"proposal {agreement.accepted.number[0]} {self._voters(agreement.accepted.config)}")
         words += ["the best"] * bool(state.best)
-        words += [f"{peer} retired" for peer in peerset.ids(peerset.unpack(state.retired))]
+        words += [f"{peer} retired" for peer in peerset.unpack(state.retired)]
         return f"[{', '.join(words)}]"
 
     def _voters(self, config: Config) -> str:
         by = "".join(name.removeprefix("proposer ") for name in config.settings)
-        return f"of {''.join(map(str, peerset.ids(config.voters)))}" + f" by {by}" * bool(by)
+        return f"of {''.join(map(str, config.voters))}" + f" by {by}" * bool(by)

@@ -3,6 +3,7 @@
 import pytest
 from msgspec.structs import replace
 
+from evoring.peer.membership import peerset
 from evoring.peer.quorum.agreement import Agreement
 from evoring.peer.quorum.run_state import RunState
 from tests.agreement.model import BEST_FELL, REVIVED, TWO_CONFIGS, Model, Role, Scene
@@ -29,7 +30,7 @@ def ignoring_higher_promises(self, number, propose):
 
 
 def hearing_a_majority(self, config):
-    return config.voters >> 1
+    return peerset.of(id - 1 for id in config.voters if id)
 
 
 def forgetting_the_epoch(model, asker, disk):
@@ -42,17 +43,17 @@ REPLACEMENT = SHORT["a voter is replaced while a best is written"]
 LOST_DISK = Scene(3, best=True, restarts=1)
 BUGS = {
     "no joint quorum": (Agreement, "electorates", lambda self, config: (config.voters,), REPLACEMENT),
-    "carried at once": (Agreement, "on", classmethod(lambda cls, config: cls(config.version)), REPLACEMENT),
+    "transferred at once": (Agreement, "on", classmethod(lambda cls, config: cls(config.version)), REPLACEMENT),
     "the accepted proposal is ignored": (Agreement, "advance", ignoring_the_accepted, SHORT["two proposers"]),
     "a higher promise is ignored": (Agreement, "advance", ignoring_higher_promises, SHORT["two proposers"]),
     "no crash vector": (Model, "register", lambda self, world, peer, restarted: world, LOST_DISK),
     "voting before catching up": (Model, "started", lambda self, world, peer: world, LOST_DISK),
-    "catching up from any majority": (RunState, "witnesses", hearing_a_majority, Scene(3, 0, (SETTING,), restarts=1)),
+    "catching up from any majority": (RunState, "must_answer", hearing_a_majority, Scene(3, 0, (SETTING,), restarts=1)),
     "voting in a superseded epoch": (Model, "answer", forgetting_the_epoch, Scene(3, 1, (SWAP_ONE,))),
     "any answer counts in the first pass": (Model, "counts_any_answer", True, LOST_DISK._replace(two_passes=True)),
     "a founder catches up alone": (
         RunState,
-        "witnesses",
+        "must_answer",
         RunState.required_voters,
         SHORT["a founder is joined and loses its disk"],
     ),

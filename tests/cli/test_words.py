@@ -40,8 +40,19 @@ def member(id, outcome):
 
 def test_a_healthy_run_says_how_fast_it_goes_and_when_it_ends():
     text = words.report(HEALTHY, [member(0, "resumed")], "link")
-    for phrase in ("Running, and healthy", "40,000 a minute", "in about 1 d 1 h", "a fitness of 0", "no peer lost"):
+    for phrase in (
+        "Running, and healthy",
+        "40,000 a minute",
+        "in about 1 d 1 h",
+        "a fitness of 0",
+        "no member has lost",
+    ):
         assert phrase in text
+
+
+def test_peers_that_wait_for_the_start_do_not_claim_that_nothing_is_lost():
+    text = words.report(replace(HEALTHY, state="waiting"), [member(0, None)], "link")
+    assert "Waiting" in text and "lost" not in text and "missing" not in text
 
 
 def test_trouble_is_named_with_what_helps():

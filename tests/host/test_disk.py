@@ -36,6 +36,9 @@ def after_a_kill(folder):
         return rows(connection)
 
 
+PAGES = "page_size", "wal_autocheckpoint"
+
+
 @contextlib.asynccontextmanager
 async def a_disk(folder, **options):
     disk = ThreadedDisk(folder / "peer.db", **options)
@@ -268,3 +271,13 @@ def test_a_rebuild_cut_short_after_its_commit_point_is_finished(tmp_path):
     old.close()
     with contextlib.closing(Database(folder / "peer.db", lambda: None)) as database:
         assert database.read(rows).value == [2]
+
+
+@on_uvloop
+async def test_only_a_new_database_gets_large_pages_for_large_rows(tmp_path):
+    for name, row_bytes, page_bytes in (("a", 0, 4096), ("a", 10**6, 4096), ("b", 10**6, 65536), ("b", 0, 65536)):
+        (tmp_path / name).mkdir(exist_ok=True)
+        async with a_disk(tmp_path / name, row_bytes=row_bytes) as disk:
+            await disk.write(lambda connection: connection.execute("CREATE TABLE IF NOT EXISTS t (x)"))
+            found = await disk.read(lambda each: [each.execute(f"PRAGMA {it}").fetchone()[0] for it in PAGES])
+        assert found == [page_bytes, 2**24 // page_bytes]

@@ -12,7 +12,10 @@ import pytest
 from evoring import Result
 from evoring.host.evaluator import pool as pool_module
 from evoring.host.evaluator import slot
+from evoring.host.evaluator.channel import PARENT_CACHE_BYTES
 from evoring.host.evaluator.child import WorkerProcess
+from evoring.host.evaluator.inputs import changed
+from evoring.host.evaluator.jobs import JobQueue
 from evoring.host.evaluator.pool import WorkerPool
 from evoring.host.evaluator.probe import check_identity, problem_identity
 from evoring.host.evaluator.spool import Spool
@@ -97,7 +100,7 @@ async def test_order_of_work_and_withdrawal(tmp_path):
 
 @on_uvloop
 async def test_results_wait_for_a_look_unless_urgent_or_starving(tmp_path, monkeypatch):
-    monkeypatch.setattr(pool_module, "BATCH_S", 600)
+    monkeypatch.setattr(pool_module, "batch_s", lambda _: 10**6)
     with a_pool(tmp_path) as pool:
         gates = [job(n, f"gate('{tmp_path}/{n}')") for n in (2, 3, 4)]
         pool.submit([job(0, PID), job(1, PID), *gates])
@@ -110,6 +113,19 @@ async def test_results_wait_for_a_look_unless_urgent_or_starving(tmp_path, monke
         (tmp_path / "3").touch()
         (tmp_path / "4").touch()
         assert [output.job for output in await collect(pool, 2)] == [3, 4]
+
+
+@on_uvloop
+async def test_results_above_the_floor_wait_for_no_look(tmp_path, monkeypatch):
+    monkeypatch.setattr(pool_module, "batch_s", lambda _: 10**6)
+    with a_pool(tmp_path) as pool:
+        await asyncio.sleep(0.3)
+        leaders = [
+            msgspec.structs.replace(job(n, f"__import__('time').sleep(0.05) or Result({n})"), floor=-1.0)
+            for n in range(10)
+        ]
+        pool.submit([*leaders, *(job(n, f"gate('{tmp_path}/a')") for n in range(10, 13))])
+        assert [output.job for output in await collect(pool, 10)] == list(range(10))
 
 
 UNUSABLE = {
@@ -292,9 +308,10 @@ async def test_inputs_are_what_the_problem_reads_and_not_what_it_writes(tmp_path
         await asyncio.sleep(0.02)
         process = WorkerProcess(ProblemSettings(factory="reader:Reader", directory=str(tmp_path)), {})
         with contextlib.closing(WorkerPool([process], process.wait_until_loaded(), tmp_path / "spool")) as pool:
-            inputs += [output.inputs for output in await evaluate(pool, "")]
+            (output,) = await evaluate(pool, "")
+            inputs += [process.loaded.inputs, (await pool.first_worker.repeat((output.record,), 0.0)).inputs]
         (tmp_path / touched).write_text((tmp_path / touched).read_text() + "# more\n")
-    assert (inputs[0] != inputs[1]) == is_change
+    assert changed(inputs[2], inputs[0] + inputs[1]) == changed(inputs[3], inputs[1]) == is_change
 
 
 @on_uvloop
@@ -306,18 +323,50 @@ async def test_workers_run_side_by_side(tmp_path):
 
 
 @on_uvloop
-async def test_parents_outnumber_the_cache(tmp_path):
-    parents = [parent(n, slot.PARENT_CACHE_BYTES // 10) for n in range(25)]
+async def test_parents_outnumber_the_caches(tmp_path):
+    parents = [parent(n, PARENT_CACHE_BYTES // 10) for n in range(25)]
     with a_pool(tmp_path) as pool:
-        for n in range(100):
-            pool.submit([job(n, "Result(parents[0].weights[-1])", [parents[n * n % 25], parents[n % 7]])])
-        assert [output.record.fitness for output in await collect(pool, 100)] == [n * n % 25 for n in range(100)]
+        for batch in range(0, 100, 4):
+            code, numbers = "Result(parents[0].weights[-1])", range(batch, batch + 4)
+            pool.submit([job(n, code, [parents[n * n % 25], parents[n % 7]]) for n in numbers])
+            assert [output.record.fitness for output in await collect(pool, 4)] == [n * n % 25 for n in numbers]
 
 
-def test_a_parent_is_shipped_once():
-    cache, mother = slot.ParentCache(), parent(1)
-    assert cache.orders([Breed(0, 0, (mother, mother))]).cache == [mother]
-    assert cache.orders([job(1, PID, [mother])]).cache == []
+def test_a_parent_is_written_once_and_its_room_is_used_again():
+    with contextlib.closing(JobQueue(1)) as queue:
+        mother = parent(0, 10**6)
+        for n in range(1, 200):
+            queue.post([Breed(2 * n, 0, (mother, mother)), job(2 * n + 1, PID, [mother, parent(n, 10**6)])])
+            assert len(queue.withdraw(lambda job: True)) == 2
+        assert len(queue._arena.segments) == 1
+
+
+@on_uvloop
+async def test_two_results_of_one_id_are_two_parents(tmp_path):
+    twins = [seal(structure_id(0), b"0", (), Result(0, bytes([n]))) for n in (1, 2)]
+    with a_pool(tmp_path) as pool:
+        pool.submit([job(n, "Result(parents[0].weights[0])", [twins[n % 2]]) for n in range(3)])
+        assert [output.record.fitness for output in await collect(pool, 3)] == [1, 2, 1]
+
+
+@on_uvloop
+async def test_a_long_evaluation_or_a_dead_worker_holds_up_no_other_job(tmp_path):
+    with a_pool(tmp_path, workers=2) as pool:
+        pool.submit([job(0, f"gate('{tmp_path}/a')"), job(1, "os._exit(1)"), *(job(n, PID) for n in range(2, 5000))])
+        outputs = await collect(pool, 4999)
+        assert [output.job for output in outputs if isinstance(output, Failed)] == [1]
+        assert sorted(output.job for output in outputs) == list(range(1, 5000))
+
+
+@on_uvloop
+async def test_a_losers_weights_never_leave_its_worker(tmp_path):
+    with a_pool(tmp_path) as pool:
+        jobs = [job(n, f"Result({n}, bytes(10**6), {{'n': {n}}})") for n in range(3)]
+        pool.submit([msgspec.structs.replace(each, bar=1.0) for each in jobs])
+        bodies = [(each.is_loser, each.record.open()) for each in await collect(pool, 3)]
+    assert [(lost, len(body.weights)) for lost, body in bodies] == [(True, 0), (False, 10**6), (False, 10**6)]
+    assert bodies[0][1].metrics == {"n": 0}
+    assert sum(path.stat().st_size for path in (tmp_path / "spool").iterdir()) < 2.01e6
 
 
 @on_uvloop
@@ -349,7 +398,7 @@ async def test_sigkill_ends_the_workers_and_loses_only_the_job_in_flight(tmp_pat
             doomed.send_signal(signal.SIGKILL)
     wait_for(lambda: not any(map(is_alive, (tmp_path / "pids").read_text().split())))
     with a_pool(tmp_path) as pool:
-        assert [each.record.fitness for each in pool.salvage()] == [0, 1, 2, 3, 4]
+        assert [each.record.fitness for _, each in await pool.salvage()] == [0, 1, 2, 3, 4]
         await evaluate(pool, "Result(9)")
     assert [each.record.fitness for each in Spool(tmp_path / "spool").salvage()] == [9]
     assert len(list((tmp_path / "spool").iterdir())) == 1

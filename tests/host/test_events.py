@@ -1,9 +1,12 @@
+import asyncio
 import json
 import os
 import threading
+import time
 from contextlib import closing
 
 from evoring.host import events
+from evoring.host.disk import ThreadedDisk
 from evoring.host.events import EventFile
 from tests.host.test_disk import files_limited_to
 from tests.ring.harness import until
@@ -73,3 +76,36 @@ def test_a_report_is_synced_at_once_and_the_rest_before_long(tmp_path, monkeypat
             for event in (f"before-{last}", last):
                 log(event)
                 until(lambda event=event: f'"{event}"' in synced[-1], "a sync")
+
+
+def test_milestones_on_a_stalled_disk_hold_up_neither_the_caller_nor_for_long_the_database(tmp_path, monkeypatch):
+    recovered, told = threading.Event(), []
+    monkeypatch.setattr(os, "fsync", lambda _: recovered.wait(60))
+    with closing(
+        EventFile(tmp_path / "events.jsonl", listener=lambda *e: recovered.wait(60) and told.append(e))
+    ) as log:
+        began = time.monotonic()
+        for peer in range(500):
+            log("retired", peer=peer)
+        for _ in range(100):
+            log.wait_for_milestones()
+        assert time.monotonic() - began < 5
+        recovered.set()
+    assert [fields["peer"] for _, fields in told] == list(range(500))
+
+
+def test_a_commit_follows_the_sync_of_the_milestones_before_it(tmp_path, monkeypatch):
+    path, synced = tmp_path / "events.jsonl", [""]
+    monkeypatch.setattr(events, "MILESTONE_WAIT_S", 60)
+    monkeypatch.setattr(os, "fsync", lambda _: (text := path.read_text(), time.sleep(0.02), synced.append(text)))
+
+    async def commit_after_milestones(log):
+        disk = ThreadedDisk(tmp_path / "peer.db", before_writing=log.wait_for_milestones)
+        for count in range(1, 6):
+            log("routine")
+            log("done")
+            assert (await disk.write(lambda _: synced[-1])).count("done") == count
+        await disk.close()
+
+    with closing(EventFile(path)) as log:
+        asyncio.run(commit_after_milestones(log))

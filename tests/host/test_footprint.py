@@ -1,3 +1,5 @@
+from collections import Counter
+from random import Random
 from types import SimpleNamespace
 
 import pytest
@@ -7,6 +9,8 @@ from evoring.host import footprint
 from evoring.launch.creation import create_run
 from evoring.model.errors import InvalidInput
 from evoring.model.search import ArchiveSettings, Search, StopRules
+from evoring.peer.archive.budget import Budget
+from evoring.peer.membership.config import Config
 
 GB = 10**9
 HEAVY = replace(
@@ -52,3 +56,14 @@ def test_the_budget_that_is_advised_holds_every_leader():
         assert (
             "will fit" not in footprint.describe(replace(HEAVY, archive=ArchiveSettings(disk_mb=disk_mb)), 1)
         ) == fits
+
+
+@pytest.mark.parametrize("peers", [3, 12, 15, 40, 600])
+def test_the_advice_holds_for_the_segments_of_a_ring_that_has_grown(peers):
+    run = replace(HEAVY, peers=peers, archive=ArchiveSettings(disk_mb=1))
+    advised = int(footprint.describe(run, 1).rpartition("archive.disk_mb = ")[2].split()[0])
+    config = Config((), 0).joined((None, seat, seat) for seat in range(peers))
+    for seed in range(20):
+        ids = Random(seed).randbytes(16 * run.archive.size)
+        fullest = max(Counter(config.span_of(ids[at : at + 16]) for at in range(0, len(ids), 16)).values())
+        assert fullest * run.candidate_bytes <= Budget(ArchiveSettings(disk_mb=advised), peers).leader_bytes

@@ -10,7 +10,7 @@ import time
 import pytest
 
 from evoring.host import history as log_module
-from evoring.host.history import CAUSES, OTHER_CAUSES, HistoryLog, find
+from evoring.host.history import CAUSES, OTHER_CAUSES, HistoryLog, find, sizes
 from evoring.model import causes
 from evoring.model.candidate import Origin, Result
 from evoring.model.errors import Unsure
@@ -43,10 +43,7 @@ def session(folder, work, limit_bytes=1e9):
 
 
 def read(folders, counts, total=None):
-    stores = [
-        Store(str(f), lambda f=f: list(find(f, "*", False)), lambda name, f=f: find(f, name, True)[name])
-        for f in folders
-    ]
+    stores = [Store(str(f), lambda f=f: sizes(f), lambda name, f=f: find(f, name)[name]) for f in folders]
     history = History(stores, counts, total or sum(counts.values()))
     return list(history), history
 
@@ -76,7 +73,7 @@ def test_the_oldest_rows_make_room_and_are_said_to_have(tmp_path):
     async def work(log):
         for first in range(1, 20_000, 500):
             add(log, range(first, first + 500))
-            await log.find("*", False)
+            await log.sizes()
             assert sum(path.stat().st_size for path in tmp_path.iterdir()) < 1.25 * 300_000
 
     session(tmp_path, work, limit_bytes=300_000)
@@ -89,11 +86,12 @@ def test_copies_count_once_and_damage_and_absences_are_named(tmp_path):
     one, two = tmp_path / "one", tmp_path / "two"
     for numbers in (range(1, 6), range(6, 11), range(11, 16)):
         session(one, lambda log, numbers=numbers: add(log, numbers, peer=7))
-    files = find(one, "*", True)
+    files = find(one, "*")
 
     async def keep(log):
-        assert not await log.keep("../peer.db", b"")
-        assert all([await log.keep(name, content) for name, content in files.items()])
+        with pytest.raises(Unsure):
+            await log.keep("../peer.db", 0, b"x")
+        assert all([await log.keep(name, 0, content) for name, content in files.items()])
 
     session(two, keep)
     first, second, _ = files
@@ -108,6 +106,34 @@ def test_copies_count_once_and_damage_and_absences_are_named(tmp_path):
     ]
 
 
+def test_a_copy_grows_by_what_it_lacks_in_any_order_and_the_largest_is_read(tmp_path):
+    one, two = tmp_path / "one", tmp_path / "two"
+
+    async def work(writer):
+        holder, held, pieces = HistoryLog(two, 1e9), 0, []
+        for first in range(1, 40, 10):
+            add(writer, range(first, first + 10))
+            ((name, size),) = (await writer.sizes()).items()
+            pieces.append((held, (await writer.find(name, held))[name]))
+            held = size
+        answers = [await holder.keep(name, *pieces[at]) for at in (1, 0, 2, 1, 0, 1, 2)]
+        assert answers == [0, pieces[1][0], pieces[1][0], *[pieces[2][0]] * 3, pieces[3][0]]
+        assert await holder.keep(name, pieces[3][0], pieces[3][1][:-5]) == pieces[3][0]
+        await holder.discard(name, pieces[2][0])
+        holder.close()
+
+    session(one, work)
+    assert [row.number for row in read([two], {0: 40})[0]] == list(range(1, 31))
+    for folders in ([one, two], [two, one]):
+        assert [row.number for row in read(folders, {0: 40})[0]] == list(range(1, 41))
+
+
+def test_a_peer_that_goes_on_under_another_id_keeps_the_rows_apart(tmp_path):
+    session(tmp_path, lambda log: add(log, range(1, 6), peer=3) or add(log, range(1, 4), peer=9))
+    rows, history = read([tmp_path], {9: 3}, total=8)
+    assert (len(rows), history.notes, [name[0] for name in sizes(tmp_path)]) == (8, [], ["3", "9"])
+
+
 def test_rows_wait_while_the_disk_is_full_and_none_is_written_twice(tmp_path, monkeypatch):
     write, room = os.write, [1000]
 
@@ -119,7 +145,7 @@ def test_rows_wait_while_the_disk_is_full_and_none_is_written_twice(tmp_path, mo
 
     async def work(log):
         add(log, range(1, 51))
-        await log.find("*", False)
+        await log.sizes()
         assert 0 < len(read([tmp_path], {0: 50})[0]) < 10
         room[0] = 10**9
 
@@ -136,12 +162,12 @@ def test_a_hung_disk_costs_rows_but_neither_time_nor_memory(tmp_path, monkeypatc
     async def work(log):
         add(log, [1])
         with pytest.raises(TimeoutError):
-            await asyncio.wait_for(log.find("*", False), 0.1)
+            await asyncio.wait_for(log.sizes(), 0.1)
         began = time.monotonic()
         add(log, range(2, 1001))
         assert time.monotonic() - began < 5
         thawed.set()
-        await log.find("*", False)
+        await log.sizes()
         add(log, [1001])
 
     session(tmp_path, work)
@@ -152,7 +178,7 @@ def test_a_hung_disk_costs_rows_but_neither_time_nor_memory(tmp_path, monkeypatc
 def test_an_unreadable_folder_is_not_an_empty_one(tmp_path):
     (tmp_path / "file").touch()
     with pytest.raises(Unsure):
-        session(tmp_path / "file", lambda log: add(log, [1]) or log.find("*", False))
+        session(tmp_path / "file", lambda log: add(log, [1]) or log.sizes())
 
 
 def fail(log, errors, peer=0):
@@ -165,7 +191,7 @@ def test_failures_are_counted_by_cause_across_restarts_and_peers(tmp_path):
     session(tmp_path, lambda log: fail(log, ["KeyError: 'lr'", "ValueError: loss -3 at 0xff"]))
     session(tmp_path, lambda log: fail(log, ["ValueError: loss 7 at 0x1"], peer=1))
     headlines = [Cause("KeyError: 'lr'", 0, 1.0), Cause("its last words", 2, 1.0)]
-    found = causes.gathered(find(tmp_path, "*.failures.json", True), headlines, []).causes
+    found = causes.gathered(find(tmp_path, "*.failures.json"), headlines, []).causes
     assert [(each.error, each.count, each.peers) for each in found] == [
         ("ValueError: loss 7 at 0x1", 502, {0: 501, 1: 1}),
         ("KeyError: 'lr'", 1, {0: 1}),
@@ -178,7 +204,7 @@ def test_endless_causes_keep_the_table_small_and_its_total_true(tmp_path):
     rng = random.Random(0)
     errors = ["".join(rng.choices("ghijklmnop", k=12)) for _ in range(1000)]
     session(tmp_path, lambda log: fail(log, ["common"] * 5 + errors))
-    found = causes.gathered(find(tmp_path, "*", True), [], []).causes
+    found = causes.gathered(find(tmp_path, "*"), [], []).causes
     assert len(found) <= CAUSES + 2 and sum(each.count for each in found) == 1005
     assert [each.error for each in found[:2]] == [OTHER_CAUSES, "common"] and errors[-1] in [e.error for e in found]
 
@@ -207,5 +233,5 @@ def test_peers_that_fail_or_are_slow_far_more_than_the_rest_are_named():
         ("slow", [2]),
     ]
     assert named([gauged(rng), gauged(rng, cost_s=4)]) == [("slow", [1])]
-    assert named([gauged(rng, failing=0.5)] * 3) == [("failing", [0, 1, 2])]
+    assert named([gauged(rng, failing=0.5)] * 3) == [("failing", [])]
     assert named([gauged(rng, cost_s=1e-4), gauged(rng, cost_s=1e-2)]) == []

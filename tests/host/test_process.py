@@ -3,6 +3,7 @@
 import contextlib
 import json
 import os
+import shutil
 import signal
 import sqlite3
 import subprocess
@@ -12,6 +13,7 @@ import urllib.request
 from pathlib import Path
 
 import pytest
+from msgspec.structs import replace
 
 from evoring.launch.addresses import reserve
 from evoring.launch.creation import create_run
@@ -23,7 +25,8 @@ from tests.host.support import is_alive, settings, wait_for
 class OnePeer:
     def __init__(self, folder, held, stop=None):
         self.data, self.log, self.held = folder / "data", folder / "evaluations", held
-        problem = settings("Count", log=str(self.log))
+        shutil.copy(Path(__file__).with_name("problems.py"), folder)  # a start is recorded in the problem's folder
+        problem = replace(settings("Count", log=str(self.log)), directory=str(folder))
         search = Search(problem=problem, islands=IslandSettings(population=5), stop=stop or StopRules())
         self.run = create_run(search, 1, {"version": "1"})
         write_run(self.run, run_file := folder / "run.toml")
@@ -78,7 +81,14 @@ def test_a_signal_ends_the_peer_and_its_workers_quietly(tmp_path, held, signal_n
     process.send_signal(signal_number)
     listening, *others = told(process)
     assert process.returncode == 0 and listening.endswith(f" and for clients at {one.http}.")
-    assert sorted(others) == ["Caught up with the ring.", "First start.", "The run has been started."]
+    others.remove("Checking that this machine reproduces the run's results.")
+    assert others[0].startswith("Looking for a ring")
+    assert sorted(others[1:]) == [
+        "Caught up with the ring.",
+        "First start.",
+        "Joined the ring.",
+        "The run has been started.",
+    ]
     assert not any(is_alive(worker) for _, _, worker in one.evaluations())
     assert one.events("restart", events)[0]["outcome"] == "new"
     assert not (one.data / "events.jsonl").exists()

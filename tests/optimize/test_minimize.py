@@ -5,19 +5,20 @@ import random
 import signal
 import subprocess
 import sys
-import threading
 import time
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import contextmanager
 from pathlib import Path
 
+import numpy as np
 import pytest
 from jupyter_client.manager import start_new_kernel
 
 import evoring
-from evoring import Float, Int
+from evoring import Choice, Float, Int
 from evoring.launch.folder import RingFolder
 from evoring.model.files import load_search
+from evoring.optimize.sameness import SAMPLES
 from tests.ring.harness import until
 
 EXAMPLES = Path(__file__).parents[2] / "examples"
@@ -40,11 +41,6 @@ def make(target):
 def go(evaluations):
     return evoring.minimize(make(2), {"x": evoring.Float(-10, 10)}, evaluations=evaluations, workers=2, dir="run")
 """
-
-
-@pytest.fixture(autouse=True)
-def in_own_folder(tmp_path, monkeypatch):
-    monkeypatch.chdir(tmp_path)
 
 
 def calls():
@@ -89,7 +85,6 @@ def test_a_changed_search_is_refused_by_name_and_the_folder_is_unharmed():
         (evoring.minimize, lambda p: 0, SPACE, {}, "'function' is"),
         (evoring.minimize, make(1), SPACE | {"n": Int(0, 51)}, {}, r"space\.n.*high=51.*high=50"),
         (evoring.maximize, make(1), SPACE, {}, "direction"),
-        (evoring.minimize, make(1), SPACE, {"peers": 2}, "1 peers, not 2"),
     ]:
         with pytest.raises(evoring.EvoringError, match=complaint):
             optimize(function, space, **{"evaluations": 30, "dir": "run"} | options)
@@ -99,13 +94,15 @@ def test_a_changed_search_is_refused_by_name_and_the_folder_is_unharmed():
     assert evoring.minimize(make(1), SPACE, evaluations=10, workers=1, dir="run") == further
 
 
+@pytest.mark.filterwarnings("error")
 def test_a_noisy_function_is_refused_until_it_is_declared():
     def loss(p):
         return os.urandom(1)[0] + time.time() % 1
 
     with pytest.raises(evoring.EvoringError, match="noisy=True"):
         evoring.minimize(loss, SPACE, evaluations=100, workers=1)
-    assert evoring.minimize(loss, SPACE, evaluations=100, workers=1, noisy=True).evaluations >= 100
+    search = evoring.minimize(loss, SPACE, evaluations=100, workers=1, noisy=True)
+    assert len(search.history()) >= search.evaluations >= 100  # and it warns of no lost rows
     assert len(os.listdir("runs")) == 1
 
 
@@ -119,10 +116,12 @@ def test_the_leaders_of_a_noisy_function_are_evaluated_again_once():
     assert search.reevaluated and len(calls()) - search.evaluations in range(36, 41)
     made = len(calls())
     assert evoring.minimize(loss, SPACE, evaluations=400, workers=1, noisy=True, dir="run") == search
-    assert evoring.load("run") == search and len(calls()) == made
+    assert evoring.load("run") == search and len(calls()) - made in range(12, 61, 12)  # only the folder's check
     more = evoring.minimize(loss, SPACE, evaluations=400, workers=1, noisy=True, dir="run", reevaluations=1000)
     winner = more.reevaluated[0]
-    assert more.top == search.top and search.best.fitness < winner.mean - 0.3
+    assert more.top == search.top and search.top[0].fitness < winner.mean - 0.3
+    assert (more.best.id, more.best.structure, more.best.fitness) == (winner.id, winner.structure, winner.mean)
+    assert more.dataframe().loc[0, ["id", "mean"]].tolist() == [winner.id, winner.mean]
     assert winner.mean == pytest.approx(abs(winner.structure["x"]), abs=5 * winner.standard_error)
 
 
@@ -140,6 +139,30 @@ def test_infeasible_structures_are_no_failures_and_metrics_may_be_text():
     assert ((history.outcome == "infeasible") == (history["params.x"] < 0)).all() and search.reevaluated == []
 
 
+def test_values_keep_their_types_in_the_function_the_result_and_the_tables():
+    def loss(p):
+        assert type(p["size"]) is np.int64 and type(p["shape"]) is tuple
+        return np.array(p["pick"](p["span"]) + (p[3] is not None) + ("depth" not in p["model"]))
+
+    space = {
+        "span": Choice([(1, 2), (3, 4)]),
+        3: Choice([None, 3]),
+        "size": Choice(np.array([16])),
+        "pick": Choice([min, max]),
+        "shape": (Int(4, 4), "a"),
+        "model": Choice([{"depth": Int(2, 2)}, {}]),
+    }
+    search = evoring.minimize(loss, space, evaluations=16, workers=1)
+    best = {"span": (1, 2), 3: None, "size": np.int64(16), "pick": min, "shape": (4, "a"), "model": {"depth": 2}}
+    assert repr(search.best.structure) == repr(best) and not search.failures
+    assert repr(evoring.load(search.dir).best.structure) == repr(best | {"pick": "min"})
+    for table in (search.dataframe(), search.history().sort_values("fitness")):
+        assert repr(table.filter(like="params").iloc[0].drop("params.shape.0").to_dict()) == repr(
+            {"params.span": (1, 2), "params.3": None, "params.size": 16, "params.pick": min}
+            | {"params.shape.1": "a", "params.model.depth": 2}
+        )
+
+
 def test_a_version_stands_for_the_function():
     first = evoring.minimize(lambda p: p["x"], SPACE, evaluations=20, workers=1, dir="run", version="1")
     assert evoring.minimize(lambda p: p["x"] + 0, SPACE, evaluations=20, dir="run", version="1") == first
@@ -153,7 +176,6 @@ def test_a_version_stands_for_the_function():
         (len, {"evaluations": 0}, "evaluations"),
         (len, {"evaluations": 5, "workers": "many"}, "workers"),
         (SPACE, {"evaluations": 5}, "takes a function"),
-        (lambda p, lock=threading.Lock(): 0, {"evaluations": 5}, "cannot be sent.*lock"),  # noqa: B008
     ],
 )
 def test_a_wrong_call_is_refused_and_leaves_no_folder(function, options, complaint):
@@ -184,16 +206,16 @@ def test_a_script_without_a_main_guard_stops_cleanly_and_goes_on_to_a_larger_bud
     with script(LOGGING + "go(450)") as process:
         assert process.wait() == 0, process.stdout.read()
     search = evoring.load("run")
-    assert 450 <= search.evaluations <= len(calls()) <= 455
+    assert 450 <= search.evaluations <= len(calls()) - SAMPLES <= 455
     assert search.best.fitness == min(calls())
 
 
-def test_a_module_that_searches_when_imported_is_refused():
+def test_a_module_that_searches_when_imported_searches_once():
     Path("model.py").write_text(
         "import evoring\ndef loss(x): return x\nevoring.minimize(loss, evoring.Float(0, 1), evaluations=5, workers=1)"
     )
     with script("import model") as process:
-        assert "starts a search when it is imported" in process.communicate()[0]
+        assert process.communicate()[0].count("5/5") == 1 and process.returncode == 0
 
 
 def test_a_notebook_shows_a_failure_at_once_and_resumes_after_an_interrupt():
@@ -220,6 +242,10 @@ def test_a_notebook_shows_a_failure_at_once_and_resumes_after_an_interrupt():
         assert endless.result()["ename"] == "KeyboardInterrupt"
         assert cell(go.format(300) + "\nassert search.best.fitness < 1 and search.failures")["status"] == "ok"
         assert len(os.listdir("runs")) == 1
+        cell("import logging, math\nlogging.basicConfig(level='INFO')\nmath.tau = 3")
+        cell("def loss(x):\n    print('printed')\n    logging.info('logged')\n    return abs(x - math.tau)")
+        assert cell(go.format(100) + "\nassert abs(search.best.structure - 3) < 0.3")["status"] == "ok"
+        assert "logged" in "".join(shown) and "printed" in "".join(map(Path.read_text, Path().glob("runs/*/*.log")))
     finally:
         client.stop_channels()
         manager.shutdown_kernel(now=True)

@@ -1,9 +1,12 @@
 """Spaces, the operators on them, and the fingerprint of a function."""
 
+import json
 import math
 import subprocess
 import sys
-from collections import Counter
+from collections import Counter, namedtuple
+from http import HTTPStatus
+from pathlib import Path
 from random import Random
 
 import numpy as np
@@ -11,8 +14,10 @@ import pytest
 
 import evoring
 from evoring import Choice, Float, FunctionProblem, Int, List
+from evoring.model.candidate import structure_id
 from evoring.model.errors import InvalidInput
-from evoring.optimize.fingerprint import fingerprint
+from evoring.optimize.encoding import Encoding, space_of
+from evoring.optimize.fingerprint import Fingerprint
 from studies.optimize.operators import search
 
 NESTED = {
@@ -70,13 +75,63 @@ def test_random_values_are_even_on_their_scale():
         (lambda: Choice("abc"), "list"),
         (lambda: List(Int(0, 1), 2, 1), "min_length <= max_length"),
         (lambda: List(Int(0, 1), 0, 10**9), "2,500"),
-        (lambda: {"f": Choice([len, max])}, r"space\.f\.options\[0\].*Use a name"),
+        (lambda: Int(32, 512, 32), "write step=32"),
+        (lambda: Float(0, 1, 0.25), "write step=0.25"),
+        (lambda: Int(1, 9, step=0), "step must"),
+        (lambda: Int(1, 9, step=0.5), "step must"),
+        (lambda: Float(1, 9, log=True, step=2), "not both"),
+        (lambda: Choice({"a": 1}), "list"),
+        (lambda: {1: Int(0, 1), "1": Int(0, 1)}, "written alike"),
+        (lambda: [Float(0, 1), *["x" * 1000] * 70], "70,.* bytes; the limit is 65,536"),
         (lambda: {"x": (0, 1)}, "nothing to search"),
     ],
 )
 def test_a_wrong_space_is_refused(make, complaint):
     with pytest.raises(evoring.EvoringError, match=complaint):
         FunctionProblem(len, make())
+
+
+@pytest.mark.parametrize(
+    ("space", "values"),
+    [
+        (Int(32, 130, step=32), [32, 64, 96, 128]),
+        (Int(np.int64(-4), 4, step=np.int64(4)), [-4, 0, 4]),
+        (Float(0.1, 0.4, step=0.1), [0.1, 0.2, 0.3, 0.4]),
+        (Float(0, 1, step=1 / 3), [0.0, 1 / 3, 2 / 3, 0.9999999999999999]),
+    ],
+)
+def test_a_step_gives_its_multiples_and_no_others(space, values):
+    problem, rng = FunctionProblem(float, space), Random(0)
+    assert repr(sorted({problem.random(rng) for _ in range(200)})) == repr(values)
+    assert [problem.evaluate(each, []).fitness for each in values] == values
+    with pytest.raises(InvalidInput, match="must be in"):
+        problem.evaluate((values[0] + values[1]) / 2, [])
+
+
+Span = namedtuple("Span", "low high")
+LITERALS = [1, 1.0, True, "1", "1.0", None, (1, 2), [1, 2], (1.0, 2), (), {1: "a"}, {"1": "a"}, math.inf, b"x", {2}, 1j]
+NUMPY = [np.int64(1), np.float32(0.1), np.float64(1), np.str_("a"), np.True_, np.arange(3), np.eye(2)]
+OBJECTS = [len, max, lambda: 1, lambda: 2, float, Path("a"), "a", Span(1, 2), HTTPStatus.OK, 200, object(), object()]
+
+
+@pytest.mark.parametrize("options", [LITERALS + NUMPY, OBJECTS + LITERALS, np.arange(3), range(3), {"a", "b"}])
+def test_every_option_comes_out_as_it_went_in(options):
+    encoding, listed = Encoding({7: Choice(options)}), Choice(options).options
+    structures = [json.loads(json.dumps(encoding.decode([(at + 0.5) / len(listed)]))) for at in range(len(listed))]
+    assert len(set(map(structure_id, structures))) == len(listed)
+    assert [repr(encoding.value(each)) for each in structures] == [repr({7: each}) for each in listed]
+    stored = Encoding(space_of(json.loads(json.dumps(encoding.outline()))))
+    for structure, option in zip(structures, listed, strict=True):
+        assert stored.encode(structure) == encoding.encode(structure)
+        assert any(option is each for each in OBJECTS) or repr(stored.value(structure)) == repr({7: option})
+
+
+def test_the_most_named_floats_fit_in_a_structure():
+    space = {f"a_long_name_for_parameter_{at}": Float(-1e-100 * (at + 1), 0) for at in range(2500)}
+    encoding = Encoding(space)
+    structure = encoding.decode([1 / 3] * 2500)
+    assert structure_id(structure)
+    assert encoding.value(structure) == {name: pytest.approx(each.low * 2 / 3, 1e-9, 0) for name, each in space.items()}
 
 
 @pytest.mark.parametrize("change", [{"rate": 2}, {"rate": "1"}, {"flag": 0}, {"layers": [{}]}, {"other": 1}])
@@ -104,7 +159,7 @@ def loss(p, offset=7):
 def fingerprint_of(source):
     module = {"__name__": "__main__"}
     exec(source, module)
-    return fingerprint(module["loss"])
+    return Fingerprint(module["loss"], {}).own
 
 
 @pytest.mark.parametrize(
@@ -126,8 +181,18 @@ def test_the_fingerprint_names_what_changed(old, new, changed):
     assert [name for name in before if before[name] != after[name]] == changed
 
 
+@pytest.mark.parametrize("array", [np.arange(6.0), np.eye(2, 3, 1).T, np.arange(6)[::2], np.array(1j), np.array(["a"])])
+def test_an_array_hashed_in_place_has_the_hash_that_stored_runs_hold(array, monkeypatch):
+    def loss():
+        return array
+
+    in_place = Fingerprint(loss, {}).own
+    monkeypatch.setattr("evoring.optimize.fingerprint._of_array", lambda _: [])
+    assert Fingerprint(loss, {}).own == in_place
+
+
 def test_the_fingerprint_is_the_same_in_another_process():
-    program = f"{SOURCE}\nfrom evoring.optimize.fingerprint import fingerprint\nprint(fingerprint(loss))"
+    program = f"{SOURCE}\nfrom evoring.optimize.fingerprint import *\nprint(Fingerprint(loss, {{}}).own)"
     assert subprocess.check_output([sys.executable, "-c", program], text=True).strip() == str(fingerprint_of(SOURCE))
 
 

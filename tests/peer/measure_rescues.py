@@ -3,6 +3,7 @@
 python -m tests.peer.measure_rescues
 """
 
+import asyncio
 import statistics
 
 import pytest
@@ -65,7 +66,7 @@ if __name__ == "__main__":
     for cost_s in (0.05, 0.8):
         print(f"{cost_s} s, with the spool:", spool(cost_s))
         with pytest.MonkeyPatch.context() as patch:
-            patch.setattr(Evaluator, "salvage", lambda evaluator: [])
+            patch.setattr(Evaluator, "salvage", lambda evaluator: asyncio.sleep(0, []))
             print(f"{cost_s} s, without:", spool(cost_s))
     print("with salvage:", salvage())
     with pytest.MonkeyPatch.context() as patch:

@@ -43,7 +43,7 @@ def test_after_most_peers_restart_the_best_waits_for_the_absent_one_until_it_is_
 def test_a_ring_that_was_wiped_but_for_an_absent_peer_cannot_be_started_again():
     faults = (Kill(at_s=5, for_s=25, victims=(9,)), Kill(at_s=5, for_s=1, victims=tuple(range(9)), disk="empty"))
     run, refusals = operate(calm(peers=10, duration_s=40, faults=faults), (15, 0, "start", None), (16, 0, "stop", None))
-    assert [isinstance(each, Unsure) and "peers 9," in str(each) for each in refusals] == [True, True]
+    assert [isinstance(each, Unsure) for each in refusals] == [True, True] and "9 of the 10" in str(refusals[0])
     assert sum(event.fields["outcome"] == "new" for event in events(run, "restart")) == 10  # the true first starts
 
 

@@ -63,16 +63,18 @@ def test_a_crash_while_spare_entries_are_dropped_and_a_holder_lags_costs_no_copy
         # Stand-ins gather spare copies, and those whom they stood in for come back empty, with slow disks.
         outage = (
             Kill(at_s=0, for_s=15, victims=(0, 1), disk="empty"),
-            SlowDisk(at_s=14, victims=(0, 1), sync_s=12),
+            SlowDisk(at_s=14, for_s=166, victims=(0, 1), sync_s=12),
         )
-        scenario = calm(archive=ArchiveSettings(size=200), duration_s=180, faults=(*outage, *faults))
+        scenario = calm(archive=ArchiveSettings(size=200), duration_s=230, faults=(*outage, *faults))
         return watch(scenario, lambda stage, machines: ring.update(stage=stage, machines=machines))
 
     monkeypatch.setattr(repair, "SPARE_BUDGETS", 0)
     monkeypatch.setattr(ArchiveStore, "drop", note_the_drop)
     zero_s = run_with().zero_s
     first = drops[0]
-    run_with(PowerLoss(at_s=first["time"] - zero_s + 0.001, for_s=2, victims=(first["peer"],)))
+    at_s = first["time"] - zero_s + 0.001  # nothing need be dropped until the disks recover, so they are slowed again
+    lagging = tuple({0, 1} - {first["peer"]})
+    run_with(PowerLoss(at_s=at_s, for_s=2, victims=(first["peer"],)), SlowDisk(at_s=at_s, victims=lagging, sync_s=12))
     assert drops[0] == first | {"ended": False}
     assert len(drops) > 1
     assert min(each["copies"] for each in drops) >= 3

@@ -54,7 +54,7 @@ def check(config):
     spans = list(config.spans)
     assert [span[1] for span in spans] == [span[0] for span in spans[1:] + spans[:1]]
     assert sum(widths([span[0] for span in spans])) == KEYS
-    assert sorted(config.members[at].id for at in config.spans.values()) == peerset.ids(config.staying)
+    assert sorted(config.members[at].id for at in config.spans.values()) == list(config.staying)
     for first, end in spans[:3] + spans[-3:]:
         assert {config.span_of(key.to_bytes(8)) for key in (first, (end - 1) % KEYS)} == {(first, end)}
     assert largest_load(config) <= 3
@@ -89,7 +89,7 @@ def test_any_changes_leave_a_fair_ring_and_use_no_id_twice(peers, changes, rng):
 
 
 def test_an_id_that_the_run_file_set_aside_is_given_once():
-    config = Config((), 3, reserved=peerset.pack(0b111)).joined([(1, 0, 0), (1, 0, 0), (None, 0, 0)])
+    config = Config((), 3, reserved=peerset.pack(peerset.of(range(3)))).joined([(1, 0, 0), (1, 0, 0), (None, 0, 0)])
     assert sorted(config.by_id) == [1, 3, 4]
     assert sorted(config.without([1]).joined([(1, 0, 0), (0, 0, 0)]).by_id) == [0, 3, 4, 5]
 

@@ -10,6 +10,7 @@ from evoring.model.errors import InvalidInput
 from evoring.model.record import seal
 from evoring.model.search import ArchiveSettings, IslandSettings
 from evoring.peer.search.islands import Islands
+from evoring.peer.search.migration import Migration
 from evoring.proving.history import Evaluation
 from evoring.proving.workload import Shape
 from tests.peer.watched import calm, evolving, watch
@@ -54,7 +55,7 @@ def test_islands_that_shrink_keep_their_best_and_those_that_grow_keep_all():
 
 
 @pytest.mark.parametrize(("count", "population"), [(2, 4), (5, 9), (1, 30), (9, 2)])
-def test_new_islands_reach_running_peers_their_copies_and_those_that_were_down(count, population):
+def test_new_islands_reach_running_peers_their_copies_and_those_that_were_down(count, population, monkeypatch):
     async def script(stage, machines):
         await sleep(stage, 10)
         best = {id: max(r.fitness for r in b.state.islands.records.values()) for id, b in evolving(machines).items()}
@@ -70,11 +71,15 @@ def test_new_islands_reach_running_peers_their_copies_and_those_that_were_down(c
             assert list(map(len, ids_by_island(boot.state.islands))) == sizes  # until a restart, none grows
             assert max(record.fitness for record in boot.state.islands.records.values()) >= best[id]
             boot.breeder.pause()
+        outbox = evolving(machines)[2].state.outbox
+        while any(outbox.rank(each) >= outbox.cut.rank for each in outbox.saved()):  # each changes the state as it goes
+            await sleep(stage, 0.1)
         await sleep(stage, 5)
         before = [ids_by_island(boot.state.islands) for boot in evolving(machines).values()]
         copies = [boot.snapshots.of(2) for id, boot in evolving(machines).items() if id != 2]
         owned = evolving(machines)[2].replicator.committed.manifest
         assert [each.refs() for held in copies for each in held].count(owned.refs()) >= 3
+        monkeypatch.setattr(Migration, "_take_in", lambda *_: None)  # or a peer that is back early changes the others
         for machine in machines:
             machine.take_down("kill")
             machine.launch([machines[4].address], "empty" if machine.id == 2 else "intact")

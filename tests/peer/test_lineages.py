@@ -90,9 +90,10 @@ def test_status_says_how_long_ago_the_best_improved():
         await sleep(stage, 30)
         return await machines[1].request("status", None), stage.now(), list(stage.history.all(Evaluation))
 
-    _, (status, time, made) = follow(calm(4, ISLANDS, workload=QUICK, duration_s=35), script, problem := Rising(300))
-    assert 0 <= time - made[problem.improved_at - 1].end - status.since_improvement_s < 5
-    assert 0 <= len(made) - problem.improved_at - status.evaluations_since_improvement < 5 * 40
+    _, (status, time, made) = follow(calm(4, ISLANDS, workload=QUICK, duration_s=35), script, Rising(300))
+    improved_at = 1 + [each.fitness for each in made].index(300)
+    assert 0 <= time - made[improved_at - 1].end - status.since_improvement_s < 5
+    assert 0 <= len(made) - improved_at - status.evaluations_since_improvement < 5 * 40
 
 
 @pytest.mark.parametrize(

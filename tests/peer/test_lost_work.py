@@ -6,7 +6,7 @@ from msgspec.structs import replace
 from evoring import Result
 from evoring.model.search import IslandSettings
 from evoring.peer.storage.store import Unreadable
-from evoring.proving.faults import ClockJump, FullDisk, Kill, Partition, PowerLoss, StalledDisk, Stop, Twin
+from evoring.proving.faults import ClockJump, FullDisk, Kill, Partition, Pause, PowerLoss, StalledDisk, Stop, Twin
 from evoring.proving.history import OK, Call, Evaluation, Exit
 from evoring.proving.scenario import Load, load
 from tests.peer.watched import calm, events, evolving, watch
@@ -48,17 +48,34 @@ def test_one_bad_disk_holds_up_neither_its_peer_nor_the_finish(fault):
     assert len(finished) == 4 and finished[-1].time < run.zero_s + 45
 
 
+@pytest.mark.parametrize(("away", "outcome"), [(True, "recovered"), (False, "resumed")])
+def test_a_disk_that_cannot_be_written_passes_for_current_only_if_every_peer_answers(away, outcome):
+    faults = Kill(at_s=5, for_s=4, victims=(1,)), FullDisk(at_s=6, for_s=10, victims=(1,))
+    faults += (Kill(at_s=6, for_s=10, victims=(2,)),) * away
+    run = watch(calm(peers=5, islands=SMALL, duration_s=20, faults=faults))
+    assert events(run, "restart", 1)[1].fields["outcome"] == outcome
+
+
 def test_a_full_disk_does_not_keep_a_small_ring_from_voting_after_a_power_cut():
     faults = FullDisk(at_s=3, victims=(1,)), PowerLoss(at_s=8, for_s=1, victims="everyone"), Stop(at_s=20)
     run = watch(calm(peers=5, islands=SMALL, duration_s=60, faults=faults))
     assert events(run, "finished")[0].time < run.zero_s + 40
 
 
-def test_a_process_that_gives_way_says_what_it_could_not_hand_over():
-    faults = FullDisk(at_s=3, for_s=20, victims=(1,)), Twin(at_s=6, victims=(1,))
+@pytest.mark.parametrize("seed", range(4))
+def test_a_process_whose_id_is_alive_refuses_to_start_and_disturbs_nobody(seed):
+    run = watch(calm(peers=4, islands=SMALL, duration_s=15, seed=seed, faults=(Twin(at_s=6, victims=(1,)),)))
+    (refused,) = run.history.all(Exit)
+    assert "another process runs as peer 1" in refused.error and refused.time < run.zero_s + 8
+    assert len(events(run, "boot", 1)) == 1 and not events(run, "renumbered")
+
+
+def test_of_two_that_meet_after_a_pause_the_older_exits_and_says_to_keep_its_folder():
+    faults = Pause(at_s=3, for_s=10, victims=(1,)), Twin(at_s=8, victims=(1,))
     run = watch(calm(peers=4, islands=SMALL, duration_s=30, faults=faults))
-    (message,) = [each.error for each in run.history.all(Exit) if each.error]
-    assert "could not hand over some of its entries" in message and "disk is full" in message
+    (loser,) = run.history.all(Exit)
+    assert "a newer process runs as peer 1" in loser.error and "Keep its folder" in loser.error
+    assert loser.pid == events(run, "boot", 1)[0].pid
 
 
 @pytest.mark.parametrize("seed", range(2, 4))
@@ -134,3 +151,12 @@ def test_unsaved_results_are_not_forgotten_when_a_failed_read_ends_the_boot(is_t
         assert "could not save" in run.history.all(Exit)[0].error
     else:
         assert events(run, "restart")[1].fields["outcome"] == "recovered"
+
+
+def test_the_spool_goes_on_from_a_copy_that_is_ahead_of_the_peers_own_disk():
+    faults = (StalledDisk(at_s=2, for_s=6.6, victims=(1,)), Kill(at_s=8.5, for_s=1, victims=(1,)))
+    run = watch(calm(4, duration_s=12, faults=faults))
+    killed = run.history.all(Exit)[0]
+    report = events(run, "restart", 1)[-1].fields
+    assert report["source"] == "copy"
+    assert report["evaluations"] == sum(each.pid == killed.pid for each in run.history.all(Evaluation))

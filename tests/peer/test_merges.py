@@ -20,7 +20,7 @@ from evoring.peer.snapshots.store import SnapshotStore
 
 untimed = settings(deadline=None)
 small = st.integers(0, 2)  # so that ties are common
-peersets = st.integers(0, 2**12).map(peerset.pack)
+peersets = st.sets(st.integers(0, 12)).map(peerset.of).map(peerset.pack)
 facts = st.builds(
     RunState,
     agreement=st.builds(
@@ -32,8 +32,8 @@ facts = st.builds(
     ),
     best=st.none() | st.builds(lambda score, n: Best(score, an_id(n), b"%d" % n), st.floats(-1, 1), small),
     floor=st.builds(Floor, st.floats(-1, 1), st.just(b"id"), small),
-    term=small,
-    period=small,
+    rules_version=small,
+    continuation=small,
     rule_met=st.sampled_from(["", "lasted", "reached"]),
     stop_asked=st.booleans(),
     done=peersets,
@@ -49,7 +49,7 @@ def an_id(number):
 @untimed
 @given(facts, facts, facts)
 def test_facts_are_a_semilattice(a, b, c):
-    assert a.merge(a) == a.merge(RunState(Agreement(carried=False))) == a
+    assert a.merge(a) == a.merge(RunState(Agreement(transferred=False))) == a
     assert a.merge(b) == b.merge(a)
     assert a.merge(b).merge(c) == a.merge(b.merge(c))
     assert a.merge(b).dominates(a) and a.merge(b).dominates(b)
@@ -57,20 +57,23 @@ def test_facts_are_a_semilattice(a, b, c):
 
 
 @untimed
-@example(RunState(rule_met="lasted", done=b"\x01"), RunState(term=1))
+@example(RunState(rule_met="lasted", done=b"\x01"), RunState(rules_version=1))
 @given(facts, facts)
 def test_no_fact_is_ever_unsaid_but_what_followed_from_older_rules(a, b):
     merged, roster = a.merge(b), Config.of_roster(12)
     assert merged.agreement.version == max(a.agreement.version, b.agreement.version)
-    assert (merged.term, merged.period) == (max(a.term, b.term), max(a.period, b.period))
-    in_period = [each for each in (a, b) if each.period == merged.period]
-    assert merged.exhausted == any(each.exhausted for each in in_period)
-    assert merged.stop_asked == any(each.stop_asked for each in in_period)
-    if a.term == b.term:
+    assert (merged.rules_version, merged.continuation) == (
+        max(a.rules_version, b.rules_version),
+        max(a.continuation, b.continuation),
+    )
+    same_continuation = [each for each in (a, b) if each.continuation == merged.continuation]
+    assert merged.exhausted == any(each.exhausted for each in same_continuation)
+    assert merged.stop_asked == any(each.stop_asked for each in same_continuation)
+    if a.rules_version == b.rules_version:
         assert bool(merged.rule_met) == bool(a.rule_met or b.rule_met)
         assert merged.awaited(roster) == a.awaited(roster) & b.awaited(roster)
     else:
-        newer = a if merged.term == a.term else b
+        newer = a if merged.rules_version == a.rules_version else b
         assert (merged.rule_met, merged.done) == (newer.rule_met, newer.done)
     assert merged.retired == peerset.union((a.retired, b.retired))
     for each in (a, b):
@@ -146,8 +149,8 @@ def manifests(draw, base=None):
     for slot, ref in draw(st.lists(st.tuples(st.integers(0, SLOTS - 1), st.sampled_from([*refs, EMPTY_SLOT])))):
         slots = [EMPTY_SLOT if each == ref else each for each in slots]
         slots[slot] = ref
-    outsiders = draw(st.lists(st.sampled_from([ref for ref in refs if ref not in slots]), unique=True, max_size=4))
-    return Manifest(Head(Stamp(VersionVector(life(1)), 0.0, ()), 0, (), (), tuple(outsiders)), b"".join(slots))
+    other_refs = draw(st.lists(st.sampled_from([ref for ref in refs if ref not in slots]), unique=True, max_size=4))
+    return Manifest(Head(Stamp(VersionVector(life(1)), 0.0, ()), 0, (), (), tuple(other_refs)), b"".join(slots))
 
 
 @untimed

@@ -7,6 +7,7 @@ import pytest
 from msgspec.structs import replace
 
 from evoring.model.errors import Unsure
+from evoring.peer.archive import leaderboard
 from evoring.peer.membership.config import Config
 from evoring.peer.membership.members import Members, MemberState
 from evoring.peer.quorum.recovery import Recovery
@@ -24,7 +25,7 @@ from tests.peer.watched import calm, events, watch
 
 
 class Slow(calls.Request[bool], frozen=True):
-    pass
+    load: bytes = b""
 
 
 class Quick(calls.Request[bool], frozen=True):
@@ -53,7 +54,7 @@ def pair(delay_s):
         members = Members(Config.of_roster(2), me, str(me), "", Random(me), copies=3)
         members.merge([MemberState(1 - me, 1, 0, str(1 - me), "")])
         rpcs.append(calls.Rpc(Wire(str(me), ends, delay_s), members, Health(), asyncio.create_task, Random(me)))
-        rpcs[me].open(lambda address: None)
+        rpcs[me].open(None)
     rpcs[1].serve(Slow, lambda request, sender: begun.append(now()) or asyncio.sleep(2, True))
     rpcs[1].serve(Quick, lambda request, sender: True)
     return rpcs[0], begun
@@ -85,6 +86,15 @@ def test_a_flood_of_one_kind_of_request_keeps_no_other_out():
         return await caller.call(1, Quick(), 0.1), len(begun)
 
     assert run(main()) == (True, calls.MAX_HANDLERS_WAITING)
+
+
+def test_large_requests_that_wait_for_their_handlers_take_bounded_memory():
+    async def main():
+        caller, begun = pair(delay_s=0.001)
+        await asyncio.gather(*(caller.call(1, Slow(bytes(2_000_000)), 5) for _ in range(40)))
+        return len(begun), await caller.call(1, Slow(bytes(40_000_000)), 5)
+
+    assert run(main()) == (17, True)
 
 
 def test_one_slow_peer_one_dead_peer_and_one_pause_change_no_timeout_for_long():
@@ -142,6 +152,33 @@ def test_heavy_loss_costs_few_evaluations_and_few_accusations():
     assert len([event for event in events(simulation, "peer_down") if event.time > began]) <= 3
 
 
+def test_late_heartbeats_make_readers_ask_for_polls_only_while_the_ring_is_quick(monkeypatch):
+    monkeypatch.setattr(leaderboard, "REFRESH_AFTER_S", 0)
+    scenario, asked = calm(duration_s=14, faults=(BadNetwork(at_s=4, delay_s=0.06),), settle_s=1), []
+
+    def tap(time, sender, receiver, payload, fate):
+        if calls._decode_envelope(payload).kind == "AskToPoll":
+            asked.append(time)
+
+    run = simulate(replace(scenario, clients=Load(per_second=10, best=0, top=1, get=0, submit=0, zipf=0)), tap=tap)
+    assert run.passed, run.failure
+    assert sum(0 < time - run.zero_s < 4 for time in asked) > 10
+    assert sum(9 < time - run.zero_s < 14 for time in asked) < 3
+
+
+def test_heavy_loss_does_not_make_every_reader_poll_the_ring():
+    scenario = calm(peers=12, duration_s=12, faults=(BadNetwork(at_s=0, loss=0.4),), settle_s=1)
+    reads, sent = Load(per_second=60, best=0.8, top=0.2, get=0, submit=0, zipf=0), []
+
+    def tap(time, sender, receiver, payload, fate):
+        if calls._decode_envelope(payload).kind in ("QuorumRound", "PollLeaders"):
+            sent.append(time)
+
+    simulation = simulate(replace(scenario, clients=reads), tap=tap)
+    assert simulation.passed, simulation.failure
+    assert sum(6 < time - simulation.zero_s < 12 for time in sent) < 3000  # each of the 360 reads would cost 50
+
+
 @pytest.mark.parametrize("seed", range(3))
 def test_reads_are_quick_again_soon_after_most_peers_were_paused(seed):
     pauses = Pause(at_s=2, for_s=8, victims=(2, 5)), Pause(at_s=12, for_s=8, victims=(0, 1, 2, 3, 4))
@@ -164,5 +201,5 @@ def test_a_start_waits_while_slow_peers_keep_catching_up_so_that_none_says_lost(
 
 def test_the_checker_catches_timeouts_that_ignore_the_load(monkeypatch):
     monkeypatch.setattr(Health, "slack_s", 0.0)
-    history = simulate(load("crowded-launch")).history
+    history = simulate(replace(load("crowded-reads"), finish_within_s=1)).history
     assert any("over 30 s after" in breach.message for breach in lasting_overload(Facts(history)))

@@ -8,9 +8,10 @@ from random import Random
 import pytest
 from hypothesis import given, settings
 from hypothesis import strategies as st
+from msgspec.structs import replace
 
 from evoring.peer.membership import peerset, placement
-from evoring.peer.membership.config import Config
+from evoring.peer.membership.config import Config, Member
 from evoring.peer.membership.members import Members, MemberState
 
 untimed = settings(deadline=None)
@@ -120,7 +121,35 @@ def test_copies_are_spread_even_if_the_peers_of_a_host_sit_side_by_side(runs):
 
 
 @untimed
-@given(st.lists(st.sets(st.integers(0, 2000))))
+@given(st.lists(st.sets(st.integers(0, 2000) | st.integers(540_000, 540_100))))
 def test_sets_of_peers_cross_the_wire_and_count_nobody_twice(sets):
     union = peerset.unpack(peerset.union(peerset.pack(peerset.of(each)) for each in sets))
-    assert peerset.ids(union) == sorted(set().union(*sets))
+    assert list(union) == sorted(set().union(*sets))
+
+
+@untimed
+@given(*[st.sets(st.integers(0, 40) | st.integers(1000, 1100) | st.integers(0, 999_999), max_size=150)] * 2)
+def test_sets_of_peers_behave_as_sets(a, b):
+    one, other = peerset.of(a), peerset.of(b)
+    assert [list(one & other), list(one | other), list(one - other)] == [sorted(a & b), sorted(a | b), sorted(a - b)]
+    assert (len(one), bool(one), one == other) == (len(a), bool(a), a == b)
+    assert {peer for peer in b | {-1} if peer in one} == a & b
+
+
+@pytest.mark.parametrize("first", [0, 1000, 540_000])
+def test_a_packed_set_does_not_grow_with_the_ids_that_were_ever_given(first):
+    peers = peerset.of([7, *range(first, first + 600)])
+    assert len(packed := peerset.pack(peers)) < 400 and peerset.unpack(packed) == peers
+
+
+def test_a_long_mask_of_format_2_is_read():
+    assert list(peerset.unpack((2**2000 - 2**1000).to_bytes(250))) == list(range(1000, 2000))
+
+
+@pytest.mark.parametrize(("granted", "is_twin"), [(7, True), (8, False)])
+def test_the_peer_to_which_a_fork_gave_this_ones_id_is_no_twin(granted, is_twin):
+    members = Members(Config.of_members([Member(0, 0, True, nonce=7)], 1), 0, "here", "host", Random(0), copies=3)
+    members.mine, seen = replace(members.mine, granted=granted), []
+    members.own_row_listeners.append(seen.append)
+    members.merge([MemberState(0, 5, 0, "there", "host", granted=7)])
+    assert bool(seen) == is_twin

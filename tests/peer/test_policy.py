@@ -14,7 +14,6 @@ from evoring.peer.search import islands as policy
 from evoring.peer.search.islands import OPEN, Islands
 from evoring.proving.faults import Churn
 from evoring.proving.workload import Shape
-from studies.policy.alternatives import POLICIES
 from studies.policy.compare import Arm, search
 from tests.peer.test_configure import follow, sleep
 from tests.peer.watched import calm, evolving, watch
@@ -110,7 +109,11 @@ def test_the_course_of_each_island_and_the_best_of_each_lineage_survive_a_crash(
 
     def state(machines):
         islands = evolving(machines)[0].state.islands
-        return islands.courses, dict(islands.bests), [set(islands.members(island)) for island in range(islands.count)]
+        return (
+            islands.island_stats,
+            dict(islands.bests),
+            [set(islands.members(island)) for island in range(islands.count)],
+        )
 
     async def script(stage, machines):
         await sleep(stage, 20)
@@ -129,7 +132,7 @@ def test_the_course_of_each_island_and_the_best_of_each_lineage_survive_a_crash(
     scenario = calm(4, IslandSettings(population=12, founders=3), workload=Shape(cost_s=0.05, trend=0), duration_s=35)
     _, (before, after) = follow(scenario, script)
     assert after == before
-    assert len({course.size for course in before[0][1:]}) > 1  # so there were restarts
+    assert len({stats.size for stats in before[0][1:]}) > 1  # so there were restarts
     assert any(all(best not in members for members in before[2]) for best in before[1].values())
 
 
@@ -147,5 +150,5 @@ def test_every_promise_holds_while_islands_are_restarted_under_churn(monkeypatch
 
 
 def test_in_the_model_of_the_ring_it_needs_a_fraction_of_the_evaluations_of_the_first_policy():
-    before, today = (search(Arm(POLICIES[name], 20, 40_000), "rastrigin", 0) for name in ("0.2.0", "today"))
+    before, today = (search(Arm(name, 20, 40_000), "rastrigin", 0) for name in ("0.2.0", "today"))
     assert today.evaluations_to(before.after()) < 15_000

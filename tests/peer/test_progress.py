@@ -93,7 +93,8 @@ def test_neither_a_stale_clock_nor_a_stale_best_gets_into_the_history():
         return ProgressSnapshot([], 10.0, [Sample(10.0, 100, 1.0)])
 
     async def restart():
-        ctx = SimpleNamespace(me=0, config=Config.of_roster(3), members=None, store=SimpleNamespace(get=saved))
+        members, store = SimpleNamespace(by_peer=dict), SimpleNamespace(get=saved)
+        ctx = SimpleNamespace(me=0, config=Config.of_roster(3), members=members, store=store)
         table = ProgressTable(ctx, lambda: None, lambda: None)
         await table.load()
         table.record_sample(100, 3.0)

@@ -6,7 +6,7 @@ from types import SimpleNamespace
 import pytest
 
 from evoring import Result
-from evoring.model.record import SETUP, seal
+from evoring.model.record import seal
 from evoring.model.search import Search
 from evoring.peer.archive.outbox import Outbox
 from evoring.peer.ports import Evaluated
@@ -15,8 +15,8 @@ from evoring.peer.search.state import State
 from evoring.peer.snapshots.manifest import Waiting
 
 
-def result(job, inputs=()):
-    return Evaluated(job, seal(job.to_bytes(16), b"1", (), Result(job)), 1.0, inputs)
+def result(job, previous=0):
+    return previous, Evaluated(job, seal(job.to_bytes(16), b"1", (), Result(job)), 1.0)
 
 
 def state_of(life):
@@ -24,50 +24,43 @@ def state_of(life):
     ctx = SimpleNamespace(
         run=Search(), sign=1, rng=Random(life), began=0, session=life, members=members, wall_clock=float
     )
-    return State(ctx, Outbox(ctx, SimpleNamespace(run_state=RunState())))
+    return State(ctx, Outbox(ctx, SimpleNamespace(run_state=RunState()), SimpleNamespace(has=lambda rank: False)))
 
 
 @pytest.mark.parametrize(
-    ("spool", "salvaged"),
+    ("spool", "salvaged"),  # each job, with the one that its worker had finished before
     [
-        ([9, 10, 11], [10, 11]),
-        ([9, 15, 10, 11], [10, 11]),  # a submit, which jumps the queue
-        ([11, 12], []),  # the spool no longer reaches back to the commit
-        ([15, 10, 11], []),  # nor does a submit show that it does
-        ([9, 10, 15, 11], [10]),
+        ({9: 8, 10: 9, 11: 10}, [10, 11]),
+        ({9: 8, 15: 9, 10: 15, 11: 10}, [10, 11]),  # a submit that was saved
+        ({9: 8, 10: 9, 16: 10, 11: 16}, [10, 16, 11]),  # and one that was not
+        ({12: 7, 9: 8, 10: 9}, [12, 10]),  # of two workers, and the later result was handed over first
+        ({11: 10, 12: 11}, None),  # the spool no longer reaches back to the commit
+        ({9: 8, 12: 9, 11: 10}, None),  # nor does that of the second worker
     ],
 )
-def test_only_an_unbroken_run_after_the_commit_is_salvaged(spool, salvaged):
+def test_all_results_after_the_commit_are_salvaged_or_none(spool, salvaged):
     before, after = state_of(1), state_of(2)
-    before.count_evaluation(result(0))
+    before.count_evaluation(result(0)[1])
+    before.submitted.add(16)
     for job in (10, 11, 12):
         before.add_child(Waiting(job, job.to_bytes(16), b"1", (), 0), ())
     snapshot = before.snapshot(())
     after.merge(snapshot)
-    after.take_salvaged(snapshot.manifest, [result(job) for job in spool])
-    assert [record.fitness for record in after.outbox.records.values()] == salvaged
-    assert after.evaluations == 1 + len(salvaged)
+    assert after.take_salvaged(snapshot.manifest, [result(*each) for each in spool.items()]) == bool(salvaged)
+    assert [record.fitness for record in after.outbox.records.values()] == (salvaged or [])
+    assert after.evaluations == 1 + len(salvaged or [])
 
 
-@pytest.mark.parametrize(("spool", "salvaged"), [("done late waiting", 2), ("late waiting", 0)])
+@pytest.mark.parametrize(("spool", "salvaged"), [("done late waiting", 2), ("waiting", 0)])
 def test_a_child_that_was_bred_after_the_commit_is_salvaged_too(spool, salvaged):
     before, after = state_of(1), state_of(2)
     jobs = {"done": before.new_number(), "waiting": before.new_number()}
-    before.count_evaluation(result(0))
+    before.count_evaluation(result(0)[1])
     before.add_child(Waiting(jobs["waiting"], jobs["waiting"].to_bytes(16), b"1", (), 0), ())
     snapshot = before.snapshot(())
     jobs["late"] = before.new_number()
     after.merge(snapshot)
-    results = [result(job) for job in map(jobs.get, spool.split())]
+    previous = {"done": 0, "late": jobs["done"], "waiting": jobs["late"]}
+    results = [result(jobs[name], previous[name]) for name in spool.split()]
     after.take_salvaged(snapshot.manifest, results)
     assert len(after.outbox) == len(after.islands.records) == after.evaluations - 1 == salvaged
-
-
-def test_a_result_of_inputs_that_were_not_verified_is_not_salvaged():
-    before, after = state_of(1), state_of(2)
-    before.baseline.accept((SETUP + b"good",))
-    for job in (10, 11):
-        before.add_child(Waiting(job, job.to_bytes(16), b"1", (), 0), ())
-    after.merge(snapshot := before.snapshot(()))
-    after.take_salvaged(snapshot.manifest, [result(10, (SETUP + b"good",)), result(11, (SETUP + b"edit",))])
-    assert [record.fitness for record in after.outbox.records.values()] == [10]

@@ -8,6 +8,7 @@ from msgspec.structs import replace
 from evoring.model.candidate import Result, canonical, structure_id
 from evoring.model.record import seal
 from evoring.model.search import IslandSettings, ProblemSettings, StopRules
+from evoring.peer.search import islands as policy
 from evoring.peer.search.islands import Islands
 from evoring.proving.faults import BadNetwork
 from evoring.proving.history import Call, Evaluation, Listing
@@ -48,7 +49,8 @@ def test_every_open_island_advances_and_holds_nobody_twice_though_every_message_
             boots = evolving(machines).values()
             seen.append([bests(boot)[0].fitness for boot in boots])
             for boot in boots:
-                assert len({each.id for island in range(4) for each in boot.state.islands.members(island)}) == 20
+                ids = [each.id for island in range(4) for each in boot.state.islands.members(island)]
+                assert len(set(ids)) == len(ids) and (len(ids) == 20 or stage.now() < 18)  # they fill until then
 
     scenario = calm(islands=replace(ISLANDS, draw_every=2), duration_s=60, faults=(BadNetwork(duplicate=1),))
     watch(scenario, look, problem=Hills(0))
@@ -89,6 +91,50 @@ def test_a_planted_winner_reaches_every_open_island_and_no_sheltered_one():
     assert len({family[3] for family in families}) >= 6
 
 
+class Traced(Planted):
+    """Two groups may choose one hill by chance, but not one ancestor."""
+
+    def random(self, rng):
+        structure = super().random(rng)
+        return {**structure, "ancestor": structure["bits"]}
+
+
+def families_of_groups(born_on):
+    """14 peers of four cores form groups of two, of which those from 4 to 11 are sheltered. Each refills once."""
+    problem, last = Traced(0, child=0), {}
+    winner = {"hill": problem.winner, "bits": "0", "ancestor": "0"}
+    planted = seal(structure_id(winner), canonical(winner), (), problem.evaluate(winner, []))
+
+    def look(stage, machines):
+        last.update(evolving(machines))
+        if round(stage.now()) == 10:
+            last[born_on].state.islands.add_migrant(planted)
+        for node in last.values() if round(stage.now()) == 25 else ():
+            node.state.islands.configure(replace(islands, population=6))
+            stage.loop.create_task(node.migration.refill())
+
+    scenario = calm(peers=14, islands=(islands := replace(ISLANDS, count=1, draw_every=5)), duration_s=30)
+    watch(replace(scenario, ring=replace(scenario.ring, evaluators=4)), look, problem=problem)
+    families = [hill(bests(last[peer])[0]) for peer in range(14)]
+    assert {*families[:4], *families[12:]} == {problem.winner}
+    ancestors = [bests(last[peer])[0].candidate().structure["ancestor"] for peer in range(4, 12)]
+    return families[4:12], problem.winner, ancestors
+
+
+def test_a_winner_from_a_sheltered_group_reaches_the_open_groups_and_no_other():
+    families, winner, ancestors = families_of_groups(born_on=6)
+    assert families[::2] == families[1::2]
+    assert families.count(winner) == 2
+    assert len({(at // 2, ancestor) for at, ancestor in enumerate(ancestors)}) == len(set(ancestors))
+
+
+def test_sheltered_groups_that_stall_mix_with_each_other_but_never_with_an_open_one(monkeypatch):
+    monkeypatch.setattr(policy, "MIX_AFTER", 0)
+    families, winner, _ = families_of_groups(born_on=3)
+    assert len(set(families)) == 1
+    assert winner not in families
+
+
 def test_the_ring_finds_more_than_its_peers_in_isolation():
     setting = Setting(8, 2400, ISLANDS, archive_size=20)
     one_hill = Hills(0, count=1)  # with many, luck in the choice of hill would decide a single run
@@ -115,7 +161,7 @@ def test_minimizing_is_maximizing_in_a_mirror(target):
         scenario = replace(scenario, clients=replace(scenario.clients, per_second=1, get=0, submit=0))
         run = watch(scenario, problem=Shifted(sign, target - 0.35))
         assert sign * run.best.fitness >= target
-        assert 15 < events(run, "stopping")[0].time < scenario.duration_s
+        assert 15 < events(run, "stopping")[0].time - run.zero_s < scenario.duration_s
         reads = [*run.history.all(Call), *run.history.all(Listing)]
         read = [[(id, sign * fitness) for id, fitness in each.candidates] for each in reads]
         return [(each.id, sign * each.fitness) for each in run.history.all(Evaluation)], read

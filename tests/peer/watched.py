@@ -9,11 +9,11 @@ from evoring.proving.sim import simulate, world
 from evoring.proving.sim.machine import Machine
 
 
-def calm(peers=6, islands=None, archive=None, stop=None, **changes):
+def calm(peers=6, islands=None, archive=None, stop=None, spare=0, **changes):
     """The scenario `calm` with no clients, and with changes."""
     scenario = load("calm")
     sections = {name: value for name, value in {"islands": islands, "archive": archive, "stop": stop}.items() if value}
-    ring, search = replace(scenario.ring, peers=peers), replace(scenario.search, **sections)
+    ring, search = replace(scenario.ring, peers=peers, spare=spare), replace(scenario.search, **sections)
     return replace(scenario, ring=ring, search=search, clients=replace(scenario.clients, per_second=0), **changes)
 
 

@@ -1,5 +1,6 @@
 """What works without the extra evoring[pitch], and what the rest says."""
 
+import json
 import os
 import subprocess
 import sys
@@ -24,6 +25,8 @@ def test_a_plain_install_searches_and_exports_all_but_onnx(plain, tmp_path):
     (tmp_path / "search.toml").write_text("[problem.options]\nflights = 3\n[stop]\nevaluations = 3\n")
     plain("run", "search.toml", "--peers", 1, "--dir", "ring")
     assert "network.onnx needs onnx" in plain("export", "--dir", "ring", "--top", 1).stderr
+    assert (tmp_path / "export" / "average" / "network.npz").exists()
+    assert json.loads((tmp_path / "export" / "export.json").read_text())["average"]["members"]
     assert (tmp_path / "export" / "1" / "network.npz").exists()
 
 

@@ -10,6 +10,7 @@ import numpy as np
 import pytest
 
 from evoring import Candidate
+from evoring.model.candidate import Origin
 from evoring.model.errors import InvalidInput
 from evoring.pitch import PitchProblem
 from evoring.pitch.data.dataset import WARM_UP, WINDOW, tile
@@ -136,9 +137,22 @@ def test_the_average_takes_networks_whose_errors_cancel_and_leaves_a_bad_one(pro
     assert sorted(choose_members([biased(3), biased(4), biased(50), biased(-3)], problem.data)) == [0, 3]
 
 
+def test_the_average_takes_the_winners_of_other_lineages_beside_a_family_that_fills_the_top():
+    ranked = [Candidate(str(at), {"founder": 1}, -at, origin=Origin(0, 0, "", str(max(at, 999)))) for at in range(1030)]
+    assert [int(each.id) for each in shortlist(ranked)] == [*range(16), *range(1000, 1015)]
+
+
+def test_the_members_of_the_average_are_chosen_without_the_validation_or_test_flights(problem, monkeypatch):
+    networks = [Network.decode(evaluated(problem, SMALL | {"seed": seed}).weights) for seed in range(6)]
+    splits, windows = [], type(problem.data).windows
+    monkeypatch.setattr(type(problem.data), "windows", lambda *given: splits.append(given[1]) or windows(*given))
+    assert len(set(choose_members(networks, problem.data))) == 3
+    assert splits == ["training"]
+
+
 def test_the_shortlist_reaches_below_a_family_that_fills_the_top():
     ranked = [Candidate(str(at), {"founder": 1 + at // 400}, -at) for at in range(1000)]
-    assert [int(each.id) for each in shortlist(ranked)] == [*range(96), 400, 800]
+    assert [int(each.id) for each in shortlist(ranked)] == [*range(16), 400, 800]
 
 
 def test_breeding_varies_every_part_and_stays_valid(problem):

@@ -40,3 +40,8 @@ def test_a_call_keeps_what_the_checker_needs():
     assert (missed.status, missed.unreachable) == (404, 2)
     assert h.call(1, 2, 0, "best", "", errors.Unsure("few")).status == 503
     assert h.call(1, 2, 0, "best", "", TimeoutError()).status == h.NO_ANSWER
+
+
+def test_a_history_that_is_cut_short_keeps_a_result_that_was_being_held():
+    held, running = (h.Evaluation(0, 9, 0, 1, "a", "new", 1.0, 3, found=found) for found in (3, None))
+    assert [(each.found, each.end) for each in h.History([held, running]).until(5).all(h.Evaluation)] == [(3, 5)]

@@ -220,17 +220,15 @@ def test_predict_and_onnx_give_the_error_that_the_export_states(pitch, tmp_path,
 
 
 @pytest.mark.parametrize("verdict", [True, False, None])
-def test_predict_uses_the_average_only_if_validation_prefers_it(pitch, tmp_path, verdict):
+def test_predict_uses_the_average_whatever_validation_said_of_it(pitch, tmp_path, verdict):
     log, export = pitch / "logs" / "flight-003.csv", shutil.copytree(pitch / "export", tmp_path / "export")
     manifest = msgspec.json.decode((export / "export.json").read_bytes())
-    figures = manifest["average"]["metrics"]
-    assert manifest["average"]["is_better"] == (figures["validation_mse"] < figures["validation_mse_of_the_best"])
-    manifest["average"]["is_better"] = verdict
+    manifest["average"]["is_better"] = verdict  # as format 2 wrote it
     if verdict is None:  # as 0.2.0 wrote it
         del manifest["average"]
     (export / "export.json").write_bytes(msgspec.json.encode(manifest))
     is_best = evoring("predict", export, log).stdout == evoring("predict", export, log, "--rank", 1).stdout
-    assert is_best == (not verdict)
+    assert is_best == (verdict is None)
 
 
 def test_predict_takes_a_candidates_folder_and_explains_other_mix_ups(pitch):

@@ -1,4 +1,8 @@
+import functools
+import os
+import subprocess
 from contextlib import ExitStack, closing
+from pathlib import Path
 
 import pytest
 
@@ -24,3 +28,25 @@ def show_logs(tmp_path):
     for path in sorted([*tmp_path.rglob("*.log"), *tmp_path.glob("out-*")]):
         if text := path.read_text(errors="replace"):
             print(f"--- {path.relative_to(tmp_path)}\n{text[-2000:]}")
+
+
+@pytest.fixture(scope="session")
+def release(tmp_path_factory):
+    """Gives the environment in which `evoring` is that of a commit."""
+
+    @functools.cache
+    def environment(commit):
+        folder = tmp_path_factory.mktemp("release")
+        export = f"set -o pipefail; git archive {commit} src | tar -x -C {folder}"
+        if subprocess.run(["bash", "-c", export], cwd=Path(__file__).parents[2], capture_output=True).returncode:
+            pytest.skip("needs the repository's history")
+        return {**os.environ, "PYTHONPATH": str(folder / "src")}
+
+    return environment
+
+
+@pytest.fixture
+def old(release):
+    if not hasattr(os, "memfd_create"):
+        pytest.skip("0.2.0 cannot start an evaluator on this Python")
+    return release("9c20bd1")

@@ -7,7 +7,7 @@ import signal
 import subprocess
 import sys
 import time
-from contextlib import ExitStack, suppress
+from contextlib import ExitStack, contextmanager, suppress
 from pathlib import Path
 
 from evoring.client import Client
@@ -19,10 +19,19 @@ from evoring.model.files import load_run
 
 PATIENCE_S = 90.0
 
-PROBLEM = """\
+# For a problem's module. Peers work in the run file's folder, where `Ring.held` puts the file.
+HOLD = """\
 import time
 from pathlib import Path
 
+def wait_while_held():
+    while Path("hold").exists():
+        time.sleep(0.05)
+"""
+
+PROBLEM = (
+    HOLD
+    + """
 from evoring import Result
 
 class Hill:
@@ -38,9 +47,11 @@ class Hill:
         return {"x": parents[0].structure["x"] + rng.gauss(0, 0.3)}
 
     def evaluate(self, structure, parents):
+        wait_while_held()
         time.sleep(self.sleep_s)
         return Result(-self.sign * abs(structure["x"] - self.peak), weights=repr(structure["x"]).encode() * 100)
 """
+)
 
 
 def write_search(folder, stop="", problem="", population=8):
@@ -147,8 +158,9 @@ class Ring:
 
     def start(self):
         self.boot(*self.ids)
-        self.await_voting(*self.ids)
+        until(lambda: all(self.clients[peer].status() for peer in self.ids), "every peer to listen")
         evoring("start", *self.at)
+        self.await_voting(*self.ids)
         until(lambda: all(self.evaluations(peer) for peer in self.ids), "every peer to evaluate")
 
     def await_voting(self, *peers):
@@ -163,6 +175,15 @@ class Ring:
     def await_evaluations(self, peer, more):
         goal = self.evaluations(peer) + more
         until(lambda: self.evaluations(peer) >= goal, f"peer {peer} to reach {goal} evaluations")
+
+    @contextmanager
+    def held(self):
+        """No evaluation begins in this block, so a count that is read here is passed only by those under way."""
+        (hold := self.folder / "hold").touch()
+        try:
+            yield
+        finally:
+            hold.unlink()
 
     def kill(self, *peers):
         for peer in peers:

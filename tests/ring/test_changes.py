@@ -122,7 +122,7 @@ def test_launchers_share_one_command_and_a_folder_and_leave_in_three_ways(tmp_pa
 
     for launcher in launchers[2:]:  # there is no ring to stay behind
         launcher.process.terminate()
-    assert not any("left the ring" in launcher.wait() for launcher in launchers[2:])
+    assert not any("left the ring" in launcher.wait(code=3) for launcher in launchers[2:])
     for _ in range(3):
         launch("launch", run_file, *ANYWHERE, "--exit-when-finished", dir=tmp_path / "ring")
     assert ask("get", kept, *at, "--wait", 60)["structure"] == {"x": 99}

@@ -116,13 +116,14 @@ def test_a_task_takes_over_from_a_machine_that_died_holding_its_locks(tmp_path, 
     until(lambda: lasting.ask(0, Client.status).state == "finished", "the finish")
 
 
-def test_a_peer_that_a_newer_process_has_replaced_is_not_started_again(tmp_path, launch):
+def test_a_peer_whose_id_is_alive_elsewhere_is_not_started_again(tmp_path, launch):
     command = init(tmp_path, 2)
     lasting, old = (launch(*command, "--ids", peer, dir=tmp_path / "a") for peer in (0, 1))
     evoring("start", "--dir", tmp_path / "a", "--wait", 60)
     old.await_evaluations(1, 5)
-    launch(*command, "--ids", 1, "--join", lasting.folder.whereabouts(0).listen, dir=tmp_path / "b")
-    assert "peer 1 stays down" in old.wait(code=2)
+    new = launch(*command, "--ids", 1, "--join", lasting.folder.whereabouts(0).listen, dir=tmp_path / "b")
+    assert "peer 1 stays down" in new.wait(code=2)
+    old.await_evaluations(1, 40)
 
 
 def test_a_launcher_leaves_the_file_server_in_peace(tmp_path):
@@ -143,9 +144,11 @@ def test_prometheus_follows_a_peer_to_its_new_port_and_forgets_a_finished_run(tm
     command, ring = init(tmp_path, 1), RingFolder(tmp_path / "ring")
     launcher = launch(*command, "--ids", 0, dir=ring.path)
     await_up(launcher, 0, 1)
+    (tmp_path / "ring.pem").write_text(ring.load_run().certificate)
     job = {
         "job_name": "evoring",
         "honor_labels": True,
+        "tls_config": {"ca_file": "ring.pem"},
         "authorization": {"credentials": dashboard_link(ring.load_run(), "127.0.0.1:1").partition("key=")[2]},
         "file_sd_configs": [{"files": [f"{ring.path}/targets/*.json"]}],
     }
@@ -159,12 +162,12 @@ def test_prometheus_follows_a_peer_to_its_new_port_and_forgets_a_finished_run(tm
             with suppress(OSError), urlopen(f"http://{address}/api/v1/targets") as answer:
                 return [(each["scrapeUrl"], each["health"]) for each in json.load(answer)["data"]["activeTargets"]]
 
-        until(lambda: targets() == [(f"http://{ring.whereabouts(0).http}/metrics", "up")], "a scrape")
+        until(lambda: targets() == [(f"https://{ring.whereabouts(0).http}/metrics", "up")], "a scrape")
         launcher.process.terminate()
         launcher.wait()
         moved = reserve("127.0.0.1", 0, held)
         launcher = launch(*command[:-4], "--http-port", moved, "--ids", 0, "--exit-when-finished", dir=ring.path)
-        until(lambda: targets() == [(f"http://127.0.0.1:{moved}/metrics", "up")], "a scrape at the new port")
+        until(lambda: targets() == [(f"https://127.0.0.1:{moved}/metrics", "up")], "a scrape at the new port")
         evoring("start", "--dir", ring.path, "--wait", 30)
         evoring("stop", "--dir", ring.path, "--wait", 30)
         launcher.wait()

@@ -12,10 +12,12 @@ from threading import Event
 from evoring.model.errors import Conflict, NotFound, Unsure
 from evoring.peer.membership.placement import ring_order
 from evoring.pitch import PitchProblem
-from tests.ring.harness import ask, evoring, until, write_search
+from tests.ring.harness import HOLD, ask, evoring, until, write_search
 
 # Real training, padded with sleep so that twelve peers fit on two cores.
 PITCH = """
+[problem]
+factory = "pitch:Held"
 [problem.options]
 cost_s = 0.05
 sleep_s = 0.7
@@ -25,6 +27,15 @@ count = 1
 population = 6
 [archive]
 size = 100
+"""
+
+HELD = """
+from evoring.pitch import PitchProblem
+
+class Held(PitchProblem):
+    def evaluate(self, structure, parents):
+        wait_while_held()
+        return super().evaluate(structure, parents)
 """
 
 
@@ -84,6 +95,7 @@ def crash(ring, disks, old):
 
 def test_twelve_peers_finish_a_pitch_search_through_crashes(tmp_path, new_ring):
     (search := tmp_path / "search.toml").write_text(PITCH)
+    (tmp_path / "pitch.py").write_text(HOLD + HELD)
     ring, order, over = new_ring(search, 12), ring_order(12), Event()
     ring.start()
     assert [ring.events(peer, "restart")[-1]["outcome"] for peer in ring.ids] == ["new"] * 12
@@ -97,13 +109,18 @@ def test_twelve_peers_finish_a_pitch_search_through_crashes(tmp_path, new_ring):
             crash(ring, {order[5]: "empty"}, old)
             crash(ring, {order[8]: "old"}, old)
             crash(ring, {order[1]: "empty", order[2]: "intact", order[3]: "old"}, old)
-            evoring("stop-rules", *ring.at, "--evaluations", ask("status", *ring.at)["evaluations"] + 50)
+            with ring.held():
+                made = sum(map(ring.evaluations, ring.ids))
+                until(lambda: ring.anyone.status().evaluations >= made, "the counts to spread")
+                budget = ask("status", *ring.at)["evaluations"] + 50
+                evoring("stop-rules", *ring.at, "--evaluations", budget)
             ring.await_finish()
         finally:
             over.set()
 
     bests = [*reads.result(), ask("best", *ring.at)["fitness"]]
     assert len(bests) > 50
+    assert f"its {budget:,} evaluations" in ring.anyone.status().stop_reason
     assert bests == sorted(bests)
     assert all(ring.events(peer, "done") for peer in ring.ids)
     assert any(event["declared"] for peer in ring.ids for event in ring.events(peer, "finished"))

@@ -1,12 +1,17 @@
 """`evoring history`, `failures` and `reevaluate`, and what status says of single peers."""
 
 import csv
+import gzip
 import json
+import math
 import shutil
 from collections import Counter
+from concurrent.futures import ThreadPoolExecutor, wait
+from unittest.mock import ANY
 
 import polars
 
+from evoring.host.history import HISTORY, find, sizes
 from tests.ring.harness import ask, contents, evoring, refusal, until, write_search
 
 UNEVEN = """
@@ -39,6 +44,17 @@ def gathered(out, *where):
         rows = list(csv.DictReader(file))
     assert told["rows"] == len(rows)
     return rows, told
+
+
+def rows_of(peer, folder):
+    return sum(gzip.decompress(each).count(b"\n") for each in find(folder / HISTORY, f"{peer}-*.gz").values())
+
+
+def copies(ring, peers):
+    """For each file, whether two of these peers have all of it."""
+    held = [sizes(ring.data(peer) / HISTORY) for peer in peers]
+    largest = {name: sorted(each.get(name, 0) for each in held)[-2:] for files in held for name in files}
+    return {name: second == first for name, (second, first) in largest.items()}
 
 
 def test_any_peer_tells_of_all_failures_and_gives_every_evaluation_once(tmp_path, new_ring):
@@ -81,19 +97,21 @@ def test_any_peer_tells_of_all_failures_and_gives_every_evaluation_once(tmp_path
     assert "never replaces" in refusal("history", *one, "--out", tmp_path / "all.csv")
     assert ".parquet" in refusal("history", *one, "--out", tmp_path / "all.xlsx")
 
-    count = ring.evaluations(2)
+    until(lambda: all(copies(ring, ring.ids).values()), "a second copy of each file", 15)
     for peer in (2, 0, 1):
         ring.processes[peer].terminate()
         ring.processes[peer].wait()
         if peer == 2:
-            _, told = gathered(tmp_path / "some.csv", *one)
-            assert (told["rows"], told["missing"]) == (len(rows) - count, count) and "peer 2" in told["notes"][0]
+            assert gathered(tmp_path / "some.csv", *one) == (
+                rows,
+                {**told, "path": ANY, "notes": ["could not read peer 2"]},
+            )
     disks, before = [ring.run_file, "--data", *map(ring.data, ring.ids)], contents(ring.data(1))
     assert gathered(tmp_path / "stopped.csv", *disks)[0] == rows
     assert ask("failures", *disks) == {"causes": [cause], "unreachable": []} and contents(ring.data(1)) == before
 
 
-def test_a_drained_peer_leaves_its_rows_behind_and_a_wiped_one_is_named(tmp_path, new_ring):
+def test_a_drained_peer_leaves_its_rows_behind_and_a_wiped_one_gets_its_own_back(tmp_path, new_ring):
     ring = new_ring(write_search(tmp_path), 4)
     ring.start()
     ring.await_evaluations(3, 20)
@@ -104,13 +122,20 @@ def test_a_drained_peer_leaves_its_rows_behind_and_a_wiped_one_is_named(tmp_path
     numbers = [int(row["number"]) for row in rows if row["peer"] == "3"]
     assert len(numbers) >= 20 and numbers == list(range(1, len(numbers) + 1)) and told["notes"] == []
 
+    assert all(has_two for name, has_two in copies(ring, (0, 1, 2)).items() if name.startswith("3-"))
+    made = ring.evaluations(1)
+    until(lambda: any(rows_of(1, ring.data(peer)) >= made for peer in (0, 2)), "a copy", 15)
     ring.kill(1)
     shutil.rmtree(ring.data(1))
     ring.boot(1)
-    report = until(lambda: ring.clients[1].this_peer().restart, "peer 1 to recover")
+    ring.await_voting(1)
     ring.await_evaluations(1, 20)
-    _, told = gathered(tmp_path / "wiped.csv", ring.run_file, "--at", ring.http[1])
-    assert told["notes"][0] == f"{report.evaluations:,} rows are on a disk that was wiped, replaced or not read: peer 1"
+    ring.anyone.stop()
+    ring.await_finish(0, 1, 2)
+    until(lambda: all(copies(ring, (0, 1, 2)).values()), "two copies again", 45)
+    rows, _ = gathered(tmp_path / "wiped.csv", ring.run_file, "--at", ring.http[1])
+    assert [int(row["number"]) for row in rows if row["peer"] == "1"][:made] == list(range(1, made + 1))
+    assert [int(row["number"]) for row in rows if row["peer"] == "3"] == numbers
 
 
 def test_reevaluating_ranks_the_leaders_anew_and_changes_nothing_in_the_archive(tmp_path, launch):
@@ -118,7 +143,8 @@ def test_reevaluating_ranks_the_leaders_anew_and_changes_nothing_in_the_archive(
     launch("run", search, "--peers", 1, dir=(folder := tmp_path / "run")).wait()
     top, before = ask("top", "-k", 20, "--dir", folder)["candidates"], contents(folder)
     ranking = ask("reevaluate", "--dir", folder, "--evaluations", 2000, "--workers", 2)["reevaluated"]
-    assert ranking[0]["repeats"] == 300 < ranking[1]["repeats"] and ranking[-1]["repeats"] < 20
+    repeats, rounds = [each["repeats"] for each in ranking], math.ceil(math.log2(len(ranking)))
+    assert repeats[0] == 300 and repeats[1] > 0.9 * 1700 / rounds and repeats[-1] < 20  # the field's size varies
     archived = {each["archived_rank"]: (each["id"], each["archived_fitness"]) for each in ranking}
     assert [archived[rank] for rank in range(1, 21)] == [(each["id"], each["fitness"]) for each in top]
     winner, true = ranking[0], [abs(each["structure"]["x"] - 5) for each in ranking]
@@ -130,3 +156,24 @@ def test_reevaluating_ranks_the_leaders_anew_and_changes_nothing_in_the_archive(
     assert [each["id"] for each in manifest["candidates"]] == [each["id"] for each in top[:5]]
     assert (tmp_path / "out/reevaluated/weights.bin").read_text() == repr(manifest["reevaluated"][0]["structure"]["x"])
     assert contents(folder) == before
+
+
+def test_a_drain_does_not_call_a_peer_gone_while_it_still_hands_its_history_over(tmp_path, new_ring):
+    ring = new_ring(write_search(tmp_path), 4)
+    ring.start()
+    until(lambda: all(rows_of(peer, ring.data(peer)) for peer in ring.ids), "history on every disk")
+    made = rows_of(0, ring.data(0))
+    blocked = [ring.data(peer) / HISTORY for peer in (1, 2, 3)]
+    for folder in blocked:
+        folder.rename(folder.with_suffix(".aside"))
+        folder.touch()
+    with ThreadPoolExecutor() as threads:
+        drain = threads.submit(ask, "drain", *ring.at, 0, "--until-left")
+        until(lambda: ring.events(0, "left"), "the peer to leave")
+        assert not wait([drain], 2.5).done
+        for folder in blocked:
+            folder.unlink()
+            folder.with_suffix(".aside").rename(folder)
+        assert drain.result() == {"left": [0]}
+    assert sorted(rows_of(0, ring.data(peer)) for peer in (1, 2, 3))[1] >= made
+    assert ring.processes[0].wait(5) == 0

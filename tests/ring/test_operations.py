@@ -1,4 +1,4 @@
-"""What an operator does to a running ring, as docs/operations.md describes it."""
+"""What an operator does to a running ring, as the manual describes it."""
 
 import json
 import os
@@ -51,8 +51,9 @@ def test_the_client_commands_read_submit_and_change_the_stop_rules(tmp_path, new
     assert "nearest valid value is 1" in refusal("stop-rules", *ring.at, "--evaluations", 0)
     assert ask("stop-rules", *ring.at, "--evaluations", 10**9) == {"evaluations": 10**9, "duration_s": 100_000}
     ring.kill(2)
-    goal = ring.evaluations(0) + 60
-    evoring("stop-rules", *ring.at, "--evaluations-per-peer", goal, "--remove", "duration_s", "--wait", 30)
+    with ring.held():
+        goal = ring.evaluations(0) + 60
+        evoring("stop-rules", *ring.at, "--evaluations-per-peer", goal, "--remove", "duration_s", "--wait", 30)
     ring.boot(2)
     last = json.loads(evoring("status", *ring.at, "--watch", "--json").stdout.splitlines()[-1])
     assert (last["state"], last["stop"]) == ("finished", {"evaluations": 10**9, "evaluations_per_peer": goal})
@@ -85,20 +86,20 @@ def test_start_says_whom_it_waits_for(tmp_path, launch):
     assert "The run has started." in starter.wait()
 
 
-def test_of_two_live_processes_with_one_id_one_leaves_with_a_message(tmp_path, new_ring):
+def test_a_second_process_with_a_live_id_refuses_to_start(tmp_path, new_ring):
     ring = new_ring(write_search(tmp_path), 4)
     ring.start()
     ring.await_evaluations(3, 20)
     first = ring.processes[3]
     command = replace(ring.command(3), data=tmp_path / "twin", listen=ring.free_address(), http=ring.free_address())
     twin = ring.spawn(command, "twin")
-    assert first.wait(60) == 2
-    assert "peer 3" in (tmp_path / "peer-3.log").read_text().splitlines()[-1]
-    with Client(ring.run, command.http) as client:
-        until(lambda: client.this_peer().voting and client.this_peer().evaluations > 40, "the twin to carry on")
+    assert twin.wait(60) == 2
+    assert "another process runs as peer 3" in (tmp_path / "twin.log").read_text().splitlines()[-1]
+    ring.await_evaluations(3, 20)
+    assert not ring.events(3, "renumbered")
     evoring("stop", *ring.at)
-    ring.await_finish(0, 1, 2)
-    assert twin.poll() is None
+    ring.await_finish()
+    assert first.poll() is None
 
 
 def test_machines_launch_their_shares_and_a_dead_ones_ids_are_taken_over(tmp_path, launch):

@@ -162,10 +162,10 @@ def test_a_problem_that_always_fails_ends_the_run_with_its_error(tmp_path, launc
     assert not launcher.pids()
 
 
-def test_a_peer_that_hangs_is_named_and_the_run_goes_ahead_once_it_is_retired(tmp_path, launch):
+def test_a_peer_that_hangs_is_named_and_the_run_goes_ahead_once_it_is_killed(tmp_path, launch):
     search = write_search(tmp_path / "project", stop="evaluations_per_peer = 5")
     ring = launch("run", search, "--peers", 10, dir=tmp_path / "ring")
     os.kill(pid := until(lambda: ring.pids().get(9), "peer 9's process"), signal.SIGSTOP)
     until(lambda: f"`kill -9 {pid}`" in ring.output and "not up yet: 9)" in ring.output, "the peer to be named")
-    evoring("retire", "--dir", tmp_path / "ring", 9, "--wait", 30)
+    os.kill(pid, signal.SIGKILL)
     assert "Finished" in ring.wait()

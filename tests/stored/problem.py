@@ -1,23 +1,22 @@
-"""Stands still once its ration of evaluations is used, so that a live peer can be compared with a record."""
+"""Evaluates only while a file named `go` is there, so that a live ring can be compared with a record."""
 
-import threading
+import time
 from pathlib import Path
 
 from evoring import Result
 
 
-class Rationed:
-    def __init__(self):
-        self.left = int(Path("ration").read_text())
-
+class Gated:
     def random(self, rng):
         return {"x": rng.uniform(1, 9)}
 
     def breed(self, parents, rng):
-        return {"x": parents[0].structure["x"] + rng.gauss(0, 0.3)}
+        return {"x": parents[0].structure["x"] * rng.uniform(0.95, 1.01)}
 
     def evaluate(self, structure, parents):
-        if not self.left:
-            threading.Event().wait()
-        self.left -= 1
+        time.sleep(0.1)
+        while not Path("go").exists():
+            time.sleep(0.1)
+        if int(structure["x"] * 1e9) % 7 == 3:
+            raise ValueError(f"cannot score {structure['x']}")
         return Result(abs(structure["x"]), weights=repr(structure["x"]).encode(), metrics={"parents": len(parents)})

@@ -1,90 +1,126 @@
-"""Writes a data folder with today's code, for later releases to read: `python -m tests.stored.write NEW_FOLDER`.
+"""Stores a ring with today's code, for later releases to read: `python -m tests.stored.write`.
 
-Add a folder when a format changes. Never write one again: it stands for the disks of runs that are under way.
+It replaces the sample of today's format. Never commit that once the format is released: the sample then stands for the
+disks of runs that are under way, and a change needs a new format.
 """
 
 import shutil
-import sys
+import tarfile
 import tempfile
 from contextlib import ExitStack, contextmanager
 from pathlib import Path
 
 import msgspec
 
-import evoring.peer.api  # noqa: F401  (loads every message)
 from evoring.client import Client
 from evoring.launch.addresses import reserve
 from evoring.launch.process import PeerCommand, spawn
-from evoring.model.files import write_run
-from evoring.model.search import ArchiveSettings, IslandSettings, ProblemSettings, Run, StopRules
-from tests.ring.harness import PATIENCE_S, until
+from evoring.model.files import load_run, write_run
+from evoring.model.search import RUN_FORMAT, ArchiveSettings, IslandSettings, ProblemSettings, Run
+from tests.ring.harness import PATIENCE_S, evoring, until
+from tests.stored.layouts import layouts
 
-EVALUATIONS = 40
+PEERS = 4  # the last is not on the roster, and gets its id from the ring
 RUN = Run(
     run_id="stored",
-    peers=1,
+    peers=PEERS - 1,
     api_token="not a secret",
     secret="0" * 64,
-    problem=ProblemSettings(factory="problem:Rationed", direction="minimize", directory="."),
-    islands=IslandSettings(count=2, population=5),
-    archive=ArchiveSettings(size=5),
+    problem=ProblemSettings(factory="problem:Gated", direction="minimize", directory="."),
+    islands=IslandSettings(count=2, population=8),
+    archive=ArchiveSettings(size=10),
 )
 
 
 @contextmanager
-def serving(folder, evaluations):
-    """A ring of one on `folder/data`, which makes this many evaluations and then stands still."""
-    shutil.copy(Path(__file__).with_name("problem.py"), folder)
-    (folder / "ration").write_text(str(evaluations))
+def serving(folder, names):
+    """Gives the processes of the peers with these data folders, and a client of each."""
+    roster = load_run(folder / "run.toml").peers
     with ExitStack() as held:
-        listen, http = (f"127.0.0.1:{reserve('127.0.0.1', 0, held)}" for _ in range(2))
-        options = ("--events", str(folder / "events.jsonl"))
-        command = PeerCommand(folder / "run.toml", 0, folder / "data", listen, http, (), options)
-        process = held.enter_context(spawn(command, folder / "peer.log"))
-        held.callback(process.kill)
-        client = held.enter_context(Client(folder / "run.toml", http))
-        until(lambda: client.this_peer().voting, "the peer to vote")
-        yield client
-        process.terminate()
-        assert process.wait(PATIENCE_S) == 0
+        listen, http = ([f"127.0.0.1:{reserve('127.0.0.1', 0, held)}" for _ in names] for _ in range(2))
+        processes = []
+        for peer, name in enumerate(names):
+            id, join = peer if peer < roster else None, tuple(each for each in listen if each != listen[peer])
+            command = PeerCommand(folder / "run.toml", id, folder / name, listen[peer], http[peer], join, ())
+            processes.append(held.enter_context(spawn(command, folder / f"{name}.log")))
+            held.callback(processes[-1].kill)
+        yield processes, [held.enter_context(Client(folder / "run.toml", address)) for address in http]
 
 
-def answers(client):
-    """All that a client can learn of what is stored, as JSON values."""
-    entries = [client.get(each.id) for each in client.archive()]
+def data_folders():
+    return [f"peer-{peer}" for peer in range(PEERS)]
+
+
+def await_rest(clients):
+    until(lambda: all(each.this_peer().restart for each in clients), "every peer to restore its own count")
+    until(lambda: all((peer := each.this_peer()).voting and not peer.outbox for each in clients), "empty outboxes")
+    total = sum(each.this_peer().evaluations for each in clients)
+    until(lambda: all(each.status().evaluations >= total for each in clients), "every peer to have the count")
+
+
+def answers(clients):
+    """All that clients can learn of what is stored, as JSON values."""
+    first = clients[0]
+    top, status = first.top(12), first.status()
+    entries = [first.get(each.id) for each in top.candidates]
     told = {
-        "evaluations": client.this_peer().evaluations,
-        "stop_rules": client.status().stop,
-        "best": client.best().id,
-        "islands": [sorted(each.id for each in island) for island in client.islands().islands],
-        "archive": [[e.id, e.fitness, e.structure, e.metrics, e.parents, client.weights(e.id)] for e in entries],
+        "ids": [each.this_peer().id for each in clients],
+        "evaluations": [each.this_peer().evaluations for each in clients],
+        "total": status.evaluations,
+        "members": status.members,
+        "state": status.state,
+        "stop_rules": msgspec.to_builtins(status.stop),
+        "settings": first.configure({"archive.size": 12}),
+        "best": first.best().id,
+        "exact_to": top.exact_to,
+        "islands": [[sorted(each.id for each in island) for island in peer.islands().islands] for peer in clients],
+        "top": [[e.id, e.fitness, e.structure, e.metrics, e.parents, first.weights(e.id)] for e in entries],
+        "history": sorted(row.id for row in first.history()),
+        "failures": sum(cause.count for cause in first.failures().causes),
     }
     return msgspec.json.decode(msgspec.json.encode(told))
 
 
-def layouts():
-    """The fields of every struct that is sent or stored as an array, where only its place names a field."""
-    modules = (module for name, module in sys.modules.items() if name.startswith(("evoring.peer.", "evoring.model.")))
-    structs = (each for module in modules for each in vars(module).values() if isinstance(each, type(msgspec.Struct)))
-    arrays = (each for each in structs if each.__struct_config__.array_like and each.__module__ != "evoring.peer.ports")
-    return {each.__name__: list(each.__struct_fields__) for each in arrays}
+def work(folder):
+    """Ends with all but one peer killed, and that one stopped with results that no other has."""
+    with serving(folder, data_folders()) as (processes, clients):
+        first = clients[0]
+        until(lambda: first.start() or True, "the start")
+        (folder / "go").touch()
+        until(lambda: all(each.this_peer().evaluations > 60 for each in clients), "results")
+        until(lambda: first.configure({"archive.size": 12, "islands.tournament": 3}), "the change")
+        until(lambda: first.change_stop_rules({"evaluations": 1_000_000, "target_fitness": -1.5}), "the rules")
+        until(lambda: first.submit({"x": 100}), "the submit")
+        until(lambda: len(first.ring().history) > 2, "samples of the history")
+        evoring("export", folder / "run.toml", "--at", first.address, "--top", 3, "--out", folder / "export")
+        for process in processes[1:]:
+            process.kill()
+        goal = first.this_peer().evaluations + 60
+        until(lambda: (peer := first.this_peer()).evaluations > goal and peer.outbox > 2, "an outbox")
+        processes[0].terminate()
+        assert processes[0].wait(PATIENCE_S) == 0
+    (folder / "go").unlink()
 
 
 def write(target):
     with tempfile.TemporaryDirectory() as name:
         folder = Path(name)
         write_run(RUN, folder / "run.toml")
-        with serving(folder, EVALUATIONS) as client:
-            client.start()
-            client.set_stop_rules(StopRules(evaluations=1_000_000, target_fitness=-1.5))
-            until(lambda: (peer := client.this_peer()).evaluations == EVALUATIONS and not peer.outbox, "the results")
-            until(lambda: len(client.ring().history) > 2, "samples of the history, and with them the copy of the best")
-            told = answers(client)
-        shutil.copytree(folder / "data", target / "data")
-        shutil.copy(folder / "run.toml", target)
-        (target / "answers.json").write_bytes(msgspec.json.encode(told) + b"\n")
-        (target / "layouts.json").write_bytes(msgspec.json.encode(layouts(), order="sorted") + b"\n")
+        shutil.copy(Path(__file__).with_name("problem.py"), folder)
+        work(folder)
+        shutil.rmtree(target, ignore_errors=True)
+        shutil.copytree(folder, target, ignore=shutil.ignore_patterns("peer-*", "__pycache__"))
+        with tarfile.open(target / "peers.tar.xz", "w:xz") as peers:
+            for data in data_folders():
+                (folder / data / "events.jsonl").unlink()
+                peers.add(folder / data, data)
+        with serving(folder, data_folders()) as (_, clients):  # what this release makes of those disks itself
+            await_rest(clients)
+            until(lambda: clients[0].top(12).exact_to >= 10, "an exact list")
+            told = until(lambda: answers(clients), "the answers")
+    (target / "answers.json").write_bytes(msgspec.json.encode(told) + b"\n")
+    (target / "layouts.json").write_bytes(msgspec.json.encode(layouts(), order="sorted") + b"\n")
 
 
 if __name__ == "__main__":
-    write(Path(sys.argv[1]))
+    write(Path(__file__).with_name(f"format-{RUN_FORMAT}"))

@@ -84,7 +84,10 @@ class FakeApi:
             raise NotFound("no such candidate", (4, 5))
         return self.entries[id]
 
-    async def start(self, min_peers=None):
+    async def ticket(self, min_peers=None):
+        return views.Ticket("1@here")
+
+    async def start(self, min_peers=None, ticket=None):
         await self._note("start", min_peers)
 
     async def stop(self):
@@ -95,6 +98,10 @@ class FakeApi:
 
     async def drain(self, *peers):
         await self._note("drain", *peers)
+
+    async def recover(self, confirmed=False):
+        await self._note("recover", confirmed)
+        return views.Recovery([], list(range(self.peers)), confirmed)
 
     async def set_stop_rules(self, rules, confirmed=False):
         await self._note("set_stop_rules", rules, confirmed)
@@ -113,7 +120,7 @@ class FakeApi:
         entry = max(self.entries.values(), key=lambda each: each.fitness)
         return views.Best(entry.id, entry.fitness, entry.structure)
 
-    async def top(self, k):
+    async def top(self, k, partial=False):
         await self._note("top", k)
         return views.Top(self._ranked()[:k], 0, self.exact_to)
 
@@ -121,12 +128,12 @@ class FakeApi:
         await self._note("lineages", k)
         return views.Lineages([views.LineageBest(e.id, e.fitness, e.id, True) for e in self._ranked()[:k]], 0)
 
-    async def page(self, after):
+    async def page(self, after, partial=False):
         await self._note("page", after)
         rest = sorted((each for each in self._ranked() if each.id > (after or "")), key=lambda each: each.id)
         return views.Page(rest[:PAGE], 0, rest[PAGE - 1].id if len(rest) > PAGE else None)
 
-    async def full_page(self, after):
+    async def full_page(self, after, partial=False):
         page = await self.page(after)
         entries = (self.entries[each.id] for each in page.candidates)
         described = [
@@ -192,8 +199,12 @@ class FakeApi:
         await self._note("islands")
         return views.Islands([self._ranked()])
 
-    async def history(self, peer, pattern, with_contents):
-        await self._note("history", peer, pattern, with_contents)
+    async def history_sizes(self, peer):
+        await self._note("history_sizes", peer)
+        return {}
+
+    async def history(self, peer, pattern):
+        await self._note("history", peer, pattern)
         return {"failures": msgspec.json.encode(self.failed)} if peer == 1 and self.failed else {}
 
     async def ring(self):

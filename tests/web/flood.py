@@ -128,5 +128,6 @@ def measure(flood, core):
 if __name__ == "__main__":
     if "--unpaced" in sys.argv:
         limits.CLIENTS_SHARE = limits.DOOR_SHARE = limits.BURST_S = 1000
+        limits.MOST_CLIENTS_SHARE = limits.MOST_DOOR_SHARE = 1000
     for name, flood in FLOODS.items():
         print(f"{name:26}", json.dumps(measure(flood, int(sys.argv[1]))), flush=True)

@@ -2,7 +2,9 @@
 
 import itertools
 import json
+import threading
 import time
+from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
 
 import pytest
 from msgspec.structs import replace
@@ -13,6 +15,7 @@ from evoring.client import Client, dashboard_link
 from evoring.model import views
 from evoring.model.candidate import Origin
 from evoring.model.errors import Unsure
+from evoring.web.access import viewing_key
 from tests.web.browser import PHONE, WIDE, chromium, contrasts, heights, needs_chromium, new_page, overflowing
 from tests.web.fakes import FakeApi, make_run, serving
 
@@ -235,10 +238,16 @@ def test_fitness_is_drawn_against_any_metric_and_the_choice_is_kept(page, small)
     visit(page, small)
     expect(page.locator("#metric option")).to_have_text(["error", "size", "when they were found"])
     expect(page.locator("#scatter circle")).to_have_count(3)
-    assert page.locator("#scatter .front").get_attribute("d").count("H") == 1  # 30 is larger and worse than 20
+    front = page.locator("#scatter a:has(.unbeaten) title")
+    expect(front).to_have_count(0)
+    for better, sizes in (("lower", (10, 20)), ("higher", (30, 20))):
+        page.locator("#better").select_option(better)
+        assert [int(text.split()[-1]) for text in front.all_text_contents()] == list(sizes)
+        expect(page.locator("#scatter-note")).to_contain_text(f"a {better} value")
     page.locator("#metric").select_option("error")
     page.reload()
     expect(page.locator("#scatter circle")).to_have_count(20)
+    expect(page.locator("#better")).to_have_value("")
     page.locator("#scatter circle").last.click()
     expect(page.locator("#panel")).to_contain_text("Fitness0.38")
 
@@ -345,3 +354,63 @@ def test_any_history_can_be_drawn(page):
             expect(page.locator("#fitness .curve")).to_have_count(1 if bests else 0)
             assert not bests or all(-200 < height <= 0 for height in heights(page, "fitness"))
             expect(page.locator("#offline")).to_be_hidden()
+
+
+def test_a_panel_says_that_its_peer_has_died(browser):
+    with new_page(browser, **PHONE) as page:
+        with serving(FakeApi(peers=12), make_run(12)) as served:
+            visit(page, served, "#peer=0")
+            expect(page.locator("#panel .badge")).to_have_text("up")
+            expect(page.locator("#panel-stale")).to_be_hidden()
+        refresh(page)
+        expect(page.locator("#panel .badge")).to_have_text("no contact")
+        for fragment in ("#peer=2", "#run", f"#candidate={next(iter(served.api.entries))}"):
+            page.evaluate("(fragment) => { location.hash = fragment; }", fragment)
+            expect(page.locator("#panel-stale")).to_be_in_viewport()
+        assert set(page.locator("#peers .badge").all_text_contents()) == {"no contact", "not known"}
+        assert_no_live_claims(page)
+
+
+def test_a_finished_page_claims_nothing_of_the_present(page):
+    with serving(FakeApi(peers=12), make_run(12)) as served:
+        served.api.changes = {"state": "finished", "evaluations": 6000, "elapsed_s": 120.0}
+        served.api.obstacles = [obstacle("down", [5])]
+        visit(page, served, "#peer=0")
+        expect(page.locator("#rate")).to_have_text("3,000")
+    refresh(page)
+    expect(page.locator("#state")).to_have_text("finished")
+    expect(page.locator("#obstacles")).to_be_hidden()
+    expect(page.locator("#board")).not_to_contain_text("Peers up")
+    assert_no_live_claims(page)
+
+
+def assert_no_live_claims(page):
+    text = page.locator("body").inner_text()
+    assert [each for each in ("are up", "survives", " a peer", "token at", "foreseen", " left") if each in text] == []
+    assert set(page.locator("#peers tbody td:last-child").all_text_contents()) == {"\N{EN DASH}"}
+
+
+def test_a_peer_is_found_by_any_of_its_addresses(page, small):
+    moved = {"address": "10.9.9.9:7123", "http": "node9:8456"}
+    small.api.members = [replace(each, **moved) if each.id == 9 else each for each in small.api.members]
+    visit(page, small)
+    for wanted in ("7123", ":7123", "8456", "node9:8456", "NODE9", "10.9.9.9", "9"):
+        page.locator("#filter").fill(wanted)
+        assert page.locator("#peers tbody td:first-child").all_text_contents() == ["9"]
+
+
+def test_the_key_is_not_sent_to_whatever_takes_the_port(page):
+    heard = []
+
+    class Stranger(BaseHTTPRequestHandler):
+        def do_GET(self):
+            heard.append(f"{self.path} {self.headers}")
+            self.send_error(404)
+
+    with serving(FakeApi(peers=3), make_run(3)) as served:
+        visit(page, served)
+    with ThreadingHTTPServer(("127.0.0.1", served.port), Stranger) as stranger:
+        threading.Thread(target=stranger.serve_forever, daemon=True).start()
+        expect(page.locator("#state")).to_have_text("wrong key")
+        stranger.shutdown()
+    assert heard and not [text for text in heard if viewing_key(served.run.api_token) in text]

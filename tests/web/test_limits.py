@@ -1,6 +1,9 @@
 import asyncio
 import contextlib
 import select
+import socket
+import ssl
+import struct
 import time
 from concurrent.futures import ThreadPoolExecutor
 
@@ -8,6 +11,8 @@ import pytest
 
 from evoring import Client
 from evoring.web import limits
+from evoring.web.access import PEER_NAME
+from evoring.web.connections import Connection
 from tests.web.fakes import FakeApi, make_run, read_answer, serving
 
 
@@ -44,7 +49,7 @@ def connect(served):
 class Costly(FakeApi):
     """Each top burns 20 ms, after a wait as a poll would have."""
 
-    async def top(self, k):
+    async def top(self, k, partial=False):
         await asyncio.sleep(0)
         until = time.thread_time() + 0.02
         while time.thread_time() < until:
@@ -118,6 +123,57 @@ def test_more_clients_than_connections_are_all_served(served, client, monkeypatc
     served.api.delay_s = 0.02
     with ThreadPoolExecutor(30) as pool:
         assert {best.fitness for best in pool.map(lambda _: client.best(), range(120))} == {0.38}
+
+
+def test_a_crowd_costs_those_inside_few_connections_and_those_outside_little_time(served, connect, monkeypatch):
+    monkeypatch.setattr(limits, "CONNECTIONS", 16)
+    monkeypatch.setattr(limits, "PLACE_WAIT_S", 0.3)
+    served.api.delay_s = 2
+    inside = [connect() for _ in range(16)]
+    for sock in inside:
+        sock.sendall(get(served))
+    wait_until(lambda: len(served.api.calls) == 16)
+    assert all(map(is_cut_off, [connect() for _ in range(50)]))
+    assert [read_answer(sock)[0] for sock in inside] == [200] * 16
+    assert len(select.select(inside, [], [], 0)[0]) <= 5  # the others stay open
+
+
+@pytest.mark.parametrize("sent", [b"GET", b"\x16"])
+def test_an_eviction_while_the_loop_takes_a_connection_over_breaks_nothing(served, connect, monkeypatch, sent):
+    made = Connection.connection_made
+
+    def evict_and_go_on(connection, transport):
+        connection.abort()
+        made(connection, transport)
+        connection.buffer_updated(0)
+
+    with monkeypatch.context() as patch:
+        patch.setattr(limits, "READ_PRICE_S", limits.BURST_S)  # so that it waits for a turn after its first bytes
+        patch.setattr(Connection, "connection_made", evict_and_go_on)
+        sock = connect()
+        sock.sendall(sent)
+        assert is_cut_off(sock)
+    assert served.ask("GET", "/v1/best")[0] == 200
+
+
+def test_a_crowd_that_hangs_up_at_any_point_breaks_nothing(served, monkeypatch):
+    monkeypatch.setattr(limits, "CONNECTIONS", 4)
+    monkeypatch.setattr(limits, "EVICTABLE_AFTER_S", 0)
+    trust = ssl.create_default_context(cadata=served.run.certificate)
+
+    def hang_up(number):
+        with contextlib.suppress(OSError), contextlib.ExitStack() as opened:
+            sock = opened.enter_context(served.connect())
+            sock.setsockopt(socket.SOL_SOCKET, socket.SO_LINGER, struct.pack("ii", number % 2, 0))
+            sock.settimeout(0.1)
+            if number % 3 == 0:
+                sock = opened.enter_context(trust.wrap_socket(sock, server_hostname=PEER_NAME))
+            sock.sendall((3 * get(served))[: 7 * number % 200])
+            time.sleep(number % 5 / 1000)
+
+    with ThreadPoolExecutor(20) as pool:
+        list(pool.map(hang_up, range(200)))
+    assert served.ask("GET", "/v1/best")[0] == 200
 
 
 def test_one_request_too_many_is_refused_while_the_others_wait(served, connect, monkeypatch):

@@ -63,7 +63,16 @@ def test_the_token_is_not_sent_to_one_who_lacks_the_secret(served):
 
 def test_without_a_certificate_the_client_does_not_fall_back(served):
     with pytest.raises(InvalidInput, match="no usable `certificate`"):
-        Client(msgspec.structs.replace(make_run(), certificate=""), f"https://{served.address}").best()
+        Client(msgspec.structs.replace(make_run(), certificate="", secret=""), f"https://{served.address}").best()
+
+
+def test_on_loopback_the_token_is_enough_and_goes_only_to_one_who_knows_it(served):
+    token_only = msgspec.structs.replace(served.run, certificate="", secret="")
+    with Client(token_only, served.address) as client:
+        assert client.best().fitness == client.best().fitness == 0.38
+    other_run = msgspec.structs.replace(served.run, api_token="another")
+    with serving(FakeApi(), other_run) as stranger, pytest.raises(InvalidInput, match="the token was not sent"):
+        Client(token_only, stranger.address).best()
 
 
 def test_beyond_loopback_only_tls_is_served(served, monkeypatch):

@@ -7,10 +7,11 @@ import sys
 from cyclopts import App, Parameter
 
 from evoring.cli.terminal import warn
-from evoring.model.errors import EvoringError, Unsure
+from evoring.model.errors import EvoringError, NotLeft, Unsure
 
 EXIT_TRY_AGAIN = 1
 EXIT_REFUSED = 2  # the same command would fail again; launchers do not restart a peer that exits with it
+EXIT_NOT_LEFT = 3
 
 app = App(
     name="evoring",
@@ -48,8 +49,9 @@ command("stop", "control:stop", "Ask every peer to finish up.")
 command("stop-rules", "control:stop_rules", "Show or change the stop rules of the whole ring.")
 command("continue", "control:continue_run", "Take up a finished run again.")
 command("configure", "control:configure", "Show or change settings of the whole ring.")
-command("drain", "control:drain", "Have live peers hand everything over and leave.")
-command("retire", "control:retire", "Give up on peers that will never return.")
+command("drain", "members:drain", "Have live peers hand everything over and leave.")
+command("retire", "members:retire", "Give up on peers that will never return.")
+command("recover", "members:recover", "Go on with the members that are left, when most are gone for good.")
 command("simulate", "simulate:simulate", "Run fault scenarios on the real peer code in virtual time.")
 command("drill", "drill:app", "Test the promises on real processes, under the faults of a scenario.")
 command("bench", "drill:bench", "Measure the goodput of a local ring under crashes.")
@@ -62,6 +64,8 @@ def main() -> None:
         app()
     except EvoringError as error:
         warn(str(error))
+        if isinstance(error, NotLeft):
+            sys.exit(EXIT_NOT_LEFT)
         sys.exit(EXIT_TRY_AGAIN if isinstance(error, Unsure) else EXIT_REFUSED)
     except UnicodeEncodeError as error:  # a path or an argument that the locale cannot spell
         warn(f"{error.object[:200]!a} cannot be written as {error.encoding}; if it is UTF-8, set PYTHONUTF8=1")

@@ -2,13 +2,14 @@
 
 import os
 import sys
+from contextlib import nullcontext
 from pathlib import Path
 from typing import Annotated
 
 import msgspec
 from cyclopts import Parameter
 
-from evoring.cli.target import ANY, Json, RunFile, Target, with_operand
+from evoring.cli.target import ANY, Json, Partial, RunFile, Target, offering_partial, with_operand
 from evoring.cli.terminal import print_json, say, warn
 from evoring.cli.words import candidate
 from evoring.model.candidate import Structure
@@ -29,11 +30,14 @@ def top(
     *,
     k: Annotated[int, Parameter(name=("--k", "-k"), help="How many.")] = 10,
     lineages: Annotated[bool, Parameter(help="List only the best of each independent lineage.")] = False,
+    partial: Partial = False,
     target: Target = ANY,
     json: Json = False,
 ) -> None:
-    with target.read(run_file) as ring:
-        found = ring.lineages(k) if lineages else ring.top(k)
+    if lineages and partial:
+        raise InvalidInput("--lineages needs a majority, and cannot be --partial")
+    with target.read(run_file) as ring, nullcontext() if lineages else offering_partial(ring):
+        found = ring.lineages(k) if lineages else ring.top(k, partial=partial)
     if json:
         print_json(found)
         return
@@ -43,10 +47,11 @@ def top(
         notes = [f"{each.lineage or 'unknown'}{' (alive)' * each.alive}" for each in found.candidates]
         heading, *rows = (f"{row:<65}  {note}" for row, note in zip([heading, *rows], ["lineage", *notes], strict=True))
     elif found.exact_to < len(rows) or found.exact_to == len(rows) < k:
-        warn(f"only the first {found.exact_to:,} ranks are sure to be the true best")
+        sure = f"only the first {found.exact_to:,} ranks are" if found.exact_to else "incomplete: no rank is"
+        warn(f"{sure} sure to be the true best")
     say("\n".join([heading, *rows]) if rows else "The archive is empty.")
     if found.unreachable:
-        warn(f"{found.unreachable} of the peers did not answer; entries that only they hold are not listed")
+        warn(f"{found.unreachable} of the peers did not answer; what only they hold may be missing")
 
 
 def get(

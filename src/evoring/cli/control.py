@@ -1,7 +1,6 @@
 """Commands that steer a run. Each is durable once it has answered, and safe to repeat."""
 
 import sys
-import time
 import tomllib
 from contextlib import redirect_stdout, suppress
 from dataclasses import dataclass
@@ -10,19 +9,14 @@ from typing import Annotated, Any, Literal
 from cyclopts import Parameter, validators
 
 from evoring.cli import words
-from evoring.cli.target import ANY, Json, RunFile, Target, with_operand
-from evoring.cli.terminal import print_json, say, warn
+from evoring.cli.target import ANY, USUAL_WAIT_S, Json, RunFile, Target
+from evoring.cli.terminal import print_json, say
 from evoring.client import Client
-from evoring.launch.share import parse_ids, spell_ids
-from evoring.model import limits
 from evoring.model.checks import convert
 from evoring.model.errors import InvalidInput, Unsure
 from evoring.model.health import health, pressing
 from evoring.model.search import StopRules
-from evoring.model.views import Status
 
-USUAL_WAIT_S = 15.0  # peers that were launched a moment ago need a few seconds, and so may another change
-LOOK_S = 1.0
 STARTED = {  # by the state before
     "waiting": "The run has started.",
     "running": "The run had been started already.",
@@ -58,20 +52,31 @@ NO_CHANGES = RuleChanges()
 
 
 def start(
-    run_file: RunFile = None, /, *, min_peers: int | None = None, target: Target = ANY, json: Json = False
+    run_file: RunFile = None,
+    /,
+    *,
+    min_peers: int | None = None,
+    anew: bool = False,
+    target: Target = ANY,
+    json: Json = False,
 ) -> None:
-    """
+    """Begin the run, once.
+
+    That is recorded beside the run file, or in --dir, so start a run from one place.
+
     Parameters
     ----------
     min_peers
         Begin with the peers that are there, once there are this many. Default: all that `init --peers` counted.
+    anew
+        Begin again if the run was started before, and these peers know nothing of that.
     """
     states: list[str] = []
 
     def begin(client: Client) -> None:
         if not states:  # a later look could see the effect of our own request
             states.append(client.status().state)
-        client.start(min_peers)
+        client.start(min_peers, anew=anew)
 
     target.insist(run_file, begin, USUAL_WAIT_S)
     print_json({"started": True}) if json else say(STARTED[states[0]])
@@ -87,70 +92,6 @@ def stop(run_file: RunFile = None, /, *, target: Target = ANY, json: Json = Fals
                 say(health(status).headline if status.state == "finished" else "`evoring status` follows them.")
                 for obstacle in pressing(status):
                     say(words.advice(obstacle))
-
-
-def retire(run_file: RunFile = None, peer: str | None = None, /, *, target: Target = ANY, json: Json = False) -> None:
-    """
-    Parameters
-    ----------
-    peer
-        The id of a peer that is down, or a list such as 8-15,40. They stop being members.
-    """
-    run_file, peer = with_operand(run_file, peer, "the PEER's id")
-    ids = parse_ids(peer, limits.IDS, open_length=0)
-    with target.connect(run_file) as client:
-        client.retire(*ids)
-    print_json({"retired": ids}) if json else say(f"Retired: {spell_ids(ids)}.")
-
-
-def drain(
-    run_file: RunFile = None,
-    peer: str | None = None,
-    /,
-    *,
-    until_left: bool = False,
-    target: Target = ANY,
-    json: Json = False,
-) -> None:
-    """
-    Parameters
-    ----------
-    peer
-        The id of a peer that is up, or a list such as 8-15,40.
-    until_left
-        Return only when they have left, and their machines can be switched off.
-    """
-    run_file, peer = with_operand(run_file, peer, "the PEER's id")
-    ids = parse_ids(peer, limits.IDS, open_length=0)
-
-    def drain_those_up(client: Client) -> list[int]:
-        """In a large ring some peer is nearly always down, and that should not hold up the others."""
-        down = set(client.status().down)
-        client.drain(*(up := [each for each in ids if each not in down] or ids))
-        return up
-
-    asked, ids = ids, target.insist(run_file, drain_those_up, USUAL_WAIT_S)
-    if until_left:
-        _await_leaving(run_file, target, ids)
-    told = "Left: {}." if until_left else "Leaving: {}. They exit once they have handed everything over."
-    print_json({"left" if until_left else "leaving": ids}) if json else say(told.format(spell_ids(ids)))
-    if down := sorted(set(asked) - set(ids)):
-        raise Unsure(f"down, and not drained: {words.named(down)}. Repeat this once they are back, or `retire` them")
-
-
-def _await_leaving(run_file: str | None, target: Target, ids: list[int]) -> None:
-    def status_since(client: Client) -> Status:
-        client.drain(*ids)  # harmless by now, and it brings a peer that lags up to date
-        return client.status()
-
-    told: list[int] = []
-    while True:
-        status = target.insist(run_file, status_since, USUAL_WAIT_S)
-        if not set(ids) & set(status.members):
-            return
-        if (down := sorted(set(ids) & set(status.down))) and told != down:
-            warn(f"waiting for {words.named(told := down)}, now down; start them again, or `retire` them")
-        time.sleep(LOOK_S)
 
 
 def stop_rules(

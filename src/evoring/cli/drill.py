@@ -48,6 +48,7 @@ def drill(
     variant: Annotated[Variant, Parameter(name="*")] = _AS_WRITTEN,
     cost: Cost = "slept",
     pin: bool = False,
+    bare_s: float = 0.0,
     dir: Path | None = None,
     logs: Path | None = None,
     json: bool = False,
@@ -65,7 +66,9 @@ def drill(
     cost
         Whether an evaluation sleeps or burns CPU.
     pin
-        Give each peer, with its evaluator, one core of its own.
+        Give each peer a core of its own for each of its evaluators.
+    bare_s
+        First run the same evaluations in a bare loop for this long, and give the ring's waste against that.
     dir
         Where the peers' data lie while the drill runs. By default, the temporary folder.
     logs
@@ -85,14 +88,15 @@ def drill(
     """
     chosen, parent = variant.of(load(scenario)), dir or Path(tempfile.gettempdir())
     if (hosts, index, start_at, key_file) == (None,) * 4:
-        plan = Plan(scenario=chosen, layout=on_this_machine(chosen.ring), cost=cost, pin=pin)
+        plan = Plan(scenario=chosen, layout=on_this_machine(chosen.ring), cost=cost, pin=pin, bare_s=bare_s)
         sys.exit(_run_here(plan, parent, logs, _print_json if json else _print_tables))
     if hosts is None or index is None or start_at is None or key_file is None or logs is None:
         raise InvalidInput("a drill across machines needs all of --hosts, --index, --start-at, --key-file and --logs")
     if not start_at < time.time() + 86_400:
         raise InvalidInput("--start-at is more than a day away; it is a Unix time in seconds")
     layout = Layout(chosen.ring, base_port, tuple(host.strip() for host in hosts.split(",")), index)
-    plan = Plan(scenario=chosen, layout=layout, cost=cost, pin=pin, start_at=start_at, key=read_key(key_file))
+    key = read_key(key_file)
+    plan = Plan(scenario=chosen, layout=layout, cost=cost, pin=pin, bare_s=bare_s, start_at=start_at, key=key)
     packed = _interruptible(lambda: runs.run_part(plan, parent, logs, warn))
     say(f"Wrote {packed}. Collect every machine's logs, and run `evoring drill check` on them.")
 

@@ -1,11 +1,16 @@
 """The options of `peer` and `launch` that say when and how a peer exits."""
 
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 from typing import Annotated
 
 from cyclopts import Parameter, validators
 
-from evoring.host.premises import LINGER_S
+from evoring.host.setup import LEAVING_SHARE, LINGER_S, PeerOptions
+
+STILL_A_MEMBER = (
+    "A member that is down counts against the majority and holds up the finish: start it again on its folder, or "
+    "`evoring retire` it"
+)
 
 Seconds = Annotated[float, Parameter(validator=validators.Number(gte=0))]
 
@@ -22,14 +27,20 @@ class Exiting:
         How long after the finish, the first time. Give longer to a finished ring that you start for `evoring continue`.
     leave_on_exit
         On SIGTERM, hand everything over and leave the ring, if there is time and a ring to stay behind.
+        Otherwise save, stay a member, and exit with status 3.
     grace_s
-        How long a peer has after SIGTERM, before it may be killed.
+        How long a peer has after SIGTERM, before it may be killed. Running evaluations may use most of it.
     """
 
     exit_when_finished: bool = False
     linger_s: Seconds = LINGER_S
     leave_on_exit: bool = False
     grace_s: Seconds = 20.0
+
+    def applied_to(self, options: PeerOptions) -> PeerOptions:
+        within_s = LEAVING_SHARE * self.grace_s
+        options = replace(options, exit_when_finished=self.exit_when_finished, linger_s=self.linger_s)
+        return replace(options, leave_within_s=within_s * self.leave_on_exit, finish_within_s=within_s)
 
     def passed_on(self) -> tuple[str, ...]:
         """Those that a launcher does not act on by itself alone."""

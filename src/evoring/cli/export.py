@@ -7,7 +7,7 @@ import msgspec
 from cyclopts import Parameter, validators
 
 from evoring.cli import words
-from evoring.cli.target import ANY, Json, RunFile, Target
+from evoring.cli.target import ANY, Json, Partial, RunFile, Target, offering_partial
 from evoring.cli.terminal import print_json, say, warn
 from evoring.model import limits
 from evoring.model.export import REEVALUATED, Averaged, Exported
@@ -30,6 +30,7 @@ def export(
     top: Annotated[int, Parameter(name=("--top", "-k"), validator=validators.Number(gte=1, lte=limits.TOP_K))] = 5,
     reevaluations: Annotated[int, Parameter(validator=validators.Number(gte=0))] = 0,
     data: Disks = (),
+    partial: Partial = False,
     target: Target = ANY,
     json: Json = False,
 ) -> None:
@@ -44,7 +45,7 @@ def export(
         For a noisy fitness: also rank the leaders by this many more evaluations, made here, and write the winner.
     """
     run, out = target.load_run(run_file), destination(out)
-    collected = collect(run_file, target, data, max(weights_needed(run, top), field_for(reevaluations)))
+    collected = collect(run_file, target, data, max(weights_needed(run, top), field_for(reevaluations)), partial)
     ranking = reevaluate(run, collected.candidates, reevaluations, None, warn) if reevaluations else []
     manifest = write_export(run, collected, top, out, ranking)
     if json:
@@ -57,7 +58,7 @@ def export(
         if manifest.average:
             say(_about(manifest.average))
         if run.problem.is_pitch:
-            used = "average" if manifest.average and manifest.average.is_better else "best"
+            used = "average" if manifest.average else "best"
             logs = "" if "data" in run.problem.options else "; `evoring data generate logs` writes some to try"
             say(f"\n`evoring predict {out} LOG.csv` applies the {used} to a flight log{logs}.")
     notes = [*manifest.notes, *(note for entry in manifest.candidates for note in entry.notes)]
@@ -70,11 +71,13 @@ def export(
         warn(note)
 
 
-def collect(run_file: str | None, target: Target, data: tuple[Path, ...], with_weights: int) -> Collected:
+def collect(
+    run_file: str | None, target: Target, data: tuple[Path, ...], with_weights: int, partial: bool = False
+) -> Collected:
     if disks := stopped_disks(target, data):
         return from_disks(target.load_run(run_file), disks, with_weights)
-    with target.connect(run_file, usual_wait_s=10.0) as client:
-        return from_ring(client, with_weights, warn)
+    with target.connect(run_file, usual_wait_s=10.0) as client, offering_partial(client):
+        return from_ring(client, with_weights, warn, partial)
 
 
 def stopped_disks(target: Target, given: tuple[Path, ...]) -> list[Path]:

@@ -10,6 +10,7 @@ from msgspec.structs import replace
 from evoring.cli.init import new_run
 from evoring.cli.terminal import say
 from evoring.fork import folders
+from evoring.fork.results import PROBES, opened
 from evoring.host.evaluator.seeding import without_seeds
 from evoring.launch.folder import RingFolder
 from evoring.model.errors import InvalidInput
@@ -31,6 +32,7 @@ def fork(
     rescore: bool = False,
     drop_peer: tuple[int, ...] = (),
     drop_code: tuple[str, ...] = (),
+    folders_in: Old = None,
 ) -> None:
     """
     Parameters
@@ -49,6 +51,8 @@ def fork(
         Leave out the results that this peer evaluated. Repeat it for more.
     drop_code
         Leave out the results of this version of the problem's code, the `code` of their origin. Repeat it for more.
+    folders_in
+        The old run's folder, to count the evaluations that the fork will spend.
     """
     old = load_run(run_file)
     settings = load_search(search) if search else old
@@ -62,7 +66,9 @@ def fork(
         run, fork=replace(run.fork, rescore=rescore or run.fork.rescore, drop_peers=drop_peer, drop_code=drop_code)
     )
     write_run(run, out)
-    say(f"Wrote {out}: run {run.run_id}, a fork of {old.run_id}. Keep it private. {describe(run)}")
+    say(f"Wrote {out}: run {run.run_id}, a fork of {old.run_id}. Keep it private. {describe(run, folders_in)}")
+    if not search:
+        say("Its search is the old run file's. To keep what `configure` or `stop-rules` changed, give a --search.")
     say("End the old run's peers, and start the new ones in new folders, with `--from` naming the old ones.")
 
 
@@ -85,14 +91,26 @@ def for_local_ring(file: Path | None, old: Path, new: RingFolder, peers: int | N
         count = len(folders.data_folders(old)) or None if peers is None else peers
         run = _forked(before, load_search(file) if file else before, count)
     folders.check(run, old, new.path)
-    say(describe(run))
+    say(describe(run, old))
     return run
 
 
-def describe(run: Run) -> str:
+def describe(run: Run, old: Path | None) -> str:
+    cost = f"{_count_results(run, old):,} evaluations" if old else "one evaluation each; --from OLD_DIR counts them"
     if run.fork.rescore:
-        return "Every old result will be scored again."
-    return "Old scores will be kept, unless the problem's code has changed or a few of them come out differently."
+        return f"Every old result will be scored again: {cost}."
+    return (
+        f"Old scores will be kept, after up to {PROBES} evaluations for each old peer. If the problem's code has "
+        f"changed or those come out differently, all are scored again: {cost}."
+    )
+
+
+def _count_results(run: Run, old: Path) -> int:
+    ids: set[bytes] = set()
+    for folder in folders.data_folders(old):
+        with opened(folder, run.fork, None) as results:
+            ids.update(item.id for item in results.items)
+    return len(ids)
 
 
 def _forked(old: Run, search: Search, peers: int | None) -> Run:

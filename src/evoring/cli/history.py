@@ -6,8 +6,9 @@ from pathlib import Path
 
 from evoring.cli import words
 from evoring.cli.export import Disks, stopped_disks
-from evoring.cli.target import ANY, Json, RunFile, Target
+from evoring.cli.target import ANY, Json, Partial, RunFile, Target, offering_partial
 from evoring.cli.terminal import as_json, print_json, say, warn
+from evoring.model.errors import Unsure
 from evoring.model.views import Failure
 from evoring.results.history import failures_of_disks, history_of_disks, write_history, writer_for
 
@@ -16,7 +17,14 @@ STRUCTURE_SHOWN = 2000  # characters
 
 
 def history(
-    run_file: RunFile = None, /, *, out: Path, data: Disks = (), target: Target = ANY, json: Json = False
+    run_file: RunFile = None,
+    /,
+    *,
+    out: Path,
+    data: Disks = (),
+    partial: Partial = False,
+    target: Target = ANY,
+    json: Json = False,
 ) -> None:
     """
     Parameters
@@ -25,17 +33,22 @@ def history(
         A new file, FILE.csv or FILE.parquet.
     """
     run, write = target.load_run(run_file), writer_for(out)
+    lack = None
     if disks := stopped_disks(target, data):
         write_history(found := history_of_disks(run, disks), write, out)
     else:
-        with target.connect(run_file) as client:
+        with target.connect(run_file) as client, offering_partial(client):
+            lack = next((each for each in client.status().obstacles if each.kind == "no_majority"), None)
+            if lack and not partial:
+                raise Unsure(f"{lack.message} {lack.remedy}")
             write_history(found := client.history(), write, out)
+    notes = [*found.notes, *["incomplete: only the peers in reach were read, and the count is theirs too"] * bool(lack)]
     if json:
-        print_json({"path": str(out), "rows": found.rows, "missing": found.missing, "notes": found.notes})
+        print_json({"path": str(out), "rows": found.rows, "missing": found.missing, "notes": notes})
     else:
         missing = f"{found.missing:,} are missing" if found.missing else "none is known to be missing"
         say(f"Wrote {out}: {found.rows:,} evaluations; {missing}.")
-    for note in found.notes:
+    for note in notes:
         warn(note)
 
 

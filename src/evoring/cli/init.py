@@ -16,8 +16,8 @@ def init(search_file: Path, /, *, peers: int | None = None, out: Path = Path("ru
     Parameters
     ----------
     search_file
-        The search. Its problem is loaded once here, to record its version and data, and one candidate is evaluated,
-        to learn its size.
+        The search. Its problem is loaded once here, to record its version and data, and a random candidate is
+        evaluated twice, unless that takes over 10 s. Every machine must reproduce its fitness.
     peers
         How many ids to set aside, from 0, for `--id`. Without it, peers get their ids when they join.
     out
@@ -46,10 +46,6 @@ def client_file(run_file: Path, /, *, out: Path) -> None:
 
 
 def new_run(search: Search, peers: int | None) -> Run:
-    from evoring.host.evaluator.probe import problem_identity
-    from evoring.results.trial import sample_sizes
+    from evoring.results.reference import with_reference
 
-    run = create_run(search, peers, {})  # first, as it refuses a wrong count at once and the problem may load slowly
-    run = replace(run, identity=problem_identity(search.problem))
-    candidate_bytes, evaluator_bytes = sample_sizes(search.problem)
-    return replace(run, candidate_bytes=candidate_bytes, evaluator_bytes=evaluator_bytes)
+    return with_reference(create_run(search, peers, {}))

@@ -9,25 +9,26 @@ from pathlib import Path
 from typing import Annotated
 
 from cyclopts import Parameter, validators
-from msgspec.structs import replace
 
-from evoring.cli.exiting import USUAL_EXIT, Exiting, Seconds
+from evoring.cli.exiting import STILL_A_MEMBER, USUAL_EXIT, Exiting, Seconds
 from evoring.cli.fork import Old
 from evoring.cli.terminal import say, warn
+from evoring.cli.words import named
 from evoring.fork.folders import peer_options, remember
 from evoring.host.resources import allowed_cores
 from evoring.launch import resume
 from evoring.launch.addresses import address as spell_address
 from evoring.launch.addresses import reserve
 from evoring.launch.folder import PeerName, RingFolder
-from evoring.launch.share import even_share, parse_ids, room_for, spell_ids
+from evoring.launch.share import evaluators_here, even_share, parse_ids, room_for, spell_ids
 from evoring.launch.supervisor import PATIENCE_S, Plan, Supervisor, refusal_of
 from evoring.model import limits
-from evoring.model.errors import Conflict, EvoringError, InvalidInput
+from evoring.model.errors import Conflict, EvoringError, InvalidInput, NotLeft
 from evoring.model.files import load_run, write_run
 from evoring.model.search import Run
 
 RETRY_S = 2.0
+MACHINE_CHARACTERS = 64
 
 Port = Annotated[int, Parameter(validator=validators.Number(gte=0, lte=60000))]
 
@@ -86,21 +87,22 @@ def launch(
     def prepare(held: ExitStack) -> Supervisor:
         run, cores = _peers_run(run_file), allowed_cores()
         patience = PATIENCE_S if patience_s is None else patience_s
-        share = _share(run.peers, machine, machines, ids, max(1, cores // run.problem.threads))
+        share = _share(run.peers, machine, machines, ids, most := evaluators_here(run))
         if port and http_port and abs(port - http_port) < (count := len(share) or 1):
             raise InvalidInput(f"--port and --http-port must be at least {count} apart, for {count} peers")
         folder, address = RingFolder(dir), _address(host)
         _install(run, folder, old)
         share = share or [_pick(folder, spell_address(address, port), held)]
-        each = evaluators or max(1, cores // len(share) // run.problem.threads)
-        ending = exiting.exit_when_finished, exiting.grace_s, patience, (*exiting.passed_on(), *peer_options(folder))
+        each = evaluators or max(1, most // len(share))
+        options = (*exiting.passed_on(), *peer_options(folder), "--machine", host[:MACHINE_CHARACTERS])
+        ending = exiting.exit_when_finished, exiting.grace_s, patience, options
         plan = Plan(folder, run.run_id, share, address, port, http_port, join, each, *ending)
         held.enter_context(folder.claim(share))
         _announce(run, plan, cores)
         return Supervisor(plan, warn, say)
 
     with ExitStack() as held:
-        _supervise(_retrying(prepare, held, patience_s or 0.0))
+        _supervise(_retrying(prepare, held, patience_s or 0.0), exiting.leave_on_exit)
 
 
 def _peers_run(run_file: Path) -> Run:
@@ -191,17 +193,19 @@ def _install(run: Run, folder: RingFolder, old: Path | None) -> None:
     held = folder.load_run()
     if (held.run_id, held.secret, held.api_token) != (run.run_id, run.secret, run.api_token):
         raise InvalidInput(f"{folder.path} holds another run, with another run_id or other keys; give a new --dir")
-    resume.refuse_changes(folder, held, run, run.peers)
+    resume.refuse_launch_changes(folder, held, run)
     if not folder.launched.exists():
         folder.launched.touch()
-    if run.stop != held.stop:
-        warn("the stop rules in a run file are not read again; `evoring stop-rules` changes them")
-    if run.problem.directory != held.problem.directory:
-        write_run(replace(held, problem=run.problem), folder.run_file, update=True)
+    if resume.apply_edits(folder, held, run) and folder.any_running():
+        warn(resume.STILL_RUNNING)
 
 
-def _supervise(supervisor: Supervisor) -> None:
+def _supervise(supervisor: Supervisor, were_to_leave: bool) -> None:
     with suppress(KeyboardInterrupt), supervisor.running():
         supervisor.idle.wait()
         if supervisor.refusals:
             raise refusal_of(supervisor.refusals)
+    if were_to_leave and (stayed := supervisor.still_members()):
+        for peer, reason in stayed.items():
+            warn(f"peer {peer}: {reason}")
+        raise NotLeft(f"{named(sorted(stayed))} did not leave the ring. {STILL_A_MEMBER}")

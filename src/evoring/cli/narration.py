@@ -14,6 +14,8 @@ REPEAT_AFTER_S = 600.0
 _LINES = {
     "listening": "Listening for peers at {peers} and for clients at {clients}.",
     "short_of_room": "Warning: {message}.",
+    "fitness_checking": "Checking that this machine reproduces the run's results.",
+    "fitness_waits": "That check waits for results from a peer at one of the --join addresses.",
     "applying": "Looking for a ring to join. If none has been started, `evoring start` does that.",
     "joined": "Joined the ring.",
     "removed": "This id is a member no longer. Joining as a new peer.",
@@ -41,13 +43,19 @@ _RECURRING = {
 
 class Narrator:
     def __init__(self, peer: int | None, clock: Callable[[], float] = time.monotonic) -> None:
+        self.not_left: str | None = None  # why, if the peer was to leave on its exit and the run needs it
+        self._is_finished = False
         self._peer: object = peer
         self._clock = clock
         self._quiet_until: dict[str, float] = {}
 
     def __call__(self, event: str, fields: Mapping[str, object]) -> None:
+        if event in ("finished", "continued"):
+            self._is_finished = event == "finished"
         if event == "boot":
             self._peer = fields["peer"]
+        elif event == "not_left" and not self._is_finished:
+            self.not_left = str(fields["message"])
         elif event in _LINES:
             self._tell(_LINES[event].format_map(fields))
         elif event in _RECURRING and (now := self._clock()) >= self._quiet_until.get(event, now):

@@ -6,10 +6,11 @@ from typing import Annotated
 
 from cyclopts import Parameter
 
-from evoring.cli.exiting import USUAL_EXIT, Exiting
+from evoring.cli.exiting import STILL_A_MEMBER, USUAL_EXIT, Exiting
 from evoring.cli.narration import Narrator
-from evoring.host.premises import LEAVING_SHARE
+from evoring.host.folder import GIVEN
 from evoring.host.process import PeerOptions, run_peer
+from evoring.model.errors import NotLeft
 from evoring.model.files import load_run
 from evoring.model.search import Run
 
@@ -27,6 +28,7 @@ def peer(
     advertise: str | None = None,
     events: Path | None = None,
     evaluators: int = 1,
+    first_slot: int = 0,
     machine: str | None = None,
     old: Annotated[Path | None, Parameter(name="--from")] = None,
     exiting: Exiting = USUAL_EXIT,
@@ -35,7 +37,7 @@ def peer(
     """Run one peer in the foreground.
 
     SIGTERM saves everything and exits 0, and so does a peer that has left the ring.
-    Exit status 2 means that starting again would not help.
+    Exit status 2 means that starting again would not help, and 3 that --leave-on-exit could not be done.
 
     Parameters
     ----------
@@ -59,6 +61,8 @@ def peer(
         Where to write the event log, instead of events.jsonl in the peer's folder.
     evaluators
         How many evaluations run at once, each in a process of its own.
+    first_slot
+        With several peers on a machine: the number there of its first evaluator, which decides their GPUs.
     machine
         A name shared by peers that can fail together, so that copies go elsewhere. By default, the advertised host.
     old
@@ -74,18 +78,27 @@ def peer(
         advertise=advertise,
         events=events,
         evaluators=evaluators,
+        first_slot=first_slot,
         machine=machine,
-        exit_when_finished=exiting.exit_when_finished,
-        linger_s=exiting.linger_s,
-        leave_within_s=LEAVING_SHARE * exiting.grace_s if exiting.leave_on_exit else 0.0,
     )
-    if _run(load_run(run_file), options, old):
+    _run_and_exit(load_run(run_file), exiting.applied_to(options), old, left_status)
+
+
+def _run_and_exit(run: Run, options: PeerOptions, old: Path | None, left_status: int) -> None:
+    if _run(run, options, old, narrator := Narrator(options.id)):
         sys.exit(left_status)
+    if narrator.not_left:  # a launcher adds the advice
+        raise NotLeft(narrator.not_left if left_status else f"{narrator.not_left}. {STILL_A_MEMBER}")
 
 
-def _run(run: Run, options: PeerOptions, old: Path | None) -> bool:
+def _run(run: Run, options: PeerOptions, old: Path | None, narrator: Narrator) -> bool:
     if old is None and not run.fork.run_id:
-        return run_peer(run, options, witness=Narrator(options.id))
-    from evoring.fork.importer import importing
+        if (options.data.parent / GIVEN).exists():
+            from evoring.fork import given  # like the next, it imports the whole peer, and would hold up the workers
 
-    return run_peer(run, options, importing(run, old, options.data), Narrator(options.id))
+            if batches := given.read(options.data.parent):
+                return run_peer(run, options, given.taking(batches), narrator)
+        return run_peer(run, options, listener=narrator)
+    from evoring.fork.source import importing
+
+    return run_peer(run, options, importing(run, old, options.data), narrator)

@@ -48,7 +48,7 @@ def predict(
     plot
         Also draw them, into this .png, .svg or .pdf file.
     rank
-        Which of the export's networks. Default: the average if it did better in validation, else the best.
+        Which of the export's networks. Default: the average if there is one, else the best.
     allow_missing
         Take a channel that the log lacks as average.
     """
@@ -90,7 +90,7 @@ def _chosen(export: Path, rank: int | None) -> tuple[Manifest, "Model"]:
     if rank is None and part.isdecimal():
         rank = int(part)
     manifest = read_manifest(export)
-    if rank is None and manifest.average and (manifest.average.is_better or part == AVERAGE):
+    if rank is None and manifest.average:
         return manifest, Average.decode(read_weights(export / AVERAGE, manifest.average.weights_sha256))
     if rank is None and part == AVERAGE:
         raise InvalidInput(f"{export} holds no average")

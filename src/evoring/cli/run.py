@@ -6,7 +6,6 @@ from pathlib import Path
 from typing import Annotated
 
 from cyclopts import Parameter, validators
-from msgspec.structs import replace
 
 from evoring.cli import fork, words
 from evoring.cli.board import Board
@@ -79,8 +78,8 @@ def run(
     remember(the_run, old, folder)
     plan = _plan(folder, the_run, evaluators)
     with folder.claim(plan.peers):
-        if search and search.problem != the_run.problem:  # in what may change, such as where the project lies
-            write_run(replace(the_run, problem=search.problem), folder.run_file, update=True)
+        if search and resume.apply_edits(folder, the_run, search) and folder.any_running():
+            warn(resume.STILL_RUNNING)
         if resuming:
             repeat_assumptions(folder.load_run().problem)
         has_same_rules = not search or not (told := resume.told(folder)) or told.stop == search.stop

@@ -231,11 +231,8 @@ def _conclude(summaries: list[Summary], failures: list[Summary], replay: str, to
         say(f"\nTo replay a failure: evoring simulate {replay} --seed SEED")
     kept = Counter(name for summary in summaries for name, outcome in summary.verdicts.items() if outcome == "kept")
     say("Runs that exercised and kept each promise: " + ", ".join(f"{name} {kept[name]:,}" for name in sorted(kept)))
-    unjudged = [each.seed for each in summaries if not each.failure and "P1" not in each.verdicts]
-    if unjudged:
-        say(f"{len(unjudged):,} made two rings, so their promises were not judged, as with --seed {unjudged[0]}")
     say(
-        f"{len(summaries) - len(failures) - len(unjudged):,} passed, {len(failures):,} failed. "
+        f"{len(summaries) - len(failures):,} passed, {len(failures):,} failed. "
         f"{sum(each.simulated_s * each.peers for each in summaries) / 3600:,.1f} simulated peer-hours took "
         f"{took_s:,.0f} s, and {sum(each.cpu_s for each in summaries):,.0f} s of CPU."
     )

@@ -13,6 +13,7 @@ from typing import TYPE_CHECKING, Annotated, TypeVar
 from cyclopts import Parameter
 
 from evoring.cli.terminal import warn
+from evoring.cli.words import UNSURE
 from evoring.client import Client
 from evoring.launch.folder import RingFolder
 from evoring.model.errors import InvalidInput, Unsure
@@ -24,10 +25,14 @@ if TYPE_CHECKING:
 
 T = TypeVar("T")
 
+USUAL_WAIT_S = 15.0  # peers that were launched a moment ago need a few seconds, and so may another change
 RETRY_S = 0.25
 TELL_EVERY_S = 5.0
 
 RunFile = Annotated[str | None, Parameter(help="The run file, or a client's copy of it. Not needed with --dir.")]
+Partial = Annotated[
+    bool, Parameter(help="Without a majority, take what the peers in reach hold, though it is incomplete.")
+]
 Json = Annotated[bool, Parameter(help="Print JSON, for scripts.")]
 
 
@@ -59,6 +64,7 @@ class Target:
         patience_s = usual_wait_s if self.wait is None else self.wait
         self._await_launch()
         with Client(self.load_run(run_file), self.addresses(), patience_s=patience_s) as client:
+            client.folder = Path(run_file).parent if run_file else self.dir
             try:
                 yield client
             except Unsure as error:
@@ -106,6 +112,17 @@ class Target:
 
 
 ANY = Target()
+
+
+@contextmanager
+def offering_partial(ring: "Client | FinishedRing") -> Iterator[None]:
+    """Around a read that has `--partial`, whose refusal then says so if it would help."""
+    try:
+        yield
+    except Unsure as error:
+        if isinstance(ring, Client) and any(each.kind in UNSURE for each in ring.status().obstacles):
+            raise Unsure(f"{error} Meanwhile, --partial gives what the peers in reach hold.") from None
+        raise
 
 
 def with_operand(first: str | None, second: str | None, name: str) -> tuple[str | None, str]:

@@ -13,12 +13,14 @@ from evoring.model.search import StopRules
 from evoring.model.views import Member, Obstacle, Ranked, Status
 
 IDS_SHOWN = 200  # characters
+IN_FLIGHT_SHOWN = 8
 UNSURE = ("no_majority", "unheard")
 
 
 def report(status: Status, members: list[Member], link: str) -> str:
     rows = {
         "Progress": progress(status),
+        "In flight": _in_flight(status),
         "Ends": _end(status),
         "Best": _best(status),
         "Search": _search(status),
@@ -27,17 +29,29 @@ def report(status: Status, members: list[Member], link: str) -> str:
         "Changed": settings(status.settings),
         "Failures": failures(status),
         "Versions": versions(members),
-        "Restarts": losses(members) or "no peer lost work in this run",
+        "Restarts": losses(members) or "no member has lost work in a restart",
         "Copies": _copies(status),
         "Token": _token(status),
         "Dashboard": link,
     }
+    if status.state == "waiting":  # these peers may be all that is left of a run, and would not know
+        del rows["Restarts"], rows["Copies"]
     return "\n\n".join([health(status).headline, _table(rows), *map(advice, status.obstacles)])
 
 
 def advice(obstacle: Obstacle) -> str:
     who = f" ({named(obstacle.peers)})" if obstacle.peers else ""
     return f"! {obstacle.message}{who}\n  What helps: {obstacle.remedy}"
+
+
+def peer_table(members: list[Member]) -> str:
+    rows: list[tuple[str, ...]] = [("id", "host", "address", "http", "state", "evaluations")]
+    for each in members:
+        state = ("up" if each.up else "down") + ("" if each.role == "active" else f", {each.role}")
+        places = (place or "?" for place in (each.host, each.address, each.http))
+        rows.append((str(each.id), *places, state + ", done" * each.done, f"{each.evaluations:,}"))
+    widths = [max(map(len, column)) for column in zip(*rows, strict=True)]
+    return "\n".join("  ".join(map(str.ljust, row, widths)).rstrip() for row in rows)
 
 
 def one_line(status: Status) -> str:
@@ -101,11 +115,21 @@ def _ids(ids: list[int]) -> str:
 
 
 def progress(status: Status) -> str:
-    counts = {"failed": status.failures, "infeasible": status.infeasible}
+    counts = {"failed": status.failures, "infeasible": status.infeasible, "pruned": status.pruned}
     failed = ", ".join(f"{count:,} {name}" for name, count in counts.items() if count)
     failed = failed and f" ({failed})"
     rate = f", now {status.evaluations_per_minute:,.0f} a minute" if status.state == "running" else ""
     return f"{status.evaluations:,} evaluations{failed} in {duration(status.elapsed_s)}{rate}"
+
+
+def _in_flight(status: Status) -> str:
+    lines = [
+        f"{each.id[:12]} on peer {each.peer}: step {each.step:,.10g}"
+        + ("" if each.value is None else f", {each.value:.6g}")
+        for each in status.in_flight[:IN_FLIGHT_SHOWN]
+    ]
+    more = len(status.in_flight) - len(lines)
+    return f"\n{'':<11}".join(lines + [f"and {more} more"] * bool(more))
 
 
 def failures(status: Status) -> str:
@@ -171,7 +195,7 @@ def versions(members: list[Member]) -> str:
 
 
 def losses(members: list[Member]) -> str:
-    """Of the whole run. A ledger that 0.2.0 wrote has only the last outcomes."""
+    """Of the present members, over the whole run. A ledger that 0.2.0 wrote has only the last outcomes."""
     lost = {each.id: max(each.times_lost, each.outcome == "lost") for each in members}
     recovered = {each.id: max(each.times_recovered, each.outcome == "recovered") for each in members}
     told = []

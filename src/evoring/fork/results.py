@@ -56,7 +56,7 @@ class OldResults:
                         items.setdefault(id, Item(id, slot // (head.population or fork.population)))
         items |= {id: Item(id) for id in others if id not in items}
 
-        def turn(label: archive.Label) -> tuple[int, float, bytes]:
+        def turn(label: archive.LabelRow) -> tuple[int, float, bytes]:
             """Each holder of an entry begins with its own segment, so the others mostly find it done."""
             here = list(config.by_id).index(me) if me in config.by_id else 0
             distance = (here - config.spans[config.span_of(label[0])]) % len(config.members) if config.members else 0

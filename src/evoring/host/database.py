@@ -24,7 +24,9 @@ _SETTINGS = (
     "temp_store = MEMORY",
     "cache_size = -2048",  # KiB
 )
-_WAL_SETTINGS = ("journal_mode = WAL", "wal_autocheckpoint = 4096", f"journal_size_limit = {32 * 1024 * 1024}")
+_WAL_SETTINGS = ("journal_mode = WAL", f"journal_size_limit = {32 * 1024 * 1024}")
+_CHECKPOINT_BYTES = 16 * 1024 * 1024
+_LARGE_ROW_BYTES = 256_000
 _WRITE_VERSION_OFFSET = 18
 _CHECKPOINT_RETRY_S = 10.0
 _SURVEY_BYTES = 64 * 1024
@@ -39,7 +41,9 @@ class Outcome(NamedTuple):
 class Database:
     """Opens the file at first use, and tries again at each use until that succeeds."""
 
-    def __init__(self, path: Path, prepare: Callable[[], None]) -> None:
+    def __init__(self, path: Path, prepare: Callable[[], None], row_bytes: int = 0) -> None:
+        """Each page costs five system calls in its life, so a new file for large rows gets the largest pages."""
+        self._settings = (*_SETTINGS, f"page_size = {65536 if row_bytes >= _LARGE_ROW_BYTES else 4096}")
         self._path = path
         self._draft = path.with_name(path.name + ".draft")
         self._rebuilt = path.with_name(path.name + ".rebuilt")
@@ -85,7 +89,7 @@ class Database:
             self._require_sound_disk()
             with (
                 contextlib.closing(_open(self._path, ())) as old,
-                contextlib.closing(_open(self._draft, (*_SETTINGS, "journal_mode = MEMORY"))) as new,
+                contextlib.closing(_open(self._draft, (*self._settings, "journal_mode = MEMORY"))) as new,
             ):
                 with contextlib.suppress(sqlite3.Error, UnicodeDecodeError):
                     old.execute(f"PRAGMA {_SETTINGS[0]}")
@@ -156,7 +160,7 @@ class Database:
             self._finish_rebuild()
             self._create()
             self._check_write_version()
-            self._connection = _open(self._path, _SETTINGS + _WAL_SETTINGS)
+            self._connection = _open(self._path, self._settings + _WAL_SETTINGS)
             self._has_existed = True
         return self._connection
 
@@ -243,6 +247,9 @@ def _open(path: Path, settings: Sequence[str]) -> sqlite3.Connection:
     try:
         for setting in settings:
             connection.execute(f"PRAGMA {setting}").fetchall()
+        if settings:
+            (page_bytes,) = connection.execute("PRAGMA page_size").fetchone()
+            connection.execute(f"PRAGMA wal_autocheckpoint = {_CHECKPOINT_BYTES // page_bytes}").fetchall()
     except BaseException:
         connection.close()
         raise

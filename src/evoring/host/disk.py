@@ -31,10 +31,17 @@ class ThreadedDisk:
     what a power cut can still take away.
     """
 
-    def __init__(self, path: Path, prepare: Callable[[], None] = lambda: None) -> None:
-        """`prepare` is called, on the disk's thread, before each attempt to open the file."""
+    def __init__(
+        self,
+        path: Path,
+        prepare: Callable[[], None] = lambda: None,
+        before_writing: Callable[[], None] = lambda: None,
+        row_bytes: int = 0,
+    ) -> None:
+        """Both functions are called on the disk's thread: `prepare` before each attempt to open the file."""
+        self._before_writing = before_writing
         self._loop = asyncio.get_running_loop()
-        self._database = Database(path, prepare)
+        self._database = Database(path, prepare, row_bytes)
         self._held: list[_Request] = []
         self._release: asyncio.Handle | None = None
         self._release_at = float("inf")
@@ -99,6 +106,7 @@ class ThreadedDisk:
             alike = list(group)
             works = [request.work for request in alike]
             if kind == "write":
+                self._before_writing()
                 outcomes = self._database.write(works)
             else:
                 outcomes = list(map(self._database.read if kind == "read" else self._database.rebuild, works))

@@ -2,6 +2,7 @@
 
 import contextlib
 import os
+import queue
 import stat
 import threading
 import time
@@ -18,11 +19,11 @@ OLD_FILES = 3
 BACKLOG_LINES = 10_000
 SYNC_EVERY_S = 5.0
 RETRY_S = 1.0
-WRITE_WAIT_S = 0.05
+MILESTONE_WAIT_S = 0.5
 HUNG_S = 3.0
 MILESTONES = frozenset({"boot", "restart", "done", "finished", "retired", "joined", "left", "disk_rebuilt", "unsaved"})
 
-Witness = Callable[[str, Mapping[str, object]], None]
+Listener = Callable[[str, Mapping[str, object]], None]
 
 _encode = msgspec.json.Encoder(enc_hook=str).encode
 
@@ -33,12 +34,17 @@ class EventFile:
     A torn line is ended before the next is begun. Events that cannot be written wait for the next attempt, and if too
     many do, further routine ones are counted and dropped. The file is synced every few seconds, and at once for a
     milestone. `events.jsonl` becomes `events.jsonl.1`, and so on: the higher the number, the older.
+    The caller never waits, for the file or for the listener, which may write to a disk too.
     """
 
     def __init__(
-        self, path: Path, wall_clock: Callable[[], float] = time.time, witness: Witness | None = None, mode: int = 0o600
+        self,
+        path: Path,
+        wall_clock: Callable[[], float] = time.time,
+        listener: Listener | None = None,
+        mode: int = 0o600,
     ) -> None:
-        self._witness = witness  # hears of each event, even while the file cannot be written
+        self._listener = listener  # hears of each event, even while the file cannot be written
         self._path = path
         self._mode = mode
         self._wall_clock = wall_clock
@@ -48,10 +54,12 @@ class EventFile:
         self._is_new = True  # its name may not be synced yet
         self._backlog: deque[bytes] = deque()
         self._dropped = 0
-        self._sync_at = 0.0
         self._is_closing = False
         self._wake = threading.Event()
-        self._written = threading.Event()
+        self._milestones = self._synced_milestones = 0
+        self._synced = threading.Condition()
+        self._untold: queue.SimpleQueue[tuple[str, Mapping[str, object]] | None] = queue.SimpleQueue()
+        self._teller = threading.Thread(target=self._tell_the_listener, name="listener", daemon=True)
         self._thread = threading.Thread(target=self._serve, name="events", daemon=True)
 
     def __call__(self, event: str, /, **fields: object) -> None:
@@ -63,9 +71,23 @@ class EventFile:
                 self._backlog.append(self._line("events_dropped", {"count": self._dropped}))
                 self._dropped = 0
             self._backlog.append(self._line(event, fields))
-            self._wake_the_writer(is_milestone)
-        if self._witness:
-            self._witness(event, fields)
+            self._milestones += is_milestone
+            if self._thread.ident is None:
+                self._thread.start()
+                self._teller.start()
+            self._wake.set()
+        if self._listener and self._untold.qsize() < BACKLOG_LINES:
+            self._untold.put((event, fields))
+
+    def wait_for_milestones(self) -> None:
+        """For the database's thread, so that no crash keeps what followed a milestone and loses the milestone.
+
+        A log that hangs is waited for only briefly, and only once for each milestone.
+        """
+        logged = self._milestones
+        with self._synced:
+            self._synced.wait_for(lambda: self._synced_milestones >= logged, MILESTONE_WAIT_S)
+            self._synced_milestones = max(self._synced_milestones, logged)
 
     def open(self) -> int:
         """Raises OSError. Logging opens the file by itself; call this only before, to find a wrong path early."""
@@ -82,8 +104,11 @@ class EventFile:
         """Writes and syncs what is waiting, unless the disk hangs."""
         self._is_closing = True
         self._wake.set()
+        self._untold.put(None)
         if self._thread.ident is None:
             self._close_file()
+        else:
+            self._teller.join(HUNG_S)
         waiting = None
         while self._thread.is_alive() and waiting != len(self._backlog):
             waiting = len(self._backlog)
@@ -96,35 +121,29 @@ class EventFile:
         except (TypeError, ValueError, OverflowError, RecursionError):  # such as a lone surrogate in a message
             return _encode({**head, **{name: ascii(value) for name, value in fields.items()}}) + b"\n"
 
-    def _wake_the_writer(self, is_milestone: bool) -> None:
-        """A milestone is given a moment to reach the file, so that a kill does not leave its effects unexplained."""
-        if self._thread.ident is None:
-            self._thread.start()
-        if is_milestone:
-            self._sync_at = 0.0
-            self._written.clear()
-        self._wake.set()
-        if is_milestone:
-            self._written.wait(WRITE_WAIT_S)
+    def _tell_the_listener(self) -> None:
+        while self._listener and (event := self._untold.get()):
+            self._listener(*event)
 
     def _serve(self) -> None:
         wait_s: float | None = None
-        is_last = False
+        sync_at, handled, is_last = 0.0, 0, False
         while not is_last:
             self._wake.wait(wait_s)
             self._wake.clear()
-            is_last = self._is_closing
+            is_last, logged = self._is_closing, self._milestones
             try:
                 self._write_backlog()
-                self._written.set()
-                wait_s = self._sync_at - time.monotonic()
-                if is_last or wait_s <= 0:
-                    self._sync_at, wait_s = time.monotonic() + SYNC_EVERY_S, None
+                wait_s = sync_at - time.monotonic()
+                if is_last or wait_s <= 0 or logged > handled:
                     self._sync()
+                    sync_at, handled, wait_s = time.monotonic() + SYNC_EVERY_S, logged, None
             except OSError:
-                self._written.set()
                 self._close_file()
                 wait_s = RETRY_S
+            with self._synced:
+                self._synced_milestones = max(self._synced_milestones, logged)
+                self._synced.notify_all()
         self._close_file()
 
     def _sync(self) -> None:

@@ -3,7 +3,7 @@
 The lock is a flock on the folder itself, so it ends with the process and leaves nothing behind. Whose folder it is
 stands in the name of an empty file. Such a file appears atomically, needs no data block on a full disk, and has no
 content that damage could turn into somebody else's. A folder has one for each id that its peer has had, and one for
-`new` if it began without.
+`new` if it began without. The name also has the format, so once this release has used a folder, earlier ones refuse it.
 """
 
 import contextlib
@@ -16,10 +16,13 @@ from urllib.parse import quote, unquote
 
 from evoring.model.errors import InvalidInput
 
-FORMAT_VERSION = 1
+FORMAT_VERSION = 3
 DATABASE = "peer.db"
 EVENTS = "events.jsonl"
 SPOOL = "spool"
+TRIALS = "trials"
+GIVEN = "given.json"  # beside the folders of a local ring
+LAUNCHER_LOCK = "launcher.lock"  # in the folder above, if a launcher runs the peer
 OUT_OF_SPACE = (errno.ENOSPC, errno.EDQUOT, errno.EFBIG)
 WRONG_PATH = (
     *(errno.EACCES, errno.EPERM, errno.EROFS, errno.ELOOP, errno.ENAMETOOLONG),
@@ -96,13 +99,25 @@ class DataFolder:
             raise
 
     def _check(self, label: re.Match[str]) -> None:
-        if int(label["version"]) != FORMAT_VERSION or label["peer"] is None:
-            fault = f"has format {label['version']}, and this version of evoring reads format {FORMAT_VERSION}"
-        elif label["run"] != self._run:
-            fault = f"belongs to another run ({unquote(label['run'])!r}, not {unquote(self._run)!r})"
-        else:
-            return
-        raise InvalidInput(f"the data folder {self.path} {fault}")
+        _check_format(self.path, label)
+        if label["run"] != self._run:
+            runs = f"{unquote(label['run'])!r}, not {unquote(self._run)!r}"
+            raise InvalidInput(f"the data folder {self.path} belongs to another run ({runs})")
+
+
+def refuse_later_format(path: Path) -> None:
+    """For those who read a folder without running a peer in it."""
+    with contextlib.suppress(OSError):
+        for label in _labels(path):
+            _check_format(path, label)
+
+
+def _check_format(path: Path, label: re.Match[str]) -> None:
+    if int(label["version"]) > FORMAT_VERSION or label["peer"] is None:
+        raise InvalidInput(
+            f"the data folder {path} has format {label['version']}, and this evoring reads formats up to "
+            f"{FORMAT_VERSION}; upgrade evoring"
+        )
 
 
 def id_in(path: Path) -> int | None:

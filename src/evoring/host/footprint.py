@@ -44,7 +44,8 @@ def disk_need(run: Run, evaluators: int) -> Need:
     copies, cached = (1 + min(count, _peers(run) - 1) for count in (COPIES, COPIES + CACHED_OWNERS))
     archive = 2e6 * run.archive.disk_mb  # with its spare copies
     spools = evaluators * min(SPOOL_BYTES, SPOOLED_CANDIDATES * run.candidate_bytes)
-    most = PAGE_SLACK * (cached * islands + archive) + spools + LOGS_BYTES + 1e6 * run.history.disk_mb
+    history = 2e6 * run.history.disk_mb  # with its copies of others'
+    most = PAGE_SLACK * (cached * islands + archive) + spools + LOGS_BYTES + history
     return Need(copies * islands, most, copies * _leaders(run) * run.candidate_bytes)
 
 
@@ -114,9 +115,10 @@ def describe(run: Run, evaluators: int) -> str:
         )
     budget = Budget(run.archive, _peers(run))
     if (fitting := budget.leaders_that_fit(run.candidate_bytes)) < _leaders(run):
+        enough_mb = math.ceil(budget.disk_mb_for_all_leaders(run.candidate_bytes))
         lines.append(
-            f"Only the best {fitting:,} or so will fit, not the {budget.leaders:,} of archive.size; "
-            f"archive.disk_mb = {math.ceil(budget.disk_mb_for_all_leaders(run.candidate_bytes))} would hold them all."
+            f"Only the best {fitting:,} or so will fit once joins have made the ring uneven, not the "
+            f"{budget.leaders:,} of archive.size; archive.disk_mb = {enough_mb} would hold them all."
         )
     return "\n".join(lines)
 

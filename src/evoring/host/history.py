@@ -1,17 +1,20 @@
 """The History port over a folder; `model.history` has the format.
 
 Rows gather in memory, and one thread does all that touches the disk. So a disk that is slow or full costs rows of the
-history, whose numbers then show the gap, and never time or a result. Only finished segments are synced.
+history, whose numbers then show the gap, and never time or a result. A peer does not sync its own latest segment.
+It does sync its copies of others' files.
 """
 
 import asyncio
 import concurrent.futures
 import functools
 import gzip
+import itertools
 import os
 import queue
 import threading
 import time
+import zlib
 from collections import deque
 from collections.abc import Callable
 from contextlib import suppress
@@ -24,7 +27,7 @@ import msgspec
 from evoring.model import causes
 from evoring.model.candidate import Metrics, Origin
 from evoring.model.errors import Unsure
-from evoring.model.history import FAILURES, NAME, ROTATED, SEGMENT, Evaluation, Outcome, Purpose
+from evoring.model.history import FAILURES, NAME, ROTATED, SEGMENT, Evaluation, Outcome, Purpose, order_of, table_size
 from evoring.model.views import Failure
 from evoring.model.vitals import Build, Gauge, Vitals
 from evoring.peer.ports import Evaluate, Evaluated, Failed, History, until_tick
@@ -36,6 +39,7 @@ SEGMENT_BYTES = 2_000_000  # before it is compressed
 BACKLOG_BYTES = 4_000_000
 WRITE_AFTER_S = 2.0
 CLOSE_S = 3.0
+IDLE_S = 15.0  # a copy that has not grown for so long is compressed
 CAUSES = 32
 EXAMPLE_BYTES = 16_000
 OTHER_CAUSES = "rarer causes, which are not kept apart"
@@ -52,15 +56,50 @@ class _Weightless(msgspec.Struct, array_like=True):
     origin: Origin | None = None
 
 
-def find(folder: Path, pattern: str, with_contents: bool) -> dict[str, bytes]:
-    """As `History.find`. A segment that is not compressed yet appears as if it were. Raises OSError."""
-    found = {}
-    for file in sorted(os.listdir(folder)) if folder.exists() else ():
-        is_open = file.endswith(_OPEN)
-        if fnmatchcase(name := file + ".gz" * is_open, pattern) and NAME.fullmatch(name):
-            content = (folder / file).read_bytes() if with_contents else b""
-            found[name] = gzip.compress(content, 1) if is_open and with_contents else content
-    return found
+def sizes(folder: Path) -> dict[str, int]:
+    """As `History.sizes`. A segment that is not compressed yet appears as if it were. Raises OSError."""
+    return {name: _size_of(path) for name, path in _paths(folder, "*").items()}
+
+
+def find(folder: Path, pattern: str, offset: int = 0) -> dict[str, bytes]:
+    """As `History.find`. Raises OSError."""
+    return {name: _content(path, offset) for name, path in _paths(folder, pattern).items()}
+
+
+def _paths(folder: Path, pattern: str) -> dict[str, Path]:
+    """A crash may leave a segment in both forms. The uncompressed one then has every row."""
+    if NAME.fullmatch(pattern):
+        files = [file for file in (pattern, pattern.removesuffix(".gz")) if (folder / file).exists()]
+    else:
+        files = sorted(os.listdir(folder), reverse=True) if folder.exists() else []
+    named = {file + ".gz" * file.endswith(_OPEN): file for file in files}
+    return {name: folder / named[name] for name in sorted(named) if fnmatchcase(name, pattern) and NAME.fullmatch(name)}
+
+
+def _size_of(path: Path) -> int:
+    if path.name.endswith(SEGMENT):
+        with path.open("rb") as file:  # gzip ends with the length of what it holds
+            return int.from_bytes(os.pread(file.fileno(), 4, max(0, path.stat().st_size - 4)), "little")
+    if path.name.endswith(FAILURES):
+        return table_size(path.read_bytes())
+    return path.stat().st_size if path.name.endswith(_OPEN) else 1
+
+
+def _content(path: Path, offset: int) -> bytes:
+    with path.open("rb") as file:
+        if path.name.endswith(_OPEN):
+            file.seek(offset)
+            return gzip.compress(file.read(), 1)
+        if path.name.endswith(SEGMENT) and offset:
+            return gzip.compress(_rows_in(file.read())[offset:], 1)
+        return file.read() or b"\n"
+
+
+def _rows_in(content: bytes) -> bytes:
+    """Empty if it is damaged."""
+    with suppress(gzip.BadGzipFile, EOFError, zlib.error):
+        return gzip.decompress(content)
+    return b""
 
 
 class Files:
@@ -71,19 +110,25 @@ class Files:
         self._limit_bytes = limit_bytes
         self._segment_bytes = min(SEGMENT_BYTES, limit_bytes / 4)
         self._segment: int | None = None  # a descriptor
-        self._writes_for = self._size_bytes = 0
+        self._segment_name = ""
+        self._writes_for = 0
         self._is_torn = False
         self._tables: dict[int, tuple[str, list[Failure]]] = {}  # by peer, with the file's name
 
-    def append(self, peer: int, lines: deque[bytes]) -> None:
-        """Takes lines as they are written, so what a full disk refuses is left for the next attempt."""
+    @functools.cached_property
+    def sizes(self) -> dict[str, int]:
+        return sizes(self._folder)
+
+    def append(self, lines: deque[tuple[int, bytes]]) -> None:
+        """Takes lines, each with its peer, as they are written. What a full disk refuses is left for the next try."""
         while lines:
-            if self._segment is None or self._writes_for != peer or self._size_bytes >= self._segment_bytes:
+            peer, is_full = lines[0][0], self.sizes.get(self._segment_name, 0) >= self._segment_bytes
+            if self._segment is None or self._writes_for != peer or is_full:
                 self.close()
-                self._compress_open_segments()
-                path = self._folder / self._new_name(peer, _OPEN)
-                self._segment = os.open(path, os.O_WRONLY | os.O_APPEND | os.O_CREAT, 0o600)
-                self._writes_for, self._size_bytes = peer, 0
+                self._make_room(compress_all=True)
+                name = self._new_name(peer, SEGMENT)
+                self._segment = os.open(self._open_path(name), os.O_WRONLY | os.O_APPEND | os.O_CREAT, 0o600)
+                self._writes_for, self._segment_name, self.sizes[name] = peer, name, 0
             self._write(self._segment, lines)
 
     def close(self) -> None:
@@ -94,48 +139,88 @@ class Files:
     def count(self, peer: int, failures: list[Failure]) -> None:
         """Counts either all of them or, if it raises, none."""
         if peer not in self._tables:
-            earlier = find(self._folder, f"{peer}-*{FAILURES}", with_contents=True)
+            earlier = find(self._folder, f"{peer}-*{FAILURES}")
             name = max(earlier, default=self._new_name(peer, FAILURES))
             self._tables[peer] = name, causes.decode_table(earlier.get(name, b""))
         name, table = self._tables[peer]
         table = _bounded(table + failures)
         self._put(name, msgspec.json.encode(table), sync=False)
-        self._tables[peer] = name, table
+        self._tables[peer], self.sizes[name] = (name, table), sum(each.count for each in table)
 
-    def keep(self, name: str, content: bytes) -> None:
-        self._put(name, content, sync=True)
-        self._rotate()
+    def keep(self, name: str, offset: int, content: bytes) -> int:
+        held, is_segment = self.sizes.get(name, 0), name.endswith(SEGMENT)
+        if not content or name == self._segment_name:
+            return held
+        rows = _rows_in(content) if is_segment else b""
+        size = offset + len(rows) if is_segment else table_size(content) if name.endswith(FAILURES) else 1
+        if size <= held or (is_segment and offset > held):
+            return held
+        if is_segment and offset:
+            self._extend(name, offset, rows)
+        else:
+            self._put(name, content, sync=True)
+            if is_segment:
+                self._open_path(name).unlink(missing_ok=True)
+            self._tables.pop(order_of(name)[1], None)
+        self.sizes[name] = size
+        if not offset:
+            self._make_room()
+        return size
 
-    def _write(self, descriptor: int, lines: deque[bytes]) -> None:
-        batch = [lines[index] for index in range(min(len(lines), 256))]
+    def discard(self, name: str, size: int) -> None:
+        if self.sizes.get(name) == size and name != self._segment_name:
+            for path in (self._folder / name, self._open_path(name)):
+                path.unlink(missing_ok=True)
+            del self.sizes[name]
+
+    def _extend(self, name: str, offset: int, rows: bytes) -> None:
+        if not (path := self._open_path(name)).exists():
+            self._put(path.name, earlier := _rows_in((self._folder / name).read_bytes()), sync=True)
+            (self._folder / name).unlink()
+            if len(earlier) < offset:
+                self.sizes[name] = len(earlier)
+                raise OSError("the copy was damaged")
+        with path.open("r+b") as file:
+            file.seek(offset)
+            file.write(rows)
+            file.flush()
+            os.fsync(file.fileno())
+
+    def _open_path(self, name: str) -> Path:
+        return self._folder / name.removesuffix(".gz")
+
+    def _write(self, descriptor: int, lines: deque[tuple[int, bytes]]) -> None:
+        first = [lines[index] for index in range(min(len(lines), 256))]
+        batch = [line for _, line in itertools.takewhile(lambda each: each[0] == self._writes_for, first)]
         newline, self._is_torn = b"\n" * self._is_torn, True
-        self._size_bytes += (written := os.write(descriptor, b"".join([newline, *batch])))
+        self.sizes[self._segment_name] += (written := os.write(descriptor, b"".join([newline, *batch])))
         written -= len(newline)
         for line in batch:
             if written < len(line) - 1:  # all but the newline is a whole row, which must not be repeated
                 raise OSError("short write")
-            written -= len(lines.popleft())
+            written -= len(lines.popleft()[1])
         self._is_torn = written < 0
 
     def _new_name(self, peer: int, suffix: str) -> str:
         """Later than any that is here, whatever the clock says, as the order of names is the order of rotation."""
         self._folder.mkdir(0o700, exist_ok=True)
-        times = [_time_of(name) for name in find(self._folder, f"{peer}-*", with_contents=False)]
+        times = [time for time, writer in map(order_of, self.sizes) if writer == peer]
         return f"{peer}-{max([int(time.time() * 1000), *(each + 1 for each in times)])}{suffix}"
 
-    def _compress_open_segments(self) -> None:
+    def _make_room(self, compress_all: bool = False) -> None:
+        """Compresses the segments that do not grow any more, and deletes the oldest that pass the limit."""
         for path in self._folder.glob(f"*{_OPEN}"):
-            self._put(f"{path.name}.gz", gzip.compress(path.read_bytes(), 6), sync=True)
-            path.unlink()
-        self._rotate()
-
-    def _rotate(self) -> None:
-        names = sorted(find(self._folder, f"*{SEGMENT}", with_contents=False), key=_time_of, reverse=True)
-        room = self._limit_bytes - self._segment_bytes
-        for path in filter(Path.exists, map(self._folder.joinpath, names)):
-            if (room := room - path.stat().st_size) < 0:
-                (self._folder / f"{path.name.partition('-')[0]}-0{ROTATED}").touch(0o600)
+            is_idle = path != self._open_path(self._segment_name) and time.time() - path.stat().st_mtime > IDLE_S
+            if compress_all or is_idle:
+                self._put(f"{path.name}.gz", gzip.compress(path.read_bytes(), 6), sync=True)
                 path.unlink()
+        room = self._limit_bytes - self._segment_bytes
+        for name in sorted((name for name in self.sizes if name.endswith(SEGMENT)), key=order_of, reverse=True):
+            if (path := self._folder / name).exists() and (room := room - path.stat().st_size) < 0:
+                (self._folder / (marker := f"{order_of(name)[1]}-0{ROTATED}")).touch(0o600)
+                self.sizes[marker] = 1
+                path.unlink()
+                del self.sizes[name]
 
     def _put(self, name: str, content: bytes, sync: bool) -> None:
         self._folder.mkdir(0o700, exist_ok=True)
@@ -160,7 +245,7 @@ class HistoryLog(History):
         self._version: str | None = None
         self._code: str | None = None
         self._peer = 0
-        self._lines: deque[bytes] = deque()
+        self._lines: deque[tuple[int, bytes]] = deque()
         self._backlog_bytes = 0  # at most
         self._failures: list[Failure] = []
         self._failures_lock = threading.Lock()  # never held across a call to the disk
@@ -176,7 +261,7 @@ class HistoryLog(History):
 
     def add(self, job: Evaluate, output: Evaluated | Failed, number: int) -> None:
         is_import = job.urgent and bool(job.parents) and job.parents[0].id == job.id
-        purpose: Purpose = "check" if job.claimed else "import" if is_import else "submit" if job.urgent else "search"
+        purpose: Purpose = "import" if is_import else "submit" if job.urgent else "search"
         ids = job.parents[0].open().parents if is_import else [parent.id for parent in job.parents]
         parents, cost_s = tuple(map(bytes.hex, ids)), int(output.seconds * 1e6) / 1e6
         body = _decode_body(output.record.body) if isinstance(output, Evaluated) else _NO_BODY
@@ -186,16 +271,16 @@ class HistoryLog(History):
             row = Evaluation(*head, output.record.fitness, body.metrics, origin.lineage, purpose=purpose)
             self._code = origin.code
         else:
-            outcome: Outcome = "infeasible" if output.infeasible else "failed"
-            row = Evaluation(*head, outcome=outcome, error=output.error, purpose=purpose)
-            if purpose == "check" and outcome == "failed":  # the peer reports its other failures itself
-                self.add_failure(job.peer, job.id, job.structure, output)
-        if purpose == "search" and row.outcome != "infeasible":
+            outcome: Outcome = (
+                "pruned" if output.pruned is not None else "infeasible" if output.infeasible else "failed"
+            )
+            row = Evaluation(*head, metrics=output.pruned or {}, outcome=outcome, error=output.error, purpose=purpose)
+        if purpose == "search" and row.outcome in ("ok", "failed"):
             self._gauge.note(row.outcome == "failed", cost_s)
         if not self._lines:
             self._backlog_bytes = 0
         if self._backlog_bytes < BACKLOG_BYTES:
-            self._lines.append(line := _encode(row) + b"\n")
+            self._lines.append((job.peer, line := _encode(row) + b"\n"))
             self._backlog_bytes += len(line)
         self._write_soon(job.peer)
 
@@ -209,13 +294,19 @@ class HistoryLog(History):
                 self._failures = _bounded(self._failures)
         self._write_soon(peer)
 
-    async def find(self, pattern: str, with_contents: bool) -> dict[str, bytes]:
-        return await self._on_the_thread(lambda: find(self._folder, pattern, with_contents))
+    async def sizes(self) -> dict[str, int]:
+        return await self._on_the_thread(lambda: dict(self._files.sizes))
 
-    async def keep(self, name: str, content: bytes) -> bool:
-        if is_ours := NAME.fullmatch(name) is not None:
-            await self._on_the_thread(lambda: self._files.keep(name, content))
-        return is_ours
+    async def find(self, pattern: str, offset: int = 0) -> dict[str, bytes]:
+        return await self._on_the_thread(lambda: find(self._folder, pattern, offset))
+
+    async def keep(self, name: str, offset: int, content: bytes) -> int:
+        if not NAME.fullmatch(name):
+            raise Unsure(f"{name[:80]!r} is not the name of a file of the history")
+        return await self._on_the_thread(lambda: self._files.keep(name, offset, content))
+
+    async def discard(self, name: str, size: int) -> None:
+        await self._on_the_thread(lambda: self._files.discard(name, size))
 
     def close(self) -> None:
         """Writes what is waiting, unless the disk hangs."""
@@ -227,7 +318,7 @@ class HistoryLog(History):
     def _write_soon(self, peer: int) -> None:
         self._peer = peer
         if self._timer is None:
-            self._timer = self._loop.call_later(until_tick(time.time(), WRITE_AFTER_S), self._on_timer)
+            self._timer = self._loop.call_later(until_tick(time.time(), WRITE_AFTER_S, 1.0), self._on_timer)
 
     def _on_timer(self) -> None:
         self._timer = None
@@ -266,7 +357,7 @@ class HistoryLog(History):
 
     def _flush(self) -> None:
         with suppress(OSError):
-            self._files.append(self._peer, self._lines)
+            self._files.append(self._lines)
         with self._failures_lock:
             failures, self._failures = self._failures, []
         try:
@@ -284,10 +375,6 @@ def _bounded(failures: list[Failure]) -> list[Failure]:
     rare = [each for each in table[CAUSES:] if each is not newest]
     others = [Failure(OTHER_CAUSES, each.peer, each.time, each.count, each.peers) for each in rare]
     return causes.combined([each for each in table if each not in rare] + others)
-
-
-def _time_of(name: str) -> int:
-    return int(name.partition(".")[0].partition("-")[2])
 
 
 _NO_BODY = _Weightless(b"", {}, (), msgspec.Raw())

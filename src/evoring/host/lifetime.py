@@ -2,8 +2,10 @@
 
 import asyncio
 import contextlib
+import dataclasses
 import gc
 import importlib
+import os
 import signal
 import socket
 import threading
@@ -13,21 +15,27 @@ from random import Random
 from typing import Any
 
 from evoring.host.disk import ThreadedDisk
+from evoring.host.evaluator.check import Check
+from evoring.host.evaluator.memory import Memory
 from evoring.host.evaluator.pool import WorkerPool
 from evoring.host.evaluator.probe import check_identity
-from evoring.host.events import EventFile, Witness
+from evoring.host.events import EventFile, Listener
 from evoring.host.folder import DATABASE, EVENTS, SPOOL, WRONG_PATH
 from evoring.host.history import HISTORY, HistoryLog
 from evoring.host.network.addresses import Address, parse_address
 from evoring.host.network.handshake import Handshake, Refused
 from evoring.host.network.transport import SocketNetwork, open_network
-from evoring.host.premises import LINGER_S, PeerOptions, Premises
+from evoring.host.setup import LINGER_S, PeerOptions, Setup
+from evoring.host.sweeper import Sweeper
 from evoring.host.upkeep import compact_heap, watch_for_spinning
 from evoring.model.errors import InvalidInput, Unsure
 from evoring.model.search import Run
 from evoring.peer.api import PeerApi
+from evoring.peer.history import COPIES as HISTORY_COPIES
+from evoring.peer.lifecycle import EVALUATING_SHARE
 from evoring.peer.peer import Peer
 from evoring.peer.ports import Ports
+from evoring.web.scrapes import Scrapes
 
 HTTP_DELAY_S = 0.25
 LOOK_S = 0.25
@@ -39,28 +47,30 @@ class Lifetime:
         self,
         run: Run,
         options: PeerOptions,
-        premises: Premises,
+        setup: Setup,
         adapt: Callable[[Ports], Ports],
-        witness: Witness | None,
+        listener: Listener | None,
     ) -> None:
         self._run = run
         self._options = options
-        self._premises = premises
+        self._setup = setup
         self._adapt = adapt
+        self._scrapes = Scrapes()
         self._told_to_exit = asyncio.Event()
+        self._is_hurried = False  # by Ctrl-C
         mode = 0o644 if options.events else 0o600  # a log that is put elsewhere is often for others to collect
-        self._log = EventFile(options.events or premises.folder.path / EVENTS, witness=witness, mode=mode)
+        self._log = EventFile(options.events or setup.folder.path / EVENTS, listener=listener, mode=mode)
 
     async def run(self) -> bool:
         """Whether the peer has left the ring."""
         loop = asyncio.get_running_loop()
         for signal_number in (signal.SIGTERM, signal.SIGINT):
-            loop.add_signal_handler(signal_number, self._told_to_exit.set)
+            loop.add_signal_handler(signal_number, self._on_signal, signal_number)
         async with contextlib.AsyncExitStack() as held:
             held.enter_context(compact_heap())
             held.enter_context(watch_for_spinning())
             network = await held.enter_async_context(
-                open_network(self._run, self._premises.endpoint, self._options.machine)
+                open_network(self._run, self._setup.endpoint, self._options.machine)
             )
             await _first_of(self._qualify(network.handshake), self._told_to_exit.wait())
             if self._told_to_exit.is_set():
@@ -68,31 +78,51 @@ class Lifetime:
             # Nothing stored has changed up to here.
             held.callback(self._log.close)
             self._claim_storage()
-            loop.set_exception_handler(self._log_bug)
-            folder = self._premises.folder
-            disk = ThreadedDisk(folder.path / DATABASE, folder.claim)
+            loop.set_exception_handler(self._on_bug)
+            folder = self._setup.folder
+            disk = ThreadedDisk(
+                folder.path / DATABASE, folder.claim, self._log.wait_for_milestones, self._run.candidate_bytes
+            )
             held.push_async_callback(disk.close)
             await _first_of(self._refuse_if_locked(disk), self._told_to_exit.wait())
             if self._told_to_exit.is_set():
                 return False
-            pool = WorkerPool(self._premises.workers, self._run.identity, folder.path / SPOOL)
-            held.callback(pool.close)
-            history = HistoryLog(folder.path / HISTORY, self._run.history.disk_mb * 1e6)
+            check, pool = await self._open_evaluators(network, held)
+            history = HistoryLog(folder.path / HISTORY, HISTORY_COPIES * self._run.history.disk_mb * 1e6)
             held.callback(history.close)
             # The ring gives one id to each seat, so no two live peers may share one.
-            seat = repr((socket.gethostname(), network.host, self._premises.endpoint.advertised.host, folder.real_path))
-            http = Address(*self._premises.http.getsockname()[:2])
+            seat = repr((socket.gethostname(), network.host, self._setup.endpoint.advertised.host, folder.real_path))
+            http = Address(*self._setup.http.getsockname()[:2])
             is_on_own_host = http.is_wildcard or http.host == parse_address(network.address).host
             served_at = f":{http.port}" if is_on_own_host else str(http)
-            ports = Ports(network, disk, pool, Random(), time.time, self._log_and_label, seat, history, http=served_at)
+            ports = Ports(check.network, disk, pool, Random(), time.time, self._log_and_label, seat, history)
+            ports = dataclasses.replace(ports, http=served_at, in_flight=pool.in_flight)
             peer = Peer(self._run, folder.peer, self._adapt(ports), self._options.join)
             gc.freeze()
             self._log("listening", peers=network.address, clients=str(http))
-            await self._serve(peer, network)
+            await self._serve(peer, network, check, pool)
             return peer.has_left
 
+    def _on_signal(self, number: int) -> None:
+        self._is_hurried |= number == signal.SIGINT
+        self._told_to_exit.set()
+
+    async def _open_evaluators(
+        self, network: SocketNetwork, held: contextlib.AsyncExitStack
+    ) -> tuple[Check, WorkerPool]:
+        folder = self._setup.folder
+        memory = Memory(folder.path)
+        held.callback(memory.close)
+        is_applicant = folder.peer is None or (folder.is_fresh and folder.peer >= self._run.peers)
+        kept = await asyncio.to_thread(memory.read)
+        check = Check(self._run, network, self._options.join, self._log, kept, memory.keep, is_applicant)
+        held.callback(check.save)
+        pool = WorkerPool(self._setup.workers, self._run.identity, folder.path / SPOOL, check)
+        held.callback(pool.close)
+        return check, pool
+
     def _log_and_label(self, event: str, /, **fields: object) -> None:
-        folder = self._premises.folder
+        folder = self._setup.folder
         if event == "boot" and fields["peer"] != folder.peer:  # on a thread, as the disk may hang
             threading.Thread(target=folder.note_id, args=(fields["peer"],), daemon=True).start()
         self._log(event, **fields)
@@ -105,43 +135,58 @@ class Lifetime:
             await asyncio.gather(knocking, loading)
         except BaseException:
             knocking.cancel()
-            for worker in self._premises.workers:
+            for worker in self._setup.workers:
                 worker.kill()  # which also releases the thread
             raise
 
     def _check_problem(self) -> None:
-        for worker in self._premises.workers:
+        for worker in self._setup.workers:
             check_identity(worker.wait_until_loaded(), self._run.identity)
 
     async def _refuse_if_locked(self, disk: ThreadedDisk) -> None:
         if await disk.is_locked_by_another():
-            path = self._premises.folder.path / DATABASE
+            path = self._setup.folder.path / DATABASE
             raise Unsure(f"another process has {path} open, here or on another machine")
 
     def _claim_storage(self) -> None:
         """A wrong path is refused. A disk that is full or failing is not: the peer keeps trying."""
         if self._options.events is not None:
             _refuse_wrong_path(self._log.open, f"cannot write events to {self._options.events}")
-        folder = self._premises.folder
+        folder = self._setup.folder
         _refuse_wrong_path(folder.claim, f"cannot use {folder.path} as the data folder")
 
-    async def _serve(self, peer: Peer, network: SocketNetwork) -> None:
+    async def _serve(self, peer: Peer, network: SocketNetwork, check: Check, pool: WorkerPool) -> None:
         """However it ends, the peer gets to save its state."""
-        running = asyncio.create_task(peer.run())
+        running, sweeper = asyncio.create_task(peer.run()), Sweeper(self._setup.trials, pool.ended_trials, peer)
         try:
             await _first_of(
                 asyncio.wait([running]),
                 self._told_to_exit.wait(),
+                check.refused(),
                 self._serve_http(peer),
                 self._heed_late_refusals(network.handshake),
                 self._linger_after_finish(peer),
+                sweeper.run(),
             )
+            if self._told_to_exit.is_set():
+                await _first_of(asyncio.wait([running]), self._pass_notice_on(peer, pool))
         finally:
             leave_within_s = self._options.leave_within_s if self._told_to_exit.is_set() else 0.0
             peer.shut_down(leave_within_s)
             if not (await asyncio.wait([running], timeout=leave_within_s + SHUTDOWN_S))[0]:
                 raise Unsure(f"the peer could not save its state within {SHUTDOWN_S:g} s; is its disk stuck?")
+            sweeper.close()
             running.result()
+
+    async def _pass_notice_on(self, peer: Peer, pool: WorkerPool) -> None:
+        """The peer goes on saving meanwhile. One that leaves waits for its evaluations while it hands over."""
+        options = self._options
+        within_s = options.leave_within_s * EVALUATING_SHARE or options.finish_within_s
+        pool.give_notice(deadline := time.monotonic() + within_s, self._is_hurried)
+        peer.pause()
+        while not options.leave_within_s and pool.is_worth_waiting_for and time.monotonic() < deadline:
+            await asyncio.sleep(LOOK_S / 10)
+            pool.give_notice(deadline, self._is_hurried)
 
     async def _serve_http(self, peer: Peer) -> None:
         """Importing aiohttp takes as long as all the rest, so it waits until the first evaluation should be under way.
@@ -149,12 +194,12 @@ class Lifetime:
         The socket is already listening, so an early client is only kept waiting. A new peer has nothing to evaluate
         until a client starts the run, or a copy has arrived.
         """
-        await asyncio.sleep(0 if self._premises.folder.is_fresh else HTTP_DELAY_S)
+        await asyncio.sleep(0 if self._setup.folder.is_fresh else HTTP_DELAY_S)
         await asyncio.to_thread(importlib.import_module, "evoring.web.server")
         from evoring.web.server import serve
 
         gc.freeze()  # again, so that no collection walks through aiohttp's modules
-        async with serve(PeerApi(peer), self._run, self._premises.http):
+        async with serve(PeerApi(peer), self._run, self._setup.http, self._scrapes, len(self._setup.workers)):
             await _forever()
 
     async def _heed_late_refusals(self, handshake: Handshake) -> None:
@@ -163,7 +208,7 @@ class Lifetime:
             await handshake.keep_knocking()
         except Refused as refusal:
             self._log("refused", message=str(refusal))
-            if self._premises.folder.is_fresh:
+            if self._setup.folder.is_fresh:
                 raise
         await _forever()
 
@@ -173,16 +218,23 @@ class Lifetime:
         linger_s = self._options.linger_s
         while True:
             await peer.finished.wait()
-            ends = time.monotonic() + linger_s
+            finished_at = time.monotonic()
             while peer.finished.is_set():  # until the run is continued
-                if time.monotonic() >= ends:
+                if time.monotonic() >= finished_at + linger_s and not self._scrapes.is_due_after(finished_at):
                     return
                 await asyncio.sleep(LOOK_S)
             linger_s = LINGER_S
 
-    def _log_bug(self, loop: asyncio.AbstractEventLoop, context: dict[str, Any]) -> None:
+    def _on_bug(self, loop: asyncio.AbstractEventLoop, context: dict[str, Any]) -> None:
+        """A callback or a handler that fails may leave state half changed. Nothing of that may be saved or sent.
+
+        So the process ends as in a crash. Other reports are of clients' connections, which change no state.
+        """
         self._log("internal_error", message=context["message"], error=repr(context.get("exception")))
         loop.default_exception_handler(context)
+        if "handle" in context or isinstance(context.get("protocol"), SocketNetwork):
+            self._log.close()
+            os._exit(1)
 
 
 async def _first_of(*coroutines: Coroutine[Any, Any, object]) -> None:

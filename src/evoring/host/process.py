@@ -3,6 +3,8 @@
 The order is for speed: the workers start loading the problem before this process imports anything large.
 """
 
+import gc
+import os
 import resource
 import signal
 import sys
@@ -11,8 +13,8 @@ from contextlib import ExitStack
 from dataclasses import replace
 from typing import TYPE_CHECKING
 
-from evoring.host.events import Witness
-from evoring.host.premises import PeerOptions, take_premises
+from evoring.host.events import Listener
+from evoring.host.setup import PeerOptions, set_up
 from evoring.model.search import Run
 
 if TYPE_CHECKING:
@@ -21,13 +23,14 @@ if TYPE_CHECKING:
 __all__ = ["PeerOptions", "run_peer"]
 
 DESCRIPTORS = 16384  # enough for every connection that the network allows; the usual soft limit is 1024
+YOUNG_OBJECTS = 10_000  # more than a batch makes, so that its jobs die before any collection sees them
 
 
 def run_peer(
     run: Run,
     options: PeerOptions,
     adapt: "Callable[[Ports], Ports]" = lambda ports: ports,
-    witness: Witness | None = None,
+    listener: Listener | None = None,
 ) -> bool:
     """Returns after SIGTERM or SIGINT, or once the peer has left the ring, and says whether it has.
 
@@ -36,10 +39,14 @@ def run_peer(
     """
     for signal_number in (signal.SIGTERM, signal.SIGINT):
         signal.signal(signal_number, lambda *_: sys.exit(0))  # until there is something to save
+    gc.set_threshold(YOUNG_OBJECTS)
+    # Importing aiohttp loads the system's certificates twice, for a client that a peer never uses. Workers inherit
+    # `os.environ`, which this leaves alone.
+    os.putenv("SSL_CERT_FILE", os.devnull)
     soft, hard = resource.getrlimit(resource.RLIMIT_NOFILE)
     resource.setrlimit(resource.RLIMIT_NOFILE, (max(soft, min(DESCRIPTORS, hard)), hard))
     with ExitStack() as held:
-        premises = take_premises(run, options, held)
+        setup = set_up(run, options, held)
         options = replace(options, join=(*options.join, *options.last_seen))  # the handshake has only the former
 
         import uvloop
@@ -48,7 +55,7 @@ def run_peer(
         from evoring.host.lifetime import Lifetime
 
         for warning in check_room(run, [options.data], options.evaluators):
-            if witness:
-                witness("short_of_room", {"message": warning})
+            if listener:
+                listener("short_of_room", {"message": warning})
 
-        return uvloop.run(Lifetime(run, options, premises, adapt, witness).run())
+        return uvloop.run(Lifetime(run, options, setup, adapt, listener).run())

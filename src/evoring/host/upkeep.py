@@ -38,9 +38,9 @@ def compact_heap() -> contextlib.AbstractContextManager[None]:
     if not hasattr(libc, "malloc_trim"):  # not glibc
         return contextlib.nullcontext()
     libc.mallopt(_M_ARENA_MAX, 1)
-    # Mapped by itself, a large buffer takes no memory for the part that is unused, and none once it is freed.
-    libc.mallopt(_M_MMAP_THRESHOLD, 256 * 1024)
-    libc.mallopt(_M_TRIM_THRESHOLD, 4 * 1024 * 1024)
+    # Every delta passes through several large buffers. Given back at once, each would cost a fault for every page.
+    libc.mallopt(_M_MMAP_THRESHOLD, 32 * 1024 * 1024)
+    libc.mallopt(_M_TRIM_THRESHOLD, 64 * 1024 * 1024)
     return _repeating(lambda: libc.malloc_trim(0))
 
 

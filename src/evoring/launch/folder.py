@@ -9,6 +9,7 @@
     peer-I.lock          locked for as long as the process in peer-I/ lives; likewise peer-I.N.lock
     peer-I.json          where it was last started
     peer-I.log           what it printed
+    trials/              the checkpoints and rungs of all its peers
     targets/peer-I.json  its address for Prometheus, until the run has finished
 
 I is the id that the launcher was given. A peer that gets its id from the ring is m0, m1 and so on instead, and
@@ -32,7 +33,7 @@ from typing import BinaryIO
 
 import msgspec
 
-from evoring.host.network.addresses import parse_address
+from evoring.host.folder import LAUNCHER_LOCK
 from evoring.model import limits
 from evoring.model.errors import Conflict, InvalidInput
 from evoring.model.files import load_run, write_private
@@ -142,13 +143,19 @@ class RingFolder:
 
     def publish_target(self, peer: PeerName, run_id: str, http: str) -> None:
         """In the format of Prometheus's file-based discovery. The instance keeps its name wherever the peer moves."""
-        scheme = "http" if parse_address(http).is_loopback else "https"
-        labels = {"__scheme__": scheme, "run": run_id, "instance": f"{run_id[:8]}/peer-{peer}"}
+        labels = {"__scheme__": "https", "run": run_id, "instance": f"{run_id[:8]}/peer-{peer}"}
         draft = self.target(peer).with_suffix(".draft")
         with suppress(OSError):
             draft.parent.mkdir(exist_ok=True)
             draft.write_bytes(msgspec.json.encode([{"targets": [http], "labels": labels}]))
             draft.replace(self.target(peer))
+
+    def withdraw_targets(self) -> None:
+        """After the finish, the silence of a peer is no cause for an alert, whenever it stopped."""
+        for peer in self.all_whereabouts():
+            if not self.is_running(peer):
+                with suppress(OSError):
+                    self.target(peer).unlink()
 
     def claim(self, peers: Sequence[PeerName]) -> BinaryIO:
         """Become this machine's only launcher of these peers, until the returned file is closed.
@@ -158,7 +165,7 @@ class RingFolder:
         """
         first_byte = zlib.crc32(os.fsencode(socket.gethostname() + boot_id())) << 24
         try:
-            file = (self.path / "launcher.lock").open("ab")
+            file = (self.path / LAUNCHER_LOCK).open("ab")
         except OSError as error:
             raise InvalidInput(f"cannot write in {self.path}: {error.strerror}") from None
         for peer in peers:

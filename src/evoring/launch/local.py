@@ -57,7 +57,7 @@ class LocalRing:
                         raise Unsure(f"peer {status.peer} is catching up")
                     self._notice_silent(status)
                     if status.state == "waiting":
-                        self._start(client, stop, status.retired)
+                        self._start(client)
                         continue
                     if go_on is not None:
                         client.continue_run(go_on)
@@ -91,9 +91,9 @@ class LocalRing:
                     f"If it hangs, `kill -9 {where.pid}` has it started again"
                 )
 
-    def _start(self, client: Client, stop: StopRules | None, retired: list[int]) -> None:
-        """Only once every peer votes is it certain that none of them remembers a start."""
-        if not self._everyone(lambda peer: peer.this_peer().voting and peer.status().state == "waiting", retired):
+    def _start(self, client: Client) -> None:
+        """Only once every peer waits is it certain that none of them remembers a start."""
+        if not self._everyone(lambda peer: peer.status().state == "waiting", []):
             down = spell_ids(list(self._down_since))
             raise Unsure(f"not up yet: {down}" if down else "they are finding each other")
         if resume.told(self._folder):
@@ -101,13 +101,15 @@ class LocalRing:
                 f"the run in {self._folder.path} was started before, but no peer has any trace of it: its state is "
                 f"lost. Restore the peers' folders, or delete {self._folder.memory} to begin it again from nothing"
             )
-        if stop not in (None, self._run.stop):
-            client.set_stop_rules(stop, confirm=True)
-        resume.remember(self._folder, stop or self._run.stop)
+        ticket = client.ticket()
+        resume.remember(self._folder, self._run.stop)
         while True:
-            with suppress(Unsure), self.connect() as again:
-                again.start()
-                return
+            try:
+                with suppress(Unsure), self.connect() as again:
+                    return again.start(ticket=ticket)
+            except Conflict:  # the founder died first; every peer is here, and would have said so if it knew a ring
+                with suppress(Unsure), self.connect() as again:
+                    ticket = again.ticket()
             self._raise_refusal()
             time.sleep(POLL_S)
 

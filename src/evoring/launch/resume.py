@@ -1,14 +1,23 @@
-"""What `evoring run` remembers, and what may change when it is run again on the same folder."""
+"""What `evoring run` remembers, and which edits of its file take effect when `run` or `launch` resumes a folder."""
 
 from collections.abc import Iterator
+from operator import attrgetter
 from typing import Any
 
 import msgspec
 
 from evoring.launch.folder import FORMAT, RingFolder
 from evoring.model.errors import InvalidInput
-from evoring.model.files import read_text, write_private
-from evoring.model.search import Run, Search, StopRules
+from evoring.model.files import read_text, write_private, write_run
+from evoring.model.search import Run, Search, StopRules, configured
+
+# Peers need not agree on these, so each follows its file from its next start.
+EDITABLE = (
+    *("problem.directory", "problem.noisy", "problem.tolerance", "islands.founders", "history.disk_mb"),
+    *("problem.gpus", "problem.prune", "problem.trials_dir", "problem.checkpoint_mb"),
+)
+STILL_RUNNING = "peers that are still running follow the edited file only once they are started again"
+_AS_CREATED = [name for name in Run.__struct_fields__ if name not in (*Search.__struct_fields__, "format", "reference")]
 
 
 class Told(msgspec.Struct, frozen=True):
@@ -35,20 +44,43 @@ def remember(folder: RingFolder, stop: StopRules) -> None:
 def refuse_changes(folder: RingFolder, run: Run, search: Search | None, peers: int | None) -> None:
     changes = [f"it has {run.peers} peers, not {peers}"] if peers not in (None, run.peers) else []
     if search:
-        changes += _differences("", _fixed_part(run), _fixed_part(search))
+        changes += _differences("", _fixed_part(_edited(run, search)), _fixed_part(search))
     if changes:
         raise InvalidInput(
             f"{folder.path} holds another run: {'; '.join(changes)}. "
-            "Only the stop rules may change in the file. `evoring configure` changes some settings of a running ring; "
+            "Undo that in the file. `evoring configure` changes some settings of a running ring; "
             "give a new --dir to begin a new run"
         )
 
 
+def refuse_launch_changes(folder: RingFolder, held: Run, run: Run) -> None:
+    """Machines may hold different copies of a run file, so unlike `run`, `launch` cannot take stop rules from it."""
+    refuse_changes(folder, held, run, run.peers)
+    if changes := "; ".join(_differences("stop", msgspec.to_builtins(held.stop), msgspec.to_builtins(run.stop))):
+        raise InvalidInput(
+            f"the run in {folder.path} began with other stop rules: {changes}. "
+            "Undo that in the run file, and change them with `evoring stop-rules`"
+        )
+    if edited := [name for name in _AS_CREATED if getattr(run, name) != getattr(held, name)]:
+        raise InvalidInput(f"{folder.path} holds this run with another {edited[0]}; undo that edit of the run file")
+
+
+def apply_edits(folder: RingFolder, run: Run, search: Search) -> bool:
+    """Peers read the folder's own copy of the run file. Gives whether that has changed."""
+    if is_edited := repr(edited := _edited(run, search)) != repr(run):  # NaN differs from itself
+        write_run(edited, folder.run_file, update=True)
+    return is_edited
+
+
+def _edited(run: Run, search: Search) -> Run:
+    if isinstance(search, Run) and search.run_id == run.run_id:
+        run = msgspec.structs.replace(run, reference=search.reference)
+    return configured(run, {name: attrgetter(name)(search) for name in EDITABLE})
+
+
 def _fixed_part(search: Search) -> dict[str, Any]:
-    problem = msgspec.structs.replace(search.problem, directory="", noisy=False, tolerance=0.0)
-    sections = {"problem": problem, "islands": search.islands, "archive": search.archive, "history": search.history}
-    members = {"members": msgspec.structs.asdict(search.members)}
-    return {name: msgspec.to_builtins(section) for name, section in sections.items()} | members
+    sections = {name: getattr(search, name) for name in Search.__struct_fields__ if name != "stop"}
+    return {name: msgspec.to_builtins(msgspec.structs.asdict(section)) for name, section in sections.items()}
 
 
 def _differences(name: str, old: Any, new: Any) -> Iterator[str]:

@@ -3,6 +3,7 @@
 import re
 from collections.abc import Sequence
 
+from evoring.host.evaluator.devices import environment_of, within_gpus
 from evoring.host.footprint import check_room
 from evoring.host.resources import allowed_cores
 from evoring.launch.folder import PeerName, RingFolder
@@ -13,11 +14,17 @@ from evoring.model.search import Run, Search
 
 def local_peers(search: Search) -> int:
     """How many peers a ring on this machine has, unless the user says."""
-    return max(3, allowed_cores() // search.problem.threads)
+    return within_gpus(max(3, allowed_cores() // search.problem.threads), search.problem.gpus)
+
+
+def evaluators_here(search: Search) -> int:
+    """As many as this machine has cores and GPUs for."""
+    return within_gpus(max(1, allowed_cores() // search.problem.threads), search.problem.gpus)
 
 
 def room_for(run: Run, folder: RingFolder, peers: Sequence[PeerName], evaluators: int) -> list[str]:
-    """As `check_room`, for those of these peers that are not yet taking their share."""
+    """As `check_room`, for those of these peers that are not yet taking their share. Too few GPUs are refused."""
+    environment_of(len(peers) * evaluators - 1, run.problem.gpus)
     return check_room(run, [folder.data(peer) for peer in peers if not folder.is_running(peer)], evaluators)
 
 

@@ -14,15 +14,17 @@ from dataclasses import dataclass
 from threading import Event, Thread
 from typing import BinaryIO
 
+from evoring.host.folder import id_in
 from evoring.launch.folder import PeerName, RingFolder
 from evoring.launch.slot import Slot
 from evoring.launch.takeover import await_vacancy
 from evoring.model.errors import EvoringError
 
 EXIT_REFUSED = 2
-EXIT_LEFT = 3
+EXIT_LEFT = 4
 REPLACED = ("a newer process runs as peer", "another process runs as peer")  # how the message of that refusal begins
 PATIENCE_S = 10.0
+KILLED_WITHIN_S = 5.0
 TICK_S = 0.1
 ADDRESSES_AN_ARGUMENT = 1000  # Linux allows an argument 128 KiB
 STOP_SIGNALS = (signal.SIGINT, signal.SIGTERM)
@@ -51,6 +53,7 @@ class Supervisor:
         self.idle = Event()  # no peer is left to look after
         self._plan, self._report, self._say = plan, report, say
         self._leaving = Event()
+        self._stop_signal = signal.SIGTERM
         self._slots = []
         for at, peer in enumerate(plan.peers):
             ports = (plan.port and plan.port + at, plan.http_port and plan.http_port + at)
@@ -58,6 +61,17 @@ class Supervisor:
 
     def http_addresses(self) -> list[str]:
         return [slot.where.http for slot in self._slots if slot.where and not slot.ended]
+
+    def still_members(self) -> dict[int, str]:
+        """Once peers that were to leave have been stopped: the ids of those that did not, each with what it said."""
+        return {
+            id: slot.output.last_words()
+            if slot.child and (slot.child.returncode or 0) > 0
+            else "it was down, or ran out of time"
+            for slot in self._slots
+            if not (slot.ended or slot.output.saw_finish() or (slot.child and slot.child.returncode == 0))
+            and (id := id_in(slot.data)) is not None
+        }
 
     @contextmanager
     def running(self) -> Iterator[None]:
@@ -69,7 +83,7 @@ class Supervisor:
         _, most_files = resource.getrlimit(resource.RLIMIT_NOFILE)
         resource.setrlimit(resource.RLIMIT_NOFILE, (most_files, most_files))  # up to three for each peer
         for number in STOP_SIGNALS:
-            signal.signal(number, _interrupt_once)
+            signal.signal(number, self._interrupt_once)
         try:
             with self._watching():
                 yield
@@ -77,6 +91,12 @@ class Supervisor:
             self._stop_peers()
             raise
         self._stop_peers()
+
+    def _interrupt_once(self, number: int, _frame: object) -> None:
+        """The peers get the same signal: after SIGINT they wait only for evaluations to save."""
+        _ignore_stop_signals()
+        self._stop_signal = signal.Signals(number)
+        raise KeyboardInterrupt
 
     @contextmanager
     def _watching(self) -> Iterator[None]:
@@ -177,6 +197,8 @@ class Supervisor:
         options: tuple[str, ...] = (
             "--evaluators",
             str(plan.evaluators),
+            "--first-slot",
+            str(plan.evaluators * self._slots.index(slot)),
             "--left-status",
             str(EXIT_LEFT),
             *plan.options,
@@ -190,20 +212,19 @@ class Supervisor:
 
     def _stop_peers(self) -> None:
         for slot in self._slots:
-            slot.signal(signal.SIGTERM)
+            slot.signal(self._stop_signal)
             slot.signal(signal.SIGCONT)  # a paused peer could not save
         for slot in self._survivors(self._plan.grace_s):
             slot.signal(signal.SIGKILL)
             self._report(f"peer {slot.peer} did not stop within {self._plan.grace_s:g} s and was killed")
-        self._survivors(5.0)
+        self._survivors(KILLED_WITHIN_S)
         for slot in self._slots:
             self._relay(slot)
             if (slot.child and slot.child.poll() == EXIT_LEFT) or (not slot.ended and slot.has_left_unseen()):
                 self._on_exit(slot, EXIT_LEFT)
             slot.release()
-            if slot.output.saw_finish():  # its silence is no cause for an alert
-                with suppress(OSError):
-                    self._plan.folder.target(slot.peer).unlink()
+        if any(slot.output.saw_finish() for slot in self._slots):
+            self._plan.folder.withdraw_targets()
 
     def _survivors(self, patience_s: float) -> list[Slot]:
         deadline = time.monotonic() + patience_s
@@ -221,11 +242,6 @@ def refusal_of(refusals: dict[PeerName, str]) -> EvoringError:
     messages = {message: [peer for peer in refusals if refusals[peer] == message] for message in refusals.values()}
     parts = (f"{', '.join(f'peer {peer}' for peer in peers)}: {message}" for message, peers in messages.items())
     return EvoringError("; ".join(parts))
-
-
-def _interrupt_once(_number: int, _frame: object) -> None:
-    _ignore_stop_signals()
-    raise KeyboardInterrupt
 
 
 def _ignore_stop_signals() -> None:

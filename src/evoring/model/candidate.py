@@ -24,6 +24,12 @@ class Infeasible(Exception):
     """Raised by a problem for a structure that breaks a constraint. It gets no fitness, and is no failure."""
 
 
+class Pruned(Infeasible):
+    """Ends an evaluation early. It gets no fitness, and is no failure. `trial().report` raises it, and so may you."""
+
+    last_report: Metrics | None = None
+
+
 class Result(msgspec.Struct, frozen=True):
     """What one evaluation found."""
 

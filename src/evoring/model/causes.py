@@ -1,4 +1,4 @@
-"""Failed evaluations, grouped by cause. Errors that differ only in their numbers have one cause."""
+"""Failed evaluations, grouped by cause. Errors that differ only in their numbers, names or paths have one cause."""
 
 import re
 from collections import Counter
@@ -14,17 +14,36 @@ from evoring.model.views import Cause, Failure, Failures
 C = TypeVar("C", bound=Cause)
 
 HEADLINE_CHARACTERS = 300
-_NUMBER = re.compile(r"\b(?:0x[0-9a-f]+|[0-9a-f]{12,})\b|[-+]?\d+(?:\.\d+)?(?:e[-+]?\d+)?")
+_KIND = re.compile(r"[\w.]+(?:: |$)")
+_VARYING = re.compile(
+    r"""(?<!\w)b?(?:'[^']*(?:'|$)|"[^"]*(?:"|$)|`[^`]*`)"""  # quoted, perhaps cut short
+    r"|\{.*(?:\}|$)|\[[^\]]*(?:\]+|$)"  # a printed dict or list
+    r"|[^\s(),]*(?:[\d/\\_@=]|\w\.\w)[^\s(),]*"  # a word that holds a number, a path or a name from code
+)
+_SEVERAL = re.compile(r"#(?:[\s,]*#)+")
+_FRAME = re.compile(r'File "(?:[^"]*/)?([^"/]*)", line (\d+)')
 
 
 def cause_of(error: str) -> str:
-    """Ids and addresses in hex are numbers too."""
-    return _NUMBER.sub("#", error[:HEADLINE_CHARACTERS])
+    kind = _kind(error)
+    return kind + _SEVERAL.sub("#", _VARYING.sub("#", error[len(kind) : HEADLINE_CHARACTERS]))
+
+
+def _kind(error: str) -> str:
+    """The exception's class, if the error begins with one."""
+    return found[0] if (found := _KIND.match(error)) else ""
+
+
+def _key(cause: Cause) -> str:
+    """A name may be a plain word. So where a traceback is known, one line that raises as many words is one cause."""
+    frames = _FRAME.findall(cause.traceback) if isinstance(cause, Failure) else []
+    masked = cause_of(cause.error)
+    return f"{_kind(cause.error)} {frames[-1]} {len(masked.split())}" if frames else masked
 
 
 def latest(causes: Iterable[C]) -> list[C]:
     """The last of each cause, newest first."""
-    by_cause = {cause_of(each.error): each for each in sorted(causes, key=lambda each: each.time)}
+    by_cause = {_key(each): each for each in sorted(causes, key=lambda each: each.time)}
     return sorted(by_cause.values(), key=lambda each: -each.time)
 
 
@@ -32,8 +51,8 @@ def combined(failures: list[Failure]) -> list[Failure]:
     """Each cause with its latest example and the sum of its counts, the most frequent first."""
     counts: dict[str, Counter[int]] = {}
     for each in failures:
-        counts.setdefault(cause_of(each.error), Counter()).update(each.peers)
-    totals = ((each, counts[cause_of(each.error)]) for each in latest(failures))
+        counts.setdefault(_key(each), Counter()).update(each.peers)
+    totals = ((each, counts[_key(each)]) for each in latest(failures))
     summed = (replace(each, count=peers.total(), peers=dict(sorted(peers.items()))) for each, peers in totals)
     return sorted(summed, key=lambda each: -each.count)
 
@@ -49,5 +68,7 @@ def gathered(tables: Mapping[str, bytes], headlines: Iterable[Cause], unreachabl
     """A headline from the ledger stands for one failure where no table has its cause: its peer may have stopped."""
     failures = [failure for content in tables.values() for failure in decode_table(content)]
     known = {cause_of(each.error) for each in failures}
-    heard = [Failure(e.error, e.peer, e.time, 1, {e.peer: 1}) for e in headlines if cause_of(e.error) not in known]
+    covered = {(_kind(each.error), peer) for each in failures for peer in each.peers if _kind(each.error)}
+    unknown = (e for e in headlines if cause_of(e.error) not in known and (_kind(e.error), e.peer) not in covered)
+    heard = [Failure(e.error, e.peer, e.time, 1, {e.peer: 1}) for e in unknown]
     return Failures(combined(failures + heard), unreachable)

@@ -29,5 +29,9 @@ class NoRoom(EvoringError):
     """The archive's share of the disks is used up, so a submit is refused (HTTP 507)."""
 
 
+class NotLeft(EvoringError):
+    """A peer that was to leave the ring on its exit is still a member."""
+
+
 class Unsure(EvoringError):
     """This peer cannot be sure of the answer now; another peer, or a later try, may be (HTTP 503)."""

@@ -17,7 +17,7 @@ from evoring.model.candidate import Candidate, Metrics, Origin, Structure
 from evoring.model.errors import InvalidInput
 from evoring.model.search import ProblemSettings
 
-FORMAT = 1
+FORMAT = 3
 MANIFEST = "export.json"
 WEIGHTS = "weights.bin"
 AVERAGE = "average"
@@ -48,7 +48,6 @@ class Exported(msgspec.Struct):
 class Averaged(msgspec.Struct):
     members: list[str]  # their ids
     weights_sha256: str
-    is_better: bool  # than the best candidate, in validation
     metrics: dict[str, float]
     assessment: dict[str, float]
 
@@ -136,8 +135,8 @@ def read_manifest(export: Path) -> Manifest:
         raise InvalidInput(f"{export} is not the folder of an export: it has no {MANIFEST}")
     content = _read(path)
     try:
-        if (found := msgspec.json.decode(content, type=_Version).format) != FORMAT:
-            raise InvalidInput(f"{path} has format {found}, and this evoring reads format {FORMAT}")
+        if (found := msgspec.json.decode(content, type=_Version).format) not in range(1, FORMAT + 1):
+            raise InvalidInput(f"{path} has format {found}, and this evoring reads formats up to {FORMAT}")
         return msgspec.json.decode(content, type=Manifest)
     except (msgspec.DecodeError, RecursionError, UnicodeError) as error:
         raise InvalidInput(f"{path} is damaged: {error}") from None

@@ -42,9 +42,8 @@ def load_search(path: Path) -> Search:
     search = _checked(convert(document, Search, str(path)), path)
     if search.problem.factory == FUNCTION_FACTORY:
         search = replace(search, islands=IslandSettings(**FUNCTION_ISLANDS | document.get("islands", {})))
-    elif (search.problem.is_pitch or search.problem.seed_from) and "founders" not in document.get("islands", {}):
-        # Pitch's random networks are cheap, and its average needs their variety. Seeds all need a place.
-        search = replace(search, islands=replace(search.islands, founders=search.islands.population))
+    else:
+        search = _with_founders(search, document)
     folder = path.absolute().parent / search.problem.directory
     if not folder.is_dir():
         raise InvalidInput(f"{path}: problem.directory is {folder}, which is not a folder")
@@ -56,12 +55,12 @@ def load_run(path: Path) -> Run:
     document = _read(path)
     if "run_id" not in document:
         raise InvalidInput(f"{path} is not a run file; `evoring init {path} --out RUN.toml` makes one")
-    if document.get("format", RUN_FORMAT) != RUN_FORMAT:
+    if document.get("format", 1) not in range(1, RUN_FORMAT + 1):
         raise InvalidInput(
-            f"{path} has format {document['format']!r}, and this evoring reads format {RUN_FORMAT}; "
+            f"{path} has format {document['format']!r}, and this evoring reads formats up to {RUN_FORMAT}; "
             "install the version that wrote it"
         )
-    run = _checked(convert(document, Run, str(path)), path)
+    run = _with_founders(_checked(convert(document, Run, str(path)), path), document)
     if not run.api_token:
         raise InvalidInput(f"{path}: api_token is empty")
     if not run.problem.directory:
@@ -69,6 +68,13 @@ def load_run(path: Path) -> Run:
     beside = path.absolute().parent
     folder = beside / run.problem.directory
     return with_directory(run, os.path.abspath(folder if os.path.isdir(folder) else beside))
+
+
+def _with_founders(search: S, document: dict[str, Any]) -> S:
+    """Pitch's random networks are cheap, and its average needs their variety. Seeds all need a place."""
+    if (search.problem.is_pitch or search.problem.seed_from) and "founders" not in document.get("islands", {}):
+        return replace(search, islands=replace(search.islands, founders=search.islands.population))
+    return search
 
 
 def refuse_existing(path: Path) -> None:
@@ -91,7 +97,7 @@ def write_run(run: Run, path: Path, *, update: bool = False) -> None:
         run = with_directory(run, str(Path(run.problem.directory).relative_to(beside)))  # the folder may be moved
     holds = "the peers' secret" if run.secret else "the clients' token"
     text = f"# Written by evoring. Keep it private, as it holds {holds}.\n" + tomli_w.dumps(
-        msgspec.to_builtins(run), multiline_strings=True
+        msgspec.to_builtins(replace(run, format=RUN_FORMAT)), multiline_strings=True
     )
     try:
         write_private(path, text.encode(), overwrite=update)

@@ -1,13 +1,15 @@
-"""The history: a row for every evaluation, without weights, in files on the peer that made it.
+"""The history: a row for every evaluation, without weights, in files.
 
     PEER-MILLISECONDS.jsonl.gz       a segment of that peer's rows; the one being written lacks the .gz
     PEER-MILLISECONDS.failures.json  its failures by cause, which outlast the rows
     PEER-0.rotated                   empty: its oldest segments were deleted for room
 
-A file's name is unique in the run, so copies of it on several peers count once.
+A file's name is unique in the run, so copies of it on several peers count once. A file only grows, so the copy with the
+largest *size* has everything: that is the bytes of a segment's rows, and the number of failures in a table.
 """
 
 import gzip
+import itertools
 import re
 import zlib
 from collections import defaultdict, deque
@@ -18,12 +20,13 @@ from typing import Literal, NamedTuple, TypeVar
 
 import msgspec
 
+from evoring.model import causes
 from evoring.model.candidate import Metrics
 from evoring.model.errors import NotFound, Unsure
 
 A = TypeVar("A")
 T = TypeVar("T")
-Outcome = Literal["ok", "failed", "infeasible"]
+Outcome = Literal["ok", "failed", "infeasible", "pruned"]
 Purpose = Literal["search", "submit", "check", "import"]
 
 SEGMENT, FAILURES, ROTATED = ".jsonl.gz", ".failures.json", ".rotated"
@@ -57,7 +60,7 @@ class Store(NamedTuple):
     """A peer or a folder that holds files. Both calls raise Unsure, and `read` NotFound."""
 
     label: str
-    names: Callable[[], list[str]]
+    sizes: Callable[[], dict[str, int]]  # by name
     read: Callable[[str], bytes]
 
 
@@ -84,20 +87,22 @@ class History:
                 self.notes.append(f"{name}, of {holders[name][0].label}, could not be read")
             elif batch := _decode(content):
                 self.rows += len(batch)
-                spans[batch[0].peer] += _spans(batch)
+                for peer, rows in itertools.groupby(batch, key=lambda row: row.peer):
+                    spans[peer] += _spans(list(rows))
                 yield batch
         self._account(spans, rotated={_numbers_in(name)[0] for name in holders if name.endswith(ROTATED)})
 
     def _catalogue(self) -> dict[str, list[Store]]:
-        holders: dict[str, list[Store]] = defaultdict(list)
+        """Each file's holders, those with the largest copy first."""
+        copies: dict[str, list[tuple[int, Store]]] = defaultdict(list)
         silent = []
-        for store, names in _ahead(_names, self._stores):
-            silent += [store.label] * (names is None)
-            for name in names or ():
-                holders[name].append(store)
+        for store, sizes in _ahead(_sizes, self._stores):
+            silent += [store.label] * (sizes is None)
+            for name, size in (sizes or {}).items():
+                copies[name].append((size, store))
         if silent:
             self.notes.append(f"could not read {_some(silent)}")
-        return holders
+        return {name: [store for _, store in sorted(each, key=lambda copy: -copy[0])] for name, each in copies.items()}
 
     def _account(self, spans: Mapping[int, list[tuple[int, int]]], rotated: set[int]) -> None:
         gaps: dict[str, dict[int, int]] = defaultdict(dict)
@@ -119,13 +124,28 @@ class History:
             self.notes.append(f"{rows:,} rows are of peers that have left the ring or were retired")
 
 
+def order_of(name: str) -> tuple[int, int]:
+    """When a file was begun, and by which peer."""
+    peer, time = _numbers_in(name)
+    return time, peer
+
+
+def table_size(content: bytes) -> int:
+    return sum(each.count for each in causes.decode_table(content))
+
+
+def fullest_tables(copies: Iterable[Mapping[str, bytes]]) -> dict[str, bytes]:
+    """The largest copy of each table of failures."""
+    return dict(sorted((each for tables in copies for each in tables.items()), key=lambda each: table_size(each[1])))
+
+
 def _numbers_in(name: str) -> tuple[int, ...]:
     return tuple(map(int, name.partition(".")[0].split("-")))
 
 
-def _names(store: Store) -> list[str] | None:
+def _sizes(store: Store) -> dict[str, int] | None:
     with suppress(Unsure):
-        return store.names()
+        return store.sizes()
     return None
 
 

@@ -6,8 +6,11 @@ import msgspec
 from msgspec import Meta, field
 
 from evoring.model import limits
+from evoring.model.candidate import Result, structure_id
+from evoring.model.record import Record, seal
 
-RUN_FORMAT = 1
+RUN_FORMAT = 3
+SLOW_REFERENCE_S = 10.0  # `init` waits no longer for an evaluation, and nor does a machine with the run's hashes
 
 Count = Annotated[int, Meta(ge=1, le=2**53)]
 Seconds = Annotated[float, Meta(gt=0, le=1e12)]
@@ -26,10 +29,15 @@ class ProblemSettings(Section, frozen=True):
     # The problem's code runs in this folder and imports from it. It may differ between machines; empty: no folder.
     directory: str = ""
     threads: Annotated[int, Meta(ge=1, le=4096)] = 1  # of BLAS and OpenMP, in each evaluator
-    noisy: bool = False  # two evaluations of one structure may differ, so peers are not checked against each other
+    noisy: bool = False  # two evaluations of one structure may differ, so machines are compared only by their hashes
     tolerance: Annotated[float, Meta(ge=0, le=1e9)] = (
         1e-4  # by which they may differ otherwise, as a share of the fitness
     )
+    gpus: Annotated[float, Meta(ge=0, le=1024)] = 0.0  # for each evaluator; 0.5: two share one; 0: none is assigned
+    prune: bool = False  # `trial().report` may end an evaluation that lags behind
+    prune_after: Annotated[float, Meta(gt=0, le=1e18)] = 3.0  # the first step at which it may
+    trials_dir: str = ""  # for checkpoints and rungs; empty: in the launcher's folder, or else in the peer's
+    checkpoint_mb: Annotated[float, Meta(gt=0, le=1e12)] = 20_000.0  # for each evaluation
 
     @property
     def is_pitch(self) -> bool:
@@ -101,6 +109,23 @@ class Fork(Section, frozen=True, omit_defaults=True, kw_only=False):
     drop_code: tuple[str, ...] = ()
 
 
+class Reference(Section, frozen=True, omit_defaults=True, kw_only=False):
+    """What a machine must reproduce before it takes part; see `host.evaluator.check`."""
+
+    hashes: tuple[str, ...] = ()  # of the problem's code and data
+    data_files: tuple[str, ...] = ()
+    seconds: float = 0.0
+    structure: str = ""  # JSON; empty if there is no result that is known to repeat
+    fitness: float = 0.0
+    weights: bytes = b""  # only if the problem has `rescore`
+
+    def record(self) -> Record | None:
+        if not self.structure:
+            return None
+        id = structure_id(msgspec.json.decode(self.structure))
+        return seal(id, self.structure.encode(), (), Result(self.fitness, self.weights))
+
+
 class Run(Search, frozen=True, kw_only=True):
     """A search bound to one ring. A client's copy has no `secret`."""
 
@@ -114,6 +139,7 @@ class Run(Search, frozen=True, kw_only=True):
     candidate_bytes: int = 0  # these two are from a trial evaluation when the run was created; 0: not known
     evaluator_bytes: int = 0
     fork: Fork = field(default_factory=Fork)
+    reference: Reference = field(default_factory=Reference)
 
 
 CONFIGURABLE = (

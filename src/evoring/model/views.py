@@ -85,6 +85,19 @@ class RestartReport(View, frozen=True):
     unreadable: int = 0  # candidates of that state of which no intact copy has been found
 
 
+class Ticket(View, frozen=True):
+    ticket: str
+
+
+class InFlight(msgspec.Struct, frozen=True, gc=False):
+    """The last report of an evaluation that is running."""
+
+    id: str
+    step: float
+    value: float | None  # None if it is not finite
+    peer: int = 0
+
+
 class ThisPeer(View, frozen=True):
     id: int | None  # None until it has joined
     boot: int
@@ -102,6 +115,7 @@ class ThisPeer(View, frozen=True):
     state_copies: int  # other peers that hold a fresh copy of this peer's islands
     sent_bytes: dict[str, int]  # since this boot, by kind: deltas, repair, archive, control
     sent_messages: int
+    time: float = 0.0  # by this peer's clock
 
 
 class TokenSighting(View, frozen=True):
@@ -113,6 +127,7 @@ class TokenSighting(View, frozen=True):
 
 ObstacleKind = Literal[
     "not_started",
+    "applying",
     "no_majority",
     "thin_margin",
     "other_ring",
@@ -127,6 +142,7 @@ ObstacleKind = Literal[
     "forgetting",
     "no_room",
     "refilling",
+    "lost_leaders",
     "unsaved",
     "no_token",
     "not_done",
@@ -167,6 +183,7 @@ class Failures(View, frozen=True):
 
 class HistoryFiles(View, frozen=True):
     names: list[str]
+    sizes: list[int]  # of two copies of a file, the larger has everything
 
 
 class Status(View, frozen=True):
@@ -204,6 +221,8 @@ class Status(View, frozen=True):
     evaluations_since_improvement: int | None = None
     lineages: int = 0  # that head an island of a live peer
     success_share: float | None = None  # of recent children: those that beat their better parent
+    pruned: int = 0  # evaluations, which are neither failures nor infeasible
+    in_flight: tuple[InFlight, ...] = ()  # those that report, the furthest first; in a large ring only some
 
     @property
     def absent(self) -> list[int]:
@@ -237,6 +256,23 @@ class Member(View, frozen=True):
     http: str | None = None
     state_time: float | None = None  # of the state that its last start went back to, if that lost work
     lost_evaluations: int = 0  # by that start, at least
+    host: str | None = None  # the name that it shares with the peers of its machine
+
+
+class Lost(View, frozen=True):
+    """What no member that remains holds."""
+
+    leaders: int = 0  # whose weights are gone; `top` still lists them
+    first_rank: int | None = None  # of the best of those, from 1
+    acknowledged: int = 0  # archived entries, as their owners last counted them, seconds before they went
+    uncounted: list[int] = []  # members that left no count for their present segment
+
+
+class Recovery(View, frozen=True):
+    given_up: list[int]  # none if the ring works
+    members: list[int]  # that remain
+    confirmed: bool  # otherwise nothing has changed
+    lost: Lost = Lost()
 
 
 class Sample(View, frozen=True):

@@ -1,20 +1,29 @@
-"""How each peer's recent evaluations went, and which peers stand out."""
+"""How each peer's recent evaluations went, and which peers stand out by more than chance or the search explains."""
 
 import math
 import statistics
 import zlib
+from collections import deque
 from collections.abc import Iterator, Mapping
 
 import msgspec
 
 from evoring.model.views import Obstacle
 
-WINDOW = 50  # evaluations, of the moving averages
-COSTS_TO_JUDGE = 20
-FAR = 3.0  # times the median peer
-FAILING_MARGIN_PERCENT = 15
-FAILING_ANYWAY_PERCENT = 33
+WINDOW_S = 30.0  # of the moving averages, within the bounds below
+FEWEST, MOST = 50, 2000  # evaluations in a window
+ASSUMED_SUCCESSES = 10  # so that a few early failures raise no alarm
+ENOUGH_TO_JUDGE = 20
+COSTS_KEPT = 200
+FAR = 3.0  # times the usual peer
+FAILING_MARGIN_PERCENT = 12
+FAILING_GAP_PERCENT = 35  # far enough, however many fail elsewhere
+CHANCE = 500  # percent, divided by the evaluations seen: what luck adds to a short record
+MANY_FAIL_PERCENT = 27
+DEADBAND_PERCENT = 6
 SLOW_MARGIN_MS = 20  # less may be the machine's scheduler
+
+_REMEDY = "`evoring failures` shows the causes. They keep trying meanwhile."
 
 
 class Vitals(msgspec.Struct, array_like=True, frozen=True, gc=False):
@@ -23,6 +32,9 @@ class Vitals(msgspec.Struct, array_like=True, frozen=True, gc=False):
     failing_percent: int = 0
     cost_ms: int = 0  # a geometric mean; 0: too few to tell
     build: int = 0  # `Build.key`
+    steady_percent: int = 0  # follows `failing_percent` with a deadband, which gives every threshold hysteresis
+    costly_ms: int = 0  # nine in ten recent evaluations took no longer; 0: none has succeeded
+    seen: int = 0  # evaluations of this process
 
 
 class Build(msgspec.Struct, array_like=True, frozen=True):
@@ -35,38 +47,71 @@ class Build(msgspec.Struct, array_like=True, frozen=True):
 
 
 class Gauge:
-    """The share of failures starts from none, so a few early ones raise no alarm."""
-
     def __init__(self) -> None:
-        self._failing = self._log_cost = 0.0
-        self._successes = 0
+        self._percent = self._steady_percent = self._log_cost = self._mean_s = 0.0
+        self._seen = self._successes = 0
+        self._costs_s: deque[float] = deque(maxlen=COSTS_KEPT)
 
     def note(self, failed: bool, cost_s: float) -> None:
-        self._failing += (failed - self._failing) / WINDOW
+        cost_s = max(cost_s, 1e-6)
+        self._seen += 1
+        self._mean_s += (cost_s - self._mean_s) / min(self._seen, FEWEST)
+        window = min(max(WINDOW_S / self._mean_s, FEWEST), MOST)
+        self._percent += (100 * failed - self._percent) / min(self._seen + ASSUMED_SUCCESSES, window)
+        band = min(DEADBAND_PERCENT, self._percent / 3)
+        self._steady_percent = min(max(self._steady_percent, self._percent - band), self._percent + band)
         if not failed:
             self._successes += 1
-            self._log_cost += (math.log(max(cost_s, 1e-6)) - self._log_cost) / min(self._successes, WINDOW)
+            self._log_cost += (math.log(cost_s) - self._log_cost) / min(self._successes, FEWEST)
+            self._costs_s.append(cost_s)
 
     def read(self, build: Build) -> Vitals:
-        cost_ms = math.ceil(1000 * math.exp(self._log_cost)) if self._successes >= COSTS_TO_JUDGE else 0
-        return Vitals(round(100 * self._failing), cost_ms, build.key)
+        cost_ms = math.ceil(1000 * math.exp(self._log_cost)) if self._successes >= ENOUGH_TO_JUDGE else 0
+        costly_ms = math.ceil(1000 * sorted(self._costs_s or [0.0])[len(self._costs_s) * 9 // 10])
+        return Vitals(round(self._percent), cost_ms, build.key, round(self._steady_percent), costly_ms, self._seen)
 
 
 def outliers(peers: Mapping[int, Vitals], all_fail: list[int]) -> Iterator[Obstacle]:
-    """The lower median is the usual, so that one of two peers can stand out."""
-    remedy = "`evoring failures` shows the causes. They keep trying meanwhile."
+    yield from _failing(peers, all_fail)
+    yield from _slow({peer: each for peer, each in peers.items() if each.cost_ms})
+
+
+def _failing(peers: Mapping[int, Vitals], all_fail: list[int]) -> Iterator[Obstacle]:
+    """A peer is named only for failing more than the lower quartile. What they share is the problem's fault."""
+    judged = {peer: each for peer, each in peers.items() if each.seen >= ENOUGH_TO_JUDGE}
+    usual = sorted(judged.values() or [Vitals()], key=lambda each: each.steady_percent)[len(judged) // 4]
+    if usual.steady_percent >= MANY_FAIL_PERCENT:  # then any peer has long runs of failures
+        all_fail = [peer for peer in all_fail if not peers[peer].costly_ms]
     if all_fail:
-        yield Obstacle("failing", "On some peers every evaluation fails.", all_fail, remedy)
-    shares = {peer: each.failing_percent for peer, each in peers.items()}
-    usual = statistics.median_low(shares.values() or [0])
-    limit = min(FAR * usual + FAILING_MARGIN_PERCENT, FAILING_ANYWAY_PERCENT)
-    if failing := sorted(peer for peer in shares if shares[peer] >= limit and peer not in all_fail):
-        rest = f", against {usual}% on most" * (usual < limit)
-        message = f"On some peers up to {max(map(shares.__getitem__, failing))}% of recent evaluations fail{rest}."
-        yield Obstacle("failing", message, failing, remedy)
-    costs = {peer: each.cost_ms for peer, each in peers.items() if each.cost_ms}
-    usual = statistics.median_low(costs.values() or [0])
-    if slow := sorted(peer for peer in costs if costs[peer] >= FAR * usual + SLOW_MARGIN_MS):
-        worst_s = max(costs.values()) / 1000
-        message = f"On some peers an evaluation takes up to {worst_s:.3g} s, against {usual / 1000:.3g} s on most."
-        yield Obstacle("slow", message, slow, "Look for other load on their machines, or for swapping or throttling.")
+        yield Obstacle("failing", "On some peers every evaluation fails.", all_fail, _REMEDY)
+    rest = {peer: each for peer, each in judged.items() if peer not in all_fail}
+    limit = min(FAR * usual.steady_percent + FAILING_MARGIN_PERCENT, usual.steady_percent + FAILING_GAP_PERCENT)
+    if named := sorted(peer for peer, each in rest.items() if each.steady_percent >= limit + CHANCE / each.seen):
+        worst = max(rest[peer].failing_percent for peer in named)
+        message = (
+            f"On some peers up to {worst}% of recent evaluations fail, against {usual.failing_percent}% on others."
+        )
+        yield Obstacle("failing", message, named, _REMEDY)
+    alike = [each for peer, each in rest.items() if peer not in named]
+    if alike and statistics.fmean(each.steady_percent for each in alike) >= MANY_FAIL_PERCENT:
+        share = round(statistics.fmean(each.failing_percent for each in alike) / 5) * 5
+        yield Obstacle("failing", f"About {share}% of recent evaluations fail, throughout the ring.", [], _REMEDY)
+
+
+def _slow(peers: Mapping[int, Vitals]) -> Iterator[Obstacle]:
+    """Structures differ in cost, and often grow costlier as a search goes on. So a peer is compared only with those
+    that have come further, and its typical evaluation must also take longer than their costly ones."""
+    usual_ms = statistics.median_low([each.cost_ms for each in peers.values()] or [0])
+
+    def is_slow(own: Vitals) -> bool:
+        if own.cost_ms < FAR * usual_ms + SLOW_MARGIN_MS:
+            return False
+        ahead = [each for each in peers.values() if each.seen >= own.seen and each is not own]
+        bars = [max(FAR * each.cost_ms, each.costly_ms) + SLOW_MARGIN_MS for each in ahead]
+        return bool(bars) and own.cost_ms >= statistics.median_low(bars)
+
+    if slow := sorted(peer for peer, each in peers.items() if is_slow(each)):
+        worst_s = max(peers[peer].cost_ms for peer in slow) / 1000
+        message = f"On some peers an evaluation takes up to {worst_s:.2g} s, against {usual_ms / 1000:.2g} s on most."
+        remedy = "Unless their structures are costlier, look for other load on their machines, swapping or throttling."
+        yield Obstacle("slow", message, slow, remedy)

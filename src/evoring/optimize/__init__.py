@@ -1,6 +1,10 @@
 """`minimize` and `maximize`: a search over a declared space, for a plain function.
 
-In the caller: `api` starts a `launcher` process and shows its `reports`; `outcome` reads the results from the folder.
-In each evaluator: `problem` joins the function to the `operators`, which see a `space` through its `encoding`.
-`shipping` takes the function from the one to the other, and `fingerprint` says whether it has changed.
+In the caller: `api` makes a request, and `running` starts a `launcher` process and shows its `reports`; `outcome` reads
+the results from the folder.
+To the evaluators: the `task` goes by `forking`, less an `inheritance` that must not be shared, and with new
+`randomness`. If `doubts` find that a fork cannot run it, it goes by `shipping`.
+In each evaluator: `calling` and `problem` join the function to the `operators`, which see a `space` through its
+`encoding`, made of `parts` and `constants`.
+On a resume: `sameness` holds the folder against the function's `fingerprint`, its `inputs` and its values.
 """

@@ -3,36 +3,37 @@
 import hashlib
 import os
 import re
-import subprocess
 import sys
 import tempfile
-from collections.abc import Callable, Iterator
-from contextlib import contextmanager, suppress
+import time
+from collections.abc import Callable, Mapping
 from pathlib import Path
-from typing import TYPE_CHECKING, Annotated, Any, BinaryIO, Literal, TypedDict, Unpack
+from typing import TYPE_CHECKING, Annotated, Any, Literal, TypedDict, Unpack
 
 import msgspec
 
+from evoring.host.evaluator.devices import environment_of, within_gpus
 from evoring.host.resources import allowed_cores
-from evoring.model import errors
 from evoring.model.candidate import Result, Structure
 from evoring.model.checks import convert
-from evoring.model.errors import EvoringError, InvalidInput
+from evoring.model.errors import InvalidInput
 from evoring.model.files import FUNCTION_ISLANDS
 from evoring.model.search import Count, IslandSettings, ProblemSettings, Search, Seconds, StopRules
 from evoring.optimize import shipping
 from evoring.optimize.encoding import Encoding
-from evoring.optimize.fingerprint import fingerprint
+from evoring.optimize.fingerprint import Fingerprint
 from evoring.optimize.progress import ProgressBar
-from evoring.optimize.reports import Note, Progress, Refusal, Report, Request
+from evoring.optimize.reports import Progress, Request
+from evoring.optimize.running import Running
 from evoring.optimize.space import Space
+from evoring.optimize.task import Task
 
 if TYPE_CHECKING:
     from evoring.optimize.outcome import SearchResult
 
 Function = Callable[[Structure], float | Result]
 
-FACTORY = "evoring.optimize.problem:shipped"
+FACTORY = "evoring.optimize.calling:CallersProblem"
 ISLANDS = IslandSettings(**FUNCTION_ISLANDS | {"lookahead": 1})
 
 
@@ -46,17 +47,25 @@ class Options(TypedDict, total=False):
     threads: Count
     peers: Count
     timeout_s: Seconds
+    gpus: float
+    prune: bool
+    prune_after: float
+    checkpoint_mb: float
     noisy: bool
     tolerance: float
     reevaluations: Annotated[int, msgspec.Meta(ge=0)] | None
     version: str | None
     progress: bool
+    seed: int | None
+    start_from: Any
+    points: Any
+    defaults: Any
 
 
 def minimize(function: Function, space: Space, **options: Unpack[Options]) -> "SearchResult":
     """Search `space` for the least value of `function` on this machine's cores. Called again, it resumes.
 
-    The function gets plain values in the shape of the space, and returns a number, or a `Result` with metrics.
+    The function gets values in the shape of the space, and returns a number, or a `Result` with metrics.
 
     Parameters
     ----------
@@ -69,17 +78,30 @@ def minimize(function: Function, space: Space, **options: Unpack[Options]) -> "S
     threads
         Of BLAS and OpenMP, in each worker. Default: 1.
     peers
-        How many peers share the workers. Default: 1.
+        How many peers share the workers, in a new folder. Default: 1.
     timeout_s
-        An evaluation that takes longer fails. Default: 600.
+        An evaluation that takes longer, since its start or its last report, fails. Default: 600.
+    gpus
+        For each worker, of those that are visible; 0.5 lets two share one. Default: none is assigned.
+    prune, prune_after
+        Whether `evoring.trial().report` may end evaluations that lag behind, and from which step on (3).
+    checkpoint_mb
+        The most that one evaluation may keep in `evoring.trial().dir`. Default: 20,000.
     noisy, tolerance
         A function that scores one structure differently, by more than that share (1e-4), is refused unless `noisy`.
     reevaluations
-        Further evaluations of the leaders, which give `reevaluated`. Default: a tenth of the search's if `noisy`.
+        Further evaluations of the leaders, whose means decide `best`. Default: a tenth of the search's if `noisy`.
     version
-        Stands for the function when a folder is resumed, instead of a hash of its code and data.
+        Stands for the function when a folder is resumed, instead of hashes of its code, data and files.
     progress
         False hides the bar. Failures are still shown.
+    seed
+        Fixes the random structures that the search starts from. Each seed is another search.
+    points
+        Values of the space to evaluate first.
+    start_from, defaults
+        The folder of an earlier search, perhaps of another space. `defaults` has the values that it implied for the
+        parameters that it lacked.
     """
     return _optimize(function, space, "minimize", options)
 
@@ -93,45 +115,89 @@ def _optimize(
     function: Function, space: Space, direction: Literal["minimize", "maximize"], options: Options
 ) -> "SearchResult":
     shipping.refuse_while_unpacking()
-    request = _request(function, space, direction, options)
-    bar = ProgressBar(request.search.stop.evaluations, options.get("progress", True))
-    try:
-        with tempfile.TemporaryFile() as file, _launcher(file) as launcher:
-            shipping.pack(function, space, request.identity, file)
-            assert launcher.stdin
-            launcher.stdin.write(msgspec.json.encode(request) + b"\n")
-            launcher.stdin.flush()
+    if not callable(function):
+        raise InvalidInput(f"{direction} takes a function and then a space, not a {type(function).__name__} first")
+    points, defaults = options.pop("points", None), options.pop("defaults", None)  # they may hold any object
+    began_ns, options, encoding = time.time_ns(), _checked(options, direction), Encoding(space)
+    search, fingerprint = _search(direction, options), Fingerprint(function, encoding.objects)
+    version = options.get("version")
+    identity = encoding.description | (fingerprint.own if version is None else {"version": version})
+    identity |= {} if options.get("seed") is None else {"seed": str(options["seed"])}
+    starts = _starts(points, options.get("start_from"), defaults, encoding, identity, search)
+    bar = ProgressBar(search.stop.evaluations, options.get("progress", True))
+    with tempfile.TemporaryDirectory(prefix="evoring-", dir="/dev/shm", ignore_cleanup_errors=True) as scratch:
+        request = Request(
+            dir=options.get("dir") or _default_folder(function, identity, direction),
+            is_named=bool(options.get("dir")),
+            scratch=scratch,
+            search=search,
+            identity=identity,
+            imported=fingerprint.imported,
+            outline=encoding.outline(),
+            peers=options.get("peers"),
+            workers=options.get("workers") or _default_workers(search),
+            reevaluations=options.get("reevaluations", None if search.problem.noisy else 0),
+            **starts,
+        )
+        environment_of(max(request.workers, request.peers or 1) - 1, search.problem.gpus)  # refuses too few GPUs
+        task = Task(function, space, identity, search.problem.noisy, began_ns, Path(scratch))
+        running = Running(task, request, fingerprint.settings, bar)
+        try:
+            running.run()
+        except KeyboardInterrupt:
+            if opened := running.opened:
+                bar.note(
+                    f"stopped and saved. The same call resumes; evoring.load({opened.dir!r}) gives the results so far"
+                )
+            raise
 
-            from evoring.optimize.outcome import load  # only now, while the ring starts
+    from evoring.optimize.outcome import result_in
 
-            _follow(launcher, bar)
-    except KeyboardInterrupt:
-        bar.note(f"stopped and saved. The same call resumes; evoring.load({request.dir!r}) gives the results so far")
-        raise
-    result = load(request.dir)
-    bar.show(Progress(result.evaluations, result.failures, result.best.fitness, None), is_last=True)
+    assert running.opened
+    result = result_in(running.opened.dir, encoding)
+    running.check_flat(result.top)
+    if result.evaluations == running.opened.evaluations:
+        failed = f", in which {result.failures:,} evaluations failed" if result.failures else ""
+        bar.note(f"nothing new was searched: this is the result of the finished search in {result.dir}{failed}")
+    else:
+        bar.show(Progress(result.evaluations, result.failures, result.best.fitness, None), is_last=True)
     return result
 
 
-def _request(function: Function, space: Space, direction: Literal["minimize", "maximize"], options: Options) -> Request:
-    if not callable(function):
-        raise InvalidInput(f"{direction} takes a function and then a space, not a {type(function).__name__} first")
-    options = _checked(options, direction)
+def _starts(
+    points: Any, dir: str | None, defaults: Any, encoding: Encoding, identity: dict[str, str], search: Search
+) -> dict[str, Any]:
+    if defaults is not None and not (dir and isinstance(defaults, Mapping)):
+        raise InvalidInput("defaults is a dict of values for the parameters that the search in start_from lacked")
+    if points is None and not dir:
+        return {}
+    from evoring.optimize import starts  # slow to import
+
+    return {
+        "points": starts.points_in(encoding, () if points is None else points, search.stop.evaluations),
+        "earlier": starts.earlier_search(dir, encoding, identity, search, defaults) if dir else None,
+    }
+
+
+def _search(direction: Literal["minimize", "maximize"], options: Options) -> Search:
     rules = convert({name: options.get(name) for name in StopRules.__struct_fields__}, StopRules, direction)
     if rules == StopRules():
         raise InvalidInput(f"{direction} needs evaluations, duration_s or target_fitness, to know when to stop")
-    version, peers = options.get("version"), options.get("peers", 1)
-    identity = Encoding(space).description | (fingerprint(function) if version is None else {"version": version})
     given = {name: value for name, value in options.items() if name in ProblemSettings.__struct_fields__}
     problem = convert({"factory": FACTORY, "direction": direction, **given}, ProblemSettings, direction)
-    fixed = [identity, direction, problem.timeout_s, problem.threads, peers]
-    digest = hashlib.sha256(msgspec.json.encode(fixed, order="sorted")).hexdigest()
+    return Search(problem=problem, islands=ISLANDS, stop=rules)
+
+
+def _default_folder(function: Function, identity: dict[str, str], direction: str) -> str:
+    """The constants keep the names that folders have had so far."""
+    digest = hashlib.sha256(msgspec.json.encode([identity, direction, 600.0, 1, 1], order="sorted")).hexdigest()
     name = re.sub(r"\W", "", getattr(function, "__name__", "function"))
-    folder = Path(options.get("dir") or Path("runs", f"{name}-{digest[:8]}"))
-    workers = options.get("workers") or min(allowed_cores() // problem.threads, rules.evaluations or sys.maxsize)
-    search = Search(problem=problem, islands=ISLANDS, stop=rules)
-    reevaluations = options.get("reevaluations", None if problem.noisy else 0)
-    return Request(str(folder), search, identity, peers, max(1, workers // peers), reevaluations)
+    return str(Path("runs", f"{name}-{digest[:8]}"))
+
+
+def _default_workers(search: Search) -> int:
+    cores = min(allowed_cores() // search.problem.threads, search.stop.evaluations or sys.maxsize)
+    return within_gpus(max(1, cores), search.problem.gpus)
 
 
 def _checked(options: Options, caller: str) -> Options:
@@ -146,35 +212,3 @@ def _checked(options: Options, caller: str) -> Options:
 def _plain(value: Any) -> object:
     """A path, or one of numpy's numbers."""
     return value.item() if hasattr(value, "item") else os.fspath(value)
-
-
-@contextmanager
-def _launcher(function_file: BinaryIO) -> Iterator["subprocess.Popen[bytes]"]:
-    """It has a session of its own, so Ctrl-C reaches it only through us. Leaving waits until the peers have saved."""
-    process = subprocess.Popen(
-        [sys.executable, "-P", "-m", "evoring.optimize.launcher", str(function_file.fileno())],
-        stdin=subprocess.PIPE,
-        stdout=subprocess.PIPE,
-        pass_fds=[function_file.fileno()],
-        start_new_session=True,
-    )
-    try:
-        yield process
-    finally:
-        while process.returncode is None:
-            with suppress(KeyboardInterrupt):
-                process.communicate()
-
-
-def _follow(launcher: "subprocess.Popen[bytes]", bar: ProgressBar) -> None:
-    assert launcher.stdout
-    for line in launcher.stdout:
-        match msgspec.json.decode(line, type=Report):
-            case Progress() as progress:
-                bar.show(progress)
-            case Note(text):
-                bar.note(text)
-            case Refusal(kind, message):
-                raise getattr(errors, kind, EvoringError)(message)
-    if launcher.wait():
-        raise EvoringError(f"the ring's launcher ended with status {launcher.returncode}; the same call resumes")

@@ -1,19 +1,20 @@
-"""Maps the structures of a space to points of the unit cube, and back.
+"""Maps the structures of a space to points of the unit cube and back, and to the values that the function gets.
 
 Every parameter that a structure could have owns one axis: each option of a choice has its own, and so has each place of
 a list. An axis that a structure does not use is NaN.
 """
 
-import itertools
 import math
-import reprlib
-from collections.abc import Mapping, Sequence
-from typing import NamedTuple, Protocol
+from collections.abc import Iterator, Mapping, Sequence
+from decimal import Decimal
+from typing import Any, NamedTuple
 
-import msgspec
-
+from evoring.model import limits
 from evoring.model.candidate import Structure, canonical
 from evoring.model.errors import InvalidInput
+from evoring.optimize import constants
+from evoring.optimize.constants import Constant
+from evoring.optimize.parts import Fixed, Items, Number, OneOf, Part, Stepped, Table
 from evoring.optimize.space import MAX_PARAMETERS, Choice, Float, Int, List, Space
 
 
@@ -35,9 +36,16 @@ class Encoding:
     def __init__(self, space: Space) -> None:
         self.axes: list[Axis] = []
         self.description: dict[str, str] = {}  # of each part, by its path
+        self.objects: dict[str, object] = {}  # the constants that the description only names
+        self._tables: list[Table] = []  # that can do without their keys
         self._root = self._compile(space, "space", None)
         if not self.axes:
             raise InvalidInput("the space has nothing to search; put a Float, an Int, a Choice or a List in it")
+        if self._root.most_bytes() > limits.STRUCTURE_BYTES:
+            for table in self._tables:
+                table.is_keyed = False
+        if (size := self._root.most_bytes()) > limits.STRUCTURE_BYTES:
+            raise InvalidInput(f"the space's values take up to {size:,} bytes; the limit is {limits.STRUCTURE_BYTES:,}")
 
     def encode(self, structure: Structure) -> list[float]:
         """Raises InvalidInput for a structure that is not in the space."""
@@ -48,133 +56,112 @@ class Encoding:
     def decode(self, point: Sequence[float]) -> Structure:
         return self._root.decode(point)
 
-    def _compile(self, space: Space, path: str, used_if: Condition | None) -> "_Part":
+    def value(self, structure: Structure) -> Any:
+        """With the types that the space was written with."""
+        return self._root.value(structure)
+
+    def structure(self, value: Any, spare: Sequence[float] | None = None) -> Structure:
+        """The inverse of `value`. Raises InvalidInput, unless all that is wrong is a dict's keys and there is a `spare`
+        point to take the missing ones from."""
+        structure = self._root.structure(value, spare)
+        self.encode(structure)
+        return structure
+
+    def cells(self, structure: Structure, name: str) -> Iterator[tuple[str, Any]]:
+        """The same as a row of a table, whose columns' names begin with `name`."""
+        return self._root.cells(structure, name)
+
+    def outline(self) -> Any:
+        """JSON, from which `space_of` makes the space again."""
+        return self._root.outline()
+
+    def _compile(self, space: Space, path: str, used_if: Condition | None) -> Part:
         axis = len(self.axes)
         match space:
             case Float() | Int():
-                low, high, log = space.low, space.high, bool(space.log)
-                plain = Int(int(low), int(high), log) if isinstance(space, Int) else Float(float(low), float(high), log)
-                self.description[path] = repr(plain)
-                return self._number(plain, path, True, used_if)
-            case Choice(options):
-                index = self._number(Int(0, len(options) - 1), path, False, used_if)
-                named = ((each, f"{path}.options[{at}]", Condition(axis, at, at)) for at, each in enumerate(options))
-                return _OneOf(index, list(itertools.starmap(self._compile, named)))
+                kind, number = (Int, int) if isinstance(space, Int) else (Float, float)
+                ends: list[Any] = [number(space.low), number(space.high)]
+                step: Any = space.step and number(str(space.step))  # float32's 0.1 is meant as 0.1
+                plain = kind(ends[0], ends[1], bool(space.log), step)
+                self.description[path] = repr(plain).replace(", step=None", "")
+                return self._stepped(plain, path, used_if) if step else self._number(plain, path, True, used_if)
+            case Choice():
+                return self._choice(list(space.options), path, used_if)
             case List(item, shortest, longest):
                 self.description[path] = f"List of {shortest} to {longest}"
                 length = self._number(Int(int(shortest), int(longest)), f"the length of {path}", True, used_if)
                 places = (Condition(axis, at + 1 - shortest, longest) for at in range(longest))
-                return _Sequence(length, [self._compile(item, f"{path}.item", each) for each in places], path)
-            case list() | tuple():
+                return Items(list, length, [self._compile(item, f"{path}.item", each) for each in places], path)
+            case list() | tuple() if not isinstance(space, Constant):
                 items = [self._compile(each, f"{path}[{at}]", used_if) for at, each in enumerate(space)]
-                return _Sequence(None, items, path)
-            case Mapping() if all(isinstance(key, str) for key in space):
-                return _Table({key: self._compile(each, f"{path}.{key}", used_if) for key, each in space.items()}, path)
-        constant = _Constant(space, path)
-        self.description[path] = constant.json.decode()
-        return constant
+                return Items(type(space), None, items, path)
+            case Mapping():
+                names = [key if type(key) is str else constants.name_of(key) for key in map(_plain_key, space)]
+                if len(set(names)) < len(names):
+                    raise InvalidInput(f"{path} has two keys that are written alike")
+                named = dict(zip(names, space.values(), strict=True))
+                fields = {name: self._compile(each, f"{path}.{name}", used_if) for name, each in named.items()}
+                table = Table(fields, list(space), path)
+                self._tables.append(table)
+                return table
+        return self._fixed(space if isinstance(space, Constant) else constants.labelled(space), path)
 
-    def _number(self, space: Float | Int, path: str, ordered: bool, used_if: Condition | None) -> "_Number":
+    def _choice(self, options: list[Space], path: str, used_if: Condition | None) -> Part:
+        """Options that JSON does not tell apart, such as 1 and 1.0, get labels that do."""
+        axis, tables, parts = len(self.axes), len(self._tables), list[Part]()
+        index = self._number(Int(0, len(options) - 1), path, False, used_if)
+        firsts: dict[bytes, Space] = {}
+        for at, option in enumerate(options):
+            place = f"{path}.options[{at}]"
+            part = self._compile(option, place, Condition(axis, at, at))
+            if part.is_fixed():
+                first = firsts.setdefault(canonical(part.decode(())), option)
+                if first is not option and (place in self.objects or repr(first) != repr(option)):
+                    label = constants.name_of(option)
+                    part = self._fixed(
+                        Constant(f"{label} #{at}" if canonical(label) in firsts else label, option), place
+                    )
+                    firsts[part.json] = option
+            parts.append(part)
+        del self._tables[tables:]  # keys may be all that tells options apart
+        return OneOf(index, parts)
+
+    def _fixed(self, constant: Constant, path: str) -> Fixed:
+        fixed = Fixed(constant, path)
+        self.description[path] = fixed.json.decode()
+        if isinstance(constant.label, str) and not isinstance(constant.value, str):
+            self.objects[path] = constant.value
+        return fixed
+
+    def _stepped(self, space: Float | Int, path: str, used_if: Condition | None) -> Stepped:
+        low, high, step = (Decimal(repr(each)) for each in (space.low, space.high, space.step))
+        steps = math.floor(float((high - low) / step) + 1e-9)  # a step of 1 / 3 reaches 1
+        return Stepped(space, self._number(Int(0, steps), path, True, used_if), low, step)
+
+    def _number(self, space: Float | Int, path: str, ordered: bool, used_if: Condition | None) -> Number:
         if len(self.axes) == MAX_PARAMETERS:
             raise InvalidInput(f"the space has more than {MAX_PARAMETERS:,} parameters, counting every option")
         levels = space.high - space.low + 1 if isinstance(space, Int) and not space.log else 0
         self.axes.append(Axis(levels, ordered, used_if))
-        return _Number(space, len(self.axes) - 1, path)
+        return Number(space, len(self.axes) - 1, path)
 
 
-class _Part(Protocol):
-    def encode(self, value: Structure, point: list[float]) -> None: ...
-
-    def decode(self, point: Sequence[float]) -> Structure: ...
-
-
-class _Number:
-    def __init__(self, space: Float | Int, axis: int, path: str) -> None:
-        self.path = path
-        self._space, self._axis = space, axis
-        self._whole = isinstance(space, Int)
-        margin = 0.5 if self._whole else 0.0  # so that the first and last integers get a full share
-        low, high = (math.log(end) if space.log else end for end in (space.low - margin, space.high + margin))
-        self._start, self._width = low, high - low
-
-    def encode(self, value: Structure, point: list[float]) -> None:
-        space = self._space
-        if type(value) not in (int, float) or not space.low <= value <= space.high or (self._whole and value % 1):
-            raise _outside(value, self.path, f"in {space}")
-        point[self._axis] = ((math.log(value) if space.log else value) - self._start) / (self._width or 1.0)
-
-    def decode(self, point: Sequence[float]) -> Structure:
-        space, scaled = self._space, self._start + point[self._axis] * self._width
-        value = math.exp(scaled) if space.log else scaled
-        return min(max(round(value) if self._whole else value, space.low), space.high)
+def space_of(outline: Any) -> Space:
+    kind, *parts = outline
+    match kind:
+        case "Float" | "Int":
+            return (Float if kind == "Float" else Int)(*parts)
+        case "Choice":
+            return Choice(map(space_of, parts))
+        case "List":
+            return List(space_of(parts[0]), *parts[1:])
+        case "list" | "tuple":
+            return (list if kind == "list" else tuple)(map(space_of, parts))
+        case "dict":
+            return {constants.restored(*key).value: space_of(part) for key, part in parts}
+    return constants.restored(*parts)
 
 
-class _Constant:
-    def __init__(self, value: object, path: str) -> None:
-        try:
-            self.json = canonical(value)
-        except InvalidInput as error:
-            raise InvalidInput(f"{path}: {error}. Use a name here, and look the object up in the function") from None
-        self._value, self._path = value, path
-
-    def encode(self, value: Structure, point: list[float]) -> None:
-        if canonical(value) != self.json:
-            raise _outside(value, self._path, repr(self._value))
-
-    def decode(self, point: Sequence[float]) -> Structure:
-        return self._value
-
-
-class _OneOf(msgspec.Struct):
-    index: _Number
-    options: list[_Part]
-
-    def encode(self, value: Structure, point: list[float]) -> None:
-        for at, option in enumerate(self.options):
-            attempt = point.copy()
-            try:
-                option.encode(value, attempt)
-            except InvalidInput:
-                continue
-            point[:] = attempt
-            return self.index.encode(at, point)
-        raise _outside(value, self.index.path, "one of the options")
-
-    def decode(self, point: Sequence[float]) -> Structure:
-        return self.options[self.index.decode(point)].decode(point)
-
-
-class _Sequence(msgspec.Struct):
-    length: _Number | None  # None: all the items
-    items: list[_Part]
-    path: str
-
-    def encode(self, value: Structure, point: list[float]) -> None:
-        if not isinstance(value, list) or not (self.length or len(value) == len(self.items)):
-            raise _outside(value, self.path, "a list" if self.length else f"a list of {len(self.items)}")
-        if self.length:
-            self.length.encode(len(value), point)
-        for item, each in zip(self.items, value, strict=False):
-            item.encode(each, point)
-
-    def decode(self, point: Sequence[float]) -> Structure:
-        items = self.items[: self.length.decode(point)] if self.length else self.items
-        return [item.decode(point) for item in items]
-
-
-class _Table(msgspec.Struct):
-    fields: dict[str, _Part]
-    path: str
-
-    def encode(self, value: Structure, point: list[float]) -> None:
-        if not isinstance(value, dict) or value.keys() != self.fields.keys():
-            raise _outside(value, self.path, f"a dict with the keys {reprlib.repr(list(self.fields))}")
-        for key, field in self.fields.items():
-            field.encode(value[key], point)
-
-    def decode(self, point: Sequence[float]) -> Structure:
-        return {key: field.decode(point) for key, field in self.fields.items()}
-
-
-def _outside(value: Structure, path: str, expected: str) -> InvalidInput:
-    return InvalidInput(f"{path} must be {expected}, not {reprlib.repr(value)}")
+def _plain_key(key: Any) -> object:
+    """numpy's strings and numbers are written as Python's."""
+    return key.item() if hasattr(key, "item") else key

@@ -1,45 +1,85 @@
 """Says whether a function is still the one that a folder's results came from.
 
 It covers the function's code, its defaults, and the globals and closed-over values that it names, data included. It
-follows calls within the function's own module and `__main__`; other modules count by name alone. Comments, layout and
-line numbers do not count, and nor does the process: a serialisation would differ from one to the next.
+follows calls through all the user's modules; installed packages count by name alone. Comments, layout and line numbers
+do not count, and nor does the process: a serialisation would differ from one to the next.
 """
 
 import copyreg
 import dis
 import hashlib
+import os
+import site
 import sys
-from collections.abc import Callable, Iterator
+import sysconfig
+from collections.abc import Callable, Iterator, Mapping
 from contextlib import suppress
 from types import CodeType, FunctionType, ModuleType
-from typing import Any
+from typing import Any, NamedTuple
 
 _DIGITS = 16
+_GENERATORS = ("random.", "numpy.random.")
+_LIBRARIES = sysconfig.get_path("stdlib"), *site.getsitepackages(), site.getusersitepackages()
+_INSTALLED = tuple(os.path.join(each, "") for each in (*_LIBRARIES, os.path.dirname(os.path.dirname(__file__))))
 
 
-def fingerprint(function: Callable[..., Any]) -> dict[str, str]:
-    """A hash for the code and one for each value that it names, so that a refusal can say which has changed."""
-    own = {"__main__", getattr(function, "__module__", "")}
-    parts: dict[str, object] = {"function": function}
-    if isinstance(function, FunctionType):
-        parts = {"function": _body(function), **{f"function's {name}": value for name, value in _names(function)}}
-    hashes = {name: _Hasher(own).digest(value).hex()[:_DIGITS] for name, value in parts.items()}
-    return {"python": "{}.{}".format(*sys.version_info), **hashes}
+def is_installed(path: str) -> bool:
+    return path.startswith(_INSTALLED) or "/site-packages/" in path
+
+
+class Fingerprint:
+    """A hash for each name, so that a refusal can say which has changed."""
+
+    def __init__(self, function: Callable[..., Any], objects: Mapping[str, object]) -> None:
+        """`objects` are the space's."""
+        hasher = _Hasher({"__main__", getattr(function, "__module__", "")})
+        parts: dict[str, object] = {"function": function}
+        if isinstance(function, FunctionType):
+            parts = {"function": _body(function), **{f"function's {name}": value for name, value in _names(function)}}
+        # The first is in the run's identity. The second is not, as it grows with the modules that are loaded.
+        self.own = {"python": "{}.{}".format(*sys.version_info), **hasher.each(parts)}
+        self.imported = hasher.each(objects)
+        self.settings: dict[tuple[str, str], object] = {}  # what it names in other modules, by module and name
+        while True:
+            settings = dict(hasher.attributes())
+            found = {".".join(key): value for key, value in settings.items()} | hasher.definitions
+            if not (new := {name: value for name, value in found.items() if name not in self.imported}):
+                break
+            self.imported |= hasher.each(new)
+            self.settings = settings
+        self.imported = {name: hash for name, hash in self.imported.items() if id(found.get(name)) not in hasher.live}
 
 
 class _Hasher:
     def __init__(self, own_modules: set[str]) -> None:
         self._own = own_modules
         self._seen: dict[int, tuple[object, bytes]] = {}  # the object is held so that its id is not used again
+        self.live: set[int] = set()  # ids of what holds a lock, a connection or a generator, and differs at each start
+        self._names: set[str] = set()  # of globals, attributes and imports, in all the code so far
+        self._modules: set[str] = set()
+        self.definitions: dict[str, object] = {}  # of the functions and classes met in the user's other modules
+
+    def each(self, parts: Mapping[str, object]) -> dict[str, str]:
+        return {name: self.digest(value).hex()[:_DIGITS] for name, value in parts.items()}
+
+    def attributes(self) -> Iterator[tuple[tuple[str, str], object]]:
+        """Of the user's other modules, all that the code so far could mean."""
+        for module in sorted(filter(self._is_imported, self._modules | self._names)):
+            members = vars(sys.modules[module])
+            names = sorted(name for name in self._names & members.keys() if not name.startswith("__"))
+            yield from (((module, name), members[name]) for name in names)
 
     def digest(self, value: object) -> bytes:
         if value is None or type(value) in (bool, int, float, complex, str):
             return hashlib.sha256(ascii(value).encode()).digest()
-        if isinstance(value, bytes | bytearray):
-            return hashlib.sha256(value).digest()
+        if isinstance(value, bytes | bytearray | _Bytes):
+            return hashlib.sha256(value.view if isinstance(value, _Bytes) else value).digest()
         if id(value) not in self._seen:
             self._seen[id(value)] = value, b"a cycle"
-            digests = [self.digest(part) for part in self._parts(value)]
+            parts = self._parts(value)
+            digests = [self.digest(part) for part in parts]
+            if f"{type(value).__module__}.".startswith(_GENERATORS) or not self.live.isdisjoint(map(id, parts)):
+                self.live.add(id(value))
             whole = b"".join(sorted(digests) if isinstance(value, set | frozenset) else digests)
             self._seen[id(value)] = value, hashlib.sha256(type(value).__name__.encode() + whole).digest()
         return self._seen[id(value)][1]
@@ -51,25 +91,59 @@ class _Hasher:
             case dict():
                 return list(value.items())
             case CodeType():
+                self._names.update(value.co_names)
                 return [value.co_code, value.co_consts, value.co_names, value.co_exceptiontable]
             case ModuleType():
+                self._modules.add(value.__name__)
                 return [value.__name__]
-            case FunctionType() if value.__module__ in self._own:
-                return [_body(value), *_names(value)]
-            case type() if value.__module__ in self._own:
-                members = vars(value).items()
-                return [value.__bases__, *(each for each in members if callable(each[1]) or each[0][:2] != "__")]
+            case FunctionType() | type() if value.__module__ in self._own:
+                return _definition(value)
             case FunctionType() | type():
+                if self._is_imported(value.__module__):
+                    self._modules.add(value.__module__)
+                    name = f"the definition of {value.__module__}.{value.__qualname__}"
+                    while name in self.definitions:  # lambdas and closures share their names
+                        name += "'"
+                    self.definitions[name] = _body(value) if isinstance(value, FunctionType) else _definition(value)
+                    for variable, held in _closure(value) if isinstance(value, FunctionType) else ():
+                        self.definitions[f"{variable} in {name}"] = held
                 return [value.__module__, value.__qualname__]
             case property():
                 return [value.fget]
             case _ if "__wrapped__" in dir(value):  # a static method, a cache, a compiled function
                 return [value.__wrapped__]
+            case _ if parts := _of_array(value):
+                return parts
         with suppress(Exception):  # what has no state to give, such as a lock, counts by its type
             reducer = copyreg.dispatch_table.get(type(value))
             reduced = reducer(value) if reducer else value.__reduce_ex__(4)
             return [list(part) if isinstance(part, Iterator) else part for part in reduced]
+        self.live.add(id(value))
         return []
+
+    def _is_imported(self, module: str) -> bool:
+        path = getattr(sys.modules.get(module), "__file__", None)
+        return module != "__main__" and isinstance(path, str) and not is_installed(path)
+
+
+class _Bytes(NamedTuple):
+    view: memoryview
+
+
+def _of_array(value: Any) -> list[object]:
+    """What a numpy array reduces to, but without a copy of its data."""
+    numpy = sys.modules.get("numpy")
+    if not (numpy and type(value) is numpy.ndarray and value.dtype.kind in "biufc" and value.flags.forc and value.size):
+        return []
+    make, arguments, _ = numpy.empty(0).__reduce__()
+    data = _Bytes(value.ravel(order="K").data)
+    return [make, arguments, (1, value.shape, value.dtype, value.flags.fnc, data)]
+
+
+def _definition(value: FunctionType | type) -> list[object]:
+    if isinstance(value, FunctionType):
+        return [_body(value), *_names(value)]
+    return [value.__bases__, *(each for each in vars(value).items() if callable(each[1]) or each[0][:2] != "__")]
 
 
 def _body(function: FunctionType) -> object:
@@ -79,6 +153,10 @@ def _body(function: FunctionType) -> object:
 def _names(function: FunctionType) -> Iterator[tuple[str, object]]:
     for name in sorted(set(_globals(function.__code__)) & function.__globals__.keys()):
         yield name, function.__globals__[name]
+    yield from _closure(function)
+
+
+def _closure(function: FunctionType) -> Iterator[tuple[str, object]]:
     for name, cell in zip(function.__code__.co_freevars, function.__closure__ or (), strict=True):
         with suppress(ValueError):  # not assigned yet
             yield name, cell.cell_contents

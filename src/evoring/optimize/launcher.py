@@ -3,6 +3,7 @@
 So the ring ends cleanly however the caller does, and the caller's signal handlers, limits and threads stay its own.
 """
 
+import itertools
 import os
 import re
 import signal
@@ -22,42 +23,54 @@ from evoring.launch import resume
 from evoring.launch.creation import create_run
 from evoring.launch.folder import RingFolder
 from evoring.launch.local import LocalRing
-from evoring.launch.supervisor import Plan, Supervisor
+from evoring.launch.supervisor import STOP_SIGNALS, Plan, Supervisor
+from evoring.model.candidate import structure_id
 from evoring.model.causes import cause_of
 from evoring.model.errors import EvoringError, InvalidInput
 from evoring.model.files import write_run
-from evoring.model.search import Run
+from evoring.model.search import Reference, Run
 from evoring.model.views import Status
-from evoring.optimize import outcome, shipping
-from evoring.optimize.reports import Note, Progress, Refusal, Report, Request
+from evoring.optimize import giving, inputs, outcome, randomness, sameness, shipping
+from evoring.optimize.reports import Note, Opened, Progress, Refusal, Report, Request, Trial, Tried
+from evoring.peer.ports import Evaluated, Failed
 from evoring.results.finished import FinishedRing
-from evoring.results.reevaluate import reevaluate
+from evoring.results.reevaluate import evaluators, reevaluate
 
 LOOK_S = 0.1
 CAUSES_SHOWN = 10
 EVALUATIONS_PER_REPEAT = 10
 LEAST_REPEATS = 8
 _NOISY_ADVICE = "set `noisy = true` under [problem]", "pass `noisy=True` in the call"
+_VERSION_ADVICE = ". If code or data changes without changing any score, give a version from the start"
 _OWN_FRAME = re.compile(rf'  File "{re.escape(str(Path(__file__).parents[1]))}/.*\n(    .*\n)*')
 
 
 def main() -> None:
-    os.environ[shipping.VARIABLE] = f"/proc/{os.getpid()}/fd/{sys.argv[1]}"
+    if descriptor := os.environ.pop(shipping.DESCRIPTOR, None):
+        os.environ[shipping.VARIABLE] = f"/proc/{os.getpid()}/fd/{descriptor}"
     try:
+        _let_caller_interrupt()
         if line := sys.stdin.buffer.readline():
             threading.Thread(target=_stop_with_caller, daemon=True).start()
             request = msgspec.json.decode(line, type=Request)
-            _search(request)
-            _reevaluate(request)
+            if request.trial:
+                _try(request, request.trial)
+            else:
+                _open_and_search(request)
     except EvoringError as error:
         _send(Refusal(type(error).__name__, str(error).replace(*_NOISY_ADVICE)))
     except KeyboardInterrupt:
         sys.exit(1)
 
 
+def _let_caller_interrupt() -> None:
+    for number in STOP_SIGNALS:
+        signal.signal(number, signal.default_int_handler)
+
+
 def _stop_with_caller() -> None:
     os.read(sys.stdin.fileno(), 1)
-    os.kill(os.getpid(), signal.SIGTERM)
+    os.kill(os.getpid(), signal.SIGINT)
 
 
 def _send(report: Report) -> None:
@@ -69,56 +82,116 @@ def _note(text: str) -> None:
     _send(Note(text))
 
 
-def _search(request: Request) -> None:
-    folder, stop = RingFolder(Path(request.dir)), request.search.stop
-    folder.create()
-    peers = list(range(request.peers))
-    with folder.claim(peers):
-        run = _resumed(folder, request) if folder.run_file.exists() else _created(folder, request)
-        plan = Plan(folder, run.run_id, folder.remaining(run), evaluators=request.evaluators)
-        if folder.any_running():  # their launcher was killed, and took the function with it
-            with Supervisor(plan, _ignore, _ignore).running():
-                pass
-        if (told := resume.told(folder)) and told.stop == stop and FinishedRing.open(run, folder):
+def _note_of_peers(text: str) -> None:
+    if "Resumed from this peer's own disk" not in text:  # the usual case, which `_search` has announced
+        _note(text)
+
+
+def _try(request: Request, trial: Trial) -> None:
+    run = create_run(request.search, 1, request.identity)
+    try:
+        with evaluators(run, min(request.workers, trial.tries)) as evaluate:
+            outputs = evaluate([(structure_id(trial.structure), trial.structure)] * trial.tries)
+    except InvalidInput as error:  # the function could not be loaded
+        _send(Tried([], str(error)))
+        return
+    errors = ["", *(each.error for each in outputs if isinstance(each, Failed))]
+    _send(Tried([each.record.fitness for each in outputs if isinstance(each, Evaluated)], errors[-1]))
+
+
+def _open_and_search(request: Request) -> None:
+    """Unless the user named the folder, a changed function gets the next of NAME, NAME-2 and so on."""
+    reason = ""
+    for number in itertools.count(1):
+        folder = RingFolder(Path(request.dir if number == 1 else f"{request.dir}-{number}"))
+        folder.create()
+        with folder.claim([0]):
+            try:
+                run = _resumed(folder, request) if folder.run_file.exists() else _created(folder, request, reason)
+            except _Changed as change:
+                reason = f"{folder.path} holds the search of another function: {change}"
+                if request.is_named:
+                    raise InvalidInput(f"{reason}. Give a new dir{_VERSION_ADVICE}") from None
+                continue
+            _record_function(folder, request)
+            try:
+                giving.give(folder, run, request, _note)
+                _search(folder, run, request)
+                _reevaluate(folder, run, request)
+            finally:
+                _record_function(folder, request)
             return
-        supervisor = Supervisor(plan, _note, _ignore)
-        with _showing_failures(folder, peers), supervisor.running():
-            LocalRing(folder, run, supervisor, _note).follow(stop, _Follower().show, _ignore)
 
 
-def _reevaluate(request: Request) -> None:
+def _search(folder: RingFolder, run: Run, request: Request) -> None:
+    stop, peers = request.search.stop, list(range(run.peers))
+    evaluations, _ = outcome.counts(folder.all_data())
+    _send(Opened(str(folder.path), evaluations))
+    if (told := resume.told(folder)) and told.stop == stop and FinishedRing.open(run, folder):
+        return
+    randomness.skip(Path(request.scratch), evaluations)
+    if evaluations:
+        _note(f"resuming the search in {folder.path}, after {evaluations:,} evaluations")
+    share = max(1, request.workers // run.peers)
+    plan = Plan(folder, run.run_id, folder.remaining(run), evaluators=share, patience_s=0.0)  # someone is waiting
+    supervisor = Supervisor(plan, _note_of_peers, _ignore)
+    with _showing_failures(folder, peers), supervisor.running():
+        LocalRing(folder, run, supervisor, _note).follow(stop, _Follower().show, _ignore)
+
+
+def _reevaluate(folder: RingFolder, run: Run, request: Request) -> None:
     """Once for each end of the search and each budget."""
     if request.reevaluations == 0:
         return
-    folder, result = RingFolder(Path(request.dir)), outcome.load(request.dir)
+    result = outcome.stored(folder)
     budget = request.reevaluations or max(result.evaluations // EVALUATIONS_PER_REPEAT, LEAST_REPEATS)
     if (saved := outcome.saved_ranking(folder, result.evaluations)) is None or saved.budget != budget:
-        signal.signal(signal.SIGTERM, signal.default_int_handler)
+        _let_caller_interrupt()
         _note(f"evaluating the leaders {budget:,} more times, as the fitness is noisy")
-        ranking = reevaluate(folder.load_run(), result.top, budget, request.peers * request.evaluators, _ignore)
+        ranking = reevaluate(run, result.top, budget, request.workers, _ignore)
         outcome.save_ranking(folder, outcome.Ranking(result.evaluations, budget, ranking))
 
 
-def _created(folder: RingFolder, request: Request) -> Run:
+def _record_function(folder: RingFolder, request: Request) -> None:
+    known = outcome.saved_function(folder)
+    files = inputs.gathered(Path(request.scratch), known.files)
+    if (function := outcome.Function(request.outline, known.imported | request.imported, files)) != known:
+        outcome.save_function(folder, function)
+
+
+def _created(folder: RingFolder, request: Request, reason: str) -> Run:
     if folder.memory.exists() or folder.all_whereabouts():
         raise InvalidInput(f"{folder.path} holds peers but not their run.toml; restore it or give a new dir")
-    run = create_run(request.search, request.peers, request.identity)
+    if reason:
+        _note(f"{reason}. Beginning anew in {folder.path}")
+    run = create_run(request.search, request.peers or 1, request.identity)
     write_run(run, folder.run_file)
     return run
 
 
+class _Changed(Exception):
+    """The function is not the folder's."""
+
+
 def _resumed(folder: RingFolder, request: Request) -> Run:
-    run = folder.load_run()
+    saved = folder.load_run()
     try:
-        check_identity(request.identity, run.identity)
+        check_identity(request.identity, saved.identity)
     except InvalidInput as error:
-        raise InvalidInput(
-            f"{folder.path} holds another search, as {error}. Give a new dir. "
-            "To decide for yourself when the function has changed, give a version from the start"
-        ) from None
-    resume.refuse_changes(folder, run, replace(request.search, islands=run.islands), request.peers)
-    if run.problem != request.search.problem:  # in what may change, such as `noisy`
-        run = replace(run, problem=request.search.problem)
+        raise InvalidInput(f"{folder.path} holds another search, as {error}. Give a new dir{_VERSION_ADVICE}") from None
+    if (direction := saved.problem.direction) != request.search.problem.direction:
+        raise InvalidInput(f"{folder.path} holds a search in the other direction, to {direction}. Give a new dir")
+    if folder.any_running():  # their launcher was killed, and took the function with it
+        with Supervisor(Plan(folder, saved.run_id, folder.remaining(saved)), _ignore, _ignore).running():
+            pass
+        _let_caller_interrupt()
+    run = replace(saved, problem=request.search.problem)
+    run = replace(run, reference=Reference(seconds=sameness.training_s(folder, run)))
+    if difference := sameness.difference(folder, run, request):
+        raise _Changed(difference)
+    if request.peers not in (None, run.peers):
+        _note(f"the ring in {folder.path} keeps its number of peers, {run.peers}; they share the workers")
+    if run != saved:
         write_run(run, folder.run_file, update=True)
     return run
 

@@ -12,7 +12,7 @@ import numpy as np
 from numpy.random import Generator
 from numpy.typing import NDArray
 
-from evoring.optimize import surrogate
+from evoring.optimize import bayesian, surrogate
 from evoring.optimize.encoding import Axis
 from evoring.optimize.surrogate import Array
 
@@ -56,6 +56,19 @@ class Operators:
         for _ in range(ROUNDS if model.error < GOOD_ERROR else 0):
             trials = ranked(np.vstack([trials[:TRIALS], self._trials(trials[:TRIALS], rng)]))
         return trials[:1].ravel()
+
+    def choose(self, points: Array, losses: Array, rng: Generator) -> Array:
+        """As `breed`, by Bayesian optimization, which takes ten times as long and needs fewer evaluations."""
+        if len(self._levels) <= bayesian.MOST_AXES and losses[0] != losses[-1]:
+            known = {point.tobytes() for point in points.round(DIGITS)}
+            trials = bayesian.ranked_trials(points, losses, self._unordered, self._as_used, rng)
+            for trial, used in zip(self._snapped(trials), self._as_used(trials).round(DIGITS), strict=True):
+                if used.tobytes() not in known:
+                    return np.asarray(trial)
+        return self.breed(points, losses, rng)
+
+    def _as_used(self, points: Array) -> Array:
+        return self._masked(self._snapped(points))
 
     def _filled(self, members: Array, rng: Generator) -> Array:
         """An unused axis takes the value of a random member that uses it, or a random one."""

@@ -7,17 +7,18 @@ from collections.abc import Iterable, Iterator
 from contextlib import suppress
 from dataclasses import dataclass, field
 from pathlib import Path
-from typing import TYPE_CHECKING
+from typing import TYPE_CHECKING, Any, TypeVar
 
 import msgspec
 
 from evoring.host.folder import DATABASE, id_in
 from evoring.launch.folder import RingFolder
-from evoring.model.candidate import Candidate, Structure
-from evoring.model.errors import Conflict, EvoringError, NotFound
+from evoring.model.candidate import Candidate, Metrics, Structure
+from evoring.model.errors import Conflict, EvoringError, InvalidInput, NotFound
 from evoring.model.export import Reevaluated
 from evoring.model.files import write_private
-from evoring.model.history import Evaluation
+from evoring.optimize.encoding import Encoding, space_of
+from evoring.optimize.inputs import Seen
 from evoring.peer.storage import meta
 from evoring.peer.termination import progress
 from evoring.results.collect import from_disks, untouched
@@ -26,32 +27,72 @@ from evoring.results.history import COLUMNS, history_of_disks
 if TYPE_CHECKING:
     import pandas
 
-RANKING = "reevaluated.json"
+RANKING, FUNCTION = "reevaluated.json", "function.json"
 PLAIN_COLUMNS = [name for name in COLUMNS if name not in ("structure", "metrics")]
+Scored = TypeVar("Scored", Candidate, Reevaluated)
 
 
 @dataclass(frozen=True)
 class SearchResult:
-    best: Candidate
+    best: Candidate  # if the leaders were evaluated again, the winner, with its mean as its fitness
     evaluations: int
     failures: int  # among the evaluations
     dir: Path
-    top: list[Candidate] = field(repr=False)  # the best first; only that one has its weights
+    top: list[Candidate] = field(repr=False)  # by the fitness that each got in the search; only the first has weights
     reevaluated: list[Reevaluated] = field(default_factory=list, repr=False)  # if `noisy`: the leaders by their means
+    _structures: dict[str, Structure] = field(default_factory=dict, repr=False, compare=False)  # as the ring has them
+    _encoding: Encoding | None = field(default=None, repr=False, compare=False)
 
     def dataframe(self) -> "pandas.DataFrame":
-        """A row for each of `top`, with a column for each parameter and metric, such as `params.layers.0`."""
-        return _frame((({"id": each.id, "fitness": each.fitness}, each) for each in self.top), "`top` is a list")
+        """A row for each of `top`, with a column for each parameter and metric, such as `params.layers.0`.
+
+        Leaders that were evaluated again come first, with their `mean` and `repeats`.
+        """
+        means = {each.id: {"mean": each.mean, "repeats": each.repeats} for each in self.reevaluated}
+        by_id = dict.fromkeys(means) | {each.id: each for each in self.top}
+        rows = (
+            {"id": id, "fitness": each.fitness, **means.get(id, {})} | self._cells(self._structures[id], each.metrics)
+            for id, each in by_id.items()
+            if each
+        )
+        return _frame(rows, "`top` is a list")
 
     def history(self) -> "pandas.DataFrame":
         """A row for every evaluation, in the order in which they began. It warns of rows that are missing."""
         folder = RingFolder(self.dir)
         history = history_of_disks(folder.load_run(), folder.all_data())
-        rows = (({name: getattr(row, name) for name in PLAIN_COLUMNS}, row) for row in history)
+        rows = (
+            {name: getattr(row, name) for name in PLAIN_COLUMNS} | self._cells(row.structure, row.metrics)
+            for row in history
+        )
         frame = _frame(rows, "`evoring history` writes a CSV file")
         for note in history.notes:
             warnings.warn(note, stacklevel=2)
         return frame.sort_values("time", kind="stable", ignore_index=True) if history.rows else frame
+
+    def _cells(self, structure: Structure, metrics: Metrics) -> dict[str, object]:
+        with suppress(InvalidInput, TypeError):  # a client may have submitted anything
+            if self._encoding:
+                return dict(self._encoding.cells(structure, "params")) | dict(_columns("metrics", metrics))
+        return dict(_columns("params", structure)) | dict(_columns("metrics", metrics))
+
+
+class Function(msgspec.Struct):
+    """What a folder knows of its function, beside the run's identity."""
+
+    outline: Any = None  # of the space
+    imported: dict[str, str] = {}
+    files: dict[str, Seen] = {}
+
+
+def saved_function(folder: RingFolder) -> Function:
+    with suppress(FileNotFoundError, msgspec.DecodeError):
+        return msgspec.json.decode((folder.path / FUNCTION).read_bytes(), type=Function)
+    return Function()
+
+
+def save_function(folder: RingFolder, function: Function) -> None:
+    write_private(folder.path / FUNCTION, msgspec.json.encode(function), overwrite=True)
 
 
 class Ranking(msgspec.Struct):
@@ -74,8 +115,33 @@ def save_ranking(folder: RingFolder, ranking: Ranking) -> None:
 
 def load(dir: str | os.PathLike[str]) -> SearchResult:
     """The results so far of the finished or interrupted search in a folder."""
+    outline = saved_function(RingFolder(Path(dir))).outline
+    return result_in(dir, Encoding(space_of(outline)) if outline else None)
+
+
+def result_in(dir: str | os.PathLike[str], encoding: Encoding | None) -> SearchResult:
+    """With its structures as the function gets them."""
     folder = RingFolder(Path(dir))
-    run = folder.load_run()
+    raw = stored(folder)
+
+    def typed(each: Scored) -> Scored:
+        return msgspec.structs.replace(each, structure=encoding.value(each.structure)) if encoding else each
+
+    top, best = list(map(typed, raw.top)), typed(raw.best)
+    if raw.reevaluated:
+        winner = raw.reevaluated[0]
+        best = msgspec.structs.replace(next(each for each in top if each.id == winner.id), fitness=winner.mean)
+    elif folder.load_run().problem.noisy:
+        warnings.warn(
+            "no leader of this noisy search was evaluated again, so `best` is the luckiest draw", stacklevel=3
+        )
+    structures, leaders = {each.id: each.structure for each in raw.top}, list(map(typed, raw.reevaluated))
+    return SearchResult(best, raw.evaluations, raw.failures, raw.dir, top, leaders, structures, encoding)
+
+
+def stored(folder: RingFolder) -> SearchResult:
+    """As the ring has it."""
+    run, dir = folder.load_run(), folder.path
     if folder.any_running():
         raise Conflict(f"the search in {dir} is running; `evoring top --dir {dir}` asks its peers")
     disks = folder.all_data()
@@ -84,12 +150,12 @@ def load(dir: str | os.PathLike[str]) -> SearchResult:
         warnings.warn(note, stacklevel=2)
     if not ranked:
         raise NotFound(f"no evaluation has succeeded in {dir}")
-    evaluations, failures = _counts(disks)
+    evaluations, failures = counts(disks)
     reevaluated = saved.leaders if (saved := saved_ranking(folder, evaluations)) else []
     return SearchResult(ranked[0], evaluations, failures, folder.path, ranked[: run.archive.size], reevaluated)
 
 
-def _counts(disks: list[Path]) -> tuple[int, int]:
+def counts(disks: list[Path]) -> tuple[int, int]:
     """Of evaluations and failures, from each peer's own row."""
     rows: list[progress.Row] = []
     for data in disks:
@@ -99,15 +165,25 @@ def _counts(disks: list[Path]) -> tuple[int, int]:
     return sum(row.evaluations for row in rows), sum(row.failures for row in rows)
 
 
-def _frame(rows: Iterable[tuple[dict[str, object], Candidate | Evaluation]], otherwise: str) -> "pandas.DataFrame":
+def _frame(rows: Iterable[dict[str, object]], otherwise: str) -> "pandas.DataFrame":
+    """pandas would turn a parameter's None into NaN, and the integers beside it or beside a gap into floats."""
     try:
         import pandas
     except ModuleNotFoundError:
         raise EvoringError(f"a DataFrame needs `pip install pandas`; {otherwise}") from None
-    return pandas.DataFrame(
-        cells | dict(_columns("params", each.structure)) | dict(_columns("metrics", each.metrics))
-        for cells, each in rows
-    )
+
+    def column(name: str) -> "pandas.Series[Any]":
+        if not name.startswith("params"):
+            return pandas.Series([row.get(name) for row in table])
+        cells = [row.get(name, pandas.NA) for row in table]
+        types = set(map(type, cells))
+        if types == {float, type(pandas.NA)}:
+            return pandas.Series([row.get(name) for row in table], dtype=float)
+        is_plain = len(types) == 1 and (types <= {bool, int, float, str} or type(cells[0]).__module__ == "numpy")
+        return pandas.Series(cells, dtype=None if is_plain else object)
+
+    table = list(rows)
+    return pandas.DataFrame({name: column(name) for name in dict.fromkeys(name for row in table for name in row)})
 
 
 def _columns(name: str, value: Structure) -> Iterator[tuple[str, object]]:

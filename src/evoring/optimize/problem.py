@@ -1,18 +1,25 @@
 """A function and a space as a problem that a ring can search."""
 
+import itertools
 import pkgutil
 from collections.abc import Callable, Sequence
 from random import Random
+from typing import Any
 
 import numpy as np
+from msgspec.structs import replace
 
+from evoring.host.evaluator import trial
 from evoring.model.candidate import Candidate, Result, Structure
 from evoring.model.errors import InvalidInput
-from evoring.optimize import shipping
 from evoring.optimize.encoding import Encoding
 from evoring.optimize.operators import Operators
 from evoring.optimize.space import Space
 from evoring.optimize.surrogate import Array
+
+EARLY_MEMBERS = 96  # once an island has so many, or an evaluator has bred so many, a search is not a small one
+MODEL_SHARE = 0.7  # of the children that Bayesian optimization could choose, as a model can mislead
+LEAST_STANDINGS = 10
 
 
 class FunctionProblem:
@@ -25,36 +32,48 @@ class FunctionProblem:
         self._encoding = Encoding(_named(space))
         self._operators = Operators(self._encoding.axes)
         self._points: dict[str, Array] = {}  # of the last parents, by id
+        self._is_early, self._children = True, itertools.count()
         self.identity = {"version": str(version), **self._encoding.description}
 
     def random(self, rng: Random) -> Structure:
-        return self._encoding.decode([rng.random() for _ in self._encoding.axes])
+        return self._encoding.decode(self._from_rungs(rng) or [rng.random() for _ in self._encoding.axes])
 
     def breed(self, parents: Sequence[Candidate], rng: Random) -> Structure:
+        if point := self._from_rungs(rng):
+            return self._encoding.decode(point)
         members = parents[2:] or parents  # the best first, which also tells the direction
         points = [self._point(member) for member in members]
         self._points = {member.id: point for member, point in zip(members, points, strict=True)}
         losses = np.array([member.fitness for member in members])
         losses *= 1 if losses[0] <= losses[-1] else -1
-        child = self._operators.breed(np.array(points), losses, np.random.default_rng(rng.getrandbits(64)))
+        self._is_early &= len(members) < EARLY_MEMBERS and next(self._children) < EARLY_MEMBERS
+        operator = self._operators.choose if self._is_early and rng.random() < MODEL_SHARE else self._operators.breed
+        child = operator(np.array(points), losses, np.random.default_rng(rng.getrandbits(64)))
         return self._encoding.decode(child.tolist())
 
     def evaluate(self, structure: Structure, parents: Sequence[Candidate]) -> Result:
         self._encoding.encode(structure)  # a client may submit anything
-        outcome = self._function(structure)
-        return outcome if isinstance(outcome, Result) else Result(outcome)
+        return result_of(self._function(self._encoding.value(structure)))
+
+    def _from_rungs(self, rng: Random) -> list[float] | None:
+        """Most evaluations of a search that prunes reach no island, and only the rungs know of them."""
+        rungs = trial.rungs()
+        if rungs is None or rng.random() >= MODEL_SHARE or len(standings := rungs.standings()) < LEAST_STANDINGS:
+            return None
+        points = np.array([self._encoding.encode(structure) for _, structure in standings])
+        places = np.log1p([place for place, _ in standings])  # which keeps the best few apart
+        return list(self._operators.choose(points, places, np.random.default_rng(rng.getrandbits(64))).tolist())
 
     def _point(self, member: Candidate) -> Array:
         known = self._points.get(member.id)
         return np.array(self._encoding.encode(member.structure)) if known is None else known
 
 
-def shipped() -> FunctionProblem:
-    """The factory of the runs that `minimize` and `maximize` make."""
-    function, space, identity = shipping.unpack()
-    problem = FunctionProblem(function, space)
-    problem.identity = identity
-    return problem
+def result_of(outcome: Any) -> Result:
+    """A loss is often an array or a tensor of no dimensions."""
+    result = outcome if isinstance(outcome, Result) else Result(outcome)
+    fitness: Any = result.fitness
+    return replace(result, fitness=fitness.item()) if getattr(fitness, "ndim", None) == 0 else result
 
 
 def _named(value: object) -> Space:

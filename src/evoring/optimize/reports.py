@@ -1,17 +1,53 @@
 """What the caller and its launcher say to each other, one line of JSON each."""
 
+from typing import Any
+
 import msgspec
 
+from evoring.model.candidate import Metrics
 from evoring.model.search import Search
+
+
+class Trial(msgspec.Struct, frozen=True):
+    structure: Any
+    tries: int
+
+
+class Earlier(msgspec.Struct, frozen=True):
+    """The search to start from, in terms of the present space. Both lists have the best first."""
+
+    dir: str
+    run_id: str
+    results: list[tuple[Any, float, Metrics]]  # the structure, fitness and metrics of those that lie in it
+    leaders: list[Any]  # with a random value for each parameter that they lack
+    is_same_code: bool
+    has_defaults: bool
 
 
 class Request(msgspec.Struct, frozen=True):
     dir: str
+    is_named: bool  # by the user; otherwise a folder of another function is passed over
+    scratch: str
     search: Search  # its islands count only for a new run
     identity: dict[str, str]
-    peers: int
-    evaluators: int  # for each peer
+    imported: dict[str, str]  # the rest of the fingerprint
+    outline: Any  # of the space
+    peers: int | None  # counts only for a new run
+    workers: int
     reevaluations: int | None = None  # None: a share of the search's
+    points: list[Any] = []
+    earlier: Earlier | None = None
+    trial: Trial | None = None  # instead of the search
+
+
+class Opened(msgspec.Struct, frozen=True, tag=True):
+    dir: str
+    evaluations: int  # that it had before
+
+
+class Tried(msgspec.Struct, frozen=True, tag=True):
+    fitnesses: list[float]
+    error: str  # of the last try that gave none
 
 
 class Progress(msgspec.Struct, frozen=True, tag=True):
@@ -30,4 +66,4 @@ class Refusal(msgspec.Struct, frozen=True, tag=True):
     message: str
 
 
-Report = Progress | Note | Refusal
+Report = Opened | Tried | Progress | Note | Refusal

@@ -1,15 +1,18 @@
-"""Takes a function to the evaluators of this machine, even a closure or one defined in a notebook.
+"""Takes a function that a fork cannot run to new interpreters, even a closure or one defined in a notebook.
 
-Such a function has no name to import, so it is serialised by cloudpickle. The bytes are never in a folder or a message:
-they are in an anonymous file in memory that the launcher holds open, and that only this user's processes can reach.
+It is serialised by cloudpickle, with the values that it names in the user's modules, which those interpreters import
+afresh. The bytes are never in a folder or a message: they are in an anonymous file that the launcher holds open, and
+that only this user's processes can reach.
 """
 
 import functools
+import importlib
 import linecache
 import marshal
 import os
 import sys
-from collections.abc import Callable
+from collections.abc import Callable, Mapping
+from contextlib import suppress
 from types import CodeType
 from typing import Any, BinaryIO
 
@@ -17,10 +20,14 @@ import cloudpickle
 import msgspec
 
 from evoring.model.errors import InvalidInput
-from evoring.optimize.space import Space
+from evoring.optimize import randomness
+from evoring.optimize.task import Task
 
+DESCRIPTOR = "EVORING_FUNCTION_DESCRIPTOR"  # of that file, in the environment of the launcher
 VARIABLE = "EVORING_FUNCTION"  # the path of that file, in the environment of a local ring
 _CACHED = type(functools.cache(len))
+
+Settings = Mapping[tuple[str, str], object]  # by module and name
 
 
 class _Header(msgspec.Struct):
@@ -43,29 +50,35 @@ def _cached(function: Callable[..., Any], parameters: dict[str, Any]) -> object:
     return functools.lru_cache(**parameters)(function)
 
 
-def pack(function: Callable[..., Any], space: Space, identity: dict[str, str], file: BinaryIO) -> None:
+def pack(task: Task, settings: Settings, file: BinaryIO) -> None:
     cells = {name: entry[2] for name, entry in list(linecache.cache.items()) if len(entry) == 4 and entry[1] is None}
     file.write(msgspec.json.encode(_Header(list(map(os.path.abspath, sys.path)), cells)) + b"\n")
-    try:
-        _Pickler(file).dump((function, space, identity))
-    except Exception as error:  # any object may refuse, with any error
-        raise InvalidInput(
-            f"the function cannot be sent to the evaluator processes: {error}. "
-            "Open files, locks and connections must be made inside it, or in a module that it imports"
-        ) from error
+    _Pickler(file).dump((task, {name: value for name, value in settings.items() if _can_pack(value)}))
     file.flush()
 
 
-def unpack() -> tuple[Callable[..., Any], Space, dict[str, str]]:
+def _can_pack(value: object) -> bool:
+    """A module makes anew what cannot be sent, such as its connections."""
+    with suppress(Exception), open(os.devnull, "wb") as nowhere:
+        _Pickler(nowhere).dump(value)
+        return True
+    return False
+
+
+def unpack() -> Task:
     if VARIABLE not in os.environ:
         raise InvalidInput("this run's function is in the program that called minimize or maximize; run that again")
     with open(os.environ[VARIABLE], "rb") as file:
         header = msgspec.json.decode(file.readline(), type=_Header)
         sys.path[:] = header.path
         linecache.cache.update({name: (0, None, lines, name) for name, lines in header.cells.items()})
-        function, space, identity = cloudpickle.load(file)
+        task: Task
+        task, settings = cloudpickle.load(file)
     del os.environ[VARIABLE]
-    return function, space, identity
+    for (module, name), value in settings.items():
+        setattr(importlib.import_module(module), name, value)
+    task.generators = randomness.generators()
+    return task
 
 
 def refuse_while_unpacking() -> None:

@@ -2,7 +2,7 @@
 
 import math
 import numbers
-from collections.abc import Sequence
+from collections.abc import Iterable, Mapping
 from typing import Any, TypeAlias
 
 import msgspec
@@ -16,22 +16,27 @@ _EXACT_INTEGERS = 2**53
 
 
 class Float(msgspec.Struct, frozen=True):
-    """A number from `low` to `high`, both included. With `log`, each factor of ten is as likely as any other."""
+    """A number from `low` to `high`, both included. With `log`, each factor of ten is as likely as any other.
+
+    With `step`, it is `low` plus a multiple of that.
+    """
 
     low: float
     high: float
     log: bool = False
+    step: float | None = None
 
     def __post_init__(self) -> None:
         _check_range(self, numbers.Real, "finite numbers")
 
 
 class Int(msgspec.Struct, frozen=True):
-    """An integer from `low` to `high`, both included."""
+    """An integer from `low` to `high`, both included. `log` and `step` are as for `Float`."""
 
     low: int
     high: int
     log: bool = False
+    step: int | None = None
 
     def __post_init__(self) -> None:
         _check_range(self, numbers.Integral, "integers")
@@ -42,10 +47,16 @@ class Int(msgspec.Struct, frozen=True):
 class Choice(msgspec.Struct, frozen=True):
     """One of `options`, which have no order. An option may be a space, for parameters that only it has."""
 
-    options: Sequence[Space]
+    options: Iterable[Space]
 
     def __post_init__(self) -> None:
-        if isinstance(self.options, str | bytes) or not isinstance(self.options, Sequence) or not self.options:
+        options = self.options
+        if isinstance(options, str | bytes | Mapping) or not isinstance(options, Iterable):
+            raise InvalidInput(f"{self}: give a list of at least one option")
+        # A set of strings has another order in each process.
+        listed = sorted(options, key=repr) if isinstance(options, set | frozenset) else list(options)
+        msgspec.structs.force_setattr(self, "options", listed)
+        if not listed:
             raise InvalidInput(f"{self}: give a list of at least one option")
 
 
@@ -69,5 +80,13 @@ def _check_range(space: Float | Int, kind: type, kind_name: str) -> None:
         raise InvalidInput(f"{space}: the bounds must be {kind_name}")
     if space.low > space.high:
         raise InvalidInput(f"{space}: low is above high")
+    if isinstance(space.log, numbers.Number | str) and not isinstance(space.log, bool):
+        raise InvalidInput(f"{space}: log is True or False; for a step, write step={space.log}")
     if space.log and space.low <= 0:
         raise InvalidInput(f"{space}: a log scale needs low above zero")
+    if (step := space.step) is None:
+        return
+    if space.log:
+        raise InvalidInput(f"{space}: give log or step, not both")
+    if not (isinstance(step, kind) and 0 < step < math.inf and (space.high - space.low) / step < _EXACT_INTEGERS):
+        raise InvalidInput(f"{space}: step must be above zero, of the bounds' kind, and give under 2**53 values")

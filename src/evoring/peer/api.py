@@ -15,23 +15,22 @@ from evoring.model.errors import Conflict, EvaluationFailed, EvoringError, Inval
 from evoring.model.record import Record
 from evoring.model.search import StopRules
 from evoring.peer import history, status
-from evoring.peer.archive.listing import LOWEST, Entry
-from evoring.peer.archive.lookup import Summary
+from evoring.peer.archive.listing import Entry
+from evoring.peer.archive.lookup import Found, Summary
 from evoring.peer.change.operator import RulesPatch
-from evoring.peer.membership import peerset
 from evoring.peer.node import Node
 from evoring.peer.peer import Peer
 from evoring.peer.ports import WITHDRAWN, Failed
-from evoring.peer.rpc.calls import ANYONE
 from evoring.peer.search.lineages import LineageBest, best_of_each
-from evoring.peer.waiting import in_turn, now, within
+from evoring.peer.waiting import in_turn, now, resolve, within
 
 P = ParamSpec("P")
 T = TypeVar("T")
 
 ACKNOWLEDGE_S = 10.0
 STATUS_BEST_S = 1.0
-FIRST_VOTERS_S = 5.0
+FINAL_COUNTS_S = 2.0
+FOUNDING_S = 5.0
 
 
 def _in_the_node(
@@ -44,7 +43,9 @@ def _in_the_node(
         if not api.node.serving:
             raise Unsure("this peer is starting or stopping")
         task = api.node.ctx.spawn(_caught(method(api, *args, **kwargs)))
-        await asyncio.wait([task])
+        ended = task.get_loop().create_future()
+        task.add_done_callback(functools.partial(resolve, ended))
+        await ended
         if task.cancelled() or task.exception():
             raise Unsure("this peer is stopping")
         if isinstance(result := task.result(), EvoringError):
@@ -57,7 +58,10 @@ def _in_the_node(
 def _sheddable(
     method: Callable[Concatenate["PeerApi", P], Awaitable[T]],
 ) -> Callable[Concatenate["PeerApi", P], Coroutine[Any, Any, T]]:
-    """An overloaded peer serves one read at a time, and refuses those that would wait long."""
+    """An overloaded peer serves one read at a time, and refuses those that would wait long.
+
+    Reads of the best and the top need no turn, since all that wait share one request.
+    """
 
     @functools.wraps(method)
     async def wrapper(api: "PeerApi", /, *args: P.args, **kwargs: P.kwargs) -> T:
@@ -91,19 +95,24 @@ class PeerApi:
 
     @property
     def member(self) -> Node:
-        if self.node.ctx.me == ANYONE or not self.node.ctx.config.members:
-            raise Unsure("this peer has not joined a started ring yet")
+        if self.node.ctx.is_applicant and self.node.ctx.config.is_started:
+            raise Unsure(f"the run has been started, and this peer waits to be let in. {status.LET_IN}")
+        if self.node.ctx.is_applicant:
+            raise Unsure("this peer knows of no started ring; if the run is new, `evoring start` begins it")
         return self.node
 
-    async def start(self, min_peers: int | None = None) -> None:
-        if min_peers is not None and not 1 <= min_peers <= limits.PEERS:
-            raise InvalidInput(f"min_peers must be from 1 to {limits.PEERS}")
-        await self._start(min_peers)
-        ends = now() + FIRST_VOTERS_S
-        while not self._peer.node.operator.has_its_first_voters(all_that_are_up=now() < ends):  # the node may be new
-            if now() > ends:
-                raise Unsure("the run has begun, but too few of its peers vote yet for it to outlast a failure")
-            await asyncio.sleep(0.05)
+    @_in_the_node
+    async def ticket(self, min_peers: int | None = None) -> views.Ticket:
+        """Changes nothing. Whoever keeps the first, and starts only with that, founds one ring at most."""
+        return views.Ticket((await self.node.joining.founding.ticket(self._least(min_peers))).ticket)
+
+    async def start(self, min_peers: int | None = None, ticket: str | None = None) -> None:
+        """Answered once a majority of the founders has saved the first config."""
+        await self._found(min_peers, ticket)
+        ends = now() + FOUNDING_S
+        while self._peer.node.ctx.is_applicant and self._peer.node.ctx.config.epoch <= 1 and now() < ends:
+            await asyncio.sleep(0.02)  # an applicant that is given an id goes on as another node
+        await self._confirm_the_start()
 
     @_in_the_node
     async def stop(self) -> None:
@@ -117,6 +126,13 @@ class PeerApi:
     async def drain(self, *peers: int) -> None:
         """Answered once they have begun to leave."""
         await self.member.operator.drain(list(peers))
+
+    @_in_the_node
+    async def recover(self, confirmed: bool = False) -> views.Recovery:
+        """Changes nothing unless it is `confirmed`."""
+        if self.member.ctx.me not in self.node.ctx.config.by_id:
+            raise Unsure(f"this peer has been removed, and waits to be let in again. {status.LET_IN}")
+        return await self.member.operator.recover(confirmed)
 
     async def set_stop_rules(self, rules: StopRules, confirmed: bool = False) -> None:
         await self.change_stop_rules(msgspec.structs.asdict(rules), confirmed)
@@ -133,7 +149,6 @@ class PeerApi:
     async def configure(self, settings: dict[str, Any]) -> None:
         await self.member.operator.configure(settings)
 
-    @_sheddable
     @_in_the_node
     async def best(self) -> views.Best:
         best = await self.member.best.best()
@@ -141,26 +156,13 @@ class PeerApi:
             raise NotFound("the archive is empty")
         return views.Best(best.id.hex(), self._fitness(best.score), msgspec.json.decode(best.structure))
 
-    @_sheddable
     @_in_the_node
-    async def top(self, k: int) -> views.Top:
+    async def top(self, k: int, partial: bool = False) -> views.Top:
         if not 1 <= k <= limits.TOP_K:
             raise InvalidInput(f"k must be from 1 to {limits.TOP_K}")
-        # The head is the register's best (P4). Entries above it are on some disk but do not have their copies yet.
-        reading = self.node.ctx.spawn(_caught(self.member.best.best()))
-        top = await self.member.leaderboard.top(k + 1)
-        if isinstance(best := await reading, EvoringError):
-            raise best
-        if top.best and (best is None or top.best > best):
-            best = await self.member.best.best()
-        unreachable = self.node.listing.unreachable(peerset.unpack(top.silent))
-        if best is None:
-            return views.Top([], unreachable, 0 if top.entries else self.node.leaderboard.exact_to(top, LOWEST))
-        archived = any(entry.archived for entry in top.entries if entry.id == best.id)
-        below = [entry for entry in top.entries if entry < (best.score, best.id) and entry.id != best.id]
-        head = views.Listed(best.id.hex(), self._fitness(best.score), archived)
-        exact_to = self.node.leaderboard.exact_to(top, (best.score, best.id))
-        return views.Top([head, *self._listed(below[: k - 1])], unreachable, exact_to)
+        top = await self.member.leaderboard.top(k, partial)
+        listed = [views.Listed(each.id.hex(), self._fitness(each.score), each.is_archived) for each in top.labels]
+        return views.Top(listed, top.unreachable, top.exact_to)
 
     @_sheddable
     @_in_the_node
@@ -181,14 +183,14 @@ class PeerApi:
 
     @_sheddable
     @_in_the_node
-    async def page(self, after: str | None) -> views.Page:
-        entries, has_more, unreachable = await self.member.listing.page(parse_id(after) if after else b"")
+    async def page(self, after: str | None, partial: bool = False) -> views.Page:
+        entries, has_more, unreachable = await self.member.listing.page(parse_id(after) if after else b"", partial)
         return views.Page(self._listed(entries), unreachable, entries[-1].id.hex() if has_more else None)
 
     @_sheddable
     @_in_the_node
-    async def full_page(self, after: str | None) -> views.FullPage:
-        entries, has_more, unreachable = await self.member.listing.page(parse_id(after) if after else b"")
+    async def full_page(self, after: str | None, partial: bool = False) -> views.FullPage:
+        entries, has_more, unreachable = await self.member.listing.page(parse_id(after) if after else b"", partial)
         summaries = await self.node.lookup.summaries([entry[:2] for entry in entries])
         read = list(zip(entries, summaries, strict=False))
         listed = [views.Described(*_fields(entry.id, entry.archived, summary)) for entry, summary in read if summary]
@@ -196,12 +198,17 @@ class PeerApi:
             listed, unreachable, read[-1][0].id.hex() if has_more or len(read) < len(entries) else None
         )
 
+    async def get(self, id: str, local: bool = False) -> views.Entry:
+        key, node = parse_id(id), self.member
+        found = None if local else node.lookup.remembered(key, node.index.get(key))
+        found = found or await self._find(key, local)
+        return views.Entry(*_fields(key, found.archived, found.summary), sorted(found.holders))
+
     @_sheddable
     @_in_the_node
-    async def get(self, id: str, local: bool = False) -> views.Entry:
-        key, lookup = parse_id(id), self.member.lookup
-        found = await (lookup.find_here(key) if local else lookup.find(key))
-        return views.Entry(*_fields(key, found.archived, found.summary), sorted(found.holders))
+    async def _find(self, id: bytes, local: bool) -> Found:
+        lookup = self.member.lookup
+        return await (lookup.find_here(id) if local else lookup.find_and_remember(id, self.node.index.get(id)))
 
     @_sheddable
     @_in_the_node
@@ -235,13 +242,17 @@ class PeerApi:
 
     async def status(self, read_best: bool = True) -> views.Status:
         best = await within(STATUS_BEST_S, _caught(self.best())) if read_best else None
+        await within(FINAL_COUNTS_S, self.node.progress_reporter.await_final_counts())
         ranked = views.Ranked(best.id, best.fitness) if isinstance(best, views.Best) else None
         return status.of_ring(self.node, ranked, best_refused=isinstance(best, Unsure))
 
     @_sheddable
     @_in_the_node
-    async def history(self, peer: int, pattern: str, with_contents: bool) -> dict[str, bytes]:
-        return await history.find_at(self.member.ctx, peer, history.FindHistory(pattern, with_contents))
+    async def history_sizes(self, peer: int) -> dict[str, int]:
+        return await self.member.history.ask(peer, history.ListHistory())
+
+    async def history(self, peer: int, pattern: str) -> dict[str, bytes]:
+        return await self.member.history.ask(peer, history.FindHistory(pattern))
 
     async def wait_for_finish(self, timeout_s: float) -> None:
         await within(timeout_s, self._peer.finished.wait())
@@ -253,25 +264,35 @@ class PeerApi:
         return status.of_members(self.node)
 
     async def islands(self) -> views.Islands:
-        islands = self.node.state.islands
+        islands = (self.member if self.node.ctx.config.is_started else self.node).state.islands
         members = (islands.members(island) for island in range(islands.count))
         return views.Islands([[views.Ranked(each.id.hex(), each.fitness) for each in island] for island in members])
 
+    def _least(self, min_peers: int | None) -> int:
+        if min_peers is not None and not 1 <= min_peers <= limits.PEERS:
+            raise InvalidInput(f"min_peers must be from 1 to {limits.PEERS}")
+        return min_peers or self.node.ctx.run.peers
+
     @_in_the_node
-    async def _start(self, min_peers: int | None) -> None:
-        node = self.node
-        await node.operator.start(min_peers)
-        if node.ctx.config.is_started and node.ctx.me in node.ctx.config.by_id:
-            node.token.make_first()
+    async def _found(self, min_peers: int | None, ticket: str | None) -> None:
+        await self.node.joining.founding.start(self._least(min_peers), ticket)
+
+    @_in_the_node
+    async def _confirm_the_start(self) -> None:
+        if self.member.ctx.config.epoch <= 1:
+            await self.node.register.decide()
+            self.node.token.make_first()
 
     async def _submit(self, id: bytes, structure: bytes) -> views.Acknowledged:
         node = self.node
         if not node.writer.has_enough_peers():
-            raise Unsure(f"fewer than {node.register.copies} peers can be reached, so nothing can be acknowledged")
+            raise Unsure(
+                f"a submit needs {node.register.copies} peers in reach; start those that are down, or add some"
+            )
         record, found = node.outbox.records.get(id), None
         if id not in node.outbox.submitted:
             if len(node.outbox.submitted) >= 2 * limits.SUBMITS_IN_FLIGHT:
-                raise Unsure("this peer's outbox is full of submits that are not archived yet")
+                raise Unsure("this peer's outbox is full of submits that are not archived yet; try another")
             found = await node.lookup.find_nearby(id)
             if not (found and found.archived):
                 await node.lookup.require_room(id)
@@ -298,15 +319,13 @@ class PeerApi:
     def _refuse_if_stopping(self) -> None:
         ctx = self.member.ctx
         if reason := self.node.termination.reason():
-            raise Conflict(f"this peer takes no more submits: {reason}")
-        if not ctx.config.is_started:
-            raise Unsure("the run has not been started, as far as this peer knows")
+            raise Conflict(f"this peer takes no more submits: {reason}. After the finish, `continue` takes it up")
         if not ctx.members.stays(ctx.me):
-            raise Unsure("this peer is leaving the ring")
+            raise Unsure("this peer is leaving the ring; try another")
         if not self.node.evolving:
-            raise Unsure("this peer is still restoring its islands")
+            raise Unsure("this peer is still restoring its islands; try again")
         if self.node.breeder.waits_for_a_save:
-            raise Unsure("this peer evaluates nothing until some disk has saved its state")
+            raise Unsure("this peer evaluates nothing until some disk has saved its state; free some space")
 
     def _fitness(self, score: float) -> float:
         return score * self.node.ctx.sign + 0.0

@@ -20,11 +20,14 @@ class Context:
         self.run_file = run
         self.run = run  # with the agreed settings
         self.me = me
+        self.is_applicant = True  # until it has a config that gives it its id, and has read its disk
         self.sign = run.problem.sign
         self.rng = ports.rng
         self.log = ports.log
+        self.has_passed = ports.evaluator.has_passed
         self.http = ports.http
         self.history = ports.history
+        self.in_flight = ports.in_flight
         self.on_evolving = ports.on_evolving
         self.wall_clock: Callable[[], float] = ports.wall_clock
         self.session = ports.rng.getrandbits(48)  # names this node for good; its incarnation number may be renumbered
@@ -32,7 +35,7 @@ class Context:
         self.tasks = asyncio.TaskGroup()
         self.store = Store(ports.disk, ports.log)
         network = ports.network
-        config = Config.of_roster(run.peers)
+        config = Config.unstarted(run.peers)
         self.members = Members(config, me, network.address, network.host, ports.rng, max(run.archive.copies, 2))
         self.health = Health()
         self.rpc = Rpc(network, self.members, self.health, self.spawn, ports.rng)
@@ -42,7 +45,8 @@ class Context:
         return self.members.config
 
     def tick_in(self, about_s: float, tick_s: float = TICK_S) -> float:
-        return until_tick(self.wall_clock(), about_s, tick_s)
+        """Work that can wait a second shares the tick of the whole second."""
+        return until_tick(self.wall_clock(), about_s, 1.0 if about_s >= 1.0 else tick_s)
 
     def spawn(self, work: Coroutine[Any, Any, T]) -> asyncio.Task[T]:
         """Every task belongs to the node: it ends with it, and a bug in it stops the peer."""

@@ -1,29 +1,30 @@
 """Takes the parts of one node through a start, its time as a member, and a shutdown."""
 
 import asyncio
-import contextlib
-from collections.abc import Callable
+import itertools
+import sqlite3
 
-from evoring.model.errors import Unsure
-from evoring.peer import history
+from msgspec.structs import replace
+
 from evoring.peer.archive.best_copy import keep_the_best
-from evoring.peer.change.lobby import Admitted, Apply, Found
-from evoring.peer.change.tenure import End
+from evoring.peer.change.joining import APPLICANTS_ANSWER, Admitted
+from evoring.peer.membership.members import MemberState
 from evoring.peer.node import Node
-from evoring.peer.quorum import stored
-from evoring.peer.quorum.agreement import Agreement, Proposal
 from evoring.peer.quorum.run_state import RunState
-from evoring.peer.rpc.calls import ANYONE
+from evoring.peer.storage import meta
 from evoring.peer.storage.store import until_readable
-from evoring.peer.waiting import AutoResetEvent, now, within
+from evoring.peer.waiting import now, until, within
 
 IDENTITY = "identity"
+GRANT = "grant"  # the nonce with which that id was granted
 JOIN_S = 1.0
 RUN_STATE_S = 0.5
 ANSWERS_S = 0.05
 DRAIN_S = 1.0
 FLUSH_S = 3.0
-HISTORY_S = 60.0
+EVALUATING_SHARE = 1 / 3  # of the time to leave
+LEAVE_FINISHED_S = 1.5  # a finished ring does not wait for newcomers
+TOLD_THE_COUNTS = 3
 
 
 class Lifecycle:
@@ -37,25 +38,27 @@ class Lifecycle:
 
     @property
     def _is_newcomer(self) -> bool:
-        member = self._ctx.config.by_id.get(self._ctx.me)
-        return member is not None and member.nonce == (self._admitted.nonce if self._admitted else self._ctx.session)
+        return self._admitted is not None and self._admitted.is_new and self._ctx.me in self._ctx.config.by_id
+
+    @property
+    def _is_founder(self) -> bool:
+        return self._is_newcomer and self._ctx.config.by_id[self._ctx.me].voter
 
     async def start(self, finished: asyncio.Event) -> None:
         """Nothing is answered before the disk has been read, so an answer of "I hold nothing" is true."""
         node, ctx = self._node, self._ctx
-        if not await self._load():
+        if not await self._get_an_id():
             return
-        ctx.rpc.open(node.detector.hung_up, only=(Apply, Found) if ctx.me == ANYONE else None)
+        await self._load()
+        ctx.rpc.open(node.detector)
         node.loaded = node.serving = True
-        ctx.spawn(node.register.run())
-        ctx.spawn(self._belong())
-        if ctx.me == ANYONE:
-            return
-        for work in (node.detector.run(), node.gossip.run(), node.recovery.run(), self._search(finished)):
+        ctx.is_applicant = False
+        for work in (self._belong(), self._give_up_a_foreign_id(), self._resume_if_kept(), self._search(finished)):
             ctx.spawn(work)
+        for early in (node.register, node.detector, node.gossip, node.recovery):
+            ctx.spawn(early.run())
         await within(JOIN_S, node.detector.joined.wait())
-        await self._until(lambda: bool(ctx.config.members))
-        for part in (node.repair, node.replica, node.token, node.promoter, node.admission):
+        for part in (node.repair, node.replica, node.token, node.promoter, node.history, node.standing_order):
             ctx.spawn(part.run())
         for work in (
             node.archive.scrub(),
@@ -63,95 +66,135 @@ class Lifecycle:
             keep_the_best(ctx, node.register, node.lookup, node.archive),
         ):
             ctx.spawn(work)
-        await self._until(lambda: ctx.config.is_started)
         await node.claims.run()
 
-    async def leave(self, within_s: float) -> None:
-        """For a process that has been told to exit. It stays a member unless it can hand everything over in time."""
+    async def leave(self, ends: float) -> None:
+        """For a process that has notice. An applicant may have been granted an id, so it sees that through first."""
+        node, ctx = self._node, self._ctx
+        node.register.exiting = True
+        node.evaluates_until = now() + (ends - now()) * EVALUATING_SHARE
+        node.wishes.take_notice(ends - now())
+        began = now()
 
-        async def leave() -> None:
-            if await self._node.tenure.begin_leaving():
-                await self.is_over.wait()
+        def may_be_a_member() -> bool:
+            return ctx.config.is_started or not node.loaded
 
-        if self._node.evolving:
-            self._node.evaluates_until = now() + within_s / 3
-            await within(within_s, leave())
+        while not self.is_over.is_set() and now() < (ends if may_be_a_member() else min(ends, began + JOIN_S)):
+            await within(min(ends - now(), JOIN_S), self.is_over.wait())
+            if node.register.finished and ctx.members.stays(ctx.me) and now() > began + LEAVE_FINISHED_S:
+                break
+        if may_be_a_member() and not self.is_over.is_set() and not ctx.config.is_former(ctx.me):
+            ctx.log("not_left", message=f"this peer could not leave the ring, since {self._why_not_left()}")
+
+    def _why_not_left(self) -> str:
+        members = self._ctx.members
+        if not self._node.loaded:
+            return "it could not read its disk"
+        if self._ctx.is_applicant:
+            return "it has had no answer to its application, which may have been granted"
+        if members.margin < 0 or not self._node.register.caught_up:
+            return "it reached no majority"
+        return "no other member stays" if members.stays(members.me) else "it had too little time to hand over its work"
 
     async def wind_down(self) -> None:
         """Save everything, here and on the holders. An evaluation that takes long is left to the next node."""
         node = self._node
         node.register.exiting = True
-        if node.evolving:
+        has_left = self.is_over.is_set() and self.next is None  # then nobody takes a copy from it
+        if node.evolving and not has_left:
             await within(DRAIN_S, self._finish_evaluating())
             await within(FLUSH_S, node.replicator.flush())
-        if node.serving and self._ctx.me != ANYONE:
+        if node.serving and not self._ctx.is_applicant:
             saves = node.register.sync(), node.progress_reporter.close(), node.claims.save(), node.failures.save()
-            await within(DRAIN_S, asyncio.gather(*saves, node.gossip.save()))
+            await within(DRAIN_S, asyncio.gather(*saves, node.gossip.save(with_downtimes=True)))
 
     async def _finish_evaluating(self) -> None:
         self._node.breeder.pause()
         while self._node.breeder.is_evaluating or self._node.outbox:
             await asyncio.sleep(0.05)
 
-    async def _load(self) -> bool:
-        """False if the disk knows this peer by another id."""
+    async def _get_an_id(self) -> bool:
+        """From the disk, or as an applicant. False if it is not this node's."""
         node, ctx, admitted = self._node, self._ctx, self._admitted
         await until_readable(ctx.store.open)
         id = await until_readable(lambda: ctx.store.get(IDENTITY, int))
+        saved = await until_readable(lambda: ctx.store.get(GRANT, int))
+        granted = admitted.granted if admitted else saved or 0
         if admitted is None and id is not None and id != ctx.me:
-            self._go_on_as(Admitted(id, RunState(), ctx.config, nonce=-1))
+            self._go_on_as(Admitted(id, granted, RunState(), ctx.config))
             return False
-        await until_readable(node.register.load)
+        ctx.members.mine = replace(ctx.members.mine, granted=granted)
+        for part in (node.register, node.snapshots):
+            await until_readable(part.load)
         if admitted:
             node.register.merge(admitted.run_state, admitted.config)
-        if ctx.me != ANYONE:
-            await until_readable(lambda: node.detector.load(self._is_newcomer))
-            for part in (node.archive, node.snapshots, node.progress, node.claims, node.failures):
-                await until_readable(part.load)
-            ctx.log("boot", life=ctx.session, boot=ctx.members.mine.incarnation, peer=ctx.me)
-        else:
-            ctx.log("applying", life=ctx.session)
-        if node.snapshots.manifests and not ctx.config.epoch and ctx.me in ctx.config.by_id:
-            self._recall_the_start()
-        return True
+        if (ctx.me in ctx.config.by_id or ctx.config.is_former(ctx.me)) and not ctx.members.is_displaced:
+            return True
+        node.loaded = node.serving = True
+        await ctx.has_passed.wait()
+        ctx.log("applying", life=ctx.session)
+        ctx.rpc.open_only(*APPLICANTS_ANSWER)
+        admitted = self._admitted = await node.joining.apply(has_islands=bool(node.snapshots.manifests))
+        if admitted.id != ctx.me:
+            await asyncio.gather(within(FLUSH_S, node.register.sync()), asyncio.sleep(ANSWERS_S))
+            self._go_on_as(admitted)
+        return admitted.id == ctx.me
 
-    def _recall_the_start(self) -> None:
-        """Damage has taken the config, but islands show that the run had begun. Perhaps no other disk does."""
-
-        async def complete() -> None:
-            while not self._ctx.config.is_started:
-                with contextlib.suppress(Unsure):
-                    await self._node.admission.complete()
-                await asyncio.sleep(RUN_STATE_S)
-
-        proposal = Proposal((0, 1), stored.first_running(self._ctx.run.peers))
-        self._node.register.merge(RunState(Agreement(promised=proposal.number, accepted=proposal)))
-        self._ctx.spawn(complete())
+    async def _load(self) -> None:
+        node, ctx = self._node, self._ctx
+        if member := ctx.config.by_id.get(ctx.me):
+            ctx.members.mine = replace(ctx.members.mine, granted=member.nonce)
+        await until_readable(lambda: node.detector.load(self._is_newcomer))
+        for part in (node.archive, node.index, node.progress, node.claims, node.failures):
+            await until_readable(part.load)
+        ctx.log("boot", life=ctx.session, boot=ctx.members.mine.incarnation, peer=ctx.me)
+        ctx.members.merge(self._admitted.rows if self._admitted else ())
+        if self._is_founder:  # it has promised nothing
+            if len(ctx.members.rows) == ctx.members.size:
+                node.detector.joined.set()
+            node.register.admit(MemberState.first(ctx.config.by_id[ctx.me], "", "").incarnation)
+            ctx.spawn(node.register.sync())
+            ctx.spawn(node.gossip.save())
 
     async def _belong(self) -> None:
         node, ctx = self._node, self._ctx
-        if ctx.me in ctx.config.by_id:  # then it nearly always hears of the start without asking
-            await within(JOIN_S, self._until(lambda: ctx.config.epoch > 0))
-        if ctx.me == ANYONE or not ctx.config.is_former(ctx.me):
-            admitted = await node.lobby.apply()
-            if admitted.id != ctx.me:
-                await node.register.sync()
-                await asyncio.sleep(ANSWERS_S)
-                return self._go_on_as(admitted)
-        if ctx.me in ctx.config.by_id and ctx.config.by_id[ctx.me].nonce:
+        if ctx.members.mine.granted:
             ctx.spawn(self._remember_the_id())
-        if await node.tenure.run() == End.LEFT:
+        has_left = await node.wishes.run(is_seated=lambda: node.joining.id is not None)
+        # The config credits it only with the counts that were known when it was removed.
+        told = ctx.spawn(node.token.exchange(itertools.islice(ctx.members.staying(ctx.me), TOLD_THE_COUNTS)))
+        if has_left:
             ctx.log("left", epoch=ctx.config.epoch)
             try:
-                await node.tenure.note_left()
-                return await within(HISTORY_S, history.hand_over(ctx))
+                await asyncio.gather(node.wishes.note_left(), told)
+                return await node.history.hand_over()
             finally:  # it has left, even if it is told to exit meanwhile
                 self.is_over.set()
         ctx.log("removed", epoch=ctx.config.epoch)
-        return self._go_on_as(await node.lobby.apply())
+        await ctx.has_passed.wait()
+        return self._go_on_as(await node.joining.apply())
+
+    async def _give_up_a_foreign_id(self) -> None:
+        ctx = self._ctx
+        await until(self._node.register.listeners, lambda: ctx.members.is_displaced)
+        ctx.log("removed", epoch=ctx.config.epoch)
+        self._go_on_as(Admitted(ctx.me, ctx.members.mine.granted, self._node.register.run_state, ctx.config))
+
+    async def _resume_if_kept(self) -> None:
+        """A drain is called off if nobody else is left."""
+        register, members = self._node.register, self._ctx.members
+        while True:
+            await until(register.listeners, lambda: not members.stays(members.me))
+            await until(register.listeners, lambda: members.stays(members.me) and not register.exiting)
+            self._node.breeder.resume()
 
     async def _remember_the_id(self) -> None:
-        while not await self._ctx.store.put(IDENTITY, self._ctx.me):
+        def write(connection: sqlite3.Connection) -> bool:
+            meta.put(connection, IDENTITY, self._ctx.me)
+            meta.put(connection, GRANT, self._ctx.members.mine.granted)
+            return True
+
+        while not await self._ctx.store.write(write):
             await asyncio.sleep(FLUSH_S)
 
     def _go_on_as(self, admitted: Admitted) -> None:
@@ -160,14 +203,10 @@ class Lifecycle:
 
     async def _search(self, finished: asyncio.Event) -> None:
         node, ctx, reporter = self._node, self._ctx, self._node.restart.reporter
-
-        def is_running() -> bool:
-            return ctx.config.is_started and ctx.me in ctx.config.by_id
-
-        await self._until(lambda: node.recovery.saw_waiting or is_running())
-        if is_first_start := node.recovery.saw_waiting or self._is_newcomer:
+        await until(self._node.register.listeners, lambda: ctx.me in ctx.config.by_id)
+        has_a_past = node.snapshots.of(ctx.me) or (self._is_founder and ctx.config.founded_on_islands)
+        if is_first_start := self._is_newcomer and not has_a_past:
             reporter.report_first_start(self._disk_was_damaged)
-        await self._until(is_running)
         if self._is_newcomer:
             ctx.log("joined", peer=ctx.me, epoch=ctx.config.epoch)
         ctx.log("started")
@@ -176,9 +215,8 @@ class Lifecycle:
         if not is_first_start:
             await node.restart.restore(self._disk_was_damaged)
             ctx.spawn(node.restart.keep_asking())
-            await within(
-                RUN_STATE_S, node.recovery.has_caught_up.wait()
-            )  # an old disk may not know that this peer is done
+            # An old disk may not know that this peer is done.
+            await within(RUN_STATE_S, until(self._node.register.listeners, lambda: node.register.caught_up))
         node.evolving = True
         if reporter.latest and reporter.latest.outcome == "lost":
             ctx.spawn(node.migration.refill())
@@ -186,11 +224,3 @@ class Lifecycle:
             ctx.spawn(part.run())
         ctx.on_evolving(node)
         await node.termination.run()
-
-    async def _until(self, condition: Callable[[], bool]) -> None:
-        """For a condition that a new run state make true."""
-        changed, listeners = AutoResetEvent(), self._node.register.listeners
-        listeners.append(changed.set)
-        while not condition():
-            await changed.wait(3600)
-        listeners.remove(changed.set)

@@ -4,22 +4,27 @@ import math
 from collections.abc import Sequence
 
 from evoring.model.search import Run
-from evoring.peer import history
+from evoring.peer.archive.index import Index
 from evoring.peer.archive.leaderboard import Leaderboard
 from evoring.peer.archive.listing import Listing
 from evoring.peer.archive.lookup import Lookup
+from evoring.peer.archive.losses import LossCounter
 from evoring.peer.archive.outbox import Outbox
+from evoring.peer.archive.poll import LeaderPoll
 from evoring.peer.archive.promotion import Promoter
 from evoring.peer.archive.repair import Repair
 from evoring.peer.archive.store import ArchiveStore
 from evoring.peer.archive.writes import Writer
-from evoring.peer.change.admission import Admission
-from evoring.peer.change.lobby import Lobby
+from evoring.peer.change.coordinator import Coordinator
+from evoring.peer.change.joining import Joining
 from evoring.peer.change.operator import Operator
-from evoring.peer.change.tenure import Tenure
+from evoring.peer.change.standing_order import StandingOrder
+from evoring.peer.change.wishes import Wishes
 from evoring.peer.context import Context
+from evoring.peer.history import HistoryCopies
 from evoring.peer.membership.failure_detector import FailureDetector
 from evoring.peer.membership.gossip import Gossip
+from evoring.peer.membership.totals import Totals
 from evoring.peer.ports import Evaluator, Ports
 from evoring.peer.quorum.best import BestReader
 from evoring.peer.quorum.reconfigure import Reconfigurer
@@ -27,6 +32,7 @@ from evoring.peer.quorum.recovery import Recovery
 from evoring.peer.quorum.register import Register
 from evoring.peer.restart.restore import Restart
 from evoring.peer.restart.survey import Surveyor
+from evoring.peer.rpc.heartbeat import Heartbeat
 from evoring.peer.rpc.scatter_gather import ScatterGather
 from evoring.peer.search.breeder import Breeder
 from evoring.peer.search.claims import Claims
@@ -34,14 +40,14 @@ from evoring.peer.search.failures import Failures
 from evoring.peer.search.lineages import Lineages
 from evoring.peer.search.migration import Migration
 from evoring.peer.search.state import State
-from evoring.peer.search.verifier import Verifier
+from evoring.peer.snapshots.manifest import Snapshot
 from evoring.peer.snapshots.replica import SnapshotReplica
 from evoring.peer.snapshots.replicator import Replicator
 from evoring.peer.snapshots.store import SnapshotStore
 from evoring.peer.termination.finish import Termination
 from evoring.peer.termination.progress import ProgressTable
-from evoring.peer.termination.quota import Quota
 from evoring.peer.termination.reporter import ProgressReporter
+from evoring.peer.termination.shares import Shares
 from evoring.peer.termination.token import TokenRing
 from evoring.peer.waiting import AutoResetEvent, now
 
@@ -59,16 +65,7 @@ class Node:
         self.best = BestReader(ctx, self.register)
         self.reconfigurer = Reconfigurer(ctx, self.register)
 
-        self.archive = ArchiveStore(ctx, self.register)
-        self.outbox = Outbox(ctx, self.register)
-        self.writer = Writer(ctx, self.archive, self.register)
-        self.repair = Repair(ctx, self.archive, self.register, self.writer)
-        self.state = State(ctx, self.outbox)
-        self.lineages = Lineages(ctx, self.state.islands, scatter)
-        self.lookup = Lookup(ctx, self.archive, self.register, scatter, self.repair, self.lineages.kept)
-        self.listing = Listing(ctx, self.archive, self.outbox, self.register, scatter)
-        self.leaderboard = Leaderboard(ctx, self.register, self.listing)
-
+        self._wire_the_archive(scatter)
         self.progress: ProgressTable = ProgressTable(
             ctx, lambda: self.progress_reporter.own_row(), self._on_progress_merged
         )
@@ -78,22 +75,22 @@ class Node:
             self.register,
             self.writer,
             self.repair,
-            self.leaderboard,
+            self.leader_poll,
             lambda: self.progress.elapsed_s,
         )
         self.token = TokenRing(ctx, self.progress, self.register, self._on_heartbeat)
 
-        self.listing.in_islands = lambda: self.state.islands.records.values()
         self.snapshots = SnapshotStore(ctx)
         surveyor = Surveyor(ctx, self.snapshots, scatter, self.progress.heard_of)
         self.restart = Restart(ctx, self.snapshots, surveyor, self.detector, self.state, ports.evaluator)
         self.replicator = Replicator(ctx, self.snapshots, self.state.snapshot, self.restart.take_from)
-        self.replica = SnapshotReplica(ctx, self.snapshots, self.replicator, self.state.adopt)
+        self.replica = SnapshotReplica(ctx, self.snapshots, self.replicator, self._adopt)
 
         self.claims = Claims(ctx, self.progress.settled_claims)
-        self._wire_the_search(ports.evaluator)
+        self._wire_the_search(scatter, ports.evaluator)
+        self.losses = LossCounter(ctx, self.archive, self.index, self.leader_poll, scatter, self.progress.tally_of)
         self._wire_the_changes(seeds, ports.seat)
-        history.serve(ctx)
+        self.history = HistoryCopies(ctx)
         self.progress_reporter = ProgressReporter(
             ctx,
             self.progress,
@@ -112,9 +109,32 @@ class Node:
         self.loaded = False
         self.serving = False
         self.evolving = False
-        self.evaluates_until = math.inf  # if it is leaving
+        self.evaluates_until = math.inf  # if it has notice. Later results are saved, but the hand-over does not wait
 
-    def _wire_the_search(self, evaluator: Evaluator) -> None:
+    def _wire_the_archive(self, scatter: ScatterGather) -> None:
+        ctx = self.ctx
+        self.archive = ArchiveStore(ctx, self.register)
+        self.index = Index(ctx, self.register)
+        self.outbox = Outbox(ctx, self.register, self.index)
+        self.writer = Writer(ctx, self.archive, self.index, self.register)
+        self.repair = Repair(ctx, self.archive, self.register, self.writer)
+        self.state = State(ctx, self.outbox)
+        self.lineages = Lineages(ctx, self.state.islands, scatter)
+        self.lookup = Lookup(ctx, self.archive, self.register, scatter, self.repair, self.lineages.kept)
+        self.listing = Listing(ctx, self.archive, scatter)
+        self.leader_poll = LeaderPoll(
+            ctx,
+            self.register,
+            scatter,
+            self.index,
+            self.archive,
+            self.outbox,
+            lambda: self.state.islands.records.values(),
+            lambda heartbeat: self.token.hear(heartbeat),
+        )
+        self.leaderboard = Leaderboard(ctx, self.register, self.index, self.leader_poll, self.listing, self.best)
+
+    def _wire_the_search(self, scatter: ScatterGather, evaluator: Evaluator) -> None:
         """The ending looks at the breeder, and the breeder asks the ending, so some links are looked up late."""
         ctx, state, register, wake = self.ctx, self.state, self.register, AutoResetEvent()
 
@@ -130,28 +150,41 @@ class Node:
 
         register.listeners.append(follow_the_settings)
         ctx.members.listeners.append(lambda peer: wake.set() if peer == ctx.me else None)
-        self.migration = Migration(ctx, state, self.archive, self.writer, self.leaderboard, look)
+        self.migration = Migration(ctx, state, self.archive, self.writer, self.index, evaluator.slots, look)
         self.failures = Failures(ctx, wake, has_ever_worked, self.progress.note_failure)
-        verifier = Verifier(
-            ctx, evaluator, state, register, lambda: self.breeder.has_room(), self.progress.note_failure
-        )
-        parts = self.replicator, self.migration, self.failures, verifier
+        parts = self.replicator, self.migration, self.failures
         self.breeder: Breeder = Breeder(ctx, evaluator, state, *parts, wake, lambda: self.termination.allowance(), look)
-        quota = Quota(ctx, self.progress, self.claims)
+        shares = Shares(
+            ctx, scatter, self.progress, self.claims, state, self.breeder, lambda: self.termination.may_work()
+        )
         self.termination: Termination = Termination(
-            ctx, register, self.progress, state, self.breeder, self.migration, self.replicator, quota, self.reconfigurer
+            ctx,
+            register,
+            self.progress,
+            state,
+            self.breeder,
+            self.migration,
+            self.replicator,
+            shares,
+            self.reconfigurer,
         )
 
     def _wire_the_changes(self, seeds: Sequence[str], seat: str) -> None:
         ctx, register, reconfigurer = self.ctx, self.register, self.reconfigurer
-        admission = self.admission = Admission(ctx, register, reconfigurer, self.progress.evaluations_of)
-        self.lobby = Lobby(ctx, register, admission, seeds, seat)
-        self.tenure = Tenure(
-            ctx, register, admission, self.lobby, self.repair, self._hand_over, lambda: self.state.evaluations
-        )
+        coordinator = self.coordinator = Coordinator(ctx, register, reconfigurer, self.progress.totals)
+        self.joining = Joining(ctx, register, coordinator, seeds, seat)
+        self.wishes = Wishes(ctx, register, self.gossip, coordinator, self.repair, self._hand_over)
+        self.standing_order = StandingOrder(ctx, register, self.gossip, self.detector, coordinator)
         self.operator = Operator(
-            ctx, register, reconfigurer, admission, self.lobby, self.detector, self.termination.rule_met
+            ctx, register, reconfigurer, coordinator, self.detector, self.losses, self.termination.rule_met
         )
+
+    def _adopt(self, owner: int, snapshot: Snapshot) -> None:
+        head = snapshot.manifest.head
+        totals = Totals(head.stamp.vector.evaluations, head.failures, head.infeasible, head.pruned)
+        self.progress.note_former([(owner, totals)])
+        self.state.adopt(snapshot)
+        self.evaluates_until = max(self.evaluates_until, now())
 
     def _on_progress_merged(self) -> None:
         self.claims.settle()
@@ -160,17 +193,24 @@ class Node:
     def _is_busy(self) -> bool:
         return self.termination.is_busy() or self.promoter.is_busy or self.replica.has_orphans
 
-    def _on_heartbeat(self) -> None:
+    def _on_heartbeat(self, heartbeat: Heartbeat | None) -> None:
+        self.ctx.spawn(self.leader_poll.poll(heartbeat))
         self.ctx.spawn(self.termination.on_heartbeat())
-        self.ctx.spawn(self.admission.on_heartbeat())
+        self.ctx.spawn(self.coordinator.on_heartbeat())
 
     def _hand_over(self) -> bool:
         """Stops the search. Whether peers that stay have confirmed all that this one holds."""
-        if not self.evolving or self.state.is_importing:
+        if not self.evolving or (self.state.is_importing and not self.register.run_state.stop_asked):
             return False
         self.breeder.pause()
         is_working = bool(self.outbox) or (self.breeder.is_evaluating and now() < self.evaluates_until)
-        behind = [part for part in (self.replicator, self.replica, self.repair) if not part.has_handed_over()]
-        for part in behind:
-            part.hurry.set()
+        behind = [part.hurry for part in (self.replica, self.repair) if not part.has_handed_over()]
+        if not self.replicator.has_handed_over(self.evaluates_until):
+            behind.append(self.replicator.hurry)
+            if self.replicator.has_unsaved_results and not is_working:
+                self.replicator.commit()
+        for hurry in behind:
+            hurry.set()
+        if not is_working and not behind:
+            self.token.tell_everyone()
         return not is_working and not behind

@@ -11,7 +11,7 @@ from evoring.peer.ports import DiskDamaged, DiskError, PeerStopped, Ports
 from evoring.peer.rpc.calls import ANYONE
 from evoring.peer.storage.salvage import salvage
 from evoring.peer.storage.store import Unreadable
-from evoring.peer.waiting import within
+from evoring.peer.waiting import now, within
 
 REBUILD_RETRY_S = 5.0
 LAST_TRY_S = 3.0
@@ -32,35 +32,44 @@ class Peer:
         self.node = Node(run, ANYONE if id is None else id, ports, join)
         self._ports = ports
         self._join = join
-        self._leave_within_s = 0.0
+        self._leave_until = 0.0
         self._shut_down = asyncio.Event()
+
+    def pause(self) -> None:
+        """Begin no further evaluation. Those that have begun may still end, before `shut_down`."""
+        self.node.breeder.pause()
+        self.node.replicator.commit()
 
     def shut_down(self, leave_within_s: float = 0.0) -> None:
         """Given the time, and a ring to stay behind, the peer first hands everything over and leaves the ring."""
-        self._leave_within_s = leave_within_s
+        self._leave_until = now() + leave_within_s if leave_within_s else 0.0
         self._shut_down.set()
 
     async def run(self) -> None:
         """Returns after `shut_down`, or when it has left the ring. Raises PeerStopped."""
         rebuilt = has_lost_results = False
         admitted = None
-        while not (self._shut_down.is_set() or self.has_left):
+        goes_on = not self._shut_down.is_set()
+        while goes_on:
             lifecycle = Lifecycle(self.node, admitted, rebuilt)
             await self._run_node(lifecycle)
             ctx, admitted = self.node.ctx, lifecycle.next
             has_reported = self.node.restart.reporter.latest is not None
             has_lost_results = self.node.replicator.has_unsaved_results or (has_lost_results and not has_reported)
             self.has_left = lifecycle.is_over.is_set() and admitted is None
-            if not (self._shut_down.is_set() or self.has_left):
+            must_leave = admitted is not None and now() < self._leave_until
+            if not (self._shut_down.is_set() or self.has_left) or must_leave:
                 addresses = [row.address for row in ctx.members.table()]
                 id = admitted.id if admitted else ctx.me
+                self._ports.evaluator.withdraw(self.node.state.submitted)  # nobody would take their results
                 self.node = Node(ctx.run_file, id, self._ports, [*self._join, *addresses[:16]])
                 self.node.restart.evidence.lacks_results = has_lost_results
                 self._ports.evaluator.withdraw()
                 if ctx.store.damaged.is_set():
                     await self._rebuild()
-                rebuilt = ctx.store.damaged.is_set() or (rebuilt and admitted is not None and admitted.nonce < 0)
-            if self._shut_down.is_set() and has_lost_results:
+                rebuilt = ctx.store.damaged.is_set() or (rebuilt and admitted is not None and not admitted.is_new)
+            goes_on = not (self._shut_down.is_set() or self.has_left) or must_leave
+            if self._shut_down.is_set() and not goes_on and has_lost_results:
                 message = (
                     f"peer {ctx.me} could not save its latest results, on its own disk or on another peer's, and they "
                     f"are lost: {ctx.store.trouble or 'its disk does not respond'}"
@@ -93,27 +102,17 @@ class Peer:
         await asyncio.wait([ctx.spawn(event.wait()) for event in endings], return_when=asyncio.FIRST_COMPLETED)
         if ctx.store.damaged.is_set():
             return
-        if self._leave_within_s and not lifecycle.is_over.is_set():
-            await lifecycle.leave(self._leave_within_s)
+        if self._leave_until and not lifecycle.is_over.is_set():
+            await lifecycle.leave(self._leave_until)
         await lifecycle.wind_down()
         replicator = node.replicator
+        node.breeder.takes_results = False  # or a wide peer would never have saved them all
+        replicator.commit()
         await within(LAST_TRY_S, replicator.until(lambda: not replicator.has_unsaved_results))
         if (duplicate := node.detector.duplicate) is not None:
-            raise PeerStopped(await self._hand_over(node, duplicate.address))
-
-    async def _hand_over(self, node: Node, address: str) -> str:
-        """Leaves the id to the process at this address, and says how that went."""
-        ctx = node.ctx
-        await node.register.exchange_with(ANYONE, address)  # it may have nobody else to learn the run state from
-        kept = [] if await node.repair.hand_over(address) else ["some of its entries"]
-        if node.evolving and (node.replicator.has_unsaved_results or not node.replicator.fresh_copies()):
-            kept.append("its islands")
-        fault = f" Its disk fails: {ctx.store.trouble}." if ctx.store.trouble else ""
-        ending = f"exits, but could not hand over {' or '.join(kept)}; keep its folder"
-        return (
-            f"{'another' if fault else 'a newer'} process runs as peer {ctx.me} at {address}; "
-            f"this one {ending if kept else 'has handed over its work and exits'}.{fault}"
-        )
+            raise PeerStopped(
+                f"a newer process runs as peer {ctx.me} at {duplicate.address}, so this one exits. Keep its folder."
+            )
 
     async def _rebuild(self) -> None:
         store = self.node.ctx.store

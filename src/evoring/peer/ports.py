@@ -5,6 +5,7 @@ only tells people when something happened, and sets the tick.
 """
 
 import asyncio
+import math
 import sqlite3
 from collections.abc import Callable, Collection, Sequence
 from dataclasses import dataclass, field
@@ -13,8 +14,10 @@ from typing import Any, Protocol, TypeVar
 
 import msgspec
 
+from evoring.model.candidate import Metrics
 from evoring.model.errors import EvoringError
 from evoring.model.record import Record
+from evoring.model.views import InFlight
 from evoring.model.vitals import Build, Vitals
 
 T = TypeVar("T")
@@ -31,6 +34,11 @@ def until_tick(wall_s: float, about_s: float, tick_s: float = TICK_S) -> float:
     cost only that saving.
     """
     return max(about_s, tick_s) + tick_s / 2 - (wall_s + max(about_s, tick_s) + tick_s / 2) % tick_s
+
+
+def batch_s(evaluation_s: float) -> float:
+    """How long outputs gather before the peer looks. The quicker they come, the staler a long queue's parents."""
+    return 4 * TICK_S if evaluation_s >= 0.25 else 2 * TICK_S if evaluation_s >= 0.025 else TICK_S
 
 
 class Network(Protocol):
@@ -90,10 +98,10 @@ class Evaluate(msgspec.Struct, array_like=True, tag=1, frozen=True):
     id: bytes
     structure: bytes
     parents: tuple[Record, ...]
-    urgent: bool = False  # a client or another peer is waiting
+    urgent: bool = False  # a client is waiting
     peer: int = 0  # for the result's origin
-    claimed: Record | None = None  # an earlier result, with which to compare this one
-    setup: bytes = b""  # if there is an evaluator process with this first fingerprint, the job is for that one
+    bar: float = -math.inf  # a result with a lower score is a *loser*, which nothing would keep
+    floor: float = math.inf  # one with a higher score may be a leader, and is handed over within 0.2 s (P8)
 
 
 class Bred(msgspec.Struct, array_like=True, tag=2, frozen=True):
@@ -106,8 +114,7 @@ class Evaluated(msgspec.Struct, array_like=True, tag=3, frozen=True):
     job: int
     record: Record
     seconds: float
-    inputs: tuple[bytes, ...] = ()  # fingerprints of what the evaluator process has read; see `host.evaluator.inputs`
-    agrees: bool | None = None  # with the result that was claimed
+    is_loser: bool = False  # then the record has no weights
 
 
 class Failed(msgspec.Struct, array_like=True, tag=4, frozen=True):
@@ -119,20 +126,30 @@ class Failed(msgspec.Struct, array_like=True, tag=4, frozen=True):
     seconds: float
     infeasible: bool = False  # the problem says so, which is no failure
     began: bool = True  # False if no evaluator process could be started for it
+    pruned: Metrics | None = None  # its last report, if it was; it is then `infeasible` too
+
+
+class Held(msgspec.Struct, frozen=True):
+    """No job's output: a result that is kept back while its evaluator is checked."""
+
+    job: int
+    record: Record
 
 
 Job = Breed | Evaluate
-Output = Bred | Evaluated | Failed
+Output = Bred | Evaluated | Failed | Held
+Spooled = tuple[int, Evaluated | Failed]  # after the job that the same worker had evaluated before
 
 
 class Evaluator(Protocol):
-    """Runs the user's code. Every job gives exactly one output, unless it is withdrawn.
+    """Runs the user's code, once that is known to be the run's. Every job gives exactly one output.
 
-    Between jobs it takes urgent evaluations first, then breeding, then evaluations in the order given.
+    Its workers share one queue: urgent evaluations first, then breeding, then evaluations in the order given.
     """
 
     slots: int  # how many jobs run at once
     timeout_s: float  # for one job; a new value also holds for those that have begun
+    has_passed: asyncio.Event  # its check. Until then the peer must not ask for an id
 
     def submit(self, jobs: Sequence[Job]) -> None:
         """Never blocks."""
@@ -140,14 +157,17 @@ class Evaluator(Protocol):
     async def outputs(self) -> list[Output]:
         """Wait for at least one output.
 
-        Outputs come in batches, each at most a quarter of a second late. They come at once when one is
+        Outputs come in batches, each at most `batch_s` late. They come at once when one is
         urgent or a slot is about to run out of work.
         """
 
     def withdraw(self, jobs: Collection[int] | None = None) -> None:
         """Drop these jobs, or all that are not urgent, unless they have begun. Each gives `Failed` with WITHDRAWN."""
 
-    def salvage(self) -> list[Evaluated]:
+    async def works(self) -> bool:
+        """Whether a structure that has been evaluated before still can be. This counts as no evaluation."""
+
+    async def salvage(self) -> list[Spooled]:
         """The last results of the previous process on this disk, oldest first. Some may be committed.
 
         Raises DiskError.
@@ -155,6 +175,7 @@ class Evaluator(Protocol):
 
 
 WITHDRAWN = "withdrawn"
+COMPLAINT = -1  # the job of a `Failed` that says why the evaluator takes none, and of a `Held`
 
 
 class EventLog(Protocol):
@@ -173,12 +194,20 @@ class History:
     def vitals(self) -> tuple[Vitals, Build]:
         return Vitals(), Build()
 
-    async def find(self, pattern: str, with_contents: bool) -> dict[str, bytes]:
-        """The files whose names match a glob, in order. Raises Unsure, as does the next."""
+    async def sizes(self) -> dict[str, int]:
+        """Of every file, by name. Raises Unsure, as do the next."""
         return {}
 
-    async def keep(self, name: str, content: bytes) -> bool:
-        return False
+    async def find(self, pattern: str, offset: int = 0) -> dict[str, bytes]:
+        """The files whose names match a glob, in order. Of a segment, the rows from `offset` on."""
+        return {}
+
+    async def keep(self, name: str, offset: int, content: bytes) -> int:
+        """Takes what `find` gave at another peer, if that makes the copy here larger. Gives the copy's size."""
+        return 0
+
+    async def discard(self, name: str, size: int) -> None:
+        """Unless it has grown beyond this size."""
 
 
 class PeerStopped(EvoringError):
@@ -197,3 +226,4 @@ class Ports:
     history: History = field(default_factory=History)
     on_evolving: Callable[[Any], None] = lambda node: None  # given each `Node` once its state is restored
     http: str = ""  # where it serves clients: HOST:PORT, or :PORT on the host of its own address
+    in_flight: Callable[[], list[InFlight]] = list  # the evaluations that have come further than ever before

@@ -5,17 +5,26 @@ from typing import Literal
 
 from evoring.model import views, vitals
 from evoring.peer.archive.budget import budget_of
+from evoring.peer.change.founding import UNCHECKED
 from evoring.peer.membership import peerset
+from evoring.peer.membership.peerset import NOBODY
 from evoring.peer.node import Node
 from evoring.peer.quorum.register import BRING_BACK
 from evoring.peer.rpc.calls import ANYONE
 from evoring.peer.termination.finish import EXHAUSTED
 from evoring.peer.termination.progress import OUTCOMES
+from evoring.peer.waiting import now
 
 TOKEN_OVERDUE_S = 20.0
 THIN_MARGIN = 0.1  # of the voters
 STATES: tuple[Literal["waiting", "running", "finished"], ...] = ("waiting", "running", "finished")
+OTHER_RING_SHOWN_S = 120.0
+FORK_SHOWN_S = 3600.0
 RESTART = "Start their ids on any machine, with `evoring launch --ids`."
+LET_IN = (
+    "That needs a majority. If most members are gone for good, run `evoring recover` at one that is left. If none is, "
+    "launch the peers on new folders, and run `evoring start --anew`."
+)
 
 
 def of_peer(node: Node) -> views.ThisPeer:
@@ -23,7 +32,7 @@ def of_peer(node: Node) -> views.ThisPeer:
     return views.ThisPeer(
         id=None if ctx.me == ANYONE else ctx.me,
         boot=ctx.members.mine.incarnation,
-        voting=node.serving and node.register.caught_up and peerset.has(ctx.config.voters, ctx.me),
+        voting=node.serving and node.register.caught_up and ctx.me in ctx.config.voters,
         holds_token=node.token.held is not None,
         evaluations=node.state.evaluations,
         failures=node.state.failures,
@@ -37,6 +46,7 @@ def of_peer(node: Node) -> views.ThisPeer:
         state_copies=node.replicator.fresh_copies(),
         sent_bytes=dict(ctx.rpc.sent_bytes),
         sent_messages=ctx.rpc.sent_messages,
+        time=ctx.wall_clock(),
     )
 
 
@@ -47,16 +57,19 @@ def of_ring(node: Node, best: views.Ranked | None, best_refused: bool) -> views.
     stall = run_state.best and node.progress.since_improvement(run_state.best.score, node.progress_reporter.evaluations)
     live = [row for row in rows if members.is_alive(row.peer)]
     successes = [row.successes for row in live if row.successes is not None]
+    election = node.joining.founding.view
+    missing = NOBODY if config.is_started else peerset.unpack(election.absent)
+    total = node.progress.total
     return views.Status(
         state=STATES[config.phase],
         peer=None if ctx.me == ANYONE else ctx.me,
-        peers=len(config.members) or node.lobby.waiting,
-        up=node.lobby.waiting if _is_applicant(node) else (members.up & config.everyone).bit_count(),
-        down=[] if _is_applicant(node) else peerset.ids(node.register.unretired & ~members.up),
-        not_done=peerset.ids(node.register.awaited),
-        retired=sorted({*config.retired, *peerset.ids(peerset.unpack(run_state.retired))}),
+        peers=len(config.members) or max(ctx.run.peers, election.waiting),
+        up=election.waiting if node.ctx.is_applicant else len(members.up & config.everyone),
+        down=list(missing if node.ctx.is_applicant else node.register.unretired - members.up),
+        not_done=list(node.register.awaited),
+        retired=sorted({*config.retired, *peerset.unpack(run_state.retired)}),
         evaluations=node.progress_reporter.evaluations,
-        failures=sum(row.failures for row in rows),
+        failures=total.failures,
         evaluations_per_minute=0.0 if node.register.finished else node.progress.evaluations_per_minute,
         elapsed_s=node.progress.elapsed_s,
         remaining_s=_remaining_s(node),
@@ -66,22 +79,24 @@ def of_ring(node: Node, best: views.Ranked | None, best_refused: bool) -> views.
         copies=node.register.copies,
         missing_copies=sum(row.missing_copies for row in rows if members.is_alive(row.peer)),
         floor=floor,
-        leaders=min(run_state.floor.leaders or ctx.run.archive.size, ctx.run.archive.size),
+        leaders=_leaders(node),
         token=views.TokenSighting(token.seen.identity[0], token.seen.hops, token.last_holder, token.last_seen),
         best=best,
-        infeasible=sum(row.infeasible for row in rows),
+        infeasible=total.infeasible - total.pruned,
         failure_causes=node.progress.causes,
         obstacles=list(_obstacles(node, best_refused)),
         epoch=config.epoch,
-        members=tuple(peerset.ids(config.everyone)),
+        members=tuple(config.everyone),
         margin=members.margin,
-        joining=tuple(peerset.ids(config.staying & ~config.voters)),
-        leaving=tuple(peerset.ids(config.everyone & ~config.staying)),
+        joining=tuple(config.staying - config.voters),
+        leaving=tuple(config.everyone - config.staying),
         settings=config.settings,
         since_improvement_s=stall[1] if stall else None,
         evaluations_since_improvement=stall[0] if stall else None,
         lineages=len({row.open_lineage for row in live} - {0}) + sum(row.sheltered_lineages for row in live),
         success_share=sum(successes) / len(successes) / 1000 if successes else None,
+        pruned=total.pruned,
+        in_flight=tuple(sorted((each for row in live for each in row.in_flight), key=lambda each: -each.step)),
     )
 
 
@@ -98,9 +113,10 @@ def of_members(node: Node) -> views.Ring:
         return views.Member(
             id=peer,
             address=member_state.address if member_state else None,
+            host=member_state.host if member_state else None,
             up=members.is_alive(peer),
-            done=peerset.has(done, peer),
-            retired=peerset.has(retired, peer),
+            done=peer in done,
+            retired=peer in retired,
             evaluations=row.evaluations if row else 0,
             missing_copies=row.missing_copies if row else 0,
             outcome=OUTCOMES[row.outcome] if row else None,
@@ -128,8 +144,11 @@ def of_members(node: Node) -> views.Ring:
     return views.Ring([member(peer) for peer in members.config.by_id], history)
 
 
-def _is_applicant(node: Node) -> bool:
-    return node.ctx.me == ANYONE or not node.ctx.config.members
+def _leaders(node: Node) -> int:
+    """How many the leaderboard holds, or will once there are so many results."""
+    floor, archive = node.register.run_state.floor, node.ctx.run.archive
+    held = floor.leaders if floor.disk_mb >= archive.disk_mb else max(floor.leaders, len(node.index.ranking))
+    return min(held, archive.size) if floor.leaders else archive.size
 
 
 def _stop_reason(node: Node) -> str | None:
@@ -156,32 +175,35 @@ def _remaining_s(node: Node) -> float | None:
 def _obstacles(node: Node, best_refused: bool) -> Iterator[views.Obstacle]:
     members, run_state, config = node.ctx.members, node.register.run_state, node.ctx.config
     yield from _obstacles_to_membership(node)
-    if _is_applicant(node) or not config.is_started:
+    if node.ctx.is_applicant and not node.ctx.has_passed.is_set():
+        yield views.Obstacle("applying", f"{UNCHECKED.capitalize()}.", [], "Wait. If that fails, its log says why.")
+        return
+    if config.is_started and (node.ctx.is_applicant or node.ctx.me not in config.by_id):
+        yield views.Obstacle("applying", "This peer has found the ring, and waits to be let in.", [], LET_IN)
+        return
+    if node.ctx.is_applicant:
         remedy = "Once the peers are up, run `evoring start`. If the run had started before, find its disks first."
         yield views.Obstacle("not_started", "The run is waiting to be started, as far as this peer knows.", [], remedy)
-    if _is_applicant(node):
         return
-    up, down = len(members.alive()), peerset.ids(node.register.unretired & ~members.up)
+    up, down = len(members.alive()), list(node.register.unretired - members.up)
     unnamed: list[int] = []
     if members.margin < 0:
         needed = up - members.margin
         message = f"This peer reaches {up} of {members.size} peers. Reading the best and finishing need {needed}."
-        yield views.Obstacle("no_majority", message, down, f"Mend the network, or ask another peer. {RESTART}")
+        yield views.Obstacle("no_majority", message, down, BRING_BACK)
     elif (best_refused or not node.register.caught_up) and (absent := node.register.absent()):
-        waits = "No best is read, and the run cannot finish," if config.is_started else "The run cannot start"
-        yield views.Obstacle("unheard", f"{waits} until the absent peers have answered.", absent, BRING_BACK)
+        message = "No best is read, and the run cannot finish, until the absent peers have answered."
+        yield views.Obstacle("unheard", message, absent, BRING_BACK)
     else:
         unnamed = down
-        if down and members.margin <= THIN_MARGIN * config.voters.bit_count():
-            message = f"The majority is gone if {members.margin + 1} more fail, and nobody can be retired after that."
-            yield views.Obstacle(
-                "thin_margin", message, [], "Bring peers back, retire those that are gone, or add some."
-            )
-    if not config.is_started:
-        return
+        if down and members.margin <= THIN_MARGIN * len(config.voters):
+            message = f"The majority is gone if {members.margin + 1} more fail, and nobody can join or be retired then."
+            remedy = "Start the peers that are down, give them up with `evoring retire`, or add machines now."
+            yield views.Obstacle("thin_margin", message, [], remedy)
     full = [row.peer for row in node.progress.rows.values() if row.disk_fails and members.is_alive(row.peer)]
     if full:
-        yield views.Obstacle("disk", "Some disks are full or failing.", full, "Free space there, or move those ids.")
+        remedy = "Free space there, or take those peers out with `evoring drain`."
+        yield views.Obstacle("disk", "Some disks are full or failing.", full, remedy)
     if waiting := [row.peer for row in node.progress.rows.values() if row.waits and members.is_alive(row.peer)]:
         message = (
             "Peers have stopped evaluating, since neither their own disks nor their successors' can save the work."
@@ -192,43 +214,51 @@ def _obstacles(node: Node, best_refused: bool) -> Iterator[views.Obstacle]:
     if forgetting := [row.peer for row in node.progress.rows.values() if row.forgets_ids]:
         message = "The oldest ids are being forgotten, so their structures may be evaluated again."
         yield views.Obstacle("forgetting", message, forgetting, "More peers remember more. No result is wrong for it.")
-    if up < node.register.copies:
+    if up < node.register.copies and members.margin >= 0:
         message = f"Results wait in outboxes until {node.register.copies} peers can be reached."
-        yield views.Obstacle("few_copies", message, down, RESTART)
-    if 0 < run_state.floor.leaders < (size := budget_of(node.ctx).leaders):
-        best = f"the best {run_state.floor.leaders:,} only, of an `archive.size` of {size:,}"
+        yield views.Obstacle("few_copies", message, down, f"{RESTART} Or add a machine.")
+    if (leaders := _leaders(node)) < (size := budget_of(node.ctx).leaders):
+        best = f"the best {leaders:,} only, of an `archive.size` of {size:,}"
         if run_state.floor.disk_mb >= node.ctx.run.archive.disk_mb:
             remedy = "Allow more with `evoring configure archive.disk_mb=MB`, or keep smaller weights."
             yield views.Obstacle("no_room", f"The disks have room for {best}.", [], remedy)
         else:
             message = f"The leaderboard has {best}. The next were dropped before it was given more room."
             yield views.Obstacle("refilling", message, [], "Wait. It fills as results above the floor are found.")
+    if node.leader_poll.outcome.missing:
+        message = "No peer in reach has the weights of some leaders, so `top` is exact only above them."
+        remedy = "Start their holders with their disks. If those are gone, wait for better results to replace them."
+        yield views.Obstacle("lost_leaders", message, [], remedy)
     if not node.register.finished:
         yield from _obstacles_to_finishing(node, down, unnamed)
 
 
 def _obstacles_to_membership(node: Node) -> Iterator[views.Obstacle]:
     ctx = node.ctx
-    if address := ctx.rpc.other_ring:
+    address, heard_at = ctx.rpc.other_ring
+    if address and now() - heard_at < OTHER_RING_SHOWN_S:
         message = (
             f"The peer at {address} belongs to a ring that was started apart from this one, from the same run file."
         )
         yield views.Obstacle("other_ring", message, [], "Export one, stop it, and start its machines on empty folders.")
-    if node.register.forked:
-        message = "Most disks were rolled back, and changes that were made since have been replaced by others."
+    if now() - node.register.forked_at < FORK_SHOWN_S:
+        message = "After a `recover`, or a rollback of most disks, some changes have been replaced by others."
         yield views.Obstacle("forked", message, [], "Check the members, the stop rules and the settings.")
-    if leaving := peerset.ids(ctx.config.everyone & ~ctx.config.staying):
+    if leaving := list(ctx.config.everyone - ctx.config.staying):
         yield views.Obstacle("leaving", "Peers are handing their work over.", leaving, "Wait. They exit by themselves.")
 
 
 def _obstacles_to_finishing(node: Node, down: list[int], unnamed: list[int]) -> Iterator[views.Obstacle]:
     """`unnamed` are the peers that are down and that no other obstacle names."""
     run_state = node.register.run_state
-    awaited = peerset.ids(node.register.awaited)
+    awaited = list(node.register.awaited)
     if node.token.silence_s > TOKEN_OVERDUE_S:
         message = f"No token has been seen for {node.token.silence_s:.0f} s."
         yield views.Obstacle("no_token", message, [], "It is replaced by itself; check this peer's network and load.")
-    if gone := [peer for peer in unnamed if peer in awaited]:
+    if unnamed and not node.ctx.config.is_larger_side(node.ctx.members.up):
+        message = "Most members are down, voters or not. Finishing and retiring need most of them."
+        yield views.Obstacle("down", message, unnamed, BRING_BACK)
+    elif gone := [peer for peer in unnamed if peer in awaited]:
         stuck = not run_state.done and all(node.progress.is_stuck(peer) for peer in awaited if peer not in down)
         message = "Peers are down, and the run cannot finish without them." + " The rest find no new structure." * stuck
         remedy = f"{RESTART} Or give them up for good, with `evoring retire`."

@@ -54,6 +54,17 @@ class AutoResetEvent:
         return was_set
 
 
+async def until(listeners: list[Callable[[], None]], condition: Callable[[], object]) -> None:
+    """For a condition that can become true only when these listeners are told."""
+    changed = AutoResetEvent()
+    listeners.append(changed.set)
+    try:
+        while not condition():
+            await changed.wait(3600)
+    finally:
+        listeners.remove(changed.set)
+
+
 async def within(timeout_s: float, awaitable: Awaitable[T]) -> T | None:
     """The result, or None if it takes longer."""
     try:

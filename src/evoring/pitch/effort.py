@@ -1,7 +1,7 @@
 """What `cost_s` buys: a fixed amount of work, so that a result does not depend on the machine's speed.
 
-Time is estimated from a network's design, never measured. The constants were checked on one core of the machine
-that docs/flights.md names; elsewhere an evaluation takes longer or shorter, and finds the same.
+Time is estimated from a network's design, never measured. The constants were checked on one core of one machine;
+elsewhere an evaluation takes longer or shorter, and finds the same.
 """
 
 from typing import NamedTuple

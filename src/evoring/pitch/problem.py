@@ -2,6 +2,7 @@
 
 import time
 from collections.abc import Sequence
+from contextlib import suppress
 from functools import cached_property
 from pathlib import Path
 from random import Random
@@ -75,7 +76,7 @@ class PitchProblem:
         _write(Network.decode(candidate.weights), folder)
 
     def export_average(self, ranked: Sequence[Candidate], folder: Path) -> Averaged:
-        """Of two candidates or more, best first. The validation flights choose its members, and judge it."""
+        """Of two candidates or more, best first."""
         listed = shortlist(ranked)
         networks = [Network.decode(each.weights) for each in listed]
         members = choose_members(networks, self.data)
@@ -84,8 +85,9 @@ class PitchProblem:
         ours, best = (score(model, self.data, validation).model for model in (average, networks[0]))
         metrics = {"validation_mse": ours, "validation_mse_of_the_best": best}
         digest = write_weights(folder, average.encode())
-        _write(average, folder)
-        return Averaged([listed[at].id for at in members], digest, ours < best, metrics, self._assessment(average))
+        with suppress(InvalidInput):  # onnx is not installed, as each candidate's notes say
+            _write(average, folder)
+        return Averaged([listed[at].id for at in members], digest, metrics, self._assessment(average))
 
     def test_errors(self, weights: bytes) -> Errors:
         """How a candidate does on the test flights, which no evaluation reads. `.skill` compares with fitness."""

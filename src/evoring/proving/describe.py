@@ -12,7 +12,7 @@ MASS_REJOIN_PEERS = 10
 
 
 def setup(scenario: Scenario, cost: history.Cost, skew_s: float = 0.0) -> history.Setup:
-    machines = scenario.machines
+    machines, ring, shape = scenario.machines, scenario.ring, scenario.workload
     shares_cores = cost == "simulated" and machines.burnt and machines.cores
     return history.Setup(
         name=scenario.name,
@@ -26,10 +26,14 @@ def setup(scenario: Scenario, cost: history.Cost, skew_s: float = 0.0) -> histor
         population=scenario.search.islands.population,
         skew_s=skew_s,
         aged=scenario.ring.aged_archive_mb > 0,
-        slowdown=2 * scenario.ring.places / machines.cores if shares_cores else 1.0,  # a peer and its evaluator
+        slots=ring.evaluators,
+        slowdown=(1 + ring.evaluators) * ring.places / machines.cores if shares_cores else 1.0,
+        cost_s=max(shape.cost_s, shape.fill_cost_s) * (1 + shape.cost_spread),
+        space=scenario.workload.space,
         roster=scenario.ring.named,
         stop=scenario.search.stop,
         retire_after_s=scenario.search.members.retire_after_s,
+        old_folders=scenario.fork.peers,
     )
 
 

@@ -87,6 +87,12 @@ class Leave(Aimed, frozen=True, kw_only=True, tag="leave"):
     """The machine falls silent and never returns. Once everything heals, the operator retires the peer."""
 
 
+class KillEvaluators(Aimed, frozen=True, kw_only=True, tag="kill_evaluators"):
+    """SIGKILL for evaluator processes of the victims, as when a machine runs out of memory."""
+
+    count: Annotated[int, Meta(ge=1)] = 1  # of each victim, or all that it has
+
+
 class Pause(Lasting, frozen=True, kw_only=True, tag="pause"):
     """SIGSTOP for the peer and its evaluator; their clock runs on."""
 
@@ -193,6 +199,10 @@ class Retire(Aimed, frozen=True, kw_only=True, tag="retire"):
     """The operator gives up on the victims. The ring refuses that for a peer that is up."""
 
 
+class Recover(Aimed, frozen=True, kw_only=True, tag="recover"):
+    """The operator has the victims give up every member that they cannot reach, rightly or not."""
+
+
 class Start(Aimed, frozen=True, kw_only=True, tag="start"):
     """An operator at each victim asks for the start."""
 
@@ -229,11 +239,19 @@ class Twin(Aimed, frozen=True, kw_only=True, tag="twin"):
     """The operator starts a victim's id a second time, with an empty disk at a new address."""
 
 
+class WrongMachines(Aimed, frozen=True, kw_only=True, tag="wrong_machines"):
+    """Machines with stale data try to join, all at once. They share the victims' places in the network."""
+
+    count: Annotated[int, Meta(ge=1, le=250)] = 1  # for each victim
+    by: Annotated[float, Meta(ge=-1e6, le=1e6)] = 100.0  # added to every fitness
+
+
 Fault = (
     Kill
     | PowerLoss
     | Terminate
     | Leave
+    | KillEvaluators
     | Pause
     | SlowDisk
     | FullDisk
@@ -247,6 +265,7 @@ Fault = (
     | Flood
     | Stop
     | Retire
+    | Recover
     | Start
     | Join
     | Drain
@@ -254,4 +273,5 @@ Fault = (
     | Continue
     | Configure
     | Twin
+    | WrongMachines
 )

@@ -14,6 +14,7 @@ from evoring.model.search import ArchiveSettings, IslandSettings, ProblemSetting
 from evoring.proving import faults
 from evoring.proving.faults import Choice, DiskState, Fault, Rule, Victims
 from evoring.proving.scenario import Load, Machines, RingSettings, Scenario
+from evoring.proving.work_shapes import with_other_work
 from evoring.proving.workload import Shape
 
 T = TypeVar("T")
@@ -23,6 +24,8 @@ LARGE_RING = 100  # from here on a scenario is a lab's run with churn, not a sto
 DISASTER_RING = 10  # from here on, a ring that has lost power can vote with a peer absent
 DISASTER_SHARE = 0.3
 STARVED_SHARE = 0.15
+KILLED_EVALUATORS_SHARE = 0.15
+WRONG_MACHINES_SHARE = 0.1
 
 _RULES: tuple[Rule, ...] = ("random", "neighbours", "host", "token_holder", "best_holders", "everyone")
 _DISKS: tuple[DiskState, ...] = ("intact", "empty", "old", "damaged", "full")
@@ -35,7 +38,9 @@ def generate(seed: int, fewest_peers: int = 1, most_peers: int = 40, churn_per_m
     peers = fewest_peers + int((most_peers - fewest_peers + 1) * rng.random() ** 2)
     if fewest_peers <= peers <= 2 < most_peers and rng.random() < 0.7:
         peers = rng.randint(3, min(most_peers, 9))
-    return _Small(seed, peers, rng).scenario() if peers < LARGE_RING else _large(seed, peers, churn_per_minute, rng)
+    if peers >= LARGE_RING:
+        return _large(seed, peers, churn_per_minute, rng)
+    return with_other_work(_Small(seed, peers, rng).scenario())
 
 
 def _large(seed: int, peers: int, churn_per_minute: float, rng: Random) -> Scenario:
@@ -136,7 +141,7 @@ class _Small:
                 zipf=rng.choice((0.0, 1.0)),
                 top_k=rng.choice((3, 10, size, 2 * size)),
             ),
-            faults=self._faults(),
+            faults=(*self._faults(), *self._killed_evaluators(), *self._wrong_machines()),
         )
 
     def _hosts(self) -> int | tuple[int, ...]:
@@ -307,6 +312,24 @@ class _Small:
         kind = rng.choice((faults.Kill, faults.PowerLoss, faults.Terminate))
         crash = kind(at_s=crash_s, for_s=rng.choice((0.5, 3.0, 12.0)), victims=victims)
         return [self._disk_fault({"at_s": at_s, "for_s": for_s, "victims": victims}), crash]
+
+    def _killed_evaluators(self) -> list[Fault]:
+        rng = self._rng
+        times = rng.choice((1, 1, 3)) if rng.random() < KILLED_EVALUATORS_SHARE else 0
+        return [
+            faults.KillEvaluators(at_s=self._at_s(), victims=self._victims(), count=rng.choice((1, 64)))
+            for _ in range(times)
+        ]
+
+    def _wrong_machines(self) -> list[Fault]:
+        """Often more than the ring has peers, or beside a peer that has just been cut off."""
+        rng = self._rng
+        if rng.random() >= WRONG_MACHINES_SHARE:
+            return []
+        victims, count = Choice(choose="random", count=rng.choice((1, 3))), rng.choice((1, 2, 8))
+        return [
+            faults.WrongMachines(at_s=self._at_s(), victims=victims, count=count, by=rng.choice((-100.0, 1.0, 100.0)))
+        ]
 
     def _flood(self) -> list[Fault]:
         rng = self._rng

@@ -14,6 +14,7 @@ import os
 import zlib
 from collections import defaultdict
 from collections.abc import Iterable, Iterator
+from math import inf
 from pathlib import Path
 from typing import Any, Literal, TypeVar, cast
 
@@ -34,13 +35,14 @@ FaultKind = Literal[
     "slow_disk", "stalled_disk", "full_disk", "full_twin_disk", "unreadable_disk",
 ]  # fmt: skip
 Operation = Literal[
-    "start", "stop", "retire", "drain", "stop_rules", "continue", "configure", "submit",
+    "ticket", "start", "stop", "retire", "recover", "drain", "stop_rules", "continue", "configure", "submit",
     "best", "top", "page", "get", "weights", "status", "peer", "islands",
 ]  # fmt: skip
 Recipe = tuple[str, int, int]  # the kind, age and n of a structure of the workload
 Scored = tuple[str, float]  # a candidate's id and fitness
 
 OK, NO_ANSWER = 200, 0
+_READS = ("best", "top", "page", "get", "weights", "status", "peer", "islands")
 
 
 class Item(msgspec.Struct, array_like=True, frozen=True, gc=False, tag=str.lower):
@@ -60,7 +62,7 @@ class Setup(Item, frozen=True, kw_only=True):
     population: int = 200
     archive_size: int = 1000
     slots: int = 1  # evaluators a peer
-    skew_s: float = 0.0  # the most by which two machines' clocks differ
+    skew_s: float = 0.0  # the most by which two machines' clocks differ, unless `ClockOffset`s show more
     aged: bool = False  # the disks began with candidates that the fitness log does not show
     must_finish: bool = True  # a stop rule or a `stop` is met, and whoever never returns is retired
     archive_disk_mb: float = 200.0
@@ -68,6 +70,9 @@ class Setup(Item, frozen=True, kw_only=True):
     roster: int | None = None  # how many peers the run file names; None: one for each place
     stop: StopRules = StopRules()  # the run file's
     retire_after_s: float = 0.0  # its standing order
+    cost_s: float = 0.0  # the most that an evaluation costs, if that is known beforehand
+    space: int = 0  # how many structures there are; 0: no end
+    old_folders: int = 0  # that a fork imports
 
 
 class Mark(Item, frozen=True):
@@ -77,11 +82,13 @@ class Mark(Item, frozen=True):
     mass_rejoin: many peers are launched at once
     replacement: too few peers vote to retire one that is gone, so the operator starts its id on an empty disk
     calm: every fault is lifted, and every peer that will return has been launched
+    attended: from now on an operator does what the ring advises
+    anew: the operator discards the ticket, to start the run again
     audit: the ring has had its time to finish and repair, and the audit begins
     """
 
     time: float
-    name: Literal["measure_from", "measure_until", "mass_rejoin", "replacement", "calm", "audit"]
+    name: Literal["measure_from", "measure_until", "mass_rejoin", "replacement", "calm", "attended", "anew", "audit"]
 
 
 class Launch(Item, frozen=True):
@@ -106,6 +113,22 @@ class Exit(Item, frozen=True):
     how: Ending
     error: str = ""  # why it failed, if it did; empty after a clean exit and after a kill
     asked_at: float | None = None  # when it got SIGTERM
+
+
+class Notice(Item, frozen=True):
+    """A SIGTERM with so much time in which to leave the ring."""
+
+    time: float
+    peer: int
+    within_s: float
+
+
+class WrongMachine(Item, frozen=True):
+    """A machine with another fitness function, beside this place, has been refused or has got past its check."""
+
+    time: float
+    peer: int
+    was_refused: bool
 
 
 class Fault(Item, frozen=True):
@@ -170,6 +193,18 @@ class Evaluation(Item, frozen=True):
     fitness: float | None  # None if it failed
     work_s: float  # the cost alone, without any time spent waiting for a core
     recipe: Recipe | None = None  # the id follows from it, so a drill can pack its logs tightly
+    weights: str = ""  # their `digest`, if they do not follow from the id
+    found: float | None = None  # when it really ended, if the evaluator's check then held it until `end`
+
+
+class Inherited(Item, frozen=True):
+    """From the fitness log of the run that this one is a fork of."""
+
+    id: str
+    fitness: float  # as this run scores it
+    is_unchanged: bool
+    archived: bool
+    is_leader: bool  # and surely on the old disks
 
 
 class Call(Item, frozen=True):
@@ -192,7 +227,7 @@ class Call(Item, frozen=True):
     archived: tuple[str, ...] = ()  # of the candidates, those that it shows as archived
     exact_to: int = 0
     epoch: int = 0  # status, with the rest
-    down: tuple[int, ...] = ()
+    down: tuple[int, ...] = ()  # also those that a `recover` gave up
     evaluations: int = 0
     settings: dict[str, Any] = {}  # those that were configured, and the stop rules as `stop.NAME`
     obstacles: tuple[str, ...] = ()  # their kinds
@@ -239,9 +274,25 @@ class Usage(Item, frozen=True):
     rss_bytes: int | None = None  # unlike `memory_bytes`, with shared pages counted in full in every process
 
 
+class ClockOffset(Item, frozen=True):
+    """One machine has measured by how much the first machine's clock is ahead of its own."""
+
+    least_s: float
+    most_s: float
+
+
+class BareLoop(Item, frozen=True):
+    """Before the launch, one evaluator's place did nothing but evaluate."""
+
+    begin: float
+    end: float
+    peer: int
+    work_s: float
+
+
 AnyItem = (
-    Setup | Mark | Launch | Exit | Fault | Lifted | NotApplied | Event
-    | Child | Evaluation | Call | Listing | Holdings | Usage
+    Setup | Mark | Launch | Exit | Notice | Fault | Lifted | NotApplied | Event
+    | Child | Evaluation | Inherited | Call | Listing | Holdings | Usage | WrongMachine | BareLoop | ClockOffset
 )  # fmt: skip
 ItemT = TypeVar("ItemT", bound=Item)
 
@@ -284,6 +335,8 @@ def _essentials(answer: object) -> dict[str, Any]:
             found.update(epoch=answer.epoch, down=tuple(answer.down), evaluations=answer.evaluations)
             found["settings"] = answer.settings | dotted(msgspec.to_builtins(answer.stop))
             found["obstacles"] = tuple(each.kind for each in answer.obstacles)
+        case views.Recovery():
+            found["down"] = tuple(answer.given_up)
         case views.ThisPeer():
             found["holds_token"] = answer.holds_token
         case views.Islands():
@@ -331,6 +384,17 @@ class History:
     def __iter__(self) -> Iterator[Item]:
         for items in self._by_type.values():
             yield from items
+
+    def until(self, time: float) -> "History":
+        """What had happened before then. A change that was still being asked for has no answer."""
+
+        def is_before(item: Item) -> bool:
+            return bool(getattr(item, "end", getattr(item, "time", -inf)) < time)
+
+        open_calls = (each for each in self.all(Call) if each.begin < time <= each.end and each.operation not in _READS)
+        unanswered = (Call(c.begin, time, c.peer, c.operation, c.argument, NO_ANSWER) for c in open_calls)
+        held = (each for each in self.all(Evaluation) if (each.found or inf) < time <= each.end)
+        return History([*filter(is_before, self), *unanswered, *(msgspec.structs.replace(e, end=time) for e in held)])
 
     def save(self, folder: Path) -> None:
         folder.mkdir(parents=True, exist_ok=True)

@@ -30,6 +30,7 @@ SHIPPED = resources.files("evoring.proving") / "scenarios"
 
 class RingSettings(Section, frozen=True):
     peers: Annotated[int, Meta(ge=1, le=limits.PEERS)] = 8  # launched before the start
+    evaluators: Annotated[int, Meta(ge=1, le=64)] = 1  # of each peer
     spare: PeerCount = 0  # further places, where nothing runs until a `join`
     roster: PeerCount | None = None  # how many the run file names. None: `peers`
     min_peers: PeerCount = 0  # what the start waits for. 0: the roster if that is who is launched, else `peers`
@@ -93,6 +94,13 @@ class Load(Section, frozen=True):
             raise ValueError("the shares of best, get, top and submit are all 0")
 
 
+class ForkSettings(Section, frozen=True):
+    """The run is a fork of one that lost its power after a few seconds. Only the simulator reads this."""
+
+    peers: Annotated[int, Meta(ge=0, le=16)] = 0  # of the old run; 0: there is none
+    fitness: Literal["same", "declared", "undeclared"] = "same"  # or changed, and whether the run file says so
+
+
 class Scenario(Section, frozen=True):
     version: Literal[1] = 1
     name: str = ""
@@ -106,13 +114,17 @@ class Scenario(Section, frozen=True):
     machines: Machines = field(default_factory=Machines)
     search: Search = field(default_factory=Search)
     workload: Shape = field(default_factory=Shape)
+    real_problem: bool = False  # a drill runs `search.problem` in place of the workload
     clients: Load = field(default_factory=Load)
+    fork: ForkSettings = field(default_factory=ForkSettings)
     faults: tuple[Fault, ...] = ()
 
     def __post_init__(self) -> None:
         if self.warm_up == "full":
             islands = replace(self.search.islands, founders=self.search.islands.population)
             force_setattr(self, "search", replace(self.search, islands=islands))
+        if self.real_problem and (self.clients.submit or any(fault.kind == "flood" for fault in self.faults)):
+            raise ValueError("clients submit the workload's structures, so a real problem needs clients.submit = 0")
         for number, fault in enumerate(self.faults, 1):
             where = f"fault {number} ({fault.kind})"
             if fault.at_s + (fault.repeat - 1) * fault.every_s >= self.duration_s:
@@ -137,7 +149,7 @@ class Scenario(Section, frozen=True):
         """From `start` to time zero. It is fixed beforehand, so that the machines of a drill agree on it."""
         if self.warm_up != "full":
             return self.warm_up
-        return 10.0 + self.shape.members * (1.1 * self.shape.fill_cost_s + 0.01)
+        return 10.0 + self.shape.members * (1.1 * self.shape.fill_cost_s / self.ring.evaluators + 0.01)
 
 
 def shipped_names() -> list[str]:

@@ -16,6 +16,7 @@ import hashlib
 import math
 import os
 import time
+import zlib
 from collections.abc import Callable, Sequence
 from pathlib import Path
 from random import Random
@@ -24,6 +25,7 @@ from typing import Annotated, Any, Literal
 import msgspec
 from msgspec import Meta
 
+from evoring.host.evaluator.protocol import CHECKING
 from evoring.model import limits
 from evoring.model.candidate import Candidate, Result, Structure, structure_id
 from evoring.model.search import Count, Seconds
@@ -42,6 +44,7 @@ class Shape(msgspec.Struct, frozen=True, forbid_unknown_fields=True, kw_only=Tru
 
     cost_s: Seconds = 0.8
     fill_cost_s: Seconds = 0.0005  # of a structure from `random`
+    cost_spread: Share = 0.0  # a structure costs up to this share more or less than either
     weights_bytes: Annotated[int, Meta(ge=0, le=limits.WEIGHTS_BYTES)] = 25_000
     members: Count = 800  # of all the islands of one peer
     enter_share: Annotated[float, Meta(gt=0, le=1)] = 0.25  # of new children
@@ -51,6 +54,7 @@ class Shape(msgspec.Struct, frozen=True, forbid_unknown_fields=True, kw_only=Tru
     noise: Annotated[float, Meta(ge=0, le=1e6)] = 0.0  # the spread of fitness between evaluations of one structure
     trend: Annotated[float, Meta(ge=0, le=1e6)] = 1.0  # multiplies the drift; with 0 the search hardly improves
     step: Annotated[float, Meta(ge=0, le=1e6)] = 0.0  # fitness is rounded to a multiple of this, which makes ties
+    bonus: Annotated[float, Meta(ge=-1e6, le=1e6)] = 0.0  # added to every score
     minimize: bool = False
     space: Annotated[int, Meta(ge=0, le=2**53)] = 0  # how many structures there are; 0: no end
 
@@ -81,6 +85,7 @@ class Landscape:
         self._process = (peer, pid)
         self._log = log
         self._clock = clock
+        self.worked_s = 0.0  # the sum of what it has logged
         self._age = 0
         new_share = 1 - shape.rediscover_share * (1 - _NEW_SHARE_OF_POOL)
         self._tau = shape.members / (shape.enter_share * new_share)
@@ -102,7 +107,9 @@ class Landscape:
         return child
 
     def cost_s(self, structure: Structure) -> float:
-        return self.shape.fill_cost_s if self._kind(structure) == "fill" else self.shape.cost_s
+        mean_s = self.shape.fill_cost_s if self._kind(structure) == "fill" else self.shape.cost_s
+        draw = zlib.crc32(str(_field(structure, "n")).encode()) / 2**31 - 1
+        return mean_s * (1 + self.shape.cost_spread * draw)
 
     def evaluate(self, structure: Structure, parents: Sequence[Candidate]) -> Result:
         """Raises PlannedFailure for a structure that fails."""
@@ -116,10 +123,12 @@ class Landscape:
             fitness += Random(f"{id.hex()} {self._process} {begin}").gauss(0, self.shape.noise)
         weights = weights_of(id, self.shape.weights_bytes)
         work_s = round(spend(), 6)
+        self.worked_s += work_s
         times = round(begin, 6), round(self._clock(), 6)
         kind = self._kind(structure)
         recipe = None if kind == "submitted" else _recipe(structure)
-        self._log(Evaluation(*times, *self._process, id.hex(), kind, fitness, work_s, recipe))
+        if CHECKING not in os.environ:
+            self._log(Evaluation(*times, *self._process, id.hex(), kind, fitness, work_s, recipe))
         if fitness is None:
             raise PlannedFailure(f"structure {id.hex()} is meant to fail")
         return Result(fitness, weights)
@@ -135,6 +144,7 @@ class Landscape:
             score -= math.log(self.shape.enter_share)  # as good as the members of an island that has long run
         if self.shape.step:
             score = round(score / self.shape.step) * self.shape.step
+        score += self.shape.bonus
         return float(round(-score if self.shape.minimize else score, 9))
 
     def _kind(self, structure: Structure) -> Any:
@@ -148,18 +158,20 @@ class Workload(Landscape):
     """The problem as a real evaluator runs it. `log` is the history's folder on this machine."""
 
     def __init__(self, *, cost: Literal["slept", "burnt"] = "slept", log: str = "", **shape: object) -> None:
-        peer, pid = (
-            int(os.environ.get(PLACE, os.environ.get("EVORING_PEER", -1))),
-            int(os.environ.get("EVORING_PEER_PID", 0)),
-        )
-        add = Writer(Path(log), f"fitness-{peer}-{os.getpid()}").add if log and peer >= 0 else _forget
-        super().__init__(msgspec.convert(shape, Shape), peer, pid, add, time.time)
+        super().__init__(msgspec.convert(shape, Shape), *fitness_log(log), time.time)
         self._spend = {"slept": _sleep, "burnt": _burn}[cost]
 
     def evaluate(self, structure: Structure, parents: Sequence[Candidate]) -> Result:
         # The clocks start here, so that making the weights is part of the cost.
         begin, wall_s, cpu_s = time.time(), time.monotonic(), time.thread_time()
         return self._conclude(structure, begin, lambda: self._spend(self.cost_s(structure), wall_s, cpu_s))
+
+
+def fitness_log(folder: str) -> tuple[int, int, Callable[[Item], None]]:
+    """The place and the pid of this evaluator's peer, and what appends to its log."""
+    peer = int(os.environ.get(PLACE, os.environ.get("EVORING_PEER", -1)))
+    add = Writer(Path(folder), f"fitness-{peer}-{os.getpid()}").add if folder and peer >= 0 else _forget
+    return peer, int(os.environ.get("EVORING_PEER_PID", 0)), add
 
 
 def _sleep(cost_s: float, wall_s: float, cpu_s: float) -> float:

@@ -15,19 +15,21 @@ from typing import Literal, NamedTuple
 from msgspec.structs import replace
 
 from evoring.client import Client
-from evoring.host.folder import DATABASE, id_in
+from evoring.host.folder import DATABASE, id_in, refuse_later_format
 from evoring.model.candidate import Candidate
 from evoring.model.causes import latest
 from evoring.model.errors import InvalidInput, NotFound, Unsure
 from evoring.model.record import Record
 from evoring.model.search import Run, configured
 from evoring.model.views import Cause, Described, Listed, Sample, Top
+from evoring.peer.archive.leaderboard import exact_ranks
+from evoring.peer.archive.store import Label
 from evoring.peer.membership.config import Config
 from evoring.peer.quorum import stored
 from evoring.peer.quorum.run_state import Floor, RunState
 from evoring.peer.search.lineages import LineageBest, best_of_each
 from evoring.peer.snapshots.manifest import Head
-from evoring.peer.storage import archive, blobs, format1, meta
+from evoring.peer.storage import archive, blobs, format1, leaders, meta
 from evoring.peer.storage.archive import Retention
 from evoring.peer.storage.salvage import salvage
 from evoring.peer.termination import progress
@@ -46,32 +48,34 @@ class Collected(NamedTuple):
     lineages: Sequence[Candidate] = ()  # the best of each of the leading ones, with weights; only for pitch
 
 
-def from_ring(client: Client, top: int, report: Callable[[str], None]) -> Collected:
+def from_ring(client: Client, top: int, report: Callable[[str], None], partial: bool = False) -> Collected:
     """The best are chosen by one `top`, since the pages of a running ring are read at different times."""
     found: dict[str, Candidate] = {}
     unreachable, reported = 0, time.monotonic()
-    for page in client.full_pages():
+    for page in client.full_pages(partial=partial):
         found |= {entry.id: _candidate(entry) for entry in page.candidates}
         unreachable = max(unreachable, page.unreachable)
         if page.next is not None and time.monotonic() - reported > _REPORT_EVERY_S:
             reported = time.monotonic()
             report(f"read {len(found):,} entries, about {int(page.next, 16) / 16 ** len(page.next):.0%} of the archive")
-    try:
-        leaders = client.top(top)
-        ids, exact_to = [each.id for each in leaders.candidates], leaders.exact_to
-    except Unsure:  # the ring cannot name its best just now, but what can be read is worth having
-        ids, exact_to = [each.id for each in _ranked(list(found.values()), client.run)[:top]], 0
+    leaders = client.top(top, partial=True)  # if the ring cannot name its best, what can be read is worth having
+    ids, exact_to = [each.id for each in leaders.candidates], leaders.exact_to
+    if not exact_to:  # some may be out of reach, and the next best then take their places
+        ids = list(dict.fromkeys([*ids[:1], *(each.id for each in _ranked(list(found.values()), client.run)[:top])]))
     best: list[Candidate] = []
     for id in ids:
         try:
             candidate = found.pop(id) if id in found else _candidate(client.get(id))
             best.append(replace(candidate, weights=client.weights(id)))
-        except NotFound:  # displaced meanwhile
+        except NotFound:  # displaced meanwhile, or its weights are lost
             exact_to = min(exact_to, len(best))
+        except Unsure:
+            if leaders.exact_to:
+                raise
     ranked = _ranked([*best, *found.values()], client.run)
     rest = [each for each in ranked[ranked.index(best[-1]) :] if each.id in found] if best else []
     lineages = list(_lineages_of_ring(client)) if client.run.problem.is_pitch else []
-    missing = f"{unreachable} of the peers did not answer; entries that only they hold are missing"
+    missing = f"incomplete: {unreachable} of the peers did not answer; entries that only they hold are missing"
     return Collected(_ranked(best, client.run) + rest, [missing] if unreachable else [], exact_to, len(best), lineages)
 
 
@@ -129,15 +133,29 @@ def top_of_disks(run: Run, databases: Sequence[Path], notes: list[str]) -> Top:
         for id, fitness, _, retention in labels(database, notes):
             scores[id] = max(fitness * sign, scores.get(id, -math.inf))
             retentions[id] = max(retention, retentions.get(id, retention))
-    ranks = sorted(((score, id) for id, score in scores.items()), reverse=True)
-    listed = [
-        Listed(id.hex(), score * sign + 0.0, retentions[id] == Retention.ARCHIVED)
-        for score, id in ranks
-        if (score, id) >= floor.rank or retentions[id] > Retention.LEADER
-    ]
+    held, (coverage, index) = dict(scores), _index(run, databases)
+    for score, id, _, retention in index:
+        scores[id] = max(score, scores.get(id, -math.inf))
+        retentions[id] = max(retention, retentions.get(id, retention))
+    ranking = sorted(Label(score, id, 0, retentions[id]) for id, score in scores.items())
+    ranking = [each for each in ranking if each >= floor.rank or each.retention > Retention.LEADER]
+    listed = [Listed(each.id.hex(), each.score * sign + 0.0, each.is_archived) for each in reversed(ranking)]
+    above = [each for each in ranking if each >= floor.rank]
+    unsure = max([coverage.gap, *(each[:2] for each in above if held.get(each.id) != each.score)])
+    exact_to = exact_ranks(above, above[-1][:2], floor.rank, unsure, run.archive.size) if above else run.archive.size
     unread = max(0, peers - _of_members(databases, config)) + len(set(notes))
-    exact_to = min(run.archive.size, sum(rank >= floor.rank for rank in ranks) if floor.leaders else math.inf)
-    return Top(listed, unread, int(exact_to) if unread < min(run.archive.copies, peers) else 0)
+    return Top(listed, unread, exact_to if unread < min(run.archive.copies, peers) else 0)
+
+
+def _index(run: Run, databases: Sequence[Path]) -> tuple[leaders.Coverage, set[leaders.Leader]]:
+    """It also lists the leaders whose weights are lost."""
+    coverage, index = leaders.Coverage(), set[leaders.Leader]()
+    for database in databases:
+        with suppress(OSError, sqlite3.Error, UnicodeDecodeError), untouched(database) as connection:
+            part = leaders.read(connection, run, stored.read(connection, run.peers)[0].best_rank)
+            coverage = coverage.merge(part[0])
+            index.update(part[1])
+    return coverage, index
 
 
 def agreed_on(run: Run, database: Path) -> tuple[RunState, Config | None]:
@@ -167,7 +185,8 @@ def progress_from_disks(run: Run, folders: Sequence[Path]) -> tuple[dict[int, in
         if row.peer in counts:
             counts[row.peer] = row.evaluations
     headlines = latest(cause for table in tables for cause in table.causes)
-    return counts, config.former_evaluations + sum(counts.values()), headlines
+    known = dict(sorted((each for table in tables for each in table.former.items()), key=lambda e: e[1].evaluations))
+    return counts, progress.former_total(config, known).evaluations + sum(counts.values()), headlines
 
 
 def _progress_tables(databases: Sequence[Path]) -> Iterator[progress.ProgressSnapshot]:
@@ -192,7 +211,7 @@ def _of_members(databases: Sequence[Path], config: Config) -> int:
     return len(config.by_id.keys() & map(id_in, labelled)) + len(databases) - len(labelled)
 
 
-def labels(database: Path, notes: list[str]) -> list[archive.Label]:
+def labels(database: Path, notes: list[str]) -> list[archive.LabelRow]:
     with suppress(OSError, sqlite3.Error, UnicodeDecodeError), untouched(database) as connection:
         return archive.labels(connection)
     return [(record.id, record.fitness, len(record.body), Retention.PINNED) for record in _records(database, notes)]
@@ -218,6 +237,7 @@ def _databases(run: Run, folders: Sequence[Path]) -> list[Path]:
 @contextmanager
 def untouched(database: Path) -> Iterator[sqlite3.Connection]:
     """Even to read, SQLite would write beside a database; and a killed peer's last commits are only in its log."""
+    refuse_later_format(database.parent)
     log = database.with_name(database.name + "-wal")
     with tempfile.TemporaryDirectory() as scratch:
         if log.exists() and log.stat().st_size:

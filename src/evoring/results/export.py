@@ -67,9 +67,8 @@ def write_export(run: Run, collected: Collected, top: int, out: Path, ranking: S
             behind = [each for each in collected.lineages if each.fitness < last]
             to_average.write_bytes(msgspec.msgpack.encode(leaders + behind))
             entries, exact_to = len(collected.candidates), min(collected.exact_to, len(best))
-            notes = collected.notes + [f"only the first {exact_to:,} are sure to be the true best"] * (
-                exact_to < len(best)
-            )
+            sure = f"only the first {exact_to:,} are" if exact_to else "no rank is"
+            notes = collected.notes + [f"{sure} sure to be the true best"] * (exact_to < len(best))
             manifest = Manifest(run.run_id, run.problem, run.identity, entries, best, notes, exact_to=exact_to)
             manifest.reevaluated = list(ranking)
             if ranking and (place := ranking[0].archived_rank - 1) < len(weighted):

@@ -42,7 +42,9 @@ class FinishedRing:
             return None
         champions = set()
         for facts, config in (states[id] for id in latest.by_id):
-            if not (config and config.phase == Phase.FINISHED and config.period == latest.period and facts.best):
+            if not (
+                config and config.phase == Phase.FINISHED and config.continuation == latest.continuation and facts.best
+            ):
                 return None
             champions.add(facts.best)
         members = {id: folders[id] for id in sorted(latest.by_id)}
@@ -52,7 +54,7 @@ class FinishedRing:
         best = self._champion
         return views.Best(best.id.hex(), best.score * self._run.problem.sign + 0.0, msgspec.json.decode(best.structure))
 
-    def top(self, k: int) -> views.Top:
+    def top(self, k: int, *, partial: bool = False) -> views.Top:
         if not 1 <= k <= limits.TOP_K:
             raise InvalidInput(f"k must be from 1 to {limits.TOP_K}")
         best, sign = self.best(), self._run.problem.sign

@@ -4,17 +4,20 @@ import os
 import tempfile
 from collections.abc import Callable, Iterator, Sequence
 from pathlib import Path
+from typing import TypeVar
 
 import msgspec
 
-from evoring.host.history import HISTORY, find
+from evoring.host.history import HISTORY, find, sizes
 from evoring.model import causes
 from evoring.model.errors import InvalidInput, NotFound, Unsure
 from evoring.model.extras import require_pitch_extra
-from evoring.model.history import FAILURES, Evaluation, History, Store
+from evoring.model.history import FAILURES, Evaluation, History, Store, fullest_tables, order_of
 from evoring.model.search import Run
 from evoring.model.views import Failures
 from evoring.results.collect import progress_from_disks
+
+T = TypeVar("T")
 
 COLUMNS = {
     "id": str,
@@ -42,11 +45,8 @@ def history_of_disks(run: Run, folders: Sequence[Path]) -> History:
 
 def failures_of_disks(run: Run, folders: Sequence[Path]) -> Failures:
     counts, _, headlines = progress_from_disks(run, folders)
-    tables: dict[str, bytes] = {}
-    unread = set(counts)
-    for folder in folders:
-        tables |= _find(folder, f"*{FAILURES}", with_contents=True)
-        unread -= {int(name.partition("-")[0]) for name in _find(folder, "*", with_contents=False)}
+    tables = fullest_tables(_read(find, folder, f"*{FAILURES}") for folder in folders)
+    unread = set(counts) - {order_of(name)[1] for folder in folders for name in _read(sizes, folder)}
     return causes.gathered(tables, headlines, sorted(peer for peer in unread if counts[peer]))
 
 
@@ -125,16 +125,16 @@ def _cells(
 
 def _store(folder: Path) -> Store:
     def read(name: str) -> bytes:
-        if (content := _find(folder, name, with_contents=True).get(name)) is None:
+        if (content := _read(find, folder, name).get(name)) is None:
             raise NotFound(f"{folder} does not have {name}")
         return content
 
-    return Store(str(folder), lambda: list(_find(folder, "*", with_contents=False)), read)
+    return Store(str(folder), lambda: _read(sizes, folder), read)
 
 
-def _find(folder: Path, pattern: str, with_contents: bool) -> dict[str, bytes]:
+def _read(reader: Callable[..., T], folder: Path, *arguments: str) -> T:
     try:
-        return find(folder / HISTORY, pattern, with_contents)
+        return reader(folder / HISTORY, *arguments)
     except OSError as error:
         raise Unsure(f"cannot read {folder / HISTORY}: {error.strerror}") from None
 

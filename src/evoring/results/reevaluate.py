@@ -6,19 +6,20 @@ The archived fitness of a leader is a lucky draw, and so takes no part in its me
 import asyncio
 import itertools
 import tempfile
-from collections.abc import Callable, Sequence
-from contextlib import ExitStack, closing
+from collections.abc import Callable, Iterator, Sequence
+from contextlib import ExitStack, closing, contextmanager
 from pathlib import Path
 
 import msgspec
 from msgspec.structs import replace
 
 from evoring.host.evaluator.child import WorkerProcess
+from evoring.host.evaluator.devices import environment_of, within_gpus
 from evoring.host.evaluator.pool import WorkerPool
 from evoring.host.evaluator.probe import check_identity
 from evoring.host.evaluator.seeding import without_seeds
 from evoring.host.resources import allowed_cores
-from evoring.model.candidate import Candidate, canonical
+from evoring.model.candidate import Candidate, Structure, canonical
 from evoring.model.errors import EvaluationFailed, InvalidInput, NotFound
 from evoring.model.export import Reevaluated
 from evoring.model.search import Run
@@ -27,22 +28,22 @@ from evoring.results.halving import field_for, measure, successive_halving
 
 MEASURING_SHARE = 0.15  # of the budget, for the winner once it is chosen
 
+Evaluator = Callable[[Sequence[tuple[bytes, Structure]]], list[Output]]  # of structures with their ids
+
 
 def reevaluate(
     run: Run, leaders: Sequence[Candidate], budget: int, workers: int | None, report: Callable[[str], None]
 ) -> list[Reevaluated]:
     """The best first. `leaders` are in the archive's order; as many take part as the budget of evaluations allows."""
     measuring = int(budget * MEASURING_SHARE) if budget * MEASURING_SHARE >= 2 else 0
-    leaders = leaders[: field_for(budget - measuring)]
+    leaders = leaders[: min(run.archive.size, field_for(budget - measuring))]
     _check(leaders)
-    sign, numbers, errors = run.problem.sign, itertools.count(), list[str]()
-    with asyncio.Runner() as runner, ExitStack() as held:
-        workers = min(workers or max(1, allowed_cores() // run.problem.threads), budget)
-        pool = runner.run(_pool(run, workers, held))
+    sign, errors = run.problem.sign, list[str]()
+    with evaluators(run, min(workers or max(1, allowed_cores() // run.problem.threads), budget)) as evaluate:
 
         def sample(indices: list[int]) -> list[float | None]:
             report(f"{len(indices):,} evaluations of the best {len(set(indices)):,}")
-            outputs = runner.run(_evaluate(pool, [_job(next(numbers), leaders[index]) for index in indices]))
+            outputs = evaluate([(bytes.fromhex(leaders[index].id), leaders[index].structure) for index in indices])
             errors.extend(each.error for each in outputs if isinstance(each, Failed))
             return [each.record.fitness * sign if isinstance(each, Evaluated) else None for each in outputs]
 
@@ -76,14 +77,25 @@ def _check(leaders: Sequence[Candidate]) -> None:
             raise InvalidInput(f"{each.id} inherits from a parent, so its evaluation cannot be repeated without it")
 
 
-def _job(number: int, candidate: Candidate) -> Evaluate:
-    return Evaluate(number, bytes.fromhex(candidate.id), msgspec.json.encode(candidate.structure), ())
+@contextmanager
+def evaluators(run: Run, workers: int) -> Iterator[Evaluator]:
+    """Of this machine, outside any ring."""
+    numbers = itertools.count()
+    with asyncio.Runner() as runner, ExitStack() as held:
+        pool = runner.run(_pool(run, workers, held))
+
+        def evaluate(structures: Sequence[tuple[bytes, Structure]]) -> list[Output]:
+            jobs = [Evaluate(next(numbers), id, msgspec.json.encode(structure), ()) for id, structure in structures]
+            return runner.run(_evaluate(pool, jobs))
+
+        yield evaluate
 
 
 async def _pool(run: Run, workers: int, held: ExitStack) -> WorkerPool:
     settings, identity = replace(run.problem, seed_from=""), without_seeds(run.identity)
     spool = Path(held.enter_context(tempfile.TemporaryDirectory()))
-    processes = [held.enter_context(closing(WorkerProcess(settings, {}))) for _ in range(workers)]
+    environments = [environment_of(slot, settings.gpus) for slot in range(within_gpus(workers, settings.gpus))]
+    processes = [held.enter_context(closing(WorkerProcess(settings, each))) for each in environments]
     for process in processes:
         check_identity(process.wait_until_loaded(), identity)
     return held.enter_context(closing(WorkerPool(processes, identity, spool)))

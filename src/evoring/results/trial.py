@@ -5,7 +5,7 @@ import itertools
 import tempfile
 import time
 from collections.abc import AsyncIterator, Callable
-from contextlib import asynccontextmanager, closing, suppress
+from contextlib import asynccontextmanager, closing
 from pathlib import Path
 from random import Random
 
@@ -19,8 +19,6 @@ from evoring.model.search import ProblemSettings
 from evoring.peer.ports import Bred, Breed, Evaluate, Evaluated, Failed, Job, Output
 
 _REPEATS = 2  # of random structures, and as many of bred ones
-SAMPLE_S = 10.0
-SAMPLE_TRIES = 3
 
 
 class Attempt(msgspec.Struct):
@@ -53,7 +51,7 @@ async def _try_problem(settings: ProblemSettings, count: int, seed: int, show: C
     attempts: list[Attempt] = []
     steps: list[_Step] = []
     memory_bytes = 0
-    async with _evaluator(settings) as (pool, pid):
+    async with one_evaluator(settings) as (pool, process):
         load_s = time.monotonic() - began
         for index in range(count):
             chosen = rng.sample(steps * (1 + (len(steps) == 1)), 2) if steps and 2 * index >= count else []
@@ -63,31 +61,21 @@ async def _try_problem(settings: ProblemSettings, count: int, seed: int, show: C
                 pool, attempts[-1], Breed(next(numbers), rng.getrandbits(64), parents), next(numbers)
             ):
                 steps.append(step)
-            memory_bytes = max(memory_bytes, peak_memory(pid))
+            memory_bytes = max(memory_bytes, peak_memory(process.pid))
             show(attempts[-1])
-    async with _evaluator(settings) as (pool, _):
+    async with one_evaluator(settings) as (pool, _):
         for origin in ("breed", "random"):  # in another order, which shows state that leaks between evaluations
             for step in [step for step in steps if step.attempt.origin == origin][:_REPEATS]:
                 step.attempt.differences = await _differences(pool, step)
     return Trial(load_s, memory_bytes, attempts)
 
 
-async def _sample(settings: ProblemSettings) -> tuple[int, int]:
-    async with _evaluator(settings) as (pool, pid):
-        with suppress(TimeoutError):
-            async with asyncio.timeout(SAMPLE_S):
-                for seed in range(SAMPLE_TRIES):
-                    if step := await _attempt(pool, Attempt("random"), Breed(2 * seed, seed, ()), 2 * seed + 1):
-                        return step.attempt.size_bytes, peak_memory(pid)
-    return 0, 0
-
-
 async def _attempt(pool: WorkerPool, attempt: Attempt, breeding: Breed, job: int) -> _Step | None:
-    output = await _do(pool, breeding)
+    output = await do(pool, breeding)
     if isinstance(output, Bred):
         attempt.id = output.id.hex()
         evaluation = Evaluate(job, output.id, output.structure, breeding.parents, urgent=True)
-        output = await _do(pool, evaluation)
+        output = await do(pool, evaluation)
         if isinstance(output, Evaluated):
             attempt.fitness, attempt.size_bytes = output.record.fitness, len(output.record.body)
             attempt.seconds = output.seconds
@@ -101,10 +89,10 @@ async def _attempt(pool: WorkerPool, attempt: Attempt, breeding: Breed, job: int
 
 async def _differences(pool: WorkerPool, step: _Step) -> list[str]:
     differences = []
-    bred = await _do(pool, step.breeding)
+    bred = await do(pool, step.breeding)
     if not (isinstance(bred, Bred) and bred.id == step.record.id):
         differences.append(f"{step.attempt.origin} gave another structure from the same rng")
-    again = await _do(pool, step.evaluation)
+    again = await do(pool, step.evaluation)
     if not isinstance(again, Evaluated):
         differences.append("the second evaluation failed")
     elif again.record.fitness != step.record.fitness:
@@ -114,22 +102,17 @@ async def _differences(pool: WorkerPool, step: _Step) -> list[str]:
     return differences
 
 
-async def _do(pool: WorkerPool, job: Job) -> Output:
+async def do(pool: WorkerPool, job: Job) -> Output:
     pool.submit([job])
     return (await pool.outputs())[0]
 
 
 @asynccontextmanager
-async def _evaluator(settings: ProblemSettings) -> AsyncIterator[tuple[WorkerPool, int]]:
+async def one_evaluator(settings: ProblemSettings) -> AsyncIterator[tuple[WorkerPool, WorkerProcess]]:
     with tempfile.TemporaryDirectory() as spool, closing(WorkerProcess(settings, {})) as process:
         identity = process.wait_until_loaded()
         with closing(WorkerPool([process], identity, Path(spool))) as pool:
-            yield pool, process.pid
-
-
-def sample_sizes(settings: ProblemSettings) -> tuple[int, int]:
-    """The bytes of one random candidate and of its evaluator; zeros if no evaluation succeeds within a few seconds."""
-    return asyncio.run(_sample(settings))
+            yield pool, process
 
 
 def run_trial(settings: ProblemSettings, count: int, seed: int, show: Callable[[Attempt], None]) -> Trial:

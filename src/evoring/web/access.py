@@ -15,6 +15,11 @@ def is_loopback(host: str) -> bool:
         return False
 
 
+def proof(viewing_key: bytes, challenge: str) -> str:
+    """By which a peer shows an open dashboard that it has the key, before the page sends it."""
+    return hmac.digest(viewing_key, f"evoring proof {challenge}".encode(errors="replace"), "sha256").hex()
+
+
 def viewing_key(api_token: str) -> str:
     """A token that only reads. Links end up in terminals and browser histories, so they carry this one."""
     return hmac.digest(api_token.encode(), b"evoring viewing key 1", "sha256")[:16].hex()

@@ -70,14 +70,15 @@ class Budget:
         """Await `work`, and charge the CPU time of each of its steps but not the waits between them."""
         thrown: BaseException | None = None
         while True:
+            began = time.thread_time()
             try:
-                with self.timing():
-                    awaited = work.send(None) if thrown is None else work.throw(thrown)
+                awaited = work.send(None) if thrown is None else work.throw(thrown)
             except StopIteration as finished:
                 result: T = finished.value
                 return result
             finally:
                 thrown = None
+                self._balance_s -= time.thread_time() - began
             try:
                 yield awaited
             except BaseException as error:

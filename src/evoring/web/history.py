@@ -7,7 +7,7 @@ from typing import TYPE_CHECKING
 
 from evoring.model import causes, views
 from evoring.model.errors import InvalidInput, NotFound, Unsure
-from evoring.model.history import FAILURES, NAME
+from evoring.model.history import FAILURES, NAME, fullest_tables
 from evoring.web import limits
 from evoring.web.budget import Budget
 
@@ -28,12 +28,14 @@ class HistoryReader:
         self._stale_at = 0.0
 
     async def names(self, peer: int) -> views.HistoryFiles:
-        return views.HistoryFiles(list(await self._find(peer, "*", with_contents=False)))
+        sizes = await self._api.history_sizes(peer)
+        self._budget.charge(limits.LOOKUP_PRICE_S)
+        return views.HistoryFiles(list(sizes), list(sizes.values()))
 
     async def file(self, peer: int, name: str) -> bytes:
         if not NAME.fullmatch(name):
             raise InvalidInput(f"{name[:80]!r} is not the name of a file of the history")
-        if (content := (await self._find(peer, name, with_contents=True)).get(name)) is None:
+        if (content := (await self._find(peer, name)).get(name)) is None:
             raise NotFound(f"peer {peer} does not have {name}")
         return content
 
@@ -47,13 +49,13 @@ class HistoryReader:
 
     async def _gather(self, clock: Callable[[], float]) -> views.Failures:
         status = await self._api.status(read_best=False)
-        tables: dict[str, bytes] = {}
+        tables: list[dict[str, bytes]] = []
         unheard, waiting = set(status.members), iter(status.members)
 
         async def ask_in_turn() -> None:
             for peer in waiting:
                 with suppress(Unsure):
-                    tables.update(await self._find(peer, f"*{FAILURES}", with_contents=True))
+                    tables.append(await self._find(peer, f"*{FAILURES}"))
                     unheard.remove(peer)
 
         with suppress(TimeoutError):
@@ -61,9 +63,9 @@ class HistoryReader:
             await asyncio.wait_for(asyncio.gather(*askers), GATHER_S)
         self._stale_at = clock() + FRESH_S + FRESH_PER_PEER_S * len(status.members)
         with self._budget.timing():
-            return causes.gathered(tables, status.failure_causes, sorted(unheard))
+            return causes.gathered(fullest_tables(tables), status.failure_causes, sorted(unheard))
 
-    async def _find(self, peer: int, pattern: str, with_contents: bool) -> dict[str, bytes]:
-        found = await self._api.history(peer, pattern, with_contents)
+    async def _find(self, peer: int, pattern: str) -> dict[str, bytes]:
+        found = await self._api.history(peer, pattern)
         self._budget.charge(limits.LOOKUP_PRICE_S + sum(map(len, found.values())) * limits.BYTE_PRICE_S)
         return found

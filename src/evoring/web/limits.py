@@ -1,4 +1,4 @@
-"""What a peer spends on its HTTP clients. docs/security.md explains each bound."""
+"""What a peer spends on its HTTP clients. journal/http-under-flood.md explains each bound."""
 
 BODY_BYTES = 256 * 1024
 HEAD_BYTES = 32 * 1024
@@ -7,13 +7,15 @@ DOWNLOADS_IN_FLIGHT = 8  # of weights and of full pages
 CONNECTIONS = 400  # with the peer's own sockets, within the usual limit of 1,024 open files
 BACKLOG = 2048
 
-# Shares of one core. The door's pays for accepting, for TLS handshakes and for all that has shown no token yet.
-CLIENTS_SHARE = 0.20
-DOOR_SHARE = 0.15
+# Shares of the peer's cores, and the most of its one event loop. The door's pays for accepting, for TLS handshakes and
+# for all that has shown no token yet.
+CLIENTS_SHARE, MOST_CLIENTS_SHARE = 0.20, 0.70
+DOOR_SHARE, MOST_DOOR_SHARE = 0.15, 0.25
 BURST_S = 0.05
 
 # Prices of the work that happens inside libraries, where it cannot be metered.
-ACCEPT_PRICE_S = 120e-6
+ACCEPT_PRICE_S = 25e-6
+OPEN_PRICE_S = 100e-6
 HANDSHAKE_PRICE_S = 400e-6
 REQUEST_PRICE_S = 50e-6
 READ_PRICE_S = 15e-6
@@ -27,7 +29,8 @@ FULL_PAGE_PRICE_S = 30e-3
 SUBMIT_PRICE_S = 500e-6
 SUBMIT_BYTE_PRICE_S = 0.3e-6
 
-TURN_WAIT_S = 1.0  # a request that has waited this long for its turn is refused
+TURN_WAIT_S = 1.0  # a request or a handshake that has waited this long for its turn is refused
+PLACE_WAIT_S = 2.0  # and so is a connection, for a place in a table that is full of clients
 STRANGER_S = 10.0  # from connecting to showing a token
 IDLE_S = 75.0
 EVICTABLE_AFTER_S = 0.5  # of silence, when the table of connections is full

@@ -1,7 +1,13 @@
-"""A client's connections to one peer: where it is, whether that needs TLS, and one exchange at a time on each."""
+"""A client's connections to one peer: where it is, and one exchange at a time on each.
+
+Every connection is TLS, on loopback too: any process may have taken the port of a peer that has stopped, and only the
+certificate shows that this is a peer of the run before the token is sent. A client that has only the token can reach
+loopback alone, and has the server prove there that it knows the token.
+"""
 
 import functools
 import http.client
+import secrets
 import select
 import socket
 import ssl
@@ -11,7 +17,7 @@ from urllib.parse import urlsplit
 
 from evoring.model.errors import InvalidInput, Unsure
 from evoring.model.search import Run
-from evoring.web.access import PEER_NAME, is_loopback
+from evoring.web.access import PEER_NAME, is_loopback, proof, viewing_key
 
 _CONNECT_TIMEOUT_S = 3.0
 
@@ -26,7 +32,7 @@ class Request(NamedTuple):
 class Endpoint(NamedTuple):
     host: str
     port: int
-    tls: bool
+    tls: bool  # whether a browser needs it
 
     @classmethod
     def parse(cls, address: str) -> Self:
@@ -73,6 +79,8 @@ class Link:
                 status, body = self._send(self._connect(), request)
         except ssl.SSLCertVerificationError:
             raise InvalidInput("its certificate is not of this run, so the token was not sent") from None
+        except ssl.SSLError as error:
+            raise Unsure(f"it does not speak TLS as a peer does ({error.reason})") from None
         except TimeoutError:
             raise Unsure("no answer in time") from None
         except OSError as error:
@@ -88,14 +96,21 @@ class Link:
             self._idle.pop().close()
 
     def _connect(self) -> http.client.HTTPConnection:
-        host, port, tls = self.endpoint
-        trust = _trust(self._run.certificate) if tls else None
+        host, port, needs_tls = self.endpoint
+        certificate = self._run.certificate or _derived(self._run)
+        trust = _trust(certificate) if certificate or needs_tls else None
         sock = socket.create_connection((host, port), min(self._timeout_s, _CONNECT_TIMEOUT_S))
         sock.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
         sock.settimeout(self._timeout_s)
         connection = http.client.HTTPConnection(host, port)
         connection.auto_open = 0  # it would open the new one without TLS
         connection.sock = trust.wrap_socket(sock, server_hostname=PEER_NAME) if trust else sock
+        if not trust:
+            connection.request("GET", f"/v1/proof?challenge={(challenge := secrets.token_hex())}")
+            expected = f'"{proof(viewing_key(self._run.api_token).encode(), challenge)}"'.encode()
+            if connection.getresponse().read(len(expected)) != expected:
+                connection.close()
+                raise InvalidInput("it does not know this api_token, so the token was not sent")
         return connection
 
     def _send(self, connection: http.client.HTTPConnection, request: Request) -> tuple[int, bytes]:
@@ -120,11 +135,19 @@ class Link:
             self.exchange(Request("GET", "/v1/peer"))
 
 
+def _derived(run: Run) -> str:
+    from evoring.web.tls import certificate_for  # slow to import
+
+    return run.secret and certificate_for(run.secret, run.run_id)
+
+
 @functools.lru_cache(8)
 def _trust(certificate: str) -> ssl.SSLContext:
     context = ssl.SSLContext(ssl.PROTOCOL_TLS_CLIENT)  # trusts the run's authority and no other
     try:
         context.load_verify_locations(cadata=certificate)
     except (ssl.SSLError, ValueError, TypeError):
-        raise InvalidInput("the run file has no usable `certificate`, which a peer beyond loopback needs") from None
+        raise InvalidInput(
+            "the run file has no usable `certificate` to tell a peer by; `evoring client-file` writes one that has"
+        ) from None
     return context

@@ -4,6 +4,8 @@ import asyncio
 import codecs
 import time
 from collections.abc import Awaitable, Callable
+from contextlib import suppress
+from pathlib import Path
 from typing import TYPE_CHECKING, Annotated, Any, TypeVar, cast
 
 import msgspec
@@ -13,9 +15,10 @@ from aiohttp.http import HttpProcessingError
 from evoring.model import limits as model_limits
 from evoring.model import views
 from evoring.model.candidate import Structure
-from evoring.model.errors import InvalidInput, NotFound
+from evoring.model.errors import EvoringError, InvalidInput, NotFound
 from evoring.model.search import Run, StopRules
-from evoring.web import dashboard, limits
+from evoring.model.tickets import Tickets
+from evoring.web import dashboard, late, limits
 from evoring.web.answers import Refused, answer, as_json
 from evoring.web.budget import Budget
 from evoring.web.connections import Connection
@@ -39,6 +42,8 @@ class _Submission(msgspec.Struct, forbid_unknown_fields=True):
 
 class _Start(msgspec.Struct, forbid_unknown_fields=True):
     min_peers: int | None = None
+    ticket: Annotated[str, msgspec.Meta(max_length=300)] | None = None
+    anew: bool = False
 
 
 class _Peers(msgspec.Struct, forbid_unknown_fields=True):
@@ -70,6 +75,7 @@ class Routes:
             "/v1/peers/*/history": {"GET": self._history_files},
             "/v1/peer": {"GET": _plain(api.this_peer)},
             "/v1/peer/islands": {"GET": _plain(api.islands)},
+            "/v1/ticket": {"POST": self._ticket},
             "/v1/start": {"POST": self._start},
             "/v1/stop": {"POST": _plain(api.stop)},
             "/v1/stop-rules": {"PUT": self._set_stop_rules, "PATCH": self._change_stop_rules},
@@ -77,6 +83,7 @@ class Routes:
             "/v1/settings": {"PATCH": self._configure},
             "/v1/drain": {"POST": _of_peers(api.drain)},
             "/v1/retire": {"POST": _of_peers(api.retire)},
+            "/v1/recover": {"POST": self._recover},
             "/v1/peers/*/drain": {"POST": _of_one_peer(api.drain)},
             "/v1/peers/*/retire": {"POST": _of_one_peer(api.retire)},
         }
@@ -102,6 +109,7 @@ class Routes:
         return as_json(await dashboard.overview(self._api, self._run, read_best=not wait_s))
 
     async def _metrics(self, request: web.BaseRequest) -> web.StreamResponse:
+        await late.load("evoring.web.metrics")
         from evoring.web import metrics  # most peers are never scraped, and need not hold the library
 
         api = self._api
@@ -110,7 +118,7 @@ class Routes:
 
     async def _top(self, request: web.BaseRequest) -> web.StreamResponse:
         k = _number("k", request.query.get("k", str(_DEFAULT_TOP_K)), 1, model_limits.TOP_K)
-        return await self._listing(self._api.top(k), rows=k)
+        return await self._listing(self._api.top(k, _flag(request, "partial")), rows=k)
 
     async def _lineages(self, request: web.BaseRequest) -> web.StreamResponse:
         k = _number("k", request.query.get("k", str(_DEFAULT_TOP_K)), 1, model_limits.TOP_K)
@@ -119,12 +127,12 @@ class Routes:
 
     async def _page(self, request: web.BaseRequest) -> web.StreamResponse:
         self._budget.charge(self._poll_price_s)
-        after = request.query.get("after") or None
+        after, partial = request.query.get("after") or None, _flag(request, "partial")
         if not _flag(request, "full"):
-            return await self._listing(self._api.page(after), rows=_USUAL_PAGE_ROWS)
+            return await self._listing(self._api.page(after, partial), rows=_USUAL_PAGE_ROWS)
         self._budget.charge(limits.FULL_PAGE_PRICE_S)  # now, or hundreds would queue for a slot unpaid
         async with self._download_slots:
-            return await send(request, as_json(await self._api.full_page(after)))
+            return await send(request, as_json(await self._api.full_page(after, partial)))
 
     async def _get(self, request: web.BaseRequest) -> web.StreamResponse:
         return as_json(await self._look_up(self._api.get, request))
@@ -149,9 +157,29 @@ class Routes:
         self._budget.charge(limits.SUBMIT_PRICE_S + request.content.total_bytes * limits.SUBMIT_BYTE_PRICE_S)
         return as_json(await self._api.submit(submission.structure))
 
+    async def _ticket(self, request: web.BaseRequest) -> web.StreamResponse:
+        return as_json(await self._api.ticket((await _read_json(request, _Start, default=b"{}")).min_peers))
+
     async def _start(self, request: web.BaseRequest) -> web.StreamResponse:
-        await self._api.start((await _read_json(request, _Start, default=b"{}")).min_peers)
+        start = await _read_json(request, _Start, default=b"{}")
+        if start.ticket or not self._run.problem.directory:
+            await self._api.start(start.min_peers, start.ticket)
+        else:
+            await self._start_once(start, Tickets(Path(self._run.problem.directory), self._run.run_id))
         return as_json({})
+
+    async def _start_once(self, start: _Start, tickets: Tickets) -> None:
+        """For a client that keeps no ticket. The problem's folder is the run file's, and outlasts scratch disks."""
+        count = await asyncio.to_thread(tickets.count)
+        ticket = await asyncio.to_thread(tickets.read, count - 1) if count and not start.anew else None
+        await self._api.start(start.min_peers, ticket)
+        if not count:
+            with suppress(EvoringError):  # the folder may be read-only
+                await asyncio.to_thread(tickets.keep, 0, (await self._api.ticket()).ticket)
+
+    async def _recover(self, request: web.BaseRequest) -> web.StreamResponse:
+        self._budget.charge(self._poll_price_s)
+        return as_json(await self._api.recover(_flag(request, "confirm")))
 
     async def _set_stop_rules(self, request: web.BaseRequest) -> web.StreamResponse:
         await self._api.set_stop_rules(await _read_json(request, StopRules), _flag(request, "confirm"))
@@ -182,27 +210,24 @@ class Routes:
         return as_json(listed)
 
     async def _look_up(self, call: Callable[[str, bool], Awaitable[T]], request: web.BaseRequest) -> T:
-        local = _flag(request, "local")
+        """One that ends sooner than its price was answered from memory."""
+        local, began = _flag(request, "local"), time.monotonic()
         self._budget.charge(limits.LOOKUP_PRICE_S)
         try:
             return await call(_subject(request), local)
         except NotFound:
             self._budget.charge(0 if local else self._poll_price_s)
             raise
+        finally:
+            self._budget.charge(-limits.LOOKUP_PRICE_S * (time.monotonic() - began < limits.LOOKUP_PRICE_S))
 
 
 async def send(request: web.BaseRequest, response: web.StreamResponse) -> web.StreamResponse:
-    """Write an answer now, unless that is done. A client that does not take it in time loses its connection."""
+    """Write an answer now, unless that is done."""
     if response.prepared:
         return response
-    try:
-        async with asyncio.timeout(limits.DOWNLOAD_S):
-            await response.prepare(request)
-            await response.write_eof()
-    except TimeoutError:
-        if request.transport is not None:
-            request.transport.abort()
-        raise ConnectionResetError from None
+    await response.prepare(request)
+    await response.write_eof()
     if isinstance(response, web.Response):
         response.body = None  # aiohttp holds on to the last answer of each open connection
     return response

@@ -7,6 +7,7 @@ import hmac
 import logging
 import socket
 import ssl
+import time
 from collections.abc import AsyncIterator
 from typing import TYPE_CHECKING, cast
 
@@ -14,9 +15,9 @@ from aiohttp import web
 
 from evoring.model.errors import EvoringError
 from evoring.model.search import Run
-from evoring.web import dashboard, limits
-from evoring.web.access import viewing_key
-from evoring.web.answers import Refused, overloaded, refusal
+from evoring.web import dashboard, limits, scrapes
+from evoring.web.access import proof, viewing_key
+from evoring.web.answers import Refused, as_json, overloaded, refusal
 from evoring.web.budget import Budget
 from evoring.web.connections import Connection, Door
 from evoring.web.routes import Routes, send
@@ -32,7 +33,9 @@ _DRAIN_S = 5.0
 
 
 @contextlib.asynccontextmanager
-async def serve(api: "PeerApi", run: Run, sock: socket.socket) -> AsyncIterator[None]:
+async def serve(
+    api: "PeerApi", run: Run, sock: socket.socket, scraped: scrapes.Scrapes | None = None, cores: int = 1
+) -> AsyncIterator[None]:
     """Serve `api` on a bound TCP socket for the length of the block, and then close the socket."""
 
     @functools.cache
@@ -44,8 +47,9 @@ async def serve(api: "PeerApi", run: Run, sock: socket.socket) -> AsyncIterator[
     def tls_for(local_ip: str) -> ssl.SSLContext:
         return authority().server_context(local_ip)
 
-    door = Door(tls_for)
-    server = web.Server(_Gate(api, run, door).handle, handler_cancellation=True)
+    door = Door(tls_for, Budget(min(cores * limits.DOOR_SHARE, limits.MOST_DOOR_SHARE), limits.BURST_S))
+    budget = Budget(min(cores * limits.CLIENTS_SHARE, limits.MOST_CLIENTS_SHARE), limits.BURST_S)
+    server = web.Server(_Gate(api, run, door, budget, scraped or scrapes.Scrapes()).handle, handler_cancellation=True)
     with sock:
         sock.setblocking(False)
         sock.listen(limits.BACKLOG)
@@ -84,11 +88,12 @@ class _Parser(web.RequestHandler):
 
 
 class _Gate:
-    def __init__(self, api: "PeerApi", run: Run, door: Door) -> None:
+    def __init__(self, api: "PeerApi", run: Run, door: Door, budget: Budget, scraped: scrapes.Scrapes) -> None:
         self._door = door
+        self._scraped = scraped
         self._token = run.api_token.encode()
         self._viewing_key = viewing_key(run.api_token).encode()
-        self._budget = Budget(limits.CLIENTS_SHARE, limits.BURST_S)
+        self._budget = budget
         self._routes = Routes(api, run, self._budget)
         self._in_flight = 0
 
@@ -136,8 +141,14 @@ class _Gate:
     async def _answer(self, request: web.BaseRequest, refused: Refused | None) -> web.StreamResponse:
         is_browser = request.path == "/" and "text/html" in request.headers.get("Accept", "")
         refuse = dashboard.refusal if is_browser and refused and refused.status == 401 else refusal
-        response = refuse(refused) if refused else await self._call(request)
-        if self._door.is_crowded or not request.content.is_eof():
+        began = time.monotonic()
+        if is_proof := request.path == "/v1/proof":  # the one request that needs no credential
+            response: web.StreamResponse = as_json(proof(self._viewing_key, request.query.get("challenge", "")))
+        elif refused:
+            response = refuse(refused)
+        elif (response := await self._call(request)).status == 200 and scrapes.HEADER in request.headers:
+            self._scraped.note(began)
+        if (not is_proof and self._door.takes_a_place_back()) or not request.content.is_eof():
             response.force_close()
         return await send(request, response)
 

@@ -2,6 +2,10 @@
 
 from itertools import count
 
+import msgspec
+from msgspec.structs import replace
+
+from evoring.peer.membership.config import Config, Phase
 from evoring.peer.membership.placement import ring_order
 from evoring.proving import history as h
 from evoring.proving.check import check, measure
@@ -21,10 +25,13 @@ class Story:
         self.history = h.History([h.Setup(peers=peers, **defaults | setup)])
         self.pid = {}
         self._numbers = count(1)
+        self.config = replace(Config.of_roster(peers), phase=Phase.RUNNING, ring=1).succeeding(Config.unstarted(peers))
         for peer in range(peers):
             self.launch(0, peer, "empty")
             self.report(0.5, peer, "new")
             self.catch_up(0.5, peer)
+        self.add(h.Call(0, 0, 0, "start", "", h.NO_ANSWER))
+        self.event(0, 0, "decided", config=msgspec.to_builtins(self.config))
 
     def add(self, item):
         self.history.add(item)
@@ -35,6 +42,7 @@ class Story:
     def launch(self, time, peer, disk="intact", copied_at=None, boot=None):
         self.pid[peer] = next(self._numbers)
         self.add(h.Launch(time, peer, self.pid[peer], disk, copied_at))
+        self.event(time, peer, "epoch", epoch=1, digest=self.config.version[1], members=self.peers, joint=False)
         self.event(time, peer, "boot", life=self.pid[peer], boot=boot or self.pid[peer])
 
     def catch_up(self, time, peer):
@@ -45,9 +53,9 @@ class Story:
         self.call(time, at, "retire", argument=str(peer))
         self.event(time, at, "retired", peer=peer)
 
-    def kill(self, time, *peers):
+    def kill(self, time, *peers, how="kill"):
         for peer in peers:
-            self.add(h.Exit(time, peer, self.pid[peer], "kill"))
+            self.add(h.Exit(time, peer, self.pid[peer], how))
 
     def wipe(self, time, *peers, down_s=1):
         self.kill(time, *peers)

@@ -128,6 +128,15 @@ def test_an_empty_archive_is_a_fall_but_a_refusal_is_not(operation, status, brea
     assert bool(story.evidence("P4")) == breached
 
 
+@pytest.mark.parametrize(("offsets", "breached"), [([], True), ([0.1, 0.14], True), ([-0.08, 0.08], False)])
+def test_clocks_that_were_measured_to_differ_excuse_that_much_and_no_more(offsets, breached):
+    story = Story(skew_s=0.1)
+    story.history.extend(h.ClockOffset(each, each) for each in offsets)
+    story.call(10, 0, "best", [(ID, 2.0)], took_s=1)
+    story.call(11.15, 1, "best", [(ID, 1.0)])
+    assert bool(story.evidence("P4")) == breached
+
+
 @given(st.lists(st.tuples(st.integers(0, 30), st.integers(1, 5), st.integers(0, 4)), max_size=12), st.integers(0, 2))
 def test_falls_are_those_that_comparing_every_pair_finds(reads, skew_s):
     story = Story(1, skew_s=skew_s)
@@ -196,3 +205,11 @@ def test_a_disk_that_is_newer_than_the_first_read_of_a_value_has_it():
     assert story.outcome("P4") == "kept"
     story.call(6, 0, "best", [(ID, 2.0)])
     assert story.outcome("P4") == "breached"
+
+
+def test_a_peer_that_tells_a_wrong_time_does_not_excuse_every_fall():
+    story = Story(skew_s=0.1)
+    story.add(h.ClockOffset(60, 60))
+    story.call(10, 0, "best", [(ID, 2.0)])
+    story.call(11, 1, "best", [(ID, 1.0)])
+    assert story.evidence("P4")

@@ -2,7 +2,9 @@
 
 import pytest
 
-from tests.proving.check.story import Story
+from evoring.model.search import StopRules
+from evoring.proving import history as h
+from tests.proving.check.story import Story, key
 
 
 def finished(peers=7, done=None, by=0):
@@ -136,3 +138,32 @@ def test_a_few_full_disks_do_not_excuse_a_late_finish(full, outcome):
     for peer in full:
         story.fault(2, 45, "full_disk", peers=(peer,))
     assert story.outcome("P5") == outcome
+
+
+@pytest.mark.parametrize(("other", "begin", "is_excused"), [(0, 20, True), (2, 20, False), (0, 60, False)])
+def test_a_partition_excuses_only_the_other_sides_work_and_only_until_it_is_heard_of(other, begin, is_excused):
+    story = Story(stop=StopRules(evaluations=20))
+    story.cut_off(5, 40, 0)
+    story.work(20, 35, other)
+    story.work(begin, begin + 15, 1)
+    assert ("of a budget of 20" in story.evidence("P5")) != is_excused
+
+
+@pytest.mark.parametrize(("found", "outcome"), [(10, "kept"), (None, "breached")])
+def test_only_a_record_that_is_being_checked_puts_off_the_finish(found, outcome):
+    story = Story()
+    story.call(5, 0, "stop")
+    story.add(h.Evaluation(1, 29, 0, story.pid[0], key(1), "new", 1.0, 9.0, found=found))
+    for peer in range(story.peers):
+        story.event(30, peer, "done")
+    story.event(57, 0, "finished", declared=True)
+    assert story.outcome("P5") == outcome
+
+
+@pytest.mark.parametrize(("wished_at", "is_excused"), [(14.5, True), (5, False)])
+def test_a_leaver_is_excused_only_the_work_that_it_had_begun(wished_at, is_excused):
+    story = Story(stop=StopRules(evaluations=10))
+    story.work(10, 15, 0)
+    story.event(wished_at, 0, "wish", to="go")
+    story.work(20, 26, 1)
+    assert ("of a budget of 10" in story.evidence("P5")) != is_excused

@@ -42,14 +42,6 @@ def test_only_trouble_at_the_finder_or_the_asked_peer_excuses_a_gap(kind, detail
     assert top(story, 26, [BEST, THIRD]) == outcome
 
 
-@pytest.mark.parametrize(("exact_to", "outcome"), [(2, "kept"), (1, "breached")])
-def test_a_slow_verification_excuses_only_the_ranks_from_its_result_down(exact_to, outcome):
-    story = found(BEST, SECOND, THIRD)
-    story.evaluate(27, 2, key(4), 7.5)
-    story.event(31, 2, "fitness_verified", id=key(4))
-    assert top(story, 30, [BEST, SECOND, THIRD], exact_to) == outcome
-
-
 def test_ties_may_be_broken_in_any_way():
     assert top(found(BEST, SECOND, THIRD, (key(4), 7.0)), 26, [BEST, SECOND, THIRD]) == "kept"
 
@@ -61,6 +53,14 @@ def test_the_direction_counts():
 
 def test_fewer_ranks_are_exact_if_fewer_fit():
     assert top(found(BEST, SECOND, THIRD, archive_disk_mb=0.05), 26, [BEST, THIRD], 1) == "kept"
+
+
+def test_that_holds_too_if_the_first_config_is_known_only_after_it_was_decided():
+    story = found(BEST, SECOND, THIRD, archive_disk_mb=0.05)
+    for known in [each for each in story.history.all(h.Event) if each.event == "epoch"]:
+        story.history.all(h.Event).remove(known)
+        story.event(known.time + 0.01, known.peer, "epoch", **known.fields)
+    assert top(story, 26, [BEST, THIRD], 1) == "kept"
 
 
 @pytest.mark.parametrize(("time", "outcome"), [(39, "kept"), (51, "breached")])
@@ -99,3 +99,81 @@ def test_at_the_finish_top_is_exact_and_archived(shown, archived, outcome):
     story.add(h.Mark(50.5, "audit"))
     story.add(h.Listing(52, 1, (BEST, SECOND), 0))
     assert top(story, 51, shown, archived=(BEST[0], SECOND[0])[:archived]) == outcome
+
+
+@pytest.mark.parametrize(("time", "outcome"), [(40, "kept"), (53, "kept"), (57, "breached")])
+def test_a_lost_leader_ends_the_exact_ranks_until_it_has_been_copied_again(time, outcome):
+    story = found(BEST, THIRD, at=10)
+    story.archive(10, SECOND[0], [4, 5, 6], SECOND[1])
+    story.wipe(12, 4, 5, 6)
+    story.archive(50, SECOND[0], [1, 2, 3], SECOND[1])
+    assert top(story, time, [BEST, SECOND, THIRD], 1) == outcome
+
+
+@pytest.mark.parametrize(("segments", "outcome"), [([6, 6, 6, 6], "kept"), ([3, 4, 5, 6], "breached")])
+def test_newer_results_that_fill_a_segment_leave_room_for_fewer(segments, outcome):
+    older = [(key(1, segment), 5.0) for segment in range(6)]
+    story, newer = found(*older, archive_size=6, archive_disk_mb=0.1), []
+    for number, segment in enumerate(segments):
+        newer.append((key(10 + number, segment), 9.0))
+        story.archive(25, newer[-1][0], [1, 2, 3], 9.0)
+    assert top(story, 26, newer, 4) == outcome
+
+
+@pytest.mark.parametrize(("wiped", "outcome"), [((1, 2, 3, 4), "breached"), ((0, 1, 2, 3), "kept")])
+def test_a_lost_majority_excuses_few_exact_ranks_only_if_it_took_a_leader_with_it(wiped, outcome):
+    story = Story(archive_size=3)
+    for (id, fitness), holders in zip((BEST, SECOND, THIRD), ((4, 5, 6), (4, 5, 6), (0, 1, 2)), strict=True):
+        story.archive(20, id, holders, fitness)
+    story.wipe(30, *wiped)
+    for peer in wiped:
+        story.catch_up(32, peer)
+    assert top(story, 60, [BEST, SECOND, THIRD], exact_to=1) == outcome
+
+
+@pytest.mark.parametrize(("left", "at", "outcome"), [(3, 49.5, "breached"), (2, 49.5, "kept"), (2, 50.2, "breached")])
+def test_a_leader_may_stay_unarchived_only_if_too_few_members_are_left_for_its_copies(left, at, outcome):
+    story = found(BEST, SECOND, at=49)
+    story.event(50, 0, "finished", declared=True)
+    story.kill(at, *range(left, story.peers))
+    story.add(h.Mark(50.5, "audit"))
+    story.add(h.Listing(52, 1, (BEST, SECOND), 0))
+    assert top(story, 51, [BEST, SECOND], archived=(BEST[0],)) == outcome
+
+
+def test_too_few_members_do_not_excuse_a_leader_that_is_not_listed():
+    story = found(BEST, SECOND, at=49)
+    story.event(50, 0, "finished", declared=True)
+    story.kill(49.5, *range(2, story.peers))
+    story.add(h.Mark(50.5, "audit"))
+    story.add(h.Listing(52, 1, (BEST,), 0))
+    assert top(story, 51, [BEST, SECOND], archived=(BEST[0],)) == "breached"
+
+
+@pytest.mark.parametrize(("time", "is_paused", "is_excused"), [(30, False, True), (50, False, False), (50, True, True)])
+def test_a_wild_record_excuses_inexact_lists_only_for_as_long_as_its_check_may_take(time, is_paused, is_excused):
+    story = found(SECOND, THIRD, at=15)
+    story.add(h.Evaluation(24, 100, 0, story.pid[0], BEST[0], "new", BEST[1], 1.0, found=25))
+    if is_paused:
+        story.fault(26, 38, "pause", peers=(0,))
+    assert (top(story, time, [SECOND, THIRD], 0) != "breached") == is_excused
+
+
+@pytest.mark.parametrize(("lost_at", "outcome"), [(10, "kept"), (20, "breached")])
+def test_a_leader_from_the_first_seconds_is_in_the_index_once_the_ring_has_settled(lost_at, outcome):
+    story = Story(peers=9, archive_size=1)
+    story.archive(2, BEST[0], [4, 5, 6], BEST[1])
+    story.archive(2, SECOND[0], [1, 2, 3], SECOND[1])
+    story.wipe(lost_at, 4, 5, 6)
+    assert top(story, 40, [SECOND], 1) == outcome
+
+
+@pytest.mark.parametrize(("cut_off", "outcome"), [((4, 5, 6), "kept"), ((3, 5, 6), "breached")])
+def test_a_leader_may_be_archived_after_the_finish_if_all_its_holders_were_cut_off(cut_off, outcome):
+    story = found(BEST)
+    story.event(21, 0, "replicated", id=BEST[0], fitness=BEST[1], holders=[4, 5, 6])
+    story.cut_off(30, 60, *cut_off)
+    story.event(50, 0, "finished", declared=True)
+    story.event(51, 5, "archived", id=BEST[0], fitness=BEST[1], holders=[4, 5, 6])
+    story.add(h.Mark(80, "audit"))
+    assert top(story, 81, [BEST], archived=(BEST[0],)) == outcome

@@ -1,50 +1,55 @@
 """The checker catches real bugs. Each is planted in the real peer code, in a scenario that passes without it."""
 
 import asyncio
-import contextlib
-import functools
 
 import pytest
 from msgspec.structs import asdict, replace
 
+from evoring.host.evaluator import problem
+from evoring.host.evaluator.check import Check, Standing
 from evoring.model.search import ArchiveSettings, IslandSettings, Search
 from evoring.peer.api import PeerApi
-from evoring.peer.archive import listing
+from evoring.peer.archive import listing, poll
+from evoring.peer.archive.index import Index
 from evoring.peer.archive.leaderboard import Leaderboard
 from evoring.peer.archive.outbox import Outbox
 from evoring.peer.archive.promotion import Promoter
 from evoring.peer.archive.repair import Repair
 from evoring.peer.archive.store import ArchiveStore, Label
-from evoring.peer.archive.witness import Witness
 from evoring.peer.archive.writes import Writer
-from evoring.peer.change import admission
-from evoring.peer.change.admission import Admission
-from evoring.peer.change.lobby import Lobby
+from evoring.peer.change import standing_order
+from evoring.peer.change.joining import Joining
 from evoring.peer.change.operator import Operator
+from evoring.peer.change.wishes import Wishes
+from evoring.peer.lifecycle import Lifecycle
 from evoring.peer.membership import peerset, placement
 from evoring.peer.membership.config import Config, Phase
 from evoring.peer.membership.failure_detector import FailureDetector
-from evoring.peer.membership.members import Members
+from evoring.peer.membership.members import Members, Wish
+from evoring.peer.membership.totals import FormerTotals
 from evoring.peer.peer import Peer
 from evoring.peer.quorum import reconfigure
 from evoring.peer.quorum.agreement import Agreement
 from evoring.peer.quorum.best import BestReader
 from evoring.peer.quorum.recovery import Recovery
-from evoring.peer.quorum.register import Committed, QuorumRound, Register, Votes
+from evoring.peer.quorum.register import QuorumRound, Register, Votes
 from evoring.peer.quorum.run_state import RunState
 from evoring.peer.restart.report import Reporter
 from evoring.peer.restart.restore import Restart
+from evoring.peer.search.breeder import Breeder
 from evoring.peer.search.state import State
 from evoring.peer.snapshots.replica import SnapshotReplica
 from evoring.peer.snapshots.replicator import Replicator
 from evoring.peer.storage.store import Store, Unreadable
 from evoring.peer.termination.finish import Termination
+from evoring.peer.termination.shares import Shares
 from evoring.peer.termination.token import TokenRing
 from evoring.proving.check.facts import Facts
 from evoring.proving.faults import Choice, Join, Kill, Leave, Partition, Pause, PowerLoss, Retire, Terminate
 from evoring.proving.scenario import Load, Machines, RingSettings, load
 from evoring.proving.sim import simulate
 from evoring.proving.workload import Shape
+from tests.proving.check.planted import Bugs
 
 # Tiny islands set records often, and one peer is read fast enough to meet those that have reached only a few others.
 RACING_READS = {
@@ -91,10 +96,13 @@ SCENARIOS = {
     "one-late": ONE_LATE,
     "two-machines": {"ring": RingSettings(peers=12, hosts=(9, 3))},
     "last-id-leaves": {"faults": (Terminate(at_s=1, for_s=8, victims=(5,), leave_within_s=6),)},
-    "first-voter-wiped": {
+    "first-voter-rolled-back": {
         "duration_s": 20.0,
         "ring": RingSettings(peers=1, spare=4),
-        "faults": (Join(victims="everyone"), Kill(at_s=12, for_s=1, victims=(0,), disk="empty")),
+        "faults": (
+            Join(at_s=1, victims="everyone"),
+            Kill(at_s=12, for_s=1, victims=(0,), disk="old", old_by_s=12, new_address=True),
+        ),
     },
     "newcomers-cut-off": {
         "duration_s": 25.0,
@@ -112,19 +120,28 @@ SCENARIOS = {
     "token-lost": {"duration_s": 30.0, "faults": (PowerLoss(at_s=3, victims=Choice(choose="token_holder", count=5)),)},
 }
 
-BUGS = {}
+bug = Bugs({name: replace(load("calm"), **changes) for name, changes in SCENARIOS.items()})
 
 
-def bug(promise, scenario, evidence):
-    def register(plant):
-        BUGS[plant.__name__] = (plant, promise, scenario, evidence)
+@bug("answers", "wrong-machines", "let in with another fitness")
+def taking_a_machines_own_repeat_for_the_reference(patch):
+    patch(problem, "reproduces", lambda *_: True)
 
-    return register
+
+@bug("rules", "stopped-early-then-runs-out", "nobody ever evaluated")
+def dropping_the_children_that_a_stop_withdraws(patch):
+    def withdraw(breeder):
+        for _, child in list(breeder._evaluating.values())[1:]:
+            del breeder._evaluating[child.waiting.number], breeder._state.children[child.waiting.id]
+        breeder._evaluator.withdraw()
+
+    patch(Breeder, "withdraw", withdraw)
 
 
 @bug("P1", "calm", "3 distinct ones are due")
 def acknowledging_at_two_copies(patch):
-    patch(Register, "copies", 2)
+    derive = Register._derive
+    patch(Register, "_derive", lambda register: (derive(register), setattr(register, "copies", 2)))
 
 
 @bug("P1", "power-cut", "must have had it")
@@ -153,13 +170,18 @@ def skipping_the_sync(patch):
 
 @bug("P1", "unreadable-after-power-cut", "must have had it")
 def taking_an_unreadable_disk_for_an_empty_one(patch):
-    read = Store._read
+    """Only its entries: without the config, the peer would wait as an applicant."""
+    read, load, unreadable = Store._read, ArchiveStore.load, set()
 
-    async def read_or_nothing(store, work):
-        with contextlib.suppress(Unreadable):
+    async def read_and_note(store, work):
+        try:
             return await read(store, work)
+        except Unreadable:
+            unreadable.add(store)
+            raise
 
-    patch(Store, "_read", read_or_nothing)
+    patch(Store, "_read", read_and_note)
+    patch(ArchiveStore, "load", lambda shelf: asyncio.sleep(0) if shelf._ctx.store in unreadable else load(shelf))
 
 
 @bug("P1", "tiny-budget", "does not list it")
@@ -169,8 +191,12 @@ def evicting_what_is_archived(patch):
 
 @bug("P1", "tiny-budget", "was shown as archived")
 def calling_every_leader_archived(patch):
-    listed = PeerApi._listed
-    patch(PeerApi, "_listed", lambda *arguments: [replace(each, archived=True) for each in listed(*arguments)])
+    async def all_archived(api, k):
+        found = await top(api, k)
+        return replace(found, candidates=[replace(each, archived=True) for each in found.candidates])
+
+    top = PeerApi.top
+    patch(PeerApi, "top", all_archived)
 
 
 @bug("P2", "stalled-then-power-cut", "with nothing saved")
@@ -181,6 +207,29 @@ def evaluating_while_nothing_is_saved(patch):
 @bug("P2", "full-then-terminated", "exited with 0")
 def exiting_as_if_all_were_saved(patch):
     patch(Replicator, "has_unsaved_results", False)
+
+
+@bug("P2", "wide-peers-killed", "on a disk that worked")
+def ignoring_the_spool(patch):
+    patch(State, "take_salvaged", lambda *_: 0)
+
+
+@bug("P2", "long-evaluations-interrupted", "on a disk that worked")
+def holding_each_result_for_10_s(patch):
+    on_evaluated = Breeder._on_evaluated
+    patch(
+        Breeder, "_on_evaluated", lambda *arguments: asyncio.get_running_loop().call_later(10, on_evaluated, *arguments)
+    )
+    ignoring_the_spool(patch)
+
+
+@bug("P2", "long-evaluations-interrupted", "on a disk that worked")
+def losing_the_results_that_are_kept_back_for_a_check(patch):
+    async def unless_a_check_was_under_way(check):
+        return check._began_as == Standing.PASSED
+
+    patch(Check, "limit", float("-inf"))
+    patch(Check, "trusts_spool", unless_a_check_was_under_way)
 
 
 @bug("P2", "every-kind-of-disk", "reported `resumed` on its old disk")
@@ -207,8 +256,9 @@ def reporting_a_state_that_was_not_loaded(patch):
 
 
 @bug("P2", "wiped-but-one", "started over")
-def saying_new_without_hearing_everyone(patch):
-    patch(Recovery, "_unheard", 0)
+def saying_new_whenever_the_ring_has_told_it_its_id(patch):
+    patch(Lifecycle, "_is_founder", False)
+    patch(Lifecycle, "_is_newcomer", property(lambda lifecycle: lifecycle._admitted is not None))
 
 
 @bug("P2", "damaged-disks", "gave up")
@@ -233,7 +283,7 @@ def reading_the_best_without_the_write_back(patch):
         register, ctx = reader._register, reader._ctx
         ballot = QuorumRound(ctx.config.version, ctx.members.incarnations_digest, [], RunState(), False)
         tally = await register._scatter.poll(ballot, lambda tally: register.has_quorum(tally, caught_up=True))
-        settled = Committed(tally.answer.run_state or RunState(), ctx.config, tally.answer)
+        settled = tally.answer.run_state or RunState()
         return settled if register.has_quorum(tally, caught_up=True) else None
 
     patch(BestReader, "_read", read_only)
@@ -290,6 +340,24 @@ def waiting_for_room_on_its_own_disk(patch):
     patch(Termination, "_is_ready_to_be_done", only_with_room)
 
 
+@bug("P5", "wide-peers-continued", "of a budget of")
+def letting_each_evaluator_begin_one_without_a_share(patch):
+    allowance = Shares.allowance
+    patch(Shares, "allowance", lambda shares: max(allowance(shares), shares._breeder.slots))
+
+
+@bug("P5", "stopped-early-then-runs-out", "ran out after")
+def giving_up_granted_children_at_a_stop(patch):
+    on_evaluated = Breeder._on_evaluated
+
+    def drop_if_withdrawn(breeder, output):
+        on_evaluated(breeder, output)
+        while breeder._state.inherited and not breeder.has_room():
+            del breeder._state.children[breeder._state.inherited.pop().waiting.id]
+
+    patch(Breeder, "_on_evaluated", drop_if_withdrawn)
+
+
 @bug("P6", "token-lost", "had no token")
 def never_replacing_the_token(patch):
     """The first token is made. It is never sent again, and no other is made."""
@@ -340,10 +408,10 @@ def keeping_256_results_while_cut_off(patch):
 def answering_top_from_a_ranking_10_s_old(patch):
     top, answers = Leaderboard.top, {}
 
-    async def remembered(leaderboard, count):
+    async def remembered(leaderboard, count, partial):
         key = count, leaderboard._ctx.me, asyncio.get_running_loop().time() // 10, leaderboard._register.finished
         answers[key] = answers.get(key) or await top(leaderboard, count)
-        return replace(answers[key], polled_s=asyncio.get_running_loop().time())
+        return answers[key]
 
     patch(Leaderboard, "top", remembered)
 
@@ -359,7 +427,53 @@ def claim_exact_to(patch, ranks):
 
 @bug("P8", "leaders-lost", "ranks exact in a top")
 def forgetting_the_leaders_that_were_lost(patch):
-    patch(Witness, "note", lambda *_: None)
+    def forget(ranking, found):
+        lost.update(label.id for label in not_held(ranking, found))
+        return []
+
+    async def without_them(leaderboard, count, partial):
+        found = await top(leaderboard, count + len(lost))
+        return found._replace(labels=[label for label in found.labels if label.id not in lost][:count])
+
+    not_held, top, lost = poll._not_held, Leaderboard.top, set()
+    patch(poll, "_not_held", forget)
+    patch(Leaderboard, "top", without_them)
+
+
+@bug("P8", "neighbours-retired", "ranks exact in a top")
+def forgetting_the_leaders_of_retired_peers(patch):
+    """The index is made again from the disks whenever the members change."""
+    note_epoch, indexes = Register._note_epoch, {}
+
+    def rebuild(register, config):
+        note_epoch(register, config)
+        if config.retired or len(config.members) < 20:
+            index = indexes[register]
+            index.ranking, index._all = [], type(index._all)()
+            register.run_state = replace(register.run_state, floor=replace(register.run_state.floor, leaders=0))
+
+    init = Index.__init__
+    patch(Index, "__init__", lambda index, ctx, register: init(indexes.setdefault(register, index), ctx, register))
+    patch(Register, "_note_epoch", rebuild)
+    patch(poll, "floor_for", lambda *_: None)
+
+
+@bug("P8", "drain-with-little-room", "called only")
+def raising_the_floor_when_the_ring_shrinks(patch):
+    floor_for = poll.floor_for
+    patch(poll, "floor_for", lambda ctx, leaders, floor, most_segments: floor_for(ctx, leaders, floor, 0))
+
+
+@bug("P8", "tiny-budget", "only after the run had finished")
+def finishing_before_the_leaders_are_archived(patch):
+    promote = Promoter._promote
+
+    async def promote_slowly(*arguments):
+        await asyncio.sleep(1)
+        return await promote(*arguments)
+
+    patch(Promoter, "is_busy", False)
+    patch(Promoter, "_promote", promote_slowly)
 
 
 @bug("P8", "leaders-do-not-fit", "called 100 ranks exact")
@@ -379,12 +493,15 @@ def finishing_without_archiving_the_leaders(patch):
 
 @bug("members", "superseded-voters-return", "revived epoch 1")
 def letting_a_majority_of_old_disks_revive_their_epoch(patch):
-    patch(Recovery, "_unheard", 0)
+    patch(Recovery, "_unheard", peerset.NOBODY)
 
 
-@bug("members", "first-voter-wiped", "revived epoch 0")
+@bug("members", "first-voter-rolled-back", "revived epoch 1")
 def trusting_the_first_voters_without_asking_the_join_addresses(patch):
-    patch(Recovery, "_is_latest", lambda recovery: asyncio.sleep(0, True))
+    init = FailureDetector.__init__
+    patch(
+        FailureDetector, "__init__", lambda detector, ctx, gossip, seeds, *more: init(detector, ctx, gossip, [], *more)
+    )
 
 
 @bug("P1", "drain-the-holders", "left the ring")
@@ -407,19 +524,14 @@ def dropping_the_islands_of_a_peer_that_leaves(patch):
 
 @bug("members", "drain-the-holders", "were kept")
 def forgetting_the_count_of_a_peer_that_leaves(patch):
-    ask = Admission.ask
-    patch(
-        Admission,
-        "ask",
-        lambda admission, step, peer, **fields: ask(admission, step, peer, **fields | {"evaluations": 0}),
-    )
+    patch(FormerTotals, "credited", lambda former, known, removed=(): former)
 
 
 @bug("members", "newcomers-on-the-smaller-side", "the voters were")
 def counting_newcomers_towards_the_majority(patch):
     patch(Agreement, "electorates", lambda agreement, config: (config.everyone,))
     patch(Config, "is_larger_side", lambda config, peers: peerset.is_majority(peers, (config.everyone,)))
-    patch(Config, "changed", lambda config, ids, **fields: config)
+    patch(Wishes, "_wish", lambda wishes, member: Wish.NONE)
     patch(reconfigure, "_viable", lambda config, committed: config)
 
 
@@ -428,9 +540,9 @@ def letting_the_voters_alone_retire_the_rest(patch):
     patch(Config, "is_larger_side", lambda *_: True)
 
 
-@bug("members", "standing-order", "no operator had asked")
+@bug("departures", "standing-order", "with only peers")
 def following_the_standing_order_with_a_bare_majority(patch):
-    patch(admission, "WIDE_MARGIN", 0.5)
+    patch(standing_order, "WIDE_MARGIN", 0.5)
 
 
 @bug("members", "last-id-leaves", "had been used before")
@@ -445,8 +557,8 @@ def reusing_ids(patch):
 
 @bug("members", "wiped-newcomers", "a member already")
 def giving_a_wiped_peer_a_new_id(patch):
-    init = Lobby.__init__
-    patch(Lobby, "__init__", lambda lobby, ctx, *parts: init(lobby, ctx, *parts[:-1], str(ctx.session)))
+    init = Joining.__init__
+    patch(Joining, "__init__", lambda joining, ctx, *parts: init(joining, ctx, *parts[:-1], str(ctx.session)))
 
 
 @bug("rules", "competing-changes", "was acknowledged")
@@ -512,20 +624,20 @@ def rebuilding_a_sound_database(patch):
     patch(Peer, "run", rebuild_first)
 
 
-@bug("progress", "one-gone", "the last `retire` got 503")
+@bug("progress", "one-gone", "`retire` got 503")
 def needing_a_sure_majority_to_retire(patch):
     settle = Register.read_with_writeback
     patch(
         Register,
         "read_with_writeback",
-        lambda register, thorough=False, caught_up=False: settle(register, thorough, True),
+        lambda register, thorough=False, caught_up=False, **more: settle(register, thorough, True, **more),
     )
 
 
-@bug("progress", "one-gone", "could have voted")
+@bug("remedies", "one-gone", "could have voted")
 def seeing_no_majority_after_a_restart(patch):
     margin = Members.margin.fget
-    patch(Members, "margin", property(lambda members: margin(members) - 12 * (members.mine.incarnation >> 24 > 1)))
+    patch(Members, "margin", property(lambda members: margin(members) - 12 * (members.mine.incarnation >> 24 > 0)))
 
 
 @bug("progress", "one-gone", "in the audit with 503")
@@ -539,7 +651,7 @@ def refusing_reads_while_any_peer_is_away(patch):
     best = BestReader.best
 
     async def wait_for_everyone(reader):
-        if reader._register.unretired & ~reader._ctx.members.up:
+        if reader._register.unretired - reader._ctx.members.up:
             raise reader._register.no_majority()
         return await best(reader)
 
@@ -548,26 +660,12 @@ def refusing_reads_while_any_peer_is_away(patch):
 
 @bug("progress", "side-of-one", "a majority was sure")
 def refusing_reads_while_any_peer_is_cut_off(patch):
-    BUGS["refusing_reads_while_any_peer_is_away"][0](patch)
+    refusing_reads_while_any_peer_is_away(patch)
 
 
-def scenario(name):
-    return replace(load("calm"), **SCENARIOS[name]) if name in SCENARIOS else load(name)
-
-
-@functools.cache
-def failure_without_a_bug(name):
-    return simulate(scenario(name)).failure
-
-
-@pytest.mark.parametrize("name", BUGS)
+@pytest.mark.parametrize("name", bug.planted)
 def test_planted_bug_is_caught(name, monkeypatch):
-    plant, promise, where, evidence = BUGS[name]
-    assert not failure_without_a_bug(where)
-    plant(monkeypatch.setattr)
-    run = simulate(scenario(where))
-    assert not run.errors
-    assert any(evidence in breach.message for breach in run.report[promise].breaches), run.report
+    bug.assert_caught(name, monkeypatch.setattr)
 
 
 def split_at_a_decision(seed):
@@ -583,8 +681,8 @@ def split_at_a_decision(seed):
     facts = Facts(run.history)
     for time, config, decider in facts.epochs.decided.values():
         old = [peer for peer in facts.places(facts.epochs.before(config).voters, time) if peer != decider]
-        behind = tuple(old[: facts.epochs.before(config).voters.bit_count() // 2 + 1])
-        if 2 * len(behind) < config.voters.bit_count():
+        behind = tuple(old[: len(facts.epochs.before(config).voters) // 2 + 1])
+        if 2 * len(behind) < len(config.voters):
             split = Partition(at_s=time - run.zero_s - 1e-4, for_s=7, victims=behind)
             yield replace(growing, faults=(*growing.faults, split))
 

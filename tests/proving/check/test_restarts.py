@@ -1,4 +1,4 @@
-"""P2. Peer 0 works until it is killed at 60 s, and is launched again at 70 s."""
+"""P2. Peer 0 works until it loses power at 60 s, and is launched again at 70 s."""
 
 import pytest
 
@@ -6,11 +6,11 @@ from evoring.proving.history import Evaluation, Event
 from tests.proving.check.story import Story, key
 
 
-def restart(disk, outcome, kept, state_time=None, peers=7):
+def restart(disk, outcome, kept, state_time=None, peers=7, how="power_loss"):
     story = Story(peers)
     story.event(0.6, 0, "started")
     life = story.work(0, 60, 0)
-    story.kill(60.5, 0)
+    story.kill(60.5, 0, how=how)
     story.launch(70, 0, disk, 20 if disk == "old" else None)
     story.report(72, 0, outcome, {life: kept} if kept else {}, state_time)
     return story
@@ -26,6 +26,12 @@ def test_an_intact_disk_must_be_fresh_even_if_nobody_can_be_reached():
     story = restart("intact", "recovered", 20)
     story.cut_off(1, 100, 0)
     assert "its own disk" in story.evidence("P2")
+
+
+@pytest.mark.parametrize("how", ["kill", "term"])
+@pytest.mark.parametrize(("kept", "verdict"), [(60, "kept"), (59, "breached")])
+def test_a_process_that_ends_on_a_working_disk_loses_no_finished_result(how, kept, verdict):
+    assert restart("intact", "recovered", kept, how=how).outcome("P2") == verdict
 
 
 def test_a_pause_before_the_crash_does_not_age_the_state():
@@ -97,12 +103,65 @@ def test_what_a_report_claims_must_be_in_the_islands(members, verdict):
     assert story.outcome("P2") == verdict
 
 
+@pytest.mark.parametrize(
+    ("how", "full_from", "verdict"), [("power_loss", 5, "kept"), ("power_loss", 9, "breached"), ("kill", 5, "breached")]
+)
+def test_a_power_cut_may_leave_any_part_of_several_spools(how, full_from, verdict):
+    story = Story(population=2, slots=2)
+    for n, fitness in {1: 3.0, 2: 2.0, 4: 1.0, 5: 0.5}.items():
+        story.evaluate(5 + n, 0, key(n), fitness)
+    life = story.pid[0]
+    story.fault(full_from, 11, "full_disk", peers=(0,))
+    story.kill(10.5, 0, how=how)
+    story.launch(11, 0)
+    story.report(12, 0, "recovered", {life: 3})
+    story.call(20, 0, "islands", islands=(((key(2), 2.0), (key(4), 1.0)),))
+    assert story.outcome("P2") == verdict
+
+
+@pytest.mark.parametrize(("better", "full_from", "verdict"), [(2, 4, "kept"), (1, 4, "breached"), (2, 9, "breached")])
+def test_a_result_may_have_lost_to_migrants_that_a_bad_disk_did_not_save(better, full_from, verdict):
+    story = Story(population=2)
+    for n in range(better):
+        story.evaluate(5, 1, key(10 + n), 9.0)
+    story.evaluate(8, 0, key(1), 3.0)
+    life = story.pid[0]
+    story.fault(full_from, 11, "full_disk", peers=(0,))
+    story.kill(10.5, 0)
+    story.launch(11, 0)
+    story.report(12, 0, "recovered", {life: 1})
+    story.call(20, 0, "islands", islands=(((key(2), 2.0), (key(4), 1.0)),))
+    assert story.outcome("P2") == verdict
+
+
 @pytest.mark.parametrize(("holders_wiped", "verdict"), [(2, "breached"), (3, "kept")])
 def test_candidates_may_be_given_up_as_unreadable_only_if_no_holder_has_them(holders_wiped, verdict):
     story = restart("damaged", "recovered", 60)
     story.event(73, 0, "restart", **story.history.all(Event)[-1].fields, unreadable=60, source="copy")
     story.call(80, 0, "islands", islands=((),))
     story.wipe(60.5, *story.order[1 : 1 + holders_wiped])
+    assert story.outcome("P2") == verdict
+
+
+@pytest.mark.parametrize(("holders_damaged", "verdict"), [(2, "breached"), (3, "kept")])
+def test_a_holder_may_still_lack_a_candidate_that_was_damaged_long_before(holders_damaged, verdict):
+    story = restart("damaged", "recovered", 60)
+    story.event(73, 0, "restart", **story.history.all(Event)[-1].fields, unreadable=60, source="copy")
+    for holder in story.order[1 : 1 + holders_damaged]:
+        story.kill(20, holder)
+        story.launch(21, holder, "damaged")
+    assert story.outcome("P2") == verdict
+
+
+@pytest.mark.parametrize(
+    ("made", "disk", "verdict"), [(59, "damaged", "kept"), (40, "damaged", "breached"), (59, "intact", "breached")]
+)
+def test_the_newest_copy_may_lack_a_new_candidate_if_its_holder_is_damaged_too(made, disk, verdict):
+    story = restart("damaged", "recovered", 60)
+    given_up = [each.id for each in story.history.all(Evaluation) if each.end == made]
+    story.event(73, 0, "restart", **story.history.all(Event)[-1].fields, unreadable=1, source="copy", given_up=given_up)
+    story.kill(61, story.order[1])
+    story.launch(62, story.order[1], disk)
     assert story.outcome("P2") == verdict
 
 
@@ -182,3 +241,41 @@ def test_a_peer_that_can_save_nowhere_must_stop_evaluating(fault, until, verdict
     story.launch(47, 0)
     story.report(48, 0, "resumed", {life: 10})
     assert story.outcome("P2") == verdict
+
+
+def test_a_disk_that_works_again_long_before_a_power_cut_has_saved_what_it_had_refused():
+    story = Story(population=2, slots=2)
+    for time, fitness in {6: 3.0, 7: 2.0, 19: 1.0, 20: 0.5}.items():
+        story.evaluate(time, 0, key(time), fitness)
+    life = story.pid[0]
+    story.fault(5, 8, "full_disk", peers=(0,))
+    story.kill(20.5, 0, how="power_loss")
+    story.launch(21, 0)
+    story.report(22, 0, "recovered", {life: 3})
+    story.call(30, 0, "islands", islands=(((key(7), 2.0), (key(19), 1.0)),))
+    assert story.outcome("P2") == "breached"
+
+
+@pytest.mark.parametrize(("made", "verdict"), [(10, "kept"), (40, "breached")])
+def test_damage_to_a_holder_excuses_no_candidate_that_was_made_afterwards(made, verdict):
+    story = restart("damaged", "recovered", 60)
+    given_up = [each.id for each in story.history.all(Evaluation) if each.end == made]
+    story.event(73, 0, "restart", **story.history.all(Event)[-1].fields, unreadable=1, source="disk", given_up=given_up)
+    for holder in story.order[1:4]:
+        story.kill(20, holder)
+        story.launch(21, holder, "damaged")
+    assert story.outcome("P2") == verdict
+
+
+def test_migrants_excuse_nothing_on_a_disk_that_worked_again_before_the_crash():
+    story = Story(population=2)
+    for n in range(2):
+        story.evaluate(5, 1, key(10 + n), 9.0)
+    story.evaluate(8, 0, key(1), 3.0)
+    life = story.pid[0]
+    story.fault(4, 9, "full_disk", peers=(0,))
+    story.kill(20, 0)
+    story.launch(21, 0)
+    story.report(22, 0, "recovered", {life: 1})
+    story.call(30, 0, "islands", islands=(((key(2), 2.0), (key(4), 1.0)),))
+    assert story.outcome("P2") == "breached"

@@ -9,11 +9,12 @@ from random import SystemRandom
 
 import pytest
 
+from evoring.cli.run import BUILT_IN
 from evoring.proving import history
 from evoring.proving.drill.layout import on_this_machine
 from evoring.proving.drill.logs import collect
 from evoring.proving.drill.outside import OutsideFaults
-from evoring.proving.scenario import RingSettings
+from evoring.proving.scenario import RingSettings, load
 
 SMALL = """
 warm_up = 2
@@ -107,6 +108,13 @@ def test_members_join_drain_leave_and_are_retired(tmp_path):
     assert sum(each.event == "retired" for each in events) == 1
 
 
+def test_the_search_of_make_run_is_judged_on_the_real_problem(tmp_path):
+    assert load("built-in-search").search == BUILT_IN
+    status, out, _ = finish(evoring("drill", "built-in-search", "--duration-s", 6, "--dir", tmp_path, "--json"))
+    outcomes = {each["name"]: each["outcome"] for each in json.loads(out)["report"]["verdicts"]}
+    assert status == 0 and outcomes["P8"] == outcomes["answers"] == "kept", out
+
+
 def test_a_machine_whose_drill_dies_rejoins_the_schedule(tmp_path):
     (tmp_path / "s.toml").write_text(TWO_MACHINES)
     (tmp_path / "key").write_bytes(SystemRandom().randbytes(32))
@@ -128,8 +136,9 @@ def test_a_machine_whose_drill_dies_rejoins_the_schedule(tmp_path):
     (tmp_path / "outside.toml").write_text(f'faults = [{{ kind = "power_loss", at = {cut}, machines = [1] }}]')
     status, out, _ = finish(evoring("drill", "check", tmp_path / "logs", "--outside", tmp_path / "outside.toml"))
     assert status == 0, out
-    launches = collect([tmp_path / "logs"], OutsideFaults()).all(history.Launch)
-    disks = {peer: [each.disk for each in launches if each.peer == peer] for peer in range(4)}
+    collected = collect([tmp_path / "logs"], OutsideFaults())
+    assert all(each.least_s <= 0 <= each.most_s for each in collected.all(history.ClockOffset))
+    disks = {peer: [each.disk for each in collected.all(history.Launch) if each.peer == peer] for peer in range(4)}
     assert disks == {0: ["empty"], 1: ["empty"], 2: ["empty", "intact"], 3: ["empty", "empty"]}
 
 

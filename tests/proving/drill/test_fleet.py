@@ -97,5 +97,5 @@ def test_a_pinned_peer_has_its_core_and_the_drill_keeps_off_it(tmp_path):
         assert os.sched_getaffinity(fleet.launch(0, WITH_CHILD, tmp_path, "host:1", "empty").pid) == {core}
         assert os.sched_getaffinity(0) == (allowed - {core} or allowed)
 
-    with_fleet(tmp_path, body, {0: core})
+    with_fleet(tmp_path, body, {0: [core]})
     assert os.sched_getaffinity(0) == allowed

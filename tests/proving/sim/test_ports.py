@@ -5,7 +5,7 @@ from random import Random
 
 import pytest
 
-from evoring.peer.ports import WITHDRAWN, Bred, Breed, DiskDamaged, DiskError, Evaluate
+from evoring.peer.ports import WITHDRAWN, Bred, Breed, DiskDamaged, DiskError, Evaluate, Failed
 from evoring.proving.faults import BadNetwork, FullDisk
 from evoring.proving.scenario import Machines
 from evoring.proving.sim.disk import Disk, Health, Medium
@@ -245,5 +245,19 @@ def test_the_evaluator_serves_urgent_work_first_withdraws_and_leaves_its_results
     assert [output.job for output in outputs] == [1, 5, 4, 3, 2]
     assert isinstance(outputs[2], Bred)
     assert outputs[3].error == WITHDRAWN
-    assert [each.record.id[0] for each in Evaluator(problem, medium, world.new_loop()).salvage()] == [1, 5, 2]
+    assert [each.record.id[0] for _, each in Evaluator(problem, medium, world.new_loop()).salvaged] == [1, 5, 2]
+    world.loop.kill()
+
+
+def test_workers_evaluate_side_by_side_and_one_that_is_killed_fails_only_its_running_job(world):
+    problem = Landscape(Shape(cost_s=1, weights_bytes=10), 0, 1, lambda item: None, lambda: world.clock.now)
+    evaluator = Evaluator(problem, Medium(), world.loop, slots=4)
+    evaluator.submit([Evaluate(job, bytes([job]) * 16, b'{"kind":"new","n":%d}' % job, ()) for job in range(8)])
+    world.run(0.5)
+    evaluator.kill_workers(1, Random(0), launch_s=0.2)
+    world.run(1.6)
+    outputs = world.loop.create_task(evaluator.outputs())
+    world.run(0.01)
+    assert sorted(output.job for output in outputs.result()) == list(range(8))
+    assert [output.seconds for output in outputs.result() if isinstance(output, Failed)] == [0.5]
     world.loop.kill()

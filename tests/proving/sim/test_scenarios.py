@@ -10,12 +10,11 @@ from pathlib import Path
 import pytest
 from msgspec.structs import asdict, replace
 
-from evoring.peer.membership import peerset
 from evoring.proving.check.epochs import decided_in
 from evoring.proving.elastic import generate_elastic
 from evoring.proving.faults import Terminate
 from evoring.proving.generate import generate
-from evoring.proving.history import Call, Evaluation, Event, Exit, Fault, Mark, Usage
+from evoring.proving.history import Call, Evaluation, Event, Exit, Fault, Mark, Usage, WrongMachine
 from evoring.proving.scenario import load, shipped_names
 from evoring.proving.sim import simulate
 from evoring.proving.sim.timeline import timeline
@@ -60,11 +59,6 @@ def repeated(made):
     return {id for id, count in Counter(each.id for each in made).items() if count > 1}
 
 
-def verified(run):
-    """The ids that peers evaluated again on purpose."""
-    return {event.fields["id"] for event in run.history.all(Event) if event.event == "fitness_verified"}
-
-
 def exercised(*promises):
     return lambda run: all(run.report[promise].outcome == "kept" for promise in promises)
 
@@ -91,7 +85,8 @@ def all_done_before_the_heal(run):
 
 
 def waited_after_the_wipe(run):
-    return not evaluations(run, 8.1, run.scenario.duration_s + run.scenario.settle_s)
+    anew_s = next(mark.time for mark in run.history.all(Mark) if mark.name == "anew") - run.zero_s
+    return anew_s > run.scenario.duration_s and not evaluations(run, 8.1, anew_s)
 
 
 def reads(run, begin_s, end_s):
@@ -117,16 +112,15 @@ def configs(run):
 
 
 def ends_with(*voters):
-    return lambda run: peerset.ids(configs(run)[-1].voters) == sorted(configs(run)[-1].by_id) == list(voters)
+    return lambda run: list(configs(run)[-1].voters) == sorted(configs(run)[-1].by_id) == list(voters)
 
 
 def statuses(run, operation):
     return [call.status for call in run.history.all(Call) if call.operation == operation and call.status]
 
 
-def each_ring_names_the_other(run):
-    audit = [call for call in run.history.all(Call) if call.operation == "status"][-6:]
-    return len({config.ring for config in configs(run)}) == 2 and any("other_ring" in call.obstacles for call in audit)
+def only_one_group_starts(run):
+    return len({config.ring for config in configs(run)}) == 1 and len(configs(run)[-1].members) == 6
 
 
 def has_every_change(run):
@@ -140,7 +134,7 @@ EXPECTED = {
         ends_with(*range(8)),
         lambda run: all(e.peer == e.fields["peer"] for e in events(run, "boot")),
     ],
-    "started-apart": [each_ring_names_the_other],
+    "started-apart": [only_one_group_starts],
     "mass-join": [ends_with(*range(18)), exercised("members", "P4")],
     "wiped-newcomers": [ends_with(*range(6)), lambda run: outcomes(run)[1] == outcomes(run)[4] == "recovered"],
     "drain-to-three": [ends_with(9, 10, 11), lambda run: statuses(run, "drain")[-1] == 409],
@@ -168,8 +162,10 @@ EXPECTED = {
     "twin": [one_twin_gave_way],
     "twin-across-a-pause": [one_twin_gave_way],
     "power-cut": [lambda run: sum(8 < e.time - run.zero_s < 20 for e in events(run, "voting")) == 10],
-    "slow-evaluations": [lambda run: repeated(evaluations(run, 0, 50)) <= verified(run)],
+    "slow-evaluations": [lambda run: len(evaluations(run, 0, 50)) >= 10 and not repeated(evaluations(run, 0, 50))],
     "space-runs-out": [lambda run: finished_s(run) < healed_s(run) + run.scenario.settle_s],
+    "wrong-machines": [lambda run: [each.was_refused for each in run.history.all(WrongMachine)] == [True] * 16],
+    "stopped-early-then-runs-out": [lambda run: len({each.id for each in run.history.all(Evaluation)}) == 120],
     "side-of-one": [exercised("P7")],
     "outbox-behind-a-bad-link": [
         lambda run: sum(e.peer == 0 and 10 < e.time - run.zero_s < 25 for e in events(run, "archived")) > 10
@@ -244,10 +240,3 @@ def test_candidates_on_a_damaged_disk_are_fetched_from_holders(seed):
     reports = events(passing(replace(scenario, seed=seed, faults=terminations)), "restart")
     assert any(report.fields["outcome"] == "recovered" for report in reports)
     assert not any(report.fields["unreadable"] for report in reports)
-
-
-def test_without_verification_no_slow_evaluation_is_repeated():
-    scenario = load("slow-evaluations")
-    search = replace(scenario.search, problem=replace(scenario.search.problem, noisy=True))
-    made = evaluations(passing(replace(scenario, search=search)), 0, 50)
-    assert len(made) >= 10 and not repeated(made)

@@ -11,7 +11,6 @@ from msgspec.structs import replace
 
 import evoring
 from evoring import Result
-from evoring.cli.simulate import _conclude
 from evoring.model.search import StopRules
 from evoring.peer.peer import Peer
 from evoring.proving import history
@@ -19,7 +18,6 @@ from evoring.proving.check import check
 from evoring.proving.generate import generate
 from evoring.proving.scenario import load
 from evoring.proving.sim import simulate
-from evoring.proving.sim.campaign import Summary
 from evoring.proving.sim.machine import Machine
 
 
@@ -134,10 +132,3 @@ def test_the_command_names_a_failing_seed_and_shows_its_timeline(tmp_path):
 def test_the_command_refuses_nonsense_in_one_line(arguments):
     done = command(*arguments)
     assert (done.returncode, len(done.stderr.splitlines())) == (2, 1)
-
-
-def test_a_campaign_does_not_count_a_run_with_two_rings_as_passed(capsys):
-    judged = Summary("one", 1, 4, "", {"P1": "kept"}, 1.0, 1.0, "", [])
-    _conclude([judged, replace(judged, seed=2, verdicts={"members": "kept"})], [], "", 1.0)
-    printed = capsys.readouterr().out
-    assert "1 made two rings" in printed and "--seed 2" in printed and "1 passed, 0 failed" in printed

@@ -1,6 +1,12 @@
 """Runs the user's code in worker processes, so that nothing it does can stall or crash the ring process.
 
-In the ring process: `pool` is the Evaluator port, `slot` keeps one worker fed and alive, `child` is the process and its
-descriptors, and `probe` loads a problem once. In the worker: `worker` is the job loop and `problem` calls the user's
-code, wrapped by `seeding` if the run starts from an export. Both sides share `protocol` and `spool`.
+In the ring process: `pool` is the Evaluator port, `jobs` the queue that its workers share, `slot` keeps one worker
+alive, `child` and `spawn` are the process and its descriptors, and `probe` loads a problem once. `check` tests workers
+against the run's fitness function, with `samples` and `memory`.
+
+In the worker: `worker` is the job loop and `channel` its input and output. `problem` calls the user's code, wrapped by
+`seeding` if the run starts from an export, while `inputs` notes what it reads. `trial` is `evoring.trial()`, with
+`checkpoints` and `rungs`.
+
+`devices` gives each worker its GPUs. Both sides share `protocol`, `arena` and `spool`.
 """

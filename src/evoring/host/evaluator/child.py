@@ -8,14 +8,14 @@ import select
 import signal
 import socket
 import subprocess
-import sys
 import tempfile
 import time
-from collections.abc import Mapping
+from collections.abc import Mapping, Sequence
 
 import msgspec
 
 from evoring.host.evaluator import protocol
+from evoring.host.evaluator.spawn import start_worker
 from evoring.host.framing import Deframer, FrameTooLong
 from evoring.model import limits
 from evoring.model.errors import InvalidInput, Unsure
@@ -26,7 +26,6 @@ _READ_BYTES = 512 * 1024
 ONE_THREAD = dict.fromkeys(
     ("OMP_NUM_THREADS", "OPENBLAS_NUM_THREADS", "MKL_NUM_THREADS", "BLIS_NUM_THREADS", "NUMEXPR_NUM_THREADS"), "1"
 )
-_STANDARD_ERROR = 2
 
 
 class WorkerProcess:
@@ -41,7 +40,7 @@ class WorkerProcess:
         self.settings = settings
         self.environment = environment
         self.hung_up = False
-        self.setup = b""  # its first fingerprint, once it has loaded
+        self.loaded = protocol.Loaded({}, (), False)
         self._outgoing = bytearray()
         self._incoming = memoryview(mmap.mmap(-1, _READ_BYTES, mmap.MAP_PRIVATE))  # resident only as far as used
         self._deframer = Deframer()
@@ -49,26 +48,23 @@ class WorkerProcess:
             self.stream, their_stream = socket.socketpair()
             ours.enter_context(self.stream)
             theirs.enter_context(their_stream)
-            self.doorbell, their_doorbell = _pipe(ours, theirs)
+            self.doorbell, their_doorbell = socket.socketpair()
+            ours.enter_context(self.doorbell)
+            theirs.enter_context(their_doorbell)
             their_lifeline, _ = _pipe(theirs, ours)
             # Some builds of Python lack memfd_create. Written, since a mapped hole in a full file system is fatal.
             shared = theirs.enter_context(tempfile.TemporaryFile(dir="/dev/shm")).fileno()
             os.write(shared, bytes(protocol.SHARED_BYTES))
-            self._words = protocol.shared_words(shared)
-            self._words[protocol.RUNNING_JOB] = protocol.NO_JOB
+            self.words = protocol.shared_words(shared)
+            self.trial = protocol.trial_fields(self.words)
+            self.words[protocol.RUNNING_JOB] = protocol.NO_JOB
             for end in (self.stream, their_stream):
                 end.setsockopt(socket.SOL_SOCKET, socket.SO_SNDBUF, _READ_BYTES)  # the kernel caps this silently
             self.stream.setblocking(False)
-            os.set_blocking(self.doorbell, False)
-            descriptors = (their_stream.fileno(), their_doorbell, shared, their_lifeline)
-            self._process = subprocess.Popen(
-                [sys.executable, "-P", "-u", "-m", "evoring.host.evaluator.worker", *map(str, descriptors)],
-                stdin=subprocess.DEVNULL,
-                stdout=_STANDARD_ERROR,
-                pass_fds=descriptors,
-                process_group=0,
-                env={**os.environ, **dict.fromkeys(ONE_THREAD, str(settings.threads)), **environment},
-            )
+            self.doorbell.setblocking(False)
+            descriptors = (their_stream.fileno(), their_doorbell.fileno(), shared, their_lifeline)
+            threads = dict.fromkeys(ONE_THREAD, str(settings.threads))
+            self._process = start_worker(descriptors, {**threads, **environment})
             fcntl.fcntl(their_lifeline, fcntl.F_SETOWN, -self._process.pid)
             fcntl.fcntl(their_lifeline, fcntl.F_SETSIG, signal.SIGKILL)
             fcntl.fcntl(their_lifeline, fcntl.F_SETFL, os.O_ASYNC)
@@ -87,7 +83,7 @@ class WorkerProcess:
 
     @property
     def running_job(self) -> int:
-        return self._words[protocol.RUNNING_JOB]
+        return self.words[protocol.RUNNING_JOB]
 
     @property
     def load_timeout_s(self) -> float:
@@ -96,7 +92,7 @@ class WorkerProcess:
     def send(self, request: protocol.Request) -> bool:
         """Like `flush`, says whether everything has been written."""
         protocol.append_frame(self._outgoing, request)
-        self._words[protocol.FRAMES_SENT] += 1
+        self.words[protocol.FRAMES_SENT] += 1
         return self.flush()
 
     def flush(self) -> bool:
@@ -110,9 +106,16 @@ class WorkerProcess:
         return not self._outgoing
 
     def answer_doorbell(self) -> None:
-        with contextlib.suppress(BlockingIOError):
-            if not os.read(self.doorbell, 4096):
-                self.hung_up = True
+        try:
+            self.hung_up |= not self.doorbell.recv(4096)
+        except BlockingIOError:
+            pass
+        except ConnectionError:
+            self.hung_up = True
+
+    def lend(self, descriptors: Sequence[int]) -> None:
+        with contextlib.suppress(ConnectionError):
+            socket.send_fds(self.doorbell, [b"!"], descriptors)
 
     def replies(self) -> list[protocol.Reply]:
         """All that has arrived. Never blocks."""
@@ -131,8 +134,7 @@ class WorkerProcess:
 
     def has_ended(self) -> bool:
         """A fork of the worker may keep its descriptors open. This does not reap, so the group's id stays ours."""
-        flags = os.WEXITED | os.WNOHANG | os.WNOWAIT
-        return self.hung_up or os.waitid(os.P_PID, self._process.pid, flags) is not None
+        return self.hung_up or self._process.has_ended()
 
     def kill(self) -> None:
         if self._process.returncode is None:
@@ -165,7 +167,7 @@ class WorkerProcess:
             for reply in self.replies():
                 if isinstance(reply, protocol.Loaded):
                     self._await_doorbell()
-                    self.setup = reply.setup
+                    self.loaded = reply
                     return reply.identity
                 assert isinstance(reply, protocol.Raised)
                 raise cannot_load(self.settings, reply.error)

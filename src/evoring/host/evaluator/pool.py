@@ -1,7 +1,7 @@
 """The Evaluator port over worker processes.
 
 Waking the ring process costs more than anything that it then does with one result, since an evaluation leaves the
-caches cold. So it looks for outputs only every BATCH_S, unless a worker rings.
+caches cold. So it looks for outputs only every `batch_s`, unless a worker rings.
 """
 
 import asyncio
@@ -9,42 +9,73 @@ import time
 from collections.abc import Collection, Mapping, Sequence
 from pathlib import Path
 
-import msgspec
-
+from evoring.host.evaluator.check import Check, Subject
 from evoring.host.evaluator.child import WorkerProcess
-from evoring.host.evaluator.protocol import BATCH_S
-from evoring.host.evaluator.slot import Slot
+from evoring.host.evaluator.jobs import JobQueue
+from evoring.host.evaluator.protocol import LEADER_S, Raised
+from evoring.host.evaluator.slot import Shared, Slot, failure_of
 from evoring.host.evaluator.spool import Spool
-from evoring.peer.ports import Evaluate, Evaluated, Job, Output, until_tick
+from evoring.model.views import InFlight
+from evoring.peer.ports import (
+    COMPLAINT,
+    WITHDRAWN,
+    DiskError,
+    Evaluate,
+    Evaluated,
+    Failed,
+    Job,
+    Output,
+    Spooled,
+    batch_s,
+)
 
+EARLY_S = 0.002  # by which a timer may fire before its tick
 LONGEST_LOOK_S = 2.0  # a longer gap means that the machine was paused, which is no fault of the job
 
 
 class WorkerPool:
-    def __init__(self, loaded: Sequence[WorkerProcess], identity: Mapping[str, str], spool_folder: Path) -> None:
+    def __init__(
+        self,
+        loaded: Sequence[WorkerProcess],
+        identity: Mapping[str, str],
+        spool_folder: Path,
+        check: Check | None = None,
+    ) -> None:
         """Takes over workers whose `wait_until_loaded` has returned."""
         self.slots = len(loaded)
         self.timeout_s = loaded[0].settings.timeout_s
-        self.has_evaluated = asyncio.Event()
+        self._has_evaluated = False
         self._loop = asyncio.get_running_loop()
         self._spool = Spool(spool_folder)
+        self._evaluation_s = 0.0
         self._outputs: list[Output] = []
         self._has_outputs = asyncio.Event()
         self._timer: asyncio.TimerHandle | None = None
-        self._slots = [Slot(process, identity, self._spool, self._emit) for process in loaded]
+        self._soon: asyncio.TimerHandle | None = None
+        self._queue = JobQueue(self.slots)
+        self.ended_trials: list[bytes] = []  # the ids of evaluations that may have left checkpoints
+        self._is_hurried = False
+        shared = Shared(
+            identity,
+            self.slots,
+            self._queue,
+            self._spool,
+            check,
+            self._emit,
+            self._on_doorbell,
+            self._cannot_start,
+            self.ended_trials,
+        )
+        self._slots = [Slot(process, shared) for process in loaded]
+        self.first_worker: Subject = self._slots[0]
+        self.has_passed = check.has_passed if check else asyncio.Event()
+        self._check = check
+        if check:
+            check.pass_on = self._emit
+        self._keep_looking()
 
     def submit(self, jobs: Sequence[Job]) -> None:
-        shares: list[list[Job]] = [[] for _ in self._slots]
-        loads = [len(slot.pending) for slot in self._slots]
-        for job in jobs:
-            idlest = loads.index(min(loads))
-            if isinstance(job, Evaluate) and job.setup:
-                idlest = min(range(self.slots), key=lambda n: (self._slots[n].setup != job.setup, loads[n]))
-            loads[idlest] += 1
-            shares[idlest].append(job)
-        for slot, share in zip(self._slots, shares, strict=True):
-            if share:
-                slot.submit(share)
+        self._queue.post(jobs)
         self._keep_looking()
 
     async def outputs(self) -> list[Output]:
@@ -55,30 +86,94 @@ class WorkerPool:
         return outputs
 
     def withdraw(self, jobs: Collection[int] | None = None) -> None:
-        for slot in self._slots:
-            slot.withdraw(jobs)
+        def is_routine(job: Job) -> bool:
+            return not (isinstance(job, Evaluate) and job.urgent)
 
-    def salvage(self) -> list[Evaluated]:
+        for job in self._queue.withdraw(is_routine if jobs is None else lambda job: job.job in jobs):
+            self._emit(Failed(job.job, WITHDRAWN, "", 0.0))
+
+    def in_flight(self) -> list[InFlight]:
+        """The furthest first."""
+        return sorted(filter(None, map(Slot.in_flight, self._slots)), key=lambda each: -each.step)
+
+    def give_notice(self, deadline: float, is_hurried: bool) -> None:
+        self._is_hurried = is_hurried
+        for slot in self._slots:
+            slot.give_notice(deadline, is_hurried)
+
+    @property
+    def is_worth_waiting_for(self) -> bool:
+        """In a hurry, only evaluations that can save are."""
+        return any(slot.has_checkpoints for slot in self._slots) if self._is_hurried else bool(self._queue.pending)
+
+    async def works(self) -> bool:
+        self._loop.call_soon(self._keep_looking)
+        return await max(self._slots, key=lambda slot: slot.is_ready).works()
+
+    async def salvage(self) -> list[Spooled]:
         """Available until this process has a result of its own."""
-        return [Evaluated(*msgspec.structs.astuple(scored)) for scored in self._spool.salvage()]
+        if self._check and not await self._check.trusts_spool():
+            self._spool.forget_earlier()
+        try:
+            entries = await asyncio.to_thread(self._spool.salvage)
+        except OSError as error:
+            raise DiskError(str(error)) from None
+        return [
+            (
+                each.previous,
+                failure_of(each)
+                if isinstance(each, Raised)
+                else Evaluated(each.job, each.record, each.seconds, each.is_loser),
+            )
+            for each in entries
+        ]
 
     def close(self) -> None:
-        if self._timer is not None:
-            self._timer.cancel()
+        for timer in filter(None, (self._timer, self._soon)):
+            timer.cancel()
         for slot in self._slots:
             slot.close()
+        self._queue.close()
+
+    def _cannot_start(self, error: str) -> None:
+        """If no worker is left to take them, the jobs come back. Either way the peer learns why."""
+        jobs = [] if any(slot.is_ready for slot in self._slots) else self._queue.withdraw(lambda job: True)
+        for number in [job.job for job in jobs] or [COMPLAINT]:
+            self._emit(Failed(number, error, "", 0.0, began=False))
 
     def _emit(self, output: Output) -> None:
+        if self._check and self._check.refusal and output.job != COMPLAINT:
+            return
         if not self._outputs:
             self._has_outputs.set()
         self._outputs.append(output)
-        if isinstance(output, Evaluated) and not self.has_evaluated.is_set():
-            self.has_evaluated.set()
-            self._spool.forget_earlier()
+        if isinstance(output, Evaluated):
+            self._evaluation_s = output.seconds
+            if not self._has_evaluated:
+                self._has_evaluated = True
+                self._spool.forget_earlier()
+
+    def _on_doorbell(self) -> None:
+        """One more look follows soon, so that a rush of leaders rings only a few times a second."""
+        if self._soon is None:
+            self._soon = self._loop.call_later(LEADER_S, self._look_soon)
+            self._queue.set_next_look(time.monotonic() + LEADER_S)
+        self._collect_all()
+
+    def _look_soon(self) -> None:
+        self._soon = None
+        self._queue.set_next_look(0.0)
+        self._collect_all()
+
+    def _collect_all(self) -> None:
+        """Not only from the one that rings, so that results are counted in nearly the order in which they were made."""
+        for slot in self._slots:
+            slot.collect_if_any()
 
     def _keep_looking(self) -> None:
-        if self._timer is None and any(slot.pending for slot in self._slots):
-            self._timer = self._loop.call_later(until_tick(time.time(), 0.0, BATCH_S), self._look, self._loop.time())
+        if self._timer is None and (self._queue.pending or any(slot.is_busy for slot in self._slots)):
+            wait_s = (tick_s := batch_s(self._evaluation_s)) - (time.time() + EARLY_S) % tick_s + EARLY_S
+            self._timer = self._loop.call_later(wait_s, self._look, self._loop.time())
 
     def _look(self, last_look: float) -> None:
         self._timer = None

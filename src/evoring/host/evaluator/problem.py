@@ -39,7 +39,7 @@ class Parent:
     def __init__(self, record: Record) -> None:
         body = record.open()
         self.id = record.id
-        self.lineage = record.lineage
+        self.lineage = body.origin.lineage if body.origin else ""
         self._fitness = record.fitness
         self._structure = body.structure
         self._metrics = body.metrics
@@ -48,7 +48,7 @@ class Parent:
         self._weights = body.weights
 
     def candidate(self) -> Candidate:
-        structure = msgspec.json.decode(self._structure)
+        structure = _decode_structure(self._structure)
         return Candidate(
             self.id.hex(), structure, self._fitness, self._weights, self._metrics.copy(), self._parents, self._origin
         )
@@ -102,41 +102,58 @@ def breed(problem: Problem, seed: int, parents: Sequence[Parent]) -> tuple[bytes
     return id, encoded
 
 
-def evaluate(problem: Problem, id: bytes, structure: bytes, parents: Sequence[Parent], origin: Origin) -> Record:
-    """If the first parent has this very id, it is an old run's result, which is scored again in its own place."""
-    old = parents[0].candidate() if parents and parents[0].id == id else None
+def evaluate(
+    problem: Problem,
+    id: bytes,
+    structure: bytes,
+    parents: Sequence[Parent],
+    origin: Origin,
+    sign: float = 1.0,
+    bar: float = -math.inf,
+) -> Record:
+    """A result that scores under the bar is sealed without its weights.
+
+    If the first parent has this very id, it is an old run's result, which is scored again in its own place.
+    """
+    candidates, ids = [parent.candidate() for parent in parents], tuple([parent.id for parent in parents])
+    origin = Origin(origin.peer, origin.time, origin.code, parents[0].lineage if parents else id.hex())
+    old = candidates.pop(0) if ids and ids[0] == id else None
+    if old:
+        ids = tuple(map(bytes.fromhex, old.parents))
     if old and hasattr(problem, "rescore"):
         result = problem.rescore(old)
     else:
-        result = problem.evaluate(msgspec.json.decode(structure), [each.candidate() for each in parents[bool(old) :]])
+        result = problem.evaluate(_decode_structure(structure), candidates)
     if not isinstance(result, Result):
         raise InvalidInput(f"evaluate must return an evoring.Result, not {reprlib.repr(result)}")
-    fitness = _number(result.fitness, "the fitness")
+    fitness, weights, metrics = result.fitness, result.weights, result.metrics
+    if type(fitness) is not float:
+        fitness = _number(fitness, "the fitness")
     if not math.isfinite(fitness):
         raise InvalidInput(f"the fitness must be a finite number, not {fitness}; {INFEASIBLE_HINT}")
-    checked = Result(fitness, _weights(result.weights), _metrics(result.metrics))
-    origin = msgspec.structs.replace(origin, lineage=parents[0].lineage if parents else id.hex())
-    ids = map(bytes.fromhex, old.parents) if old else (parent.id for parent in parents)
-    return seal(id, structure, tuple(ids), checked, origin)
+    if type(weights) is not bytes or len(weights) > limits.WEIGHTS_BYTES:
+        weights = _weights(weights)
+    if type(metrics) is not dict or metrics:
+        metrics = _metrics(metrics)
+    return seal(id, structure, ids, Result(fitness, b"" if fitness * sign < bar else weights, metrics), origin)
 
 
-def reproduces(problem: Problem, claimed: Record | None, found: Record, tolerance: float) -> bool | None:
-    """Whether a second evaluation agrees with the first, if there was one.
+def reproduces(problem: Problem, claimed: Record, found: Record, tolerance: float, scale: float) -> bool:
+    """Whether a second evaluation agrees with the first.
 
     Training can blow up a difference in rounding. So it is enough that the problem's `rescore`, which does not train,
     gives each of the two results the fitness that it claims.
     """
-    if claimed is None:
-        return None
     rescore = getattr(problem, "rescore", None)
-    return is_close(claimed.fitness, found.fitness, tolerance) or (
+    return is_close(claimed.fitness, found.fitness, tolerance, scale) or (
         rescore is not None
-        and all(is_close(rescore(each.candidate()).fitness, each.fitness, tolerance) for each in (claimed, found))
+        and all(is_close(rescore(r.candidate()).fitness, r.fitness, tolerance, scale) for r in (claimed, found))
     )
 
 
-def is_close(one: float, other: float, tolerance: float) -> bool:
-    return math.isclose(one, other, rel_tol=tolerance, abs_tol=tolerance * NEAR_ZERO)
+def is_close(one: float, other: float, tolerance: float, scale: float = 0.0) -> bool:
+    """`scale` is the size of a typical fitness."""
+    return math.isclose(one, other, rel_tol=tolerance, abs_tol=tolerance * max(scale, NEAR_ZERO))
 
 
 def describe(error: BaseException) -> tuple[str, str]:
@@ -150,8 +167,6 @@ def describe(error: BaseException) -> tuple[str, str]:
 
 
 def _number(value: object, name: str) -> float:
-    if type(value) is float:
-        return value
     # numpy registers its scalars as Real; its arrays and booleans are not.
     if isinstance(value, bool) or not isinstance(value, numbers.Real):
         raise InvalidInput(f"{name} must be a number, not {reprlib.repr(value)}")
@@ -182,6 +197,8 @@ def _metrics(metrics: object) -> Metrics:
 
 
 def _metric(name: str, value: object) -> float | str | None:
+    if type(value) is float and math.isfinite(value):  # spares the slow test for a protocol
+        return value
     if isinstance(value, str):
         return _encodable(value)
     if isinstance(value, SupportsFloat) and not getattr(value, "ndim", 0):
@@ -203,4 +220,5 @@ def _plain(value: object) -> object:
     raise InvalidInput(f"a structure is JSON, which has no {type(value).__name__}")
 
 
+_decode_structure = msgspec.json.Decoder().decode
 _encode_structure = msgspec.json.Encoder(enc_hook=_plain).encode

@@ -1,26 +1,72 @@
 """What a peer and its worker say to each other. Both run the same installation, so this carries no version.
 
-They share a stream socket for frames, a pipe that is the worker's doorbell, and two words of memory. The ring process
-does not watch the socket: outputs gather there until it looks, every BATCH_S, or until the doorbell rings.
+Each worker has a stream socket for frames, another that is its doorbell, and a few words of memory. The ring process
+does not watch the first: outputs gather there until it looks, or until the doorbell rings. Jobs come
+from a queue that all workers share; see `jobs`.
 
 These structs mirror those of `peer.ports`, which a worker does not import because that would load asyncio and SQLite.
 """
 
+import ctypes
 import mmap
+import struct
 
 import msgspec
 
+from evoring.host.evaluator.arena import Block
 from evoring.host.framing import LENGTH
+from evoring.model.candidate import Metrics
 from evoring.model.record import Record
 from evoring.model.search import ProblemSettings
 
-BATCH_S = 0.25  # the peers' beat
+BATCH_S = 0.25  # the shortest time between two looks
+LONGEST_BATCH_S = 1.0
+LEADER_S = 0.2  # the longest that a result above the floor waits for a look
 
 # The shared words. Neither side needs a system call to read or write them.
 RUNNING_JOB = 0  # set by the worker: whom to blame for a crash or a timeout
 FRAMES_SENT = 1  # set by the peer: tells the worker, between two jobs, whether there is anything to read
-SHARED_BYTES = 16
+BREED_NS = 2  # set by the worker: what its last children took, each
+FLUSHES = 3  # set by the worker: tells the peer whether there is anything to read
+TRIAL = 4  # here begin the `TrialFields`
+ORDER = 8  # here begins the ticket that the worker took last
+TICKET = struct.Struct("qqiiq")  # the order's number, the count of evaluations up to it, and its block
+TICKET_AT = 8 * ORDER
+SHARED_BYTES = TICKET_AT + TICKET.size
 NO_JOB = -1
+CHECK_JOB = -2
+CHECKING = "EVORING_CHECK"  # in the environment while an evaluation only repeats an earlier one
+TRIALS = "EVORING_TRIALS"  # in the environment of a peer's workers: the folder of checkpoints and rungs
+SCRATCH_PREFIX = "evoring-trial-"  # of the temporary folders that others get
+
+# The board, which all workers see. A priority's word changes when tickets are written to its pipe.
+URGENT, BREEDS, EVALUATIONS = range(3)
+LIMIT = 3  # see `Doubted`
+NEXT_LOOK = 4  # by the monotonic clock
+BOARD_BYTES = 40
+
+ParentName = tuple[bytes, float, int, Block]  # a record, whose body is in the arena
+BreedOrder = list[tuple[int, str, list[ParentName]]]  # of each job: its seed in hex, as it may not fit 64 bits
+EvaluateOrder = tuple[int, bytes, bytes, list[ParentName], int, float, float]  # the fields of `Evaluate` but one
+
+
+class TrialFields(ctypes.Structure):
+    """The peer sets the first and the last. The rest tell of the evaluation that is running; see `trial`."""
+
+    _fields_ = (
+        ("deadline", ctypes.c_double),  # once there is notice: when it must have ended, by the monotonic clock
+        ("step", ctypes.c_double),
+        ("value", ctypes.c_double),
+        ("reports", ctypes.c_uint32),  # of this worker, in all
+        ("has_advanced", ctypes.c_bool),  # further than it has ever been, to that step and value
+        ("saves", ctypes.c_bool),  # it has asked for its folder
+        ("has_folders", ctypes.c_bool),  # it or an earlier one has made a folder
+        ("is_hurried", ctypes.c_bool),  # it should stop as soon as it has saved
+    )
+
+
+def trial_fields(words: memoryview) -> TrialFields:
+    return TrialFields.from_buffer(words, 8 * TRIAL)
 
 
 def shared_words(descriptor: int) -> memoryview:
@@ -37,41 +83,33 @@ class Load(Message, frozen=True):
     settings: ProblemSettings
 
 
-class SpoolTo(Message, frozen=True):
-    stem: bytes  # a path, which need not be valid Unicode
+class Start(Message, frozen=True):
+    """The worker has passed its check, and may take jobs. The queue's pipes come through the doorbell."""
+
+    stem: bytes  # of its spool: a path, which need not be valid Unicode
+    board: Block
+    workers: int
 
 
-class BreedOrder(Message, frozen=True):
-    job: int
-    seed: str  # hex, as it may not fit 64 bits
-    parents: list[bytes]
+class Reproduce(Message, frozen=True):
+    """This and the next are answered ahead of any job."""
+
+    sample: tuple[Record, ...]  # a result, then its parents
+    scale: float
 
 
-class EvaluateOrder(Message, frozen=True):
-    job: int
-    id: bytes
-    structure: bytes
-    parents: list[bytes]
-    urgent: bool
-    peer: int
-    claimed: Record | None
+class Hash(Message, frozen=True):
+    data_files: tuple[str, ...] | None  # None: those that the worker has seen
 
 
-class Orders(Message, frozen=True):
-    """Orders name parents by `Record.ref`. The peer decides what the worker caches, so there is never a miss."""
-
-    cache: list[Record]
-    orders: list[BreedOrder | EvaluateOrder]
-    evict: list[bytes]  # once the orders have taken their parents
-
-
-class Withdraw(Message, frozen=True):
-    jobs: set[int]
+class Resume(Message, frozen=True):
+    record: Record | None  # to hand over as the result; None: the job is done again
 
 
 class Loaded(Message, frozen=True):
     identity: dict[str, str]
-    setup: bytes  # its first fingerprint
+    inputs: tuple[bytes, ...]
+    rescores: bool
 
 
 class Child(Message, frozen=True):
@@ -84,8 +122,21 @@ class Scored(Message, frozen=True):
     job: int
     record: Record
     seconds: float
-    inputs: tuple[bytes, ...] = ()
+    inputs: tuple[bytes, ...] = ()  # this and the next are for `Doubted` and `Reproduce`
     agrees: bool | None = None
+    previous: int = 0  # the job of this worker's evaluation before
+    is_loser: bool = False
+
+
+class Doubted(Message, frozen=True):
+    """A result whose inputs are new to its worker, or whose score is over the limit. No job runs until `Resume`."""
+
+    result: Scored
+
+
+class Hashed(Message, frozen=True):
+    hash: str
+    data_files: tuple[str, ...]
 
 
 class Raised(Message, frozen=True):
@@ -94,17 +145,18 @@ class Raised(Message, frozen=True):
     traceback: str
     seconds: float
     infeasible: bool = False
+    previous: int = 0
+    pruned: Metrics | None = None
+    is_interrupted: bool = False
 
 
-class Withdrawn(Message, frozen=True):
-    job: int
-
-
-Request = Load | SpoolTo | Orders | Withdraw
-Reply = Loaded | Child | Scored | Raised | Withdrawn
+Request = Load | Start | Reproduce | Hash | Resume
+Reply = Loaded | Child | Scored | Raised | Doubted | Hashed
 
 decode_request = msgspec.msgpack.Decoder[Request](Request).decode
 decode_reply = msgspec.msgpack.Decoder[Reply](Reply).decode
+decode_breed_order = msgspec.msgpack.Decoder(BreedOrder).decode
+decode_evaluate_order = msgspec.msgpack.Decoder(EvaluateOrder).decode
 _encode_into = msgspec.msgpack.Encoder().encode_into
 
 

@@ -1,109 +1,73 @@
-"""Keeps one worker fed, and replaces it when it crashes, overruns or leaks.
+"""Keeps one worker alive, and replaces it when it crashes, overruns or leaks.
 
-A job stays in `pending` until its output has been read, so a new worker is simply sent all of them again. Only the job
-that was running when its worker died is failed.
+Only the job that was running when a worker died is failed. The rest of its order goes back into the queue.
 """
 
 import asyncio
+import math
 import os
-from collections import OrderedDict
-from collections.abc import Callable, Collection, Iterable, Mapping
+from collections.abc import Callable, Coroutine, Mapping
+from dataclasses import dataclass
 from pathlib import Path
+from typing import Any, TypeVar
 
 from evoring.host.evaluator import protocol
+from evoring.host.evaluator.check import Check, Repeat
 from evoring.host.evaluator.child import WorkerProcess, cannot_load
+from evoring.host.evaluator.jobs import JobQueue
 from evoring.host.evaluator.probe import check_identity
+from evoring.host.evaluator.samples import Sample
 from evoring.host.evaluator.spool import KEEP_S, Spool
 from evoring.model.errors import InvalidInput
 from evoring.model.record import Record
-from evoring.peer.ports import WITHDRAWN, Bred, Breed, Evaluate, Evaluated, Failed, Job, Output
+from evoring.model.views import InFlight
+from evoring.peer.ports import WITHDRAWN, Bred, Evaluate, Evaluated, Failed, Job, Output
 
-# Enough for a parent to last from a child's breeding to its evaluation, and small beside the islands themselves.
-PARENT_CACHE_BYTES = 4 * 1024 * 1024
-PARENT_OVERHEAD_BYTES = 512
-BARREN_STARTS = 3  # workers in a row that may end with nothing to show before their jobs are failed
+T = TypeVar("T")
+
+BARREN_STARTS = 3  # workers in a row that may end with nothing to show before the peer is told
 RESTART_PAUSE_S = 0.5
 REAP_POLL_S = 0.005
 
 
-class ParentCache:
-    """Tracks which parents a worker holds, least recently used first."""
+@dataclass(frozen=True)
+class Shared:
+    """What the slots of a pool have in common."""
 
-    def __init__(self) -> None:
-        self._sizes: OrderedDict[bytes, int] = OrderedDict()
-        self._total_bytes = 0
-
-    def orders(self, jobs: Iterable[Job]) -> protocol.Orders:
-        missing: list[Record] = []
-        orders: list[protocol.BreedOrder | protocol.EvaluateOrder] = []
-        for job in jobs:
-            refs = [self._use(parent, missing) for parent in job.parents]
-            if isinstance(job, Breed):
-                orders.append(protocol.BreedOrder(job.job, hex(job.seed), refs))
-            else:
-                orders.append(
-                    protocol.EvaluateOrder(job.job, job.id, job.structure, refs, job.urgent, job.peer, job.claimed)
-                )
-        evicted = []
-        while self._total_bytes > PARENT_CACHE_BYTES:
-            ref, size = self._sizes.popitem(last=False)
-            self._total_bytes -= size
-            evicted.append(ref)
-        return protocol.Orders(missing, orders, evicted)
-
-    def _use(self, parent: Record, missing: list[Record]) -> bytes:
-        ref = parent.ref
-        if ref in self._sizes:
-            self._sizes.move_to_end(ref)
-        else:
-            self._sizes[ref] = size = len(parent.body) + PARENT_OVERHEAD_BYTES
-            self._total_bytes += size
-            missing.append(parent)
-        return ref
+    identity: Mapping[str, str]
+    workers: int
+    queue: JobQueue
+    spool: Spool
+    check: Check | None
+    emit: Callable[[Output], None]
+    collect_all: Callable[[], None]
+    cannot_start: Callable[[str], None]
+    ended_trials: list[bytes]
 
 
 class Slot:
-    def __init__(
-        self, loaded: WorkerProcess, identity: Mapping[str, str], spool: Spool, emit: Callable[[Output], None]
-    ) -> None:
-        self.pending: dict[int, Job] = {}
+    def __init__(self, loaded: WorkerProcess, pool: Shared) -> None:
         self._loop = asyncio.get_running_loop()
         self._settings, self._environment = loaded.settings, loaded.environment
-        self._identity = identity
-        self._spool = spool
-        self._emit = emit
-        self._withdrawn: set[int] = set()
+        self._pool, self._queue, self._check = pool, pool.queue, pool.check
         self._barren_starts = 0
         self._replacing: asyncio.Task[None] | None = None
+        self._checks: set[asyncio.Task[Any]] = set()
+        self._answer: asyncio.Future[Any] = self._loop.create_future()
         self._adopt(loaded)
-        self._is_loaded = True
+        self._on_loaded(loaded.loaded)
 
     def _adopt(self, process: WorkerProcess) -> None:
         self._process = process
-        self._cache = ParentCache()
-        self._stem: Path = self._spool.new_stem()
-        self._is_loaded = False
+        self._stem: Path = self._pool.spool.new_stem()
+        self._is_loaded = self._has_passed = False
         self._load_error = ""
+        self._flushes = 0
         self._awaits_room = False
         self._last_seen_job = protocol.NO_JOB
-        self._running_s = 0.0
-        self._loop.add_reader(process.doorbell, self._on_doorbell)
-        self._send(protocol.SpoolTo(os.fsencode(self._stem)))
-
-    def submit(self, jobs: list[Job]) -> None:
-        for job in jobs:
-            self.pending[job.job] = job
-        if self._is_ready:
-            self._send(self._cache.orders(jobs))
-
-    def withdraw(self, jobs: Collection[int] | None) -> None:
-        """The worker alone knows which jobs have begun, so it gives them back, once its current one ends."""
-        routine = (number for number, job in self.pending.items() if not _is_urgent(job))
-        self._withdrawn.update(routine if jobs is None else self.pending.keys() & jobs)
-        if self._is_ready:
-            self._send(protocol.Withdraw(self._withdrawn))
-        elif self._replacing is None:
-            self._give_back_withdrawn()
+        self._running_s = self._silent_s = 0.0
+        self._reports = 0
+        self._loop.add_reader(process.doorbell.fileno(), self._on_doorbell)
 
     def look(self, elapsed_s: float, timeout_s: float) -> None:
         """Collect outputs and enforce the timeout. `elapsed_s` is how long the worker had since the last look."""
@@ -114,12 +78,32 @@ class Slot:
             return
         running = self._process.running_job
         self._running_s = self._running_s + elapsed_s if running == self._last_seen_job else 0.0
-        self._last_seen_job = running
+        reports = self._process.trial.reports
+        self._silent_s = min(self._silent_s + elapsed_s, self._running_s) if reports == self._reports else 0.0
+        self._last_seen_job, self._reports = running, reports
         if not self._is_loaded and self._running_s > max(self._process.load_timeout_s, timeout_s):
             self._load_error = str(cannot_load(self._settings, f"it took more than {self._running_s:.0f} s"))
             self._replace()
-        elif running != protocol.NO_JOB and self._running_s > timeout_s:
+        elif running != protocol.NO_JOB and self._silent_s > timeout_s:
             self._replace(Failed(running, f"timed out after {timeout_s:g} s", "", self._running_s))
+
+    def give_notice(self, deadline: float, is_hurried: bool) -> None:
+        self._process.trial.is_hurried, self._process.trial.deadline = is_hurried, deadline
+
+    @property
+    def has_checkpoints(self) -> bool:
+        """The job that is running."""
+        return bool(self._process.trial.saves) and self._replacing is None
+
+    def in_flight(self) -> InFlight | None:
+        trial = self._process.trial
+        if trial.has_advanced and isinstance(job := self._queue.job(self._process.running_job), Evaluate):
+            return InFlight(job.id.hex(), trial.step, trial.value if math.isfinite(trial.value) else None, job.peer)
+        return None
+
+    def collect_if_any(self) -> None:
+        if self._process.words[protocol.FLUSHES] != self._flushes and self._replacing is None:
+            self._collect()
 
     def close(self) -> None:
         if self._replacing is None:
@@ -128,14 +112,40 @@ class Slot:
             self._replacing.cancel()
         self._process.close()
 
-    @property
-    def setup(self) -> bytes:
-        """Empty while it has no worker that has loaded the problem."""
-        return self._process.setup if self._is_ready else b""
+    async def hash(self, data_files: tuple[str, ...] | None) -> protocol.Hashed:
+        answer: protocol.Hashed = await self._ask(protocol.Hash(data_files))
+        return answer
+
+    async def repeat(self, sample: Sample, scale: float) -> Repeat | Failed:
+        answer = await self._ask(protocol.Reproduce(sample, scale))
+        if isinstance(answer, protocol.Raised):
+            return failure_of(answer)
+        return Repeat(answer.record, answer.inputs, answer.agrees)
+
+    async def works(self) -> bool:
+        if self._check is None or not self.is_ready:
+            return self.is_ready
+        await asyncio.wait([task := self._spawn(self._check.works(self))])
+        return not task.cancelled() and task.result()
+
+    def _ask(self, request: protocol.Request) -> asyncio.Future[Any]:
+        self._answer = self._loop.create_future()
+        self._send(request)
+        return self._answer
+
+    def _spawn(self, check: Coroutine[Any, Any, T]) -> asyncio.Task[T]:
+        """It ends with this worker."""
+        self._checks.add(task := self._loop.create_task(check))
+        task.add_done_callback(self._checks.discard)
+        return task
 
     @property
-    def _is_ready(self) -> bool:
-        return self._is_loaded and self._replacing is None
+    def is_busy(self) -> bool:
+        return bool(self._checks) or not self.is_ready
+
+    @property
+    def is_ready(self) -> bool:
+        return self._has_passed and self._replacing is None
 
     def _send(self, request: protocol.Request) -> None:
         if not self._process.send(request) and not self._awaits_room:
@@ -150,50 +160,80 @@ class Slot:
     def _on_doorbell(self) -> None:
         self._process.answer_doorbell()
         self._collect()
+        self._pool.collect_all()
         if self._process.hung_up or self._load_error:
             self._replace()
 
     def _collect(self) -> int:
+        self._flushes = self._process.words[protocol.FLUSHES]
         replies = self._process.replies()
         for reply in replies:
-            if isinstance(reply, protocol.Scored):
-                self._finish(Evaluated(reply.job, reply.record, reply.seconds, reply.inputs, reply.agrees))
-            elif isinstance(reply, protocol.Child):
+            if isinstance(reply, protocol.Child):
                 self._finish(Bred(reply.job, reply.id, reply.structure))
-            elif isinstance(reply, protocol.Withdrawn):
-                self._finish(Failed(reply.job, WITHDRAWN, "", 0.0))
+            elif isinstance(reply, protocol.Scored) and reply.job != protocol.CHECK_JOB:
+                self._on_result(Evaluated(reply.job, reply.record, reply.seconds, reply.is_loser))
             elif isinstance(reply, protocol.Loaded):
-                self._process.setup = reply.setup
-                self._on_loaded(reply.identity)
-            elif reply.job == protocol.NO_JOB:
+                self._on_loaded(reply)
+            elif isinstance(reply, protocol.Doubted):
+                if self._replacing is None:
+                    self._spawn(self._confirm(reply.result))
+            elif isinstance(reply, protocol.Hashed) or reply.job == protocol.CHECK_JOB:
+                self._last_seen_job = protocol.NO_JOB
+                if not self._answer.done():
+                    self._answer.set_result(reply)
+            elif isinstance(reply, protocol.Raised) and reply.job == protocol.NO_JOB:
                 self._load_error = str(cannot_load(self._settings, reply.error))
-            else:
-                self._finish(Failed(reply.job, reply.error, reply.traceback, reply.seconds, reply.infeasible))
+            elif isinstance(reply, protocol.Raised):
+                self._finish(failure_of(reply))
+        if replies:
+            self._queue.breed_s = self._process.words[protocol.BREED_NS] / 1e9 or self._queue.breed_s
+            self._queue.flush()
+            if self._check:
+                self._queue.set_limit(self._check.limit)
         return len(replies)
 
-    def _on_loaded(self, identity: Mapping[str, str]) -> None:
+    def _on_loaded(self, loaded: protocol.Loaded) -> None:
         """The user's files may have changed since the last worker read them."""
         try:
-            check_identity(identity, self._identity)
+            check_identity(loaded.identity, self._pool.identity)
         except InvalidInput as error:
             self._load_error = str(error)
             return
         self._is_loaded = True
         if self._replacing is None:
-            self._send(self._cache.orders(self.pending.values()))
+            self._spawn(self._admit(loaded.inputs))
 
-    def _finish(self, output: Output) -> None:
-        if self.pending.pop(output.job, None) is not None:
-            self._withdrawn.discard(output.job)
+    async def _admit(self, inputs: tuple[bytes, ...]) -> None:
+        if self._check:
+            await self._check.admit(self, inputs)
+        self._has_passed = True
+        self._process.lend(self._queue.readers)
+        self._send(protocol.Start(os.fsencode(self._stem), self._queue.board, self._pool.workers))
+
+    async def _confirm(self, result: protocol.Scored) -> None:
+        record: Record | None = result.record
+        if self._check and (job := self._queue.job(result.job)):
+            record = await self._check.confirm(self, (result.record, *job.parents), result.inputs)
+        self._send(protocol.Resume(record))
+
+    def _on_result(self, result: Evaluated) -> None:
+        job = self._finish(result)
+        if job and self._check and self._check.note(result, job.parents) and self.is_ready:
+            self._spawn(self._check.recheck(self))
+
+    def _finish(self, output: Output) -> Job | None:
+        if job := self._queue.finish(output.job):
             self._barren_starts = 0
-            self._emit(output)
-
-    def _give_back_withdrawn(self) -> None:
-        for number in sorted(self._withdrawn):
-            self._finish(Failed(number, WITHDRAWN, "", 0.0))
+            self._pool.emit(output)
+            has_folders = self._process.trial.has_folders
+            if has_folders and isinstance(job, Evaluate) and getattr(output, "error", "") != WITHDRAWN:
+                self._pool.ended_trials.append(job.id)
+        return job
 
     def _stop_watching(self) -> None:
-        self._loop.remove_reader(self._process.doorbell)
+        for check in self._checks:
+            check.cancel()
+        self._loop.remove_reader(self._process.doorbell.fileno())
         self._loop.remove_writer(self._process.stream.fileno())
 
     def _replace(self, overdue: Failed | None = None) -> None:
@@ -206,31 +246,33 @@ class Slot:
             await asyncio.sleep(REAP_POLL_S)
         self._collect()
         self._process.close()
-        self._loop.call_later(2 * KEEP_S, self._spool.forget, self._stem)
+        self._loop.call_later(2 * KEEP_S, self._pool.spool.forget, self._stem)
         error = self._load_error or f"the evaluator process {ending}"
-        self._finish(overdue or Failed(self._process.running_job, error, "", self._running_s))
+        failure = overdue or Failed(self._process.running_job, error, "", self._running_s)
+        if failure.job == protocol.CHECK_JOB and self._check:
+            self._check.complain(failure)
+        self._finish(failure)
+        self._queue.post_again(self._process.words[protocol.ORDER])
         while True:
-            self._give_back_withdrawn()
             await self._back_off(error)
             try:
                 process = WorkerProcess(self._settings, self._environment)
             except OSError as refusal:
                 error = f"cannot start an evaluator process: {refusal}"
                 continue
-            self._give_back_withdrawn()
             self._adopt(process)
             self._replacing = None
             return
 
     async def _back_off(self, error: str) -> None:
-        """If no worker gets as far as a job, the jobs come back, and so the peer learns why."""
         barren_starts = self._barren_starts
         if barren_starts >= BARREN_STARTS:
-            for number in list(self.pending):
-                self._finish(Failed(number, error, "", 0.0, began=False))
+            self._pool.cannot_start(error)
         self._barren_starts = barren_starts + 1
         await asyncio.sleep(min(barren_starts, BARREN_STARTS) * RESTART_PAUSE_S)
 
 
-def _is_urgent(job: Job) -> bool:
-    return isinstance(job, Evaluate) and job.urgent
+def failure_of(raised: protocol.Raised) -> Failed:
+    if raised.is_interrupted:
+        return Failed(raised.job, WITHDRAWN, "", raised.seconds)
+    return Failed(raised.job, raised.error, raised.traceback, raised.seconds, raised.infeasible, pruned=raised.pruned)

@@ -5,7 +5,8 @@ writes it to a file, unsynced: the page cache outlives the process. Only the nex
 so a write that fails, on a full disk say, costs only this protection.
 
 Each worker overwrites two files in turn, and changes over once the one in use is KEEP_S old. An entry is a header and
-an encoded `Scored`. Entries of an earlier lap may follow those of the current one; the lap number tells them apart.
+an encoded `Scored` or `Raised`. Entries of an earlier lap may follow those of the current one;
+the lap number tells them apart.
 """
 
 import contextlib
@@ -18,8 +19,7 @@ from pathlib import Path
 
 import msgspec
 
-from evoring.host.evaluator.protocol import Scored, decode_reply
-from evoring.peer.ports import DiskError
+from evoring.host.evaluator.protocol import Raised, Scored, decode_reply
 
 VERSION = 1
 KEEP_S = 5.0
@@ -78,16 +78,17 @@ class Spool:
         self._workers += 1
         return self._folder / f"{self._process}-{self._workers}"
 
-    def salvage(self) -> list[Scored]:
-        entries: list[tuple[int, Scored]] = []
-        for path, process in self._earlier.items():
+    def salvage(self) -> list[Scored | Raised]:
+        """Raises OSError."""
+        entries: list[tuple[int, Scored | Raised]] = []
+        for path, process in list(self._earlier.items()):
             if process == self._process - 1:
                 try:
                     entries += read_entries(path.read_bytes())
                 except OSError as error:
                     self._error = error
         if self._error is not None:
-            raise DiskError(str(self._error))
+            raise self._error
         return [scored for _, scored in sorted(entries, key=lambda entry: entry[0])]
 
     def forget_earlier(self) -> None:
@@ -99,7 +100,7 @@ class Spool:
         _remove(stem.with_suffix(".1"))
 
 
-def read_entries(content: bytes) -> Iterator[tuple[int, Scored]]:
+def read_entries(content: bytes) -> Iterator[tuple[int, Scored | Raised]]:
     """The intact results of one file's latest lap, each with the time at which it was written."""
     offset = 0
     first_lap = None
@@ -113,7 +114,7 @@ def read_entries(content: bytes) -> Iterator[tuple[int, Scored]]:
             entry = decode_reply(content[offset - length : offset])
         except (msgspec.DecodeError, UnicodeDecodeError, RecursionError):
             return
-        if isinstance(entry, Scored) and entry.record.is_intact():
+        if isinstance(entry, Raised) or (isinstance(entry, Scored) and entry.record.is_intact()):
             yield written_ns, entry
 
 

@@ -1,78 +1,39 @@
-"""The worker process: one thread that takes jobs from its own queues, and never waits for the peer while it has any."""
+"""The worker process: one thread that takes jobs from the queue, and never waits for the peer while there are any."""
 
 import gc
 import os
-import select
 import signal
-import socket
 import sys
 import time
-from collections import deque
 from functools import partial
-from typing import Any, NoReturn
+from typing import NoReturn, TypeVar
 
 from evoring.host.evaluator import problem, protocol
+from evoring.host.evaluator.channel import Channel, Taker
 from evoring.host.evaluator.inputs import Inputs
 from evoring.host.evaluator.problem import Parent
-from evoring.host.evaluator.protocol import FRAMES_SENT, NO_JOB, RUNNING_JOB, BreedOrder, EvaluateOrder
+from evoring.host.evaluator.protocol import (
+    BREED_NS,
+    BREEDS,
+    CHECK_JOB,
+    LIMIT,
+    LONGEST_BATCH_S,
+    NO_JOB,
+    RUNNING_JOB,
+    URGENT,
+)
 from evoring.host.evaluator.spool import SpoolWriter
-from evoring.host.framing import LENGTH
-from evoring.model.candidate import Infeasible, Origin, Problem
+from evoring.host.evaluator.trial import Interrupted, Trials
+from evoring.model.candidate import Infeasible, Origin, Problem, Pruned
+from evoring.model.record import Record
+from evoring.model.search import ProblemSettings
+
+T = TypeVar("T")
 
 NICENESS = 10
 LEAK_SLACK_BYTES = 64 * 1024 * 1024
 LEAK_CHECK_EVALUATIONS = 16
 LEAK_CHECK_S = 1.0
-FILE_CLOCK_S = 0.01  # by which the times of files lag
-
-
-class Channel:
-    """The worker's end of what `protocol` describes."""
-
-    def __init__(self, stream: int, doorbell: int, shared: int) -> None:
-        self.words = protocol.shared_words(shared)
-        self.outgoing = bytearray()
-        self._stream = socket.socket(fileno=stream)
-        self._doorbell = doorbell
-        self._frames_read = 0
-        self._writable = select.poll()
-        self._writable.register(stream, select.POLLOUT)
-        self._is_fork = False
-        os.register_at_fork(after_in_child=self._disown)
-
-    def _disown(self) -> None:
-        """A fork made by user code comes back here if it raises or calls sys.exit(), and must not speak for us."""
-        self._is_fork = True
-        self.words = memoryview(bytearray(protocol.SHARED_BYTES)).cast("q")
-
-    def has_request(self) -> bool:
-        return self.words[FRAMES_SENT] > self._frames_read
-
-    def read(self) -> protocol.Request:
-        (length,) = LENGTH.unpack(self._read_exactly(LENGTH.size))
-        self._frames_read += 1
-        return protocol.decode_request(self._read_exactly(length))
-
-    def flush(self) -> None:
-        if self._is_fork:
-            os._exit(1)
-        while self.outgoing:
-            try:
-                del self.outgoing[: self._stream.send(self.outgoing, socket.MSG_DONTWAIT)]
-            except BlockingIOError:
-                self.ring()
-                self._writable.poll()
-
-    def ring(self) -> None:
-        os.write(self._doorbell, b"!")
-
-    def _read_exactly(self, size: int) -> bytes:
-        data = b""
-        while len(data) < size:
-            if not (more := self._stream.recv(size - len(data), socket.MSG_WAITALL)):
-                raise ConnectionResetError
-            data += more
-        return data
 
 
 class LeakWatch:
@@ -95,109 +56,159 @@ class LeakWatch:
 
 
 class Worker:
-    def __init__(self, channel: Channel, loaded: Problem, inputs: Inputs, tolerance: float) -> None:
+    """An evaluation leaves the caches cold, which makes every line between two of them ten times as dear."""
+
+    def __init__(self, channel: Channel, loaded: Problem, inputs: Inputs, settings: ProblemSettings) -> None:
         self._inputs = inputs
-        self._tolerance = tolerance
+        self._passed_inputs = inputs.fingerprints(0)  # the peer sends `Start` once these have passed
+        self._tolerance, self._sign = settings.tolerance, settings.sign
         self._channel = channel
         self._problem = loaded
-        self._spool: SpoolWriter | None = None
-        self._cache: dict[bytes, Parent] = {}
-        self._urgent: deque[tuple[EvaluateOrder, list[Parent]]] = deque()
-        self._breeds: deque[tuple[BreedOrder, list[Parent]]] = deque()
-        self._evaluations: deque[tuple[EvaluateOrder, list[Parent]]] = deque()
-        self._evaluation_s = 0.0
-        self._breeding_s = 0.0  # since the last flush
+        self._peer: int | None = None
+        self._previous = 0
+        self._trials = Trials(settings, channel.words)
+        start = self._answer_until(protocol.Start)
+        self._taker, self._spool, self._workers = Taker(channel, start), SpoolWriter(start.stem), start.workers
 
     def work(self) -> None:
         """Returns when this process had better be replaced."""
-        channel = self._channel
-        leak_watch = LeakWatch()
+        channel, taker, leak_watch = self._channel, self._taker, LeakWatch()
+        has_outputs, evaluation_s = False, 0.0
         while True:
-            while channel.has_request() or not (self._urgent or self._breeds or self._evaluations):
-                self._take(channel.read())
-            if self._breeds and not self._urgent:
-                self._breed(*self._breeds.popleft())
+            while channel.has_request():
+                self._answer(channel.read())
+            if (taken := taker.take()) is None:
+                if has_outputs:
+                    channel.ring()
+                has_outputs = False
+                taker.wait()
+                continue
+            priority, order, queued = taken
+            if priority == BREEDS:
+                self._breed(protocol.decode_breed_order(order))
             else:
-                self._evaluate(*(self._urgent or self._evaluations).popleft())
-                if leak_watch.leaks(self._evaluation_s):
+                # One slow evaluation outlasts the peer's next look; behind one quick one, more work must be on its way.
+                if queued < self._workers and has_outputs and evaluation_s < LONGEST_BATCH_S and priority != URGENT:
+                    channel.ring()
+                evaluation_s = self._evaluate(protocol.decode_evaluate_order(order), priority != URGENT)
+                if priority == URGENT:
+                    channel.ring()
+                if leak_watch.leaks(evaluation_s):
                     return
+            has_outputs = priority != URGENT
 
-    def _take(self, request: protocol.Request) -> None:
-        if isinstance(request, protocol.Orders):
-            for record in request.cache:
-                self._cache[record.ref] = Parent(record)
-            for order in request.orders:
-                parents = [self._cache[ref] for ref in order.parents]
-                if isinstance(order, BreedOrder):
-                    self._breeds.append((order, parents))
-                else:
-                    (self._urgent if order.urgent else self._evaluations).append((order, parents))
-            for ref in request.evict:
-                del self._cache[ref]
-        elif isinstance(request, protocol.Withdraw):
-            for queue in (self._urgent, self._breeds, self._evaluations):
-                self._give_back(queue, request.jobs)
-            self._flush(urgent=True)
-        elif isinstance(request, protocol.SpoolTo):
-            self._spool = SpoolWriter(request.stem)
+    def _answer_until(self, kind: type[T]) -> T:
+        while not isinstance(request := self._channel.read(), kind):
+            self._answer(request)
+        return request
 
-    def _give_back(self, queue: deque[Any], jobs: set[int]) -> None:
-        for _ in range(len(queue)):
-            if (job := queue[0][0].job) in jobs:
-                protocol.append_frame(self._channel.outgoing, protocol.Withdrawn(job))
-                queue.popleft()
-            else:
-                queue.rotate(-1)
+    def _answer(self, request: protocol.Request) -> None:
+        if isinstance(request, protocol.Hash):
+            files = self._inputs.data_files() if request.data_files is None else request.data_files
+            self._channel.tell(protocol.Hashed(self._inputs.hash(files), files))
+        elif isinstance(request, protocol.Reproduce):
+            self._channel.tell(self._reproduce(*request.sample, scale=request.scale))
 
-    def _breed(self, order: BreedOrder, parents: list[Parent]) -> None:
-        """Children that come quickly share one write. A crash may lose them, but their seeds give them again."""
-        reply: protocol.Reply
-        began = time.monotonic()
-        self._channel.words[RUNNING_JOB] = order.job
+    def _breed(self, order: protocol.BreedOrder) -> None:
+        """The children share one write. A crash may lose them, but their seeds give them again."""
+        channel, began = self._channel, time.monotonic()
+        for job, seed, names in order:
+            reply: protocol.Reply
+            parents = self._taker.parents(names)
+            channel.words[RUNNING_JOB] = job
+            try:
+                reply = protocol.Child(job, *problem.breed(self._problem, int(seed, 16), parents))
+            except BaseException as error:  # sys.exit() in user code is just another failure
+                reply = _raised(job, error, began)
+            protocol.append_frame(channel.outgoing, reply)
+            if channel.is_fork:
+                os._exit(1)
+        channel.words[RUNNING_JOB] = NO_JOB
+        channel.words[BREED_NS] = int(1e9 * (time.monotonic() - began) / len(order))
+        channel.flush()
+
+    def _evaluate(self, order: protocol.EvaluateOrder, may_prune: bool) -> float:
+        """Gives the time that it took."""
+        job, id, structure, names, peer, bar, floor = order
+        channel, trials, parents = self._channel, self._trials, self._taker.parents(names)
+        if peer != self._peer:  # the id may come late, or change
+            self._peer, os.environ["EVORING_PEER"] = peer, str(peer)
+        reply: protocol.Scored | protocol.Raised | None = None
+        while reply is None:
+            began = time.monotonic()
+            channel.words[RUNNING_JOB] = job
+            trials.subject = id, structure if may_prune else None, ""
+            try:
+                origin = Origin(peer, time.time(), self._inputs.code)
+                record = problem.evaluate(self._problem, id, structure, parents, origin, self._sign, bar)
+                inputs = self._inputs.fingerprints(origin.time)
+                if trials.current:
+                    trials.finish(keep=inputs == self._passed_inputs)
+            except BaseException as error:
+                reply = _raised(job, trials.fail(error, keep=True), began, self._previous)
+            trials.subject = None
+            channel.words[RUNNING_JOB] = NO_JOB
+            if channel.is_fork:
+                os._exit(1)
+            if reply is None:
+                seconds, score = time.monotonic() - began, record.fitness * self._sign
+                kept: Record | None = record
+                if inputs != self._passed_inputs or score > self._taker.figures[LIMIT]:
+                    kept = self._await_verdict(protocol.Scored(job, record, seconds, inputs, None, self._previous))
+                if kept is not None:
+                    is_loser = kept.checksum == record.checksum and score < bar
+                    reply = protocol.Scored(job, kept, seconds, (), None, self._previous, is_loser)
+            elif reply.is_interrupted:
+                channel.tell(reply)
+                return reply.seconds
+        self._previous = job
+        start = protocol.append_frame(channel.outgoing, reply)
+        self._spool.append(memoryview(channel.outgoing)[start:])
+        channel.flush()
+        may_lead = isinstance(reply, protocol.Scored) and reply.record.fitness * self._sign > floor
+        if may_lead and not 0 < self._taker.figures[protocol.NEXT_LOOK] - time.monotonic() < protocol.LEADER_S:
+            channel.ring()
+        return reply.seconds
+
+    def _await_verdict(self, result: protocol.Scored) -> Record | None:
+        if result.inputs == self._passed_inputs:  # a later entry for the same job replaces this one
+            start = protocol.append_frame(frame := bytearray(), result)
+            self._spool.append(memoryview(frame)[start:])
+        self._channel.tell(protocol.Doubted(result))
+        if record := self._answer_until(protocol.Resume).record:
+            self._passed_inputs = result.inputs
+        return record
+
+    def _reproduce(self, claimed: Record, *parents: Record, scale: float) -> protocol.Scored | protocol.Raised:
+        body, began = claimed.open(), time.monotonic()
+        os.environ[protocol.CHECKING] = "1"
+        self._channel.words[RUNNING_JOB] = CHECK_JOB
+        peer = os.environ.get("EVORING_PEER", "-1").replace("-1", os.uname().nodename)
+        self._trials.subject = claimed.id, None, f".check-{peer}-{self._inputs.code}"  # no other's checkpoints will do
         try:
-            reply = protocol.Child(order.job, *problem.breed(self._problem, int(order.seed, 16), parents))
-        except BaseException as error:  # sys.exit() in user code is just another failure
-            reply = _raised(order.job, error, began)
-        self._channel.words[RUNNING_JOB] = NO_JOB
-        protocol.append_frame(self._channel.outgoing, reply)
-        self._breeding_s += time.monotonic() - began
-        if not self._breeds or self._breeding_s > protocol.BATCH_S / 50:
-            self._flush(urgent=False)
-
-    def _evaluate(self, order: EvaluateOrder, parents: list[Parent]) -> None:
-        reply: protocol.Reply
-        outgoing = self._channel.outgoing
-        self._channel.flush()
-        os.environ["EVORING_PEER"] = str(order.peer)  # the id may come late, or change
-        began = time.monotonic()
-        self._channel.words[RUNNING_JOB] = order.job
-        try:
-            origin = Origin(order.peer, time.time(), self._inputs.code)
-            record = problem.evaluate(self._problem, order.id, order.structure, parents, origin)
-            inputs = self._inputs.fingerprints(since_ns=int((origin.time - FILE_CLOCK_S) * 1e9))
-            agrees = problem.reproduces(self._problem, order.claimed, record, self._tolerance)
-            reply = protocol.Scored(order.job, record, time.monotonic() - began, inputs, agrees)
+            origin = Origin(body.origin.peer if body.origin else 0, time.time(), self._inputs.code)
+            found = problem.evaluate(self._problem, claimed.id, body.structure, [*map(Parent, parents)], origin)
+            inputs = self._inputs.fingerprints(origin.time)
+            self._trials.finish(keep=False)
+            agrees = problem.reproduces(self._problem, claimed, found, self._tolerance, scale)
+            return protocol.Scored(CHECK_JOB, found, time.monotonic() - began, inputs, agrees)
         except BaseException as error:
-            reply = _raised(order.job, error, began)
-        self._channel.words[RUNNING_JOB] = NO_JOB
-        self._evaluation_s = reply.seconds
-        start = protocol.append_frame(outgoing, reply)
-        if self._spool is not None and isinstance(reply, protocol.Scored):
-            self._spool.append(memoryview(outgoing)[start:])
-        self._flush(order.urgent)
-
-    def _flush(self, urgent: bool) -> None:
-        self._channel.flush()
-        self._breeding_s = 0.0
-        left = len(self._evaluations) + len(self._urgent)
-        # One slow evaluation outlasts the peer's next look; behind one quick one, more work must be on its way.
-        starving = left == 0 or (left == 1 and self._evaluation_s < protocol.BATCH_S)
-        if urgent or (starving and not self._breeds and not self._channel.has_request()):
-            self._channel.ring()
+            error = self._trials.fail(error, keep=False)
+            while isinstance(error, Interrupted):  # that is no finding, and the peer is about to exit
+                signal.pause()
+            return _raised(CHECK_JOB, error, began)
+        finally:
+            self._trials.subject = None
+            self._channel.words[RUNNING_JOB] = NO_JOB
+            os.environ.pop(protocol.CHECKING, None)
 
 
-def _raised(job: int, error: BaseException, began: float) -> protocol.Raised:
-    return protocol.Raised(job, *problem.describe(error), time.monotonic() - began, isinstance(error, Infeasible))
+def _raised(job: int, error: BaseException, began: float, previous: int = 0) -> protocol.Raised:
+    seconds = time.monotonic() - began
+    if isinstance(error, Pruned):
+        line, is_interrupted = problem.describe(error)[0].removeprefix("Pruned: "), isinstance(error, Interrupted)
+        return protocol.Raised(job, line, "", seconds, True, previous, error.last_report or {}, is_interrupted)
+    return protocol.Raised(job, *problem.describe(error), seconds, isinstance(error, Infeasible), previous)
 
 
 def _leave_signals_to_the_peer() -> None:
@@ -217,23 +228,27 @@ def _load_and_work(channel: Channel) -> None:
     try:
         loaded = problem.load(request.settings)
         identity = problem.identity_of(loaded)
-        setup = inputs.loaded(request.settings)
+        fingerprints = inputs.loaded(request.settings)
     except BaseException as error:
         protocol.append_frame(channel.outgoing, protocol.Raised(NO_JOB, *problem.describe(error), 0.0))
         channel.flush()
         return
     # Only now, so that loading is quick on a busy core. The group takes in any threads and children made so far.
     os.setpriority(os.PRIO_PGRP, 0, os.getpriority(os.PRIO_PROCESS, 0) + NICENESS)
-    protocol.append_frame(channel.outgoing, protocol.Loaded(identity, setup))
-    channel.flush()
-    channel.ring()
+    channel.tell(protocol.Loaded(identity, fingerprints, hasattr(loaded, "rescore")))
     gc.freeze()
-    Worker(channel, loaded, inputs, request.settings.tolerance).work()
+    Worker(channel, loaded, inputs, request.settings).work()
 
 
 def main() -> NoReturn:
-    descriptors = stream, doorbell, shared, _lifeline = [int(argument) for argument in sys.argv[1:]]
+    descriptors = [int(argument) for argument in sys.argv[1:]]
     del sys.argv[1:]  # user modules may parse arguments on import
+    serve(descriptors)
+
+
+def serve(descriptors: list[int]) -> NoReturn:
+    """Forks of a program that called `minimize` begin here."""
+    stream, doorbell, shared, _lifeline = descriptors
     for descriptor in descriptors:
         os.set_inheritable(descriptor, False)
     _leave_signals_to_the_peer()

@@ -3,6 +3,7 @@
 import asyncio
 import contextlib
 import socket
+import time
 from collections.abc import AsyncIterator, Callable
 from functools import partial
 from typing import Any, cast
@@ -15,7 +16,7 @@ from evoring.host.network.streams import SWEEP_S, Dialer, Listener
 from evoring.host.network.terms import terms_of
 from evoring.model import limits
 from evoring.model.search import Run
-from evoring.peer.ports import DATAGRAM_PAYLOAD_BYTES
+from evoring.peer.ports import DATAGRAM_PAYLOAD_BYTES, until_tick
 
 DETOURS_PER_SWEEP = 10_000
 ROOM_TO_GROW = 1000  # peers; a larger ring works too, but derives keys again more often
@@ -77,11 +78,13 @@ class SocketNetwork(asyncio.DatagramProtocol):
         self.listener.close()
 
     def _deliver(self, payload: bytes) -> None:
-        """An exception must not reach the transport, which would close and so look like a death."""
+        """Reports a handler's bug as this protocol's, even if a stream brought the message."""
         try:
             self._receive(payload)
         except Exception as error:
-            self._loop.call_exception_handler({"message": "a message handler failed", "exception": error})
+            self._loop.call_exception_handler(
+                {"message": "a message handler failed", "exception": error, "protocol": self}
+            )
 
     def _report_hang_up(self, address: str) -> None:
         self._hung_up(address)
@@ -115,7 +118,7 @@ class SocketNetwork(asyncio.DatagramProtocol):
             spare.sendto(datagram, target)
 
     def _sweep(self) -> None:
-        self._sweeper = self._loop.call_later(SWEEP_S, self._sweep)
+        self._sweeper = self._loop.call_later(until_tick(time.time(), SWEEP_S, 1.0), self._sweep)
         self._detours = 0
         self._dialer.sweep()
         self.listener.sweep()

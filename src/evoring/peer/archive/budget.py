@@ -6,11 +6,17 @@ that they never pass half, however long the search improves. Only submits may ta
 """
 
 import bisect
+import itertools
 import math
+from collections import Counter
+from collections.abc import Sequence
 
 from evoring.model import limits
 from evoring.model.search import ArchiveSettings
 from evoring.peer.context import Context
+from evoring.peer.membership.config import EVER_WIDEST_SHARES, Span
+from evoring.peer.quorum.run_state import Floor
+from evoring.peer.storage.leaders import Leader
 
 LEAST_CHARGE_BYTES = 4096  # so that the budget also bounds the index of tiny candidates
 LEADERS_SHARE = 0.9
@@ -41,19 +47,45 @@ class Budget:
         return self.for_submits(entry_bytes) * (FREE_SHARE + PACED_SHARE * elapsed_s / (elapsed_s + HALF_PACED_S))
 
     def leaders_that_fit(self, entry_bytes: int) -> int:
-        """An estimate for people, on the low side."""
+        """An estimate for people, on the low side: it allows for the widest segment that joins and leaves can make."""
         room = self.leader_bytes // charge(entry_bytes)
-        return bisect.bisect(range(2, self.leaders + 1), room, key=self._in_fullest_segment) + 1
+        return bisect.bisect(range(2, self.leaders + 1), room, key=self._in_widest_segment) + 1
 
     def disk_mb_for_all_leaders(self, entry_bytes: int) -> float:
-        needed_bytes = self._in_fullest_segment(self.leaders) * charge(entry_bytes)
+        needed_bytes = self._in_widest_segment(self.leaders) * charge(entry_bytes)
         return self.peer_bytes * needed_bytes / self.leader_bytes / 1e6
 
-    def _in_fullest_segment(self, entries: int) -> int:
+    def _in_widest_segment(self, entries: int) -> int:
+        return self._in_fullest_segment(entries, EVER_WIDEST_SHARES)
+
+    def _in_fullest_segment(self, entries: int, shares: float = 1.0) -> int:
         """Ids are hashes, so a segment's count is about Poisson. This is seldom passed in any of them."""
-        mean, surprise = entries / self._peers, math.log(self._peers) + 2
+        mean, surprise = shares * entries / self._peers, math.log(self._peers) + 2
         return min(entries, math.ceil(mean + math.sqrt(2 * mean * surprise) + surprise / 3))
 
 
 def budget_of(ctx: Context) -> Budget:
     return Budget(ctx.run.archive, len(ctx.config.spans))
+
+
+def floor_for(ctx: Context, leaders: Sequence[Leader], floor: Floor, most_segments: int) -> Floor | None:
+    """At the last of `archive.size` leaders, or the last that fits. They are given best first.
+
+    A leader cannot be computed again, so a ring that has shrunk keeps as many as before, though that takes more than
+    its budget.
+    """
+    budget, used_bytes = budget_of(ctx), Counter[Span]()
+    leaders = leaders[: budget.leaders]
+    count = len(leaders)
+    if sum(size_bytes for _, _, size_bytes, _ in leaders) > budget.leader_bytes:
+        for before, (_, id, size_bytes, _) in enumerate(leaders):
+            used_bytes[segment := ctx.config.span_of(id)] += size_bytes
+            if before and used_bytes[segment] > budget.leader_bytes:
+                count = before
+                break
+    if count < len(leaders) and len(ctx.config.spans) < most_segments:
+        room_bytes = most_segments * Budget(ctx.run.archive, most_segments).leader_bytes
+        fitted = bisect.bisect(list(itertools.accumulate(size_bytes for _, _, size_bytes, _ in leaders)), room_bytes)
+        count = max(count, min(fitted, floor.leaders if floor.disk_mb >= ctx.run.archive.disk_mb else fitted))
+    disk_mb = ctx.run.archive.disk_mb if count < budget.leaders else 0.0
+    return Floor(*leaders[count - 1][:2], count, disk_mb) if count else None

@@ -1,9 +1,13 @@
-"""Finding one entry. The peers that should hold it are asked first; a miss is believed only after a poll."""
+"""Finding one entry. The peers that should hold it are asked first; a miss is believed only after a poll.
+
+A client's find answers the next ones for a while, unless a holder restarts or changes, or its label in the index.
+"""
 
 import asyncio
 import contextlib
 import itertools
 from collections.abc import Awaitable, Callable, Sequence
+from typing import TypeVar
 
 import msgspec
 
@@ -15,17 +19,20 @@ from evoring.peer.archive.repair import Repair
 from evoring.peer.archive.store import ArchiveStore, Label, Rank
 from evoring.peer.context import Context
 from evoring.peer.membership import peerset
-from evoring.peer.quorum.register import Register
+from evoring.peer.quorum.register import BRING_BACK, Register
 from evoring.peer.rpc.calls import Message, Request, transfer_timeout_s
 from evoring.peer.rpc.scatter_gather import DIRECT_PEERS, Query, ScatterGather
 from evoring.peer.storage.archive import Retention
 from evoring.peer.waiting import AutoResetEvent, first_successes, now
+
+T = TypeVar("T")
 
 STRAGGLERS_S = 0.08
 ASK_S = 0.12
 FETCH_HEDGE_S = 0.3
 REFETCH_S = 2.0
 POLL_EVERY = 5
+REMEMBER_S = 30.0
 CACHED_SUMMARIES = 1000
 CACHED_SUMMARY_BYTES = 2000
 BATCH_ENTRIES = 128
@@ -114,6 +121,7 @@ class Lookup:
         self._repair = repair
         self._lineage_best = lineage_best
         self._summaries: dict[bytes, Summary] = {}  # least recently read first
+        self._found: dict[bytes, tuple[Found, object, float]] = {}  # with what it depends on, and when
         ctx.rpc.serve(Describe, self._on_describe)
         ctx.rpc.serve(DescribeBatch, self._on_describe_batch)
         ctx.rpc.serve(Fetch, self._on_fetch)
@@ -136,7 +144,18 @@ class Lookup:
                 "is used up"
             )
 
-    async def find(self, id: bytes) -> Found:
+    def remembered(self, id: bytes, leader: Label | None) -> Found | None:
+        found, then, when = self._found.get(id, (None, None, 0.0))
+        return found if then == (leader, self._nearest_processes(id)) and now() - when < REMEMBER_S else None
+
+    async def find_and_remember(self, id: bytes, leader: Label | None) -> Found:
+        """The index would not show that an entry which is no leader has been archived."""
+        asked, nearest, found = now(), self._nearest_processes(id), await self.find(id)
+        if set(found.holders) == set(nearest) and (leader or found.archived):
+            _cache(self._found, id, (found, (leader, nearest), asked), found.summary)
+        return found
+
+    async def find(self, id: bytes, polls: int = 2) -> Found:
         """Raises NotFound or Unsure."""
         if found := await self.find_nearby(id):
             return found
@@ -146,21 +165,23 @@ class Lookup:
         absent = (peer for peer in members.order[segment:] + members.order[:segment] if not members.is_alive(peer))
         among_the_absent = self._ctx.spawn(self._describe(id, list(itertools.islice(absent, DIRECT_PEERS)), tries=2))
         replies = await self._scatter.search(WhoHolds(id), lambda replies: bool(replies.answer.holders))
-        if holders := peerset.ids(peerset.unpack(replies.answer.holders)):
+        if holders := list(peerset.unpack(replies.answer.holders)):
             if found := await self._describe(id, holders[:8], tries=8):
                 return found
+            if polls > 1:  # they may have dropped it since, as the floor rose
+                return await self.find(id, polls - 1)
             raise Unsure(f"the peers that hold {id.hex()} stopped answering")
         if found := await among_the_absent:
             return found
-        if not members.is_majority(~replies.silent):
-            raise Unsure(f"{replies.silent.bit_count()} of {members.size} peers did not answer, and may hold it")
+        if not members.is_majority(members.counted - replies.silent):
+            raise Unsure(f"{len(replies.silent)} peers did not answer, and may hold it. {BRING_BACK}")
         segment = members.position_of(id)
         usual = list(filter(members.stays, members.order[segment:] + members.order[:segment]))[: self._register.copies]
         if replies.silent and not peerset.of(usual) & peerset.unpack(replies.answer.caught_up):
-            raise Unsure(f"peers {usual}, which would hold it, are down or still catching up")
-        if record := await self.fetch(id, makers := peerset.ids(peerset.unpack(replies.answer.makers))):
+            raise Unsure(f"peers {usual}, which would hold it, are down or still catching up; start or `retire` them")
+        if record := await self.fetch(id, makers := list(peerset.unpack(replies.answer.makers))):
             return Found(_summary(record), False, makers)
-        raise NotFound(f"no reachable peer holds {id.hex()}", tuple(peerset.ids(replies.silent)))
+        raise NotFound(f"no reachable peer holds {id.hex()}", tuple(replies.silent))
 
     async def find_nearby(self, id: bytes) -> Found | None:
         return await self._describe(id, self._nearest(id), self._ctx.health.tries(1))
@@ -219,6 +240,9 @@ class Lookup:
         holders = self._ctx.members.holders(self._ctx.members.position_of(id))
         return list(itertools.islice(holders, self._register.copies))
 
+    def _nearest_processes(self, id: bytes) -> dict[int, int]:
+        return {peer: self._ctx.members.incarnation_of(peer) for peer in self._nearest(id)}
+
     async def _describe(self, id: bytes, peers: list[int], tries: int) -> Found | None:
         calls = {peer: self._ctx.rpc.call(peer, Describe(id), ASK_S, tries) for peer in peers}
         replied = AutoResetEvent()
@@ -266,11 +290,7 @@ class Lookup:
 
     async def _describe_from_disk(self, id: bytes) -> Described:
         for record in await self._here(id):
-            summary = _summary(record)
-            if summary.size_bytes <= CACHED_SUMMARY_BYTES:
-                self._summaries[id] = summary
-                if len(self._summaries) > CACHED_SUMMARIES:
-                    del self._summaries[next(iter(self._summaries))]
+            _cache(self._summaries, id, summary := _summary(record), summary)
             return Described(summary, self._is_archived(id))
         return Described(None, False)
 
@@ -281,7 +301,7 @@ class Lookup:
         return [_summary(record) for id, record in zip(held, records, strict=False) if record.id == id]
 
     def _on_who_holds(self, query: WhoHolds, sender: int) -> Sightings:
-        me = peerset.pack(1 << self._ctx.me)
+        me = peerset.pack(peerset.of([self._ctx.me]))
         holds = self._archive.score(query.id) is not None or (self.best_record and self.best_record.id == query.id)
         caught_up = self._repair.is_caught_up(self._ctx.config.span_of(query.id))
         return Sightings(me if holds else b"", me if caught_up else b"", me if self._lineage_best(query.id) else b"")
@@ -299,6 +319,14 @@ class Lookup:
             if record and await self._archive.put([record], {id: label.retention}):
                 return
             await asyncio.sleep(REFETCH_S)
+
+
+def _cache(cache: dict[bytes, T], id: bytes, value: T, summary: Summary) -> None:
+    cache.pop(id, None)
+    if summary.size_bytes <= CACHED_SUMMARY_BYTES:
+        cache[id] = value
+        if len(cache) > CACHED_SUMMARIES:
+            del cache[next(iter(cache))]
 
 
 def _summary(record: Record) -> Summary:

@@ -9,7 +9,7 @@ import math
 from collections.abc import Callable
 
 from evoring.peer.archive.budget import budget_of
-from evoring.peer.archive.leaderboard import Leaderboard
+from evoring.peer.archive.poll import LeaderPoll
 from evoring.peer.archive.repair import Repair
 from evoring.peer.archive.store import ArchiveStore, Label, Segment
 from evoring.peer.archive.writes import Writer
@@ -21,7 +21,8 @@ from evoring.peer.waiting import AutoResetEvent, now
 
 LOOK_EVERY_S = 2.0
 STEP_IN_S = 2.0
-HOLD_UP_THE_FINISH_S = 6.0
+HOLD_UP_THE_FINISH_S = 60.0
+WITHOUT_ROOM_S = 6.0
 BATCH_BYTES = 16_000_000
 
 
@@ -33,7 +34,7 @@ class Promoter:
         register: Register,
         writer: Writer,
         repair: Repair,
-        leaderboard: Leaderboard,
+        polls: LeaderPoll,
         elapsed_s: Callable[[], float],
     ) -> None:
         self._ctx = ctx
@@ -41,33 +42,44 @@ class Promoter:
         self._register = register
         self._writer = writer
         self._repair = repair
-        self._leaderboard = leaderboard
+        self._polls = polls
         self._elapsed_s = elapsed_s
         self._ending_since = math.inf
+        self._polled_for = math.inf  # the ending for which the floor was last raised as far as it goes
+        self._idle_at = -math.inf  # when there was last no majority, or nothing to archive. The wait begins then
         self._wake = AutoResetEvent()
-        register.listeners.append(self._on_run_state)
+        register.listeners.append(self._note_the_ending)
 
     @property
     def is_busy(self) -> bool:
-        """Whether the finish should wait. Not for long: no leader is displaced after it, and promotion goes on."""
-        if not 0 <= now() - self._ending_since < HOLD_UP_THE_FINISH_S or self._ctx.store.trouble:
+        """Whether the finish should wait. Peers may exit after it, so it does unless too few disks can be written."""
+        if (waited_s := now() - max(self._ending_since, self._idle_at)) < 0:
             return False
+        has_work = self._polled_for != self._ending_since or self._holds_unarchived()
+        has_room = not self._ctx.store.trouble and self._repair.has_enough_holders()
+        if self._polls.outcome.unarchived and has_room:
+            return waited_s < HOLD_UP_THE_FINISH_S
+        return waited_s < WITHOUT_ROOM_S and (has_work or self._polls.outcome.unarchived)
+
+    def _holds_unarchived(self) -> bool:
         held = (span for span, segment in self._archive.segments.items() if segment.unarchived)
-        return any(self._ctx.me in self._repair.targets(span) for span in held)
+        return any(self._ctx.me in self._repair.targets(each) for each in held)
 
     async def run(self) -> None:
-        raised_for = math.inf
         while True:
             await self._wake.wait(self._ctx.tick_in(LOOK_EVERY_S))
-            if raised_for != self._ending_since < math.inf and any(map(self._due, list(self._archive.segments))):
-                raised_for = self._ending_since
-                await self._leaderboard.raise_floor()
+            if self._polled_for != (ending_since := self._ending_since) < math.inf:
+                await self._polls.refresh()
+                self._polled_for = ending_since
+            if self._ctx.members.margin < 0 or not (self._polls.outcome.unarchived or self._holds_unarchived()):
+                self._idle_at = now()
             due = {span: labels for span in self._archive.segments if (labels := self._due(span))}
             promoted = await asyncio.gather(*(self._promote(span, labels) for span, labels in due.items()))
             if any(promoted) and self._ending_since < math.inf:
+                await self._polls.refresh()
                 self._wake.set()
 
-    def _on_run_state(self) -> None:
+    def _note_the_ending(self) -> None:
         if self._register.awaited:
             self._ending_since = math.inf
         elif self._ending_since == math.inf:
@@ -81,8 +93,8 @@ class Promoter:
         turn = targets.index(self._ctx.me)
         if now() - self._ending_since >= turn * STEP_IN_S:
             return self._within(segment, math.inf)
-        # A peer that is still being repaired would take its own gaps for room.
-        if turn == 0 and self._repair.is_caught_up(span):
+        # A peer that is still being repaired would take its own gaps for room, and so would one on a smaller side.
+        if turn == 0 and self._ctx.members.margin >= 0 and self._repair.is_caught_up(span):
             budget = budget_of(self._ctx)
             return self._within(segment, budget.for_promotions(self._archive.largest_bytes, self._elapsed_s()))
         return []
@@ -99,9 +111,12 @@ class Promoter:
         return due
 
     async def _promote(self, span: Span, labels: list[Label]) -> bool:
-        holders = await self._writer.promote([label.id for label in labels], self._repair.targets(span))
-        for label in labels:
-            if label.id in holders:
-                fitness = label.score * self._ctx.sign + 0.0
-                self._ctx.log("archived", id=label.id.hex(), fitness=fitness, holders=holders[label.id])
-        return bool(holders)
+        """Enough pins are the acknowledgement. The run may finish once one holder has been told of them."""
+        peers = self._repair.targets(span)
+        holders = await self._writer.raise_retention([label.id for label in labels], peers, Retention.PINNED)
+        archived = [label for label in labels if len(holders.get(label.id, ())) >= self._register.copies]
+        for score, id, *_ in archived:
+            self._ctx.log("archived", id=id.hex(), fitness=score * self._ctx.sign + 0.0, holders=holders[id])
+        if archived:
+            await self._writer.raise_retention([label.id for label in archived], peers, Retention.ARCHIVED)
+        return bool(archived)

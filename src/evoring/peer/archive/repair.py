@@ -15,12 +15,13 @@ from dataclasses import dataclass
 
 from evoring.model.record import Record
 from evoring.peer.archive.store import BUCKETS, ArchiveStore, Label, Rank, Segment, bucket_of
-from evoring.peer.archive.writes import Keep, Writer
+from evoring.peer.archive.writes import Writer
 from evoring.peer.context import Context
+from evoring.peer.membership import peerset
 from evoring.peer.membership.config import Span
 from evoring.peer.membership.placement import with_fallbacks
 from evoring.peer.quorum.register import Register
-from evoring.peer.rpc.calls import ANYONE, Request, transfer_timeout_s
+from evoring.peer.rpc.calls import Request, transfer_timeout_s
 from evoring.peer.storage.archive import Retention
 from evoring.peer.storage.store import Unreadable
 from evoring.peer.waiting import AutoResetEvent, now
@@ -31,6 +32,7 @@ NEW_ENTRIES_S = 10.0
 AUDIT_S = 300.0
 RING_START_S = 15.0
 PULL_BYTES = 800_000
+SMALL_PULL_BYTES = 20_000
 PULL_ENTRIES = 32
 PULL_TURN_S = 4.0
 BEHIND_S = 15.0
@@ -103,6 +105,10 @@ class Repair:
         """Whether this incarnation has had time to be offered the segment, and lacks nothing that it was offered."""
         return self._register.caught_up and now() >= max(self._offers_due, self._behind_until.get(span, 0.0))
 
+    def has_enough_holders(self) -> bool:
+        refusing = peerset.of(set().union(*self._refusing.values()))
+        return len(self._ctx.members.up & self._ctx.config.staying - refusing) >= self._register.copies
+
     def has_handed_over(self) -> bool:
         """Whether all that is here is confirmed on enough other peers."""
         for span, segment in self._archive.segments.items():
@@ -124,24 +130,6 @@ class Repair:
                 await self._offer_best(self._archive.ranking[-1][:2])
             if await self.hurry.wait(self._ctx.tick_in(LOOK_EVERY_S)):
                 await asyncio.sleep(self._ctx.tick_in(0.0))  # changes come in bursts
-
-    async def hand_over(self, duplicate_address: str) -> bool:
-        """Before this process leaves for good, give all that it holds to the one that takes its place.
-
-        Others would supply the duplicate too, but they may be leaving at the same moment. Whether it confirmed
-        everything.
-        """
-        retentions = {label.id: label.retention for label in reversed(self._archive.ranking)}
-        ids = list(retentions)
-        with contextlib.suppress(Unreadable):
-            while batch := self._archive.first_that_fit(ids[:PULL_ENTRIES], PULL_BYTES) or ids[:1]:
-                del ids[: ids.index(batch[-1]) + 1]
-                keeps = [Keep(record, retentions[record.id], 0.0) for record in await self._archive.get(batch)]
-                calls = [self._ctx.rpc.call(ANYONE, keep, PULL_TURN_S / 2, 3, duplicate_address) for keep in keeps]
-                if not all(await asyncio.gather(*calls)):
-                    return False
-            return True
-        return False
 
     def targets(self, span: Span) -> list[int]:
         """None for a segment that a later config has cut differently."""
@@ -169,14 +157,15 @@ class Repair:
         if self._ctx.health.is_overloaded:
             return False  # what is new since then came with all its copies
         changed = confirmed.digests != self._archive.segments[span].digests
-        new_entries_s = NEW_ENTRIES_S if self._ctx.members.stays(self._ctx.me) else 0.0
+        new_entries_s = NEW_ENTRIES_S if self._ctx.members.stays(self._ctx.me) and self._register.awaited else 0.0
         return now() - confirmed.time >= (new_entries_s if changed else AUDIT_S)
 
     def _is_premature(self, span: Span, peer: int) -> bool:
         """When a whole ring starts, the first peers up would copy their archives to each other for nothing."""
         members = self._ctx.members
         is_fallback = members.distance(members.config.spans[span], peer) >= self._register.copies
-        return is_fallback and now() < self._ring_due and len(members.alive()) < 0.75 * members.size
+        is_starting = now() < self._ring_due and len(members.alive()) < 0.75 * members.size
+        return is_fallback and is_starting and members.stays(self._ctx.me)
 
     async def _keep_supplied(self, span: Span, peer: int) -> None:
         is_new_holder = self._confirmation(span, peer) is None
@@ -245,14 +234,16 @@ class Repair:
         if listed is None:
             return None
         lacking = sorted(filter(self._is_wanted, listed), reverse=True)
-        turn_ends = now() + PULL_TURN_S
+        turn_ends, lacked = now() + PULL_TURN_S, len(lacking)
         retentions = {label.id: label.retention for label in lacking}
         while lacking and now() < turn_ends:
             arriving = self._archive.arriving
-            ids = list(itertools.islice((each.id for each in lacking if each.id not in arriving), PULL_ENTRIES))
-            if ids:
+            wanted = list(itertools.islice((each for each in lacking if each.id not in arriving), PULL_ENTRIES))
+            if ids := [each.id for each in wanted]:
+                # A small reply is a datagram. Until a lost one is given up, no other peer is asked for these.
+                tries = 16 if sum(each.size_bytes for each in wanted) < SMALL_PULL_BYTES else 1
                 with self._archive.expecting(ids):
-                    records = await self._ctx.rpc.call(sender, Pull(ids), transfer_timeout_s(PULL_BYTES))
+                    records = await self._ctx.rpc.call(sender, Pull(ids), transfer_timeout_s(PULL_BYTES) / tries, tries)
                 if not records:
                     break
                 if not await self._archive.put(records, retentions):
@@ -265,7 +256,8 @@ class Repair:
             if len(await self._archive.promote(ids, retention)) < len(ids):
                 return CANNOT_STORE if self._ctx.store.trouble else len(ids)
         self._behind_until[offer.segment] = now() + BEHIND_S * bool(lacking)
-        return len(lacking)
+        is_stalled = now() >= turn_ends and len(lacking) == lacked > 0
+        return CANNOT_STORE if is_stalled else len(lacking)
 
     def _is_wanted(self, label: Label) -> bool:
         return self._archive.lacks(label.score, label.id) and not self._archive.is_displaced(label)

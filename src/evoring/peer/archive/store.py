@@ -8,7 +8,6 @@ import asyncio
 import bisect
 import contextlib
 import functools
-import math
 import sqlite3
 import struct
 from collections import Counter
@@ -23,12 +22,12 @@ from evoring.peer.quorum.register import Register
 from evoring.peer.quorum.run_state import Floor
 from evoring.peer.storage import archive, schema
 from evoring.peer.storage.archive import Retention
+from evoring.peer.storage.leaders import Rank as Rank
 from evoring.peer.storage.store import until_readable
 from evoring.peer.waiting import AutoResetEvent, now
 
-Rank = tuple[float, bytes]  # score, id
-
 BUCKETS = 16
+SETTLE_S = 1.0
 SCRUB_AFTER_S = 3.0  # the restart comes first
 SCRUB_BATCH = 32
 SCRUB_PAUSE_S = 0.1
@@ -40,6 +39,10 @@ class Label(NamedTuple):
     id: bytes
     size_bytes: int
     retention: Retention
+
+    @property
+    def is_archived(self) -> bool:
+        return self.retention == Retention.ARCHIVED
 
 
 def bucket_of(id: bytes) -> int:
@@ -54,6 +57,10 @@ class Segment:
         self.unarchived: dict[bytes, Label] = {}
         self.digests = [0] * BUCKETS
         self.pinned_bytes = 0
+
+    @property
+    def archived(self) -> int:
+        return len(self.entries) - len(self.unarchived)
 
     def add(self, label: Label) -> None:
         self.entries[label.id] = label
@@ -76,7 +83,6 @@ class ArchiveStore:
     def __init__(self, ctx: Context, register: Register) -> None:
         self.segments: dict[Span, Segment] = {}
         self.ranking: list[Label] = []  # of all segments, worst first
-        self.best_since = -math.inf  # when the last of them arrived
         self.size_bytes = 0  # with the displaced, and those being written
         self.largest_bytes = charge(0)  # of any entry in this incarnation
         self.arriving: Counter[bytes] = Counter()  # being fetched or written, so neither asked for again nor dropped
@@ -86,6 +92,7 @@ class ArchiveStore:
         self._register = register
         self._labels: dict[bytes, Label] = {}
         self._displaced: dict[bytes, Label] = {}  # the longest displaced first
+        self._arrived: dict[bytes, float] = {}  # when, for the latest
         self._floor = Floor().rank
         self._config = ctx.config
         register.listeners += [self._follow_the_config, self._follow_the_floor]
@@ -119,6 +126,12 @@ class ArchiveStore:
     def top(self, count: int) -> list[Label]:
         return self.ranking[: -count - 1 : -1]
 
+    def settled_from(self, least: Rank) -> list[Label]:
+        """Leaves out leaders that are so new that their other copies may be on the way."""
+        self._arrived = {id: time for id, time in self._arrived.items() if time > now() - SETTLE_S}
+        above = self.ranking[bisect.bisect_left(self.ranking, least) :]
+        return [label for label in above if label.id not in self._arrived or label.is_archived]
+
     @contextlib.contextmanager
     def expecting(self, ids: Sequence[bytes]) -> Iterator[None]:
         self.arriving.update(ids)
@@ -138,7 +151,7 @@ class ArchiveStore:
         if not all(record.is_intact() for record in records):
             return False
 
-        def work(connection: sqlite3.Connection) -> list[archive.Label]:
+        def work(connection: sqlite3.Connection) -> list[archive.LabelRow]:
             return [archive.put(connection, each, self._ctx.sign, retentions[each.id]) for each in records]
 
         with self.expecting([record.id for record in records]):
@@ -147,11 +160,10 @@ class ArchiveStore:
             self.size_bytes += size_bytes
             stored = await self._write(evicted, work, commit_delay_s)
             self.size_bytes -= size_bytes
-            best = self.top(1)
-            for label in stored or ():
-                self._add(self._from_disk(label))
-            if [each[:2] for each in self.top(1)] > [each[:2] for each in best]:
-                self.best_since = now()
+            for label in map(self._from_disk, stored or ()):
+                if self.lacks(*label[:2]):
+                    self._arrived[label.id] = now()
+                self._add(label)
         self._make_room()
         return stored is not None
 
@@ -198,12 +210,12 @@ class ArchiveStore:
     async def _write(
         self,
         dropped: list[Label],
-        work: Callable[[sqlite3.Connection], list[archive.Label]],
+        work: Callable[[sqlite3.Connection], list[archive.LabelRow]],
         commit_delay_s: float = 0.0,
-    ) -> list[archive.Label] | None:
+    ) -> list[archive.LabelRow] | None:
         """Forgets before it deletes, so that nothing is confirmed on a copy that is about to go."""
 
-        def delete_first(connection: sqlite3.Connection) -> list[archive.Label]:
+        def delete_first(connection: sqlite3.Connection) -> list[archive.LabelRow]:
             archive.delete(connection, [label.id for label in dropped])
             return work(connection)
 
@@ -253,7 +265,7 @@ class ArchiveStore:
         if evicted := self._to_evict(0):
             self._ctx.spawn(self.drop(evicted))
 
-    def _from_disk(self, stored: archive.Label) -> Label:
+    def _from_disk(self, stored: archive.LabelRow) -> Label:
         id, fitness, size_bytes, retention = stored
         return Label(fitness * self._ctx.sign + 0.0, id, charge(size_bytes), retention)
 

@@ -12,6 +12,7 @@ import itertools
 from collections.abc import Callable, Iterator, Sequence
 
 from evoring.model.record import Record
+from evoring.peer.archive.index import Index
 from evoring.peer.archive.store import ArchiveStore
 from evoring.peer.context import Context
 from evoring.peer.quorum.register import Register
@@ -40,10 +41,7 @@ class Coordinate(Request[list[int]], frozen=True):
     traffic = "archive"
     record: Record
     submitted: bool
-
-    @property
-    def commit_delay_s(self) -> float:
-        return 0.0 if self.submitted else COMMIT_DELAY_S
+    commit_delay_s: float
 
 
 class Promote(Request[list[bytes]], frozen=True):
@@ -55,26 +53,27 @@ class Promote(Request[list[bytes]], frozen=True):
 
 
 class Writer:
-    def __init__(self, ctx: Context, archive: ArchiveStore, register: Register) -> None:
-        self.on_migrant: Callable[[Record], None] = lambda record: None
+    def __init__(self, ctx: Context, archive: ArchiveStore, index: Index, register: Register) -> None:
+        self.listeners: list[Callable[[Record], None]] = []  # told of each new entry that this peer owns
         self._ctx = ctx
         self._archive = archive
+        self._index = index
         self._register = register
         ctx.rpc.serve(Keep, self._keep)
         ctx.rpc.serve(Coordinate, self._coordinate)
         ctx.rpc.serve(Promote, lambda request, _: archive.promote(request.ids, request.retention))
 
     def has_enough_peers(self) -> bool:
-        return (self._ctx.members.up & self._ctx.config.staying).bit_count() >= self._register.copies
+        return len(self._ctx.members.up & self._ctx.config.staying) >= self._register.copies
 
     def nearest(self, id: bytes, spare: int = 0) -> Iterator[int]:
         """The live peers that should hold an entry, and some more after them."""
         holders = self._ctx.members.holders(self._ctx.members.position_of(id))
         yield from itertools.islice(holders, self._register.copies + spare)
 
-    async def write(self, record: Record, submitted: bool) -> list[int] | None:
+    async def write(self, record: Record, submitted: bool, others_wait: bool) -> list[int] | None:
         """The peers that have synced the record, if they are enough. A submitted one is archived too."""
-        request = Coordinate(record, submitted)
+        request = Coordinate(record, submitted, 0.0 if submitted or others_wait else COMMIT_DELAY_S)
 
         async def through(peer: int) -> list[int] | None:
             holders = await self._ctx.rpc.call(peer, request, transfer_timeout_s(len(record.body)))
@@ -88,23 +87,16 @@ class Writer:
             return holders
         return None
 
-    async def promote(self, ids: list[bytes], peers: Sequence[int]) -> dict[bytes, list[int]]:
-        """The holders of each entry that enough of these peers now keep for ever."""
-        pinned = await self._raise_retention(ids, peers, Retention.PINNED)
-        archived = {id: holders for id, holders in pinned.items() if len(holders) >= self._register.copies}
-        if archived:
-            await self._raise_retention(list(archived), peers, Retention.ARCHIVED)
-        return archived
-
     def offer(self, record: Record) -> None:
         """Put forward as the best an entry that is known to have all its copies."""
         score = record.fitness * self._ctx.sign + 0.0
         if (score, record.id) > self._register.run_state.best_rank:
             self._register.merge(RunState(best=Best(score, record.id, record.open().structure)))
 
-    async def _raise_retention(
+    async def raise_retention(
         self, ids: list[bytes], peers: Sequence[int], retention: Retention, timeout_s: float = PROMOTE_S
     ) -> dict[bytes, list[int]]:
+        """The holders that have synced each entry with it."""
         calls = {peer: self._ctx.rpc.call(peer, Promote(ids, retention), timeout_s / 2, tries=2) for peer in peers}
         if calls:
             await asyncio.wait(calls.values())
@@ -130,7 +122,7 @@ class Writer:
             return []
         self.offer(record)
         if request.submitted:
-            await self._raise_retention([record.id], holders, Retention.ARCHIVED, HEDGE_S)
+            await self.raise_retention([record.id], holders, Retention.ARCHIVED, HEDGE_S)
         return sorted(holders)
 
     async def _keep(self, request: Keep, sender: int) -> bool:
@@ -140,13 +132,16 @@ class Writer:
             return False
         if not await self._archive.put([record], {record.id: request.retention}, request.commit_delay_s):
             return False
-        if is_new and self._register.finished:
+        if is_new and self._register.finished and self._index.get(record.id) is None:
             self._ctx.log("late_result", id=record.id.hex())
         if is_new and self._ctx.members.owner_of(record.id) == self._ctx.me:
-            self.on_migrant(record)
+            for listener in self.listeners:
+                listener(record)
         return True
 
     def _hedge_s(self, request: Coordinate) -> float:
         """A hedge makes a spare copy, which a peer that is only as slow as all the others does not call for."""
         transfer_s = len(request.record.body) / HEDGE_BYTES_PER_S
-        return HEDGE_S + request.commit_delay_s + transfer_s + 4 * self._ctx.health.slack_s
+        return (
+            HEDGE_S + request.commit_delay_s + transfer_s + 4 * (self._ctx.health.slack_s + 2 * self._ctx.health.loss_s)
+        )

@@ -4,28 +4,29 @@ A change is a function of the agreed config, never of one peer's view, so two th
 """
 
 import asyncio
-import contextlib
 from collections.abc import Callable
 from typing import Any
 
 import msgspec
 from msgspec.structs import replace
 
+from evoring.model import views
 from evoring.model.checks import check_settings, convert
 from evoring.model.errors import Conflict, InvalidInput, Unsure
 from evoring.model.search import StopRules
-from evoring.peer.change.admission import LEAST_MEMBERS, Admission, can_stay_behind
-from evoring.peer.change.lobby import Lobby
+from evoring.peer.archive.losses import LossCounter
+from evoring.peer.change.coordinator import Coordinator
+from evoring.peer.change.next_config import LEAST_VOTERS, removing
 from evoring.peer.context import Context
 from evoring.peer.membership import peerset
 from evoring.peer.membership.config import Config, Leaving, Phase
 from evoring.peer.membership.failure_detector import FailureDetector
+from evoring.peer.membership.peerset import PeerSet
 from evoring.peer.quorum.reconfigure import Reconfigurer
-from evoring.peer.quorum.register import Committed, Register
+from evoring.peer.quorum.register import BRING_BACK, Committed, Register
 from evoring.peer.quorum.run_state import RunState
-from evoring.peer.waiting import now, within
+from evoring.peer.waiting import within
 
-STRAGGLERS_S = 5.0
 ASK_AGAIN_S = 0.1
 CATCH_UP_S = 3.0
 
@@ -38,42 +39,23 @@ class Operator:
         ctx: Context,
         register: Register,
         reconfigurer: Reconfigurer,
-        admission: Admission,
-        lobby: Lobby,
+        coordinator: Coordinator,
         detector: FailureDetector,
+        losses: LossCounter,
         rule_met: Callable[[StopRules], str | None],
     ) -> None:
         self._ctx = ctx
         self._register = register
         self._reconfigurer = reconfigurer
-        self._admission = admission
-        self._lobby = lobby
+        self._coordinator = coordinator
         self._detector = detector
+        self._losses = losses
         self._rule_met = rule_met
-
-    async def start(self, least_peers: int | None) -> None:
-        """A ring that has lost all but one of its disks looks as if it were waiting, so a roster must all be heard."""
-        ctx = self._ctx
-        if ctx.config.is_started:
-            return
-        if not ctx.config.epoch and (least_peers is not None or ctx.me not in ctx.config.by_id):
-            await self._lobby.start(least_peers or max(ctx.run.peers, 1))
-            return
-        await self._register.decide()
-        await self._await_everyone()
-        await self._reconfigurer.change(_started)
-
-    def has_its_first_voters(self, all_that_are_up: bool) -> bool:
-        """A founded ring begins with one voter, and so would not outlast that peer."""
-        config = self._ctx.config
-        awaited = config.staying & ~config.voters & self._ctx.members.up if all_that_are_up else 0
-        is_enough = config.voters.bit_count() >= min(LEAST_MEMBERS, len(config.members))
-        return bool(config.is_started and is_enough and not awaited and self._register.run_state.agreement.carried)
 
     async def stop(self) -> None:
         register = self._register
-        await self._require_started()
-        await register.decide(RunState(period=register.run_state.period, stop_asked=True))
+        await register.decide()
+        await register.decide(RunState(continuation=register.run_state.continuation, stop_asked=True))
 
     async def change_rules(self, patch: RulesPatch, confirmed: bool) -> None:
         """Peers that are done by now stay done."""
@@ -87,11 +69,9 @@ class Operator:
                 return config
             if not confirmed and (met := self._rule_met(rules)):
                 raise Conflict(f"these rules would end the run at once, since {met}; if you mean it, add --confirm")
-            return replace(config, stop=rules, term=run_state.term + 1, done=run_state.done)
+            return replace(config, stop=rules, rules_version=run_state.rules_version + 1, done=run_state.done)
 
         self._patched(self._ctx.config, patch)
-        if not self._ctx.config.members:
-            raise Conflict("the run has not been started; until it is, the run file has the stop rules")
         await self._reconfigurer.change(propose)
 
     async def resume(self, patch: RulesPatch) -> None:
@@ -99,15 +79,14 @@ class Operator:
             config, run_state = committed.config, committed.run_state
             rules = self._patched(config, patch)
             if config.phase != Phase.FINISHED:
-                if config.period and not run_state.stop_reason and rules == config.stop:
+                if config.continuation and not run_state.stop_reason and rules == config.stop:
                     return config
                 raise Conflict("the run has not finished; until it has, `stop-rules` changes when it will")
             if reason := self._rule_met(rules):
                 raise Conflict(f"the run would end again at once, since {reason}; raise or remove that rule")
             going_on = replace(config, phase=Phase.RUNNING, stop=rules, done=b"")
-            return replace(going_on, term=run_state.term + 1, period=run_state.period + 1)
+            return replace(going_on, rules_version=run_state.rules_version + 1, continuation=run_state.continuation + 1)
 
-        await self._require_started()
         await self._reconfigurer.change(propose)
 
     async def configure(self, settings: dict[str, Any]) -> None:
@@ -115,28 +94,30 @@ class Operator:
             check_settings(self._ctx.run_file, merged := committed.config.settings | settings)
             return replace(committed.config, settings=merged)
 
-        await self._require_started()
         await self._reconfigurer.change(propose)
 
     async def drain(self, peers: list[int]) -> None:
+        """Those that stay need not vote yet, since nobody is removed before they do."""
+
         def propose(committed: Committed) -> Config:
             config = committed.config
             leaving = [peer for peer in self._members_among(peers) if config.by_id[peer].leaving != Leaving.DRAINED]
             if down := [peer for peer in leaving if not self._ctx.members.is_alive(peer)]:
                 raise Conflict(f"peers {_listed(down)} are down; start them, or give them up with `retire`")
-            if leaving and not can_stay_behind(config, committed, leaving):
-                staying = f"at least {LEAST_MEMBERS} voters, and most of those that remain,"
-                raise Conflict(f"{staying} must be up and stay, with disks that can be written")
+            remaining = config.staying - peerset.of(leaving) - peerset.unpack(committed.run_state.retired)
+            up = remaining & committed.votes.voters(caught_up=False) - peerset.unpack(committed.votes.exiting)
+            if leaving and not (len(up) >= LEAST_VOTERS and peerset.is_majority(up, (remaining,))):
+                staying = f"at least {LEAST_VOTERS} members, and most of those that remain,"
+                raise Conflict(f"{staying} must be up and stay, with disks that can be written; add machines first")
             return config.changed(leaving, leaving=Leaving.DRAINED) if leaving else config
 
-        await self._require_started()
         await self._reconfigurer.change(propose)
 
     async def retire(self, peers: list[int]) -> None:
         """The ring may be waiting to hear from these very peers, so this goes into the run state before any config."""
         ctx, register = self._ctx, self._register
         await register.decide()
-        peers = [peer for peer in self._members_among(peers) if peerset.has(register.unretired, peer)]
+        peers = [peer for peer in self._members_among(peers) if peer in register.unretired]
         reached = await asyncio.gather(*map(self._detector.anyone_reaches, peers))
         if up := [peer for peer, is_up in zip(peers, reached, strict=True) if is_up]:
             raise Conflict(
@@ -144,20 +125,51 @@ class Operator:
             )
         await register.decide()
         if not ctx.config.is_larger_side(answered := (await register.quorum_round(thorough=True)).answered):
-            count = f"{answered.bit_count()} of {len(ctx.config.members)}"
-            raise Unsure(f"this peer reaches {count} members, and a smaller side can retire nobody")
-        if not ctx.members.is_majority(register.required_voters & ~peerset.of(peers)):
-            raise Conflict("no majority would be left; wait until the peers retired before have been removed")
+            count = f"{len(answered)} of {len(ctx.config.members)}"
+            raise Unsure(f"this peer reaches {count} members, and a smaller side can retire nobody. {BRING_BACK}")
+        if not ctx.members.is_majority(register.required_voters - peerset.of(peers)):
+            raise Conflict(f"with those that were retired before, no majority would be left. {BRING_BACK}")
         for peer in peers:
             ctx.log("retired", peer=peer)
         await register.decide(RunState(retired=peerset.pack(peerset.of(peers))))
         await within(CATCH_UP_S, self._remove_the_retired())
 
+    async def recover(self, confirmed: bool) -> views.Recovery:
+        """Gives up the members that are out of reach, in a ring that cannot agree on anything without them.
+
+        An empty disk under an absent id would agree to every round and add nothing to it. So its vote is taken as
+        given, and the change is an ordinary one. Like an empty disk, that can lose what only the absent knew. If they
+        are in fact alive the ring has forked, and is one again once the sides meet.
+        """
+        ctx, register = self._ctx, self._register
+        works = await register.read_with_writeback(caught_up=True)
+        present = (await register.quorum_round(thorough=True, retry=True)).answered
+        if works and ctx.config.is_larger_side(present):
+            return views.Recovery([], list(ctx.config.everyone), confirmed)
+        config, absent = ctx.config, list(ctx.config.everyone - present)
+        if any(await asyncio.gather(*map(self._detector.anyone_reaches, absent))):
+            raise Unsure("some members are up that did not answer this peer; try again, or ask another peer")
+        lost = await self._losses.without(present, config)
+        if confirmed:
+            await self._reconfigurer.change(lambda committed: self._only(present, config, committed), present)
+            ctx.log("recovered", given_up=absent, epoch=ctx.config.epoch)
+        return views.Recovery(absent, list(config.everyone & present), confirmed, lost)
+
+    def _only(self, present: PeerSet, planned: Config, committed: Committed) -> Config:
+        """All that remain have just synced the run state, so all can vote. Somebody must stay."""
+        config = committed.config
+        if not (absent := list(config.everyone - present)):
+            return config
+        if config.everyone - planned.everyone:
+            raise Unsure("members have joined meanwhile, so the ring may be working; try again")
+        if not config.staying & present:
+            config = config.changed(config.by_id, leaving=Leaving.NO)
+        return removing(config.changed(config.by_id, voter=True), absent, absent, self._coordinator.totals())
+
     async def _remove_the_retired(self) -> None:
         """Otherwise the token's holder does, once the ring has caught up."""
-        while self._ctx.config.is_started and self._register.unretired != self._ctx.config.everyone:
-            with contextlib.suppress(Unsure):
-                await self._admission.complete()
+        while self._register.unretired != self._ctx.config.everyone:
+            await self._coordinator.ask()
             await asyncio.sleep(ASK_AGAIN_S)
 
     def _members_among(self, peers: list[int]) -> list[int]:
@@ -169,32 +181,6 @@ class Operator:
     def _patched(self, config: Config, patch: RulesPatch) -> StopRules:
         rules = msgspec.to_builtins(config.stop or self._ctx.run_file.stop)
         return convert(rules | patch, StopRules, "stop rules")
-
-    async def _require_started(self) -> None:
-        await self._register.decide()
-        if not self._ctx.config.is_started:
-            raise Conflict("the run has not been started") if self._register.caught_up else self._register.no_majority()
-
-    async def _await_everyone(self) -> None:
-        """A peer that is up should see the run waiting, or it would have to report its state as lost.
-
-        Stragglers are given up only when none has caught up for a while, since a crowded launch takes long.
-        """
-        register, ready, ends = self._register, 0, now() + STRAGGLERS_S
-        while not self._ctx.config.is_started:
-            replies = await register.quorum_round(thorough=True, retry=True)
-            if (caught_up := replies.answer.voters(caught_up=True)) & ~ready:
-                ready, ends = ready | caught_up, now() + STRAGGLERS_S + self._ctx.health.slack_s
-            is_caught_up, is_late = register.has_quorum(replies, caught_up=True), now() > ends
-            if is_caught_up and (is_late or not self._ctx.members.up & ~ready):
-                return
-            if not is_caught_up and (is_late or register.absent()):
-                raise register.no_majority()
-            await asyncio.sleep(ASK_AGAIN_S)
-
-
-def _started(committed: Committed) -> Config:
-    return committed.config if committed.config.is_started else replace(committed.config, phase=Phase.RUNNING)
 
 
 def _listed(peers: list[int]) -> str:

@@ -17,9 +17,12 @@ from msgspec.structs import replace
 
 from evoring.model.search import StopRules
 from evoring.peer.membership import peerset, placement
+from evoring.peer.membership.peerset import PeerSet
+from evoring.peer.membership.totals import FormerTotals
 
 KEYS = 1 << 64
 ANCESTORS_KEPT = 32
+FIELDS_OF_FORMAT_2 = 16
 WIDEST_SHARES = 2.0  # a wider segment is evened out with its neighbours when a peer leaves
 EVER_WIDEST_SHARES = 3.0  # joins make the shares smaller, and must not set that off
 EVEN_SHARES = 1.5
@@ -53,32 +56,51 @@ class Config(msgspec.Struct, array_like=True, frozen=True, dict=True):
     members: tuple[Member, ...]  # clockwise, from the lowest key
     next_id: int
     epoch: int = 0
-    ring: int = 0  # random, if the ring was founded without the run file's roster
+    ring: int = 0  # random, so that rings which were founded apart never mix
     ancestors: tuple[int, ...] = ()  # digests of the latest configs before this one
     previous_voters: bytes = b""
     reserved: bytes = b""  # ids of the run file's roster that have not joined yet
     phase: Phase = Phase.WAITING
-    period: int = 0  # grows when a finished run is continued
-    term: int = 0  # grows then, and when the stop rules change
-    done: bytes = b""  # when the term began
+    continuation: int = 0  # grows when a finished run is continued
+    rules_version: int = 0  # grows then, and when the stop rules change
+    done: bytes = b""  # when those rules began
     stop: StopRules | None = None  # None: the run file's
     settings: dict[str, Any] = {}  # those that replace the run file's, by dotted name
     retired: tuple[int, ...] = ()  # the latest that an operator gave up on
-    former_evaluations: int = 0  # of peers that are members no longer
-    removed_in: int = 0  # the latest epoch that removed a member
+    former_evaluations: int = 0  # of members that format 2 removed
+    removed_in: int = 0  # no longer used
+    founded_on_islands: bool = False  # some founders had those of an earlier ring, so all look for their own
+    former: FormerTotals = FormerTotals()
+
+    @classmethod
+    def unstarted(cls, roster: int) -> "Config":
+        """What a process has that knows of no ring. The run file only sets ids aside."""
+        return cls((), roster, reserved=peerset.pack(peerset.of(range(roster))))
+
+    @classmethod
+    def of_members(cls, members: Sequence[Member], next_id: int) -> "Config":
+        """Evenly spaced."""
+        by_id, count = sorted(members, key=lambda each: each.id), len(members)
+        spaced = (
+            replace(by_id[n], first_key=-(-at * KEYS // count)) for at, n in enumerate(placement.ring_order(count))
+        )
+        return cls(tuple(spaced), next_id, phase=Phase.RUNNING)
 
     @classmethod
     def of_roster(cls, peers: int) -> "Config":
-        order = placement.ring_order(peers)
-        return cls(tuple(Member(id, -(-at * KEYS // peers), voter=True) for at, id in enumerate(order)), peers)
+        return cls.of_members([Member(id, 0, voter=True) for id in range(peers)], peers)
 
     @property
     def is_started(self) -> bool:
-        return self.phase != Phase.WAITING
+        return self.epoch > 0
 
     @functools.cached_property
     def version(self) -> Version:
-        digest = hashlib.blake2b(msgspec.msgpack.encode(self, order="deterministic"), digest_size=4).digest()
+        """The last fields are left out while they are unset, so a config of format 2 keeps its digest."""
+        fields, unset = list(msgspec.structs.astuple(self)), msgspec.structs.astuple(Config((), 0))
+        while len(fields) > FIELDS_OF_FORMAT_2 and fields[-1] == unset[len(fields) - 1]:
+            fields.pop()
+        digest = hashlib.blake2b(msgspec.msgpack.encode(fields, order="deterministic"), digest_size=4).digest()
         return self.epoch, int.from_bytes(digest) if self.epoch else 0
 
     @functools.cached_property
@@ -86,15 +108,19 @@ class Config(msgspec.Struct, array_like=True, frozen=True, dict=True):
         return {member.id: member for member in self.members}
 
     @functools.cached_property
-    def everyone(self) -> int:
+    def by_seat(self) -> dict[int, Member]:
+        return {member.seat: member for member in self.members}
+
+    @functools.cached_property
+    def everyone(self) -> PeerSet:
         return peerset.of(self.by_id)
 
     @functools.cached_property
-    def voters(self) -> int:
+    def voters(self) -> PeerSet:
         return peerset.of(member.id for member in self.members if member.voter)
 
     @functools.cached_property
-    def staying(self) -> int:
+    def staying(self) -> PeerSet:
         return peerset.of(member.id for member in self.members if not member.leaving)
 
     @functools.cached_property
@@ -111,7 +137,10 @@ class Config(msgspec.Struct, array_like=True, frozen=True, dict=True):
         return self._span_list[bisect.bisect(self._span_list, (int.from_bytes(id[:8]), KEYS)) - 1]
 
     def is_former(self, peer: int) -> bool:
-        return peer < self.next_id and peer not in self.by_id and not peerset.has(peerset.unpack(self.reserved), peer)
+        return 0 <= peer < self.next_id and peer not in self.by_id and not self.is_reserved(peer)
+
+    def is_reserved(self, peer: int) -> bool:
+        return peer in peerset.unpack(self.reserved)
 
     def descends_from(self, other: "Config") -> bool | None:
         """Or is that very one. None if it is too far back to tell."""
@@ -129,9 +158,9 @@ class Config(msgspec.Struct, array_like=True, frozen=True, dict=True):
         widest = [(-_width(span), span[0]) for span in self.spans]
         heapq.heapify(widest)
         for id, seat, nonce in newcomers:
-            if id is None or not peerset.has(reserved, id):
+            if id is None or id not in reserved:
                 id, next_id = next_id, next_id + 1
-            reserved &= ~(1 << id)
+            reserved -= peerset.of([id])
             if widest:
                 less_width, key = heapq.heappop(widest)
                 middle = (key - less_width // 2) % KEYS
@@ -140,19 +169,19 @@ class Config(msgspec.Struct, array_like=True, frozen=True, dict=True):
             else:
                 middle, widest = 0, [(-KEYS, 0)]
             members.append(Member(id, middle, seat=seat, nonce=nonce))
-        return replace(self._with(members), reserved=peerset.pack(reserved), next_id=next_id)
+        return replace(self.with_members(members), reserved=peerset.pack(reserved), next_id=next_id)
 
     def changed(self, ids: Container[int], **fields: Any) -> "Config":
-        return self._with([replace(each, **fields) if each.id in ids else each for each in self.members])
+        return self.with_members([replace(each, **fields) if each.id in ids else each for each in self.members])
 
     def without(self, ids: Container[int]) -> "Config":
-        return replace(self._with([each for each in self.members if each.id not in ids]), removed_in=self.epoch + 1)
+        return self.with_members([each for each in self.members if each.id not in ids])
 
-    def is_larger_side(self, peers: int) -> bool:
+    def is_larger_side(self, peers: PeerSet) -> bool:
         """Those who do not vote yet count too, so that a few old voters cannot give up or leave behind the rest."""
         return peerset.is_majority(peers, (self.voters, self.everyone))
 
-    def _with(self, members: list[Member]) -> "Config":
+    def with_members(self, members: list[Member]) -> "Config":
         members.sort(key=_clockwise)
         staying = [member for member in members if not member.leaving]
         widest = WIDEST_SHARES if len(staying) < len(self.spans) else EVER_WIDEST_SHARES

@@ -1,10 +1,14 @@
 """Finds out who is up, as SWIM does: heartbeats, indirect probes, verdicts and refutations. Also duplicate ids.
 
-Each peer pings its next live successor, and checks any peer that fails a call or hangs up. Only a reply is proof
-of session, since a request may have come over a one-way link. A peer that fails the check is *silent* for this peer.
+Each peer pings its next live successor, unless that answers its other calls. It checks any peer that fails a call or
+hangs up. Only a reply is proof of life, since a request may have come over a one-way link. A peer that fails the check
+is *silent* for this peer.
 It is declared down only if an indirect probe fails too and none succeeds. So a peer that is deaf or starved declares
 nobody down, and since a peer falls silent only once, verdicts and refutations cannot loop.
 An overloaded peer checks few others at a time.
+
+A process that finds its id alive elsewhere refuses to start. If it could not see the other, both run until they meet.
+The one with the lower incarnation then saves its state and exits, which for the ring is an ordinary crash.
 """
 
 import asyncio
@@ -12,18 +16,21 @@ import itertools
 from collections.abc import Sequence
 
 from evoring.peer.context import Context
+from evoring.peer.membership import peerset
 from evoring.peer.membership.gossip import Gossip, News
 from evoring.peer.membership.members import MemberState
+from evoring.peer.ports import PeerStopped
 from evoring.peer.rpc.calls import ANYONE, Message, Request
-from evoring.peer.waiting import now
+from evoring.peer.waiting import first_successes, now
 
 HEARTBEAT_S = 1.0
-PING_S = 0.35
-PINGS_BEFORE_SILENT = 5
-WITNESSES = 4
+PING_S = 0.3
+ANSWERED_S = 3.5
+PINGS_BEFORE_SILENT = 4
+INDIRECT_PROBES = 4
 SEEDS_AT_ONCE = 4
 SEEDS_ASKED = 16
-SEEDS_EVERY_TURNS = 30
+SEEDS_EVERY_TURNS = 3
 FIRST_TURNS = 6  # a peer that is launched with this one may not be listening yet
 CHECKS_WHEN_OVERLOADED = 2
 
@@ -32,6 +39,7 @@ class Pong(Message, frozen=True):
     mine: MemberState
     yours: MemberState | None  # as it stood before the ping
     digest: int
+    can_store: bool = True
 
 
 class Ping(Request[Pong], frozen=True):
@@ -43,10 +51,11 @@ class PingFor(Request[bool], frozen=True):
     """Can you reach this incarnation?"""
 
     row: MemberState
+    must_store: bool
 
 
-class DiskWorks(Request[bool], frozen=True):
-    pass
+class WhereAmI(Request[Pong], frozen=True):
+    """A ping that names no incarnation, and so displaces none."""
 
 
 class FailureDetector:
@@ -59,28 +68,42 @@ class FailureDetector:
         self._members = ctx.members
         self._gossip = gossip
         self._seeds = [seed for seed in seeds if seed != ctx.members.mine.address]
+        self._aliases: dict[str, str] = {}  # for a join address, how the peer that answered there names itself
         self._incarnation_on_disk = 0
         self._own_incarnations: set[int] = set()
         self._probing: set[int] = set()
         self._syncing = False
         self._checking_duplicate = False
         self._swept = float("-inf")
-        ctx.members.on_contradiction = self._on_contradiction
-        ctx.members.on_doubt = self._doubt
-        ctx.rpc.on_sign_of_life = self._probe
+        ctx.members.own_row_listeners.append(self._on_contradiction)
         ctx.rpc.serve(Ping, self._on_ping)
-        ctx.rpc.serve(DiskWorks, lambda request, _: ctx.store.trouble is None)
-        ctx.rpc.serve(PingFor, lambda request, _: self._reaches(request.row, tries=1))
+        ctx.rpc.serve(WhereAmI, lambda _, sender: Pong(ctx.members.mine, ctx.members.rows.get(sender), 0))
+        ctx.rpc.serve(PingFor, lambda request, _: self._reaches(request.row, 1, request.must_store))
 
     async def load(self, is_newcomer: bool) -> None:
         self._incarnation_on_disk = await self._gossip.load()
+        if not is_newcomer and (address := await self._incumbent()):
+            raise PeerStopped(f"another process runs as peer {self._ctx.me} at {address}, and must exit first")
         self._renumber(-1 if is_newcomer else self._incarnation_on_disk)
         await self._gossip.save()
+
+    async def _incumbent(self) -> str | None:
+        """The address of a live process with this id."""
+        rpc, members = self._ctx.rpc, self._members
+        rpc.open_only(WhereAmI)
+        known = list(dict.fromkeys([*self._seeds, *(row.address for row in members.table() if row.up)]))
+        asked = self._ctx.rng.sample(known, min(len(known), SEEDS_AT_ONCE))
+        for pong in await first_successes((rpc.call(ANYONE, WhereAmI(), PING_S, 1, each) for each in asked), 1, 0.01):
+            if (row := pong.yours) and row.up and row.address != members.mine.address:
+                other = await rpc.call(ANYONE, WhereAmI(), PING_S, 2, row.address)
+                is_twin = other and (other.mine.peer, other.mine.granted) == (row.peer, members.mine.granted)
+                return row.address if is_twin and other and other.mine.incarnation else None
+        return None
 
     def hung_up(self, address: str) -> None:
         for row in self._members.table():
             if row.address == address:
-                self._doubt(row.peer, pings=1)
+                self.doubt(row.peer, pings=1)
 
     async def anyone_reaches(self, peer: int) -> bool:
         row = self._members.rows.get(peer)
@@ -93,59 +116,64 @@ class FailureDetector:
     async def run(self) -> None:
         self._ctx.spawn(self._look_for_the_absent())
         self._ctx.spawn(self._measure_lag())
-        width = 1
+        ctx, width, pinged_at = self._ctx, 1, now()
         while True:
-            after_me = self._members.clockwise(self._members.positions[self._ctx.me] + 1)
-            watched = [peer for peer in itertools.islice(after_me, width) if peer != self._ctx.me]
-            answered = await asyncio.gather(*(self._greet(peer) for peer in watched))
-            if any(answered) or len(watched) < width or (width > 1 and self._ctx.health.is_overloaded):
-                width = 1
-                await asyncio.sleep(self._ctx.tick_in(HEARTBEAT_S))
-            else:
-                width *= 4  # so that a run of 300 silent peers takes five rounds, not 300
+            after_me = self._members.clockwise(self._members.positions[ctx.me] + 1)
+            watched = [peer for peer in itertools.islice(after_me, width) if peer != ctx.me]
+            if watched and not ctx.health.has_answered(watched[0], max(pinged_at, now() - ANSWERED_S)):
+                answered, pinged_at = await asyncio.gather(*(self._greet(peer) for peer in watched)), now()
+                if not any(answered) and len(watched) == width and not (width > 1 and ctx.health.is_overloaded):
+                    width *= 4  # so that a run of 300 silent peers takes five rounds, not 300
+                    continue
+            width = 1
+            await asyncio.sleep(ctx.tick_in(HEARTBEAT_S))
 
     async def _measure_lag(self) -> None:
         while True:
-            due = now() + self._ctx.tick_in(HEARTBEAT_S / 2)
+            due = now() + self._ctx.tick_in(HEARTBEAT_S / (2 if self._ctx.health.slack_s > PING_S / 4 else 1))
             await asyncio.sleep(due - now())
             self._ctx.health.note_lag(now() - due)
 
     async def _look_for_the_absent(self) -> None:
-        """Absent peers are probed for ever, so that splits heal. A random peer's digest shows missed news."""
+        """Absent peers are probed for ever, so that splits heal. So is a random peer, if messages show missed news."""
         rng, members = self._ctx.rng, self._members
         for turn in itertools.count():
-            if members.is_majority(1 << self._ctx.me):
+            if members.is_majority(peerset.of([self._ctx.me])) and not self.joined.is_set():
+                await self.ask_seeds()  # its disk may be from before the others joined
                 self.joined.set()
             lonely = not self.joined.is_set() or members.margin < 0
-            every = 3 if len(members.alive()) < members.size else SEEDS_EVERY_TURNS
-            if lonely or turn < FIRST_TURNS or turn % every == 0:
+            if lonely or turn < FIRST_TURNS or turn % SEEDS_EVERY_TURNS == 0:
                 self._greet_seeds(everyone=not self.joined.is_set())
             here, gap = members.positions[self._ctx.me], members.positions[members.next_alive()]
             if skipped := (gap - here - 1) % members.size:
-                self._probe(members.order[(here + 1 + turn % skipped) % members.size])
+                self.probe(members.order[(here + 1 + turn % skipped) % members.size])
             if members.silent:
-                self._probe(rng.choice(list(members.silent)))
+                self.probe(rng.choice(list(members.silent)))
             for _ in range(3 if lonely else turn % 2):
-                self._probe(rng.choice(members.order))
+                if not members.is_alive(peer := rng.choice(members.order)) or lonely:
+                    self.probe(peer)
+            if self._ctx.rpc.disagreements > 1:
+                self._ctx.rpc.disagreements = 0
+                self.probe(rng.choice(members.alive()))
             wait_s = HEARTBEAT_S / 4 if lonely and turn < 40 else HEARTBEAT_S
             await asyncio.sleep(self._ctx.tick_in(wait_s + self._ctx.health.slack_s))
 
     def _greet_seeds(self, everyone: bool) -> None:
-        """A join address that the table does not have may lead to an absent peer, or to the rest of the run."""
+        """An address that the table does not have may lead to an absent peer, or to the other side of a fork."""
         members = self._members
         in_touch = set() if everyone else {row.address for row in members.table() if members.is_alive(row.peer)}
-        seeds = [seed for seed in self._seeds if seed not in in_touch]
+        seeds = [seed for seed in (*self._seeds, *members.given_up) if self._aliases.get(seed, seed) not in in_touch]
         for seed in self._ctx.rng.sample(seeds, min(len(seeds), SEEDS_AT_ONCE)):
             self._ctx.spawn(self._greet(ANYONE, seed))
 
-    def _probe(self, peer: int) -> None:
-        async def probe() -> None:
+    def probe(self, peer: int) -> None:
+        async def greet() -> None:
             await self._greet(peer, tries=2)
             self._probing.discard(peer)
 
         if peer != self._ctx.me and peer not in self._probing and self._members.rows.get(peer):
             self._probing.add(peer)
-            self._ctx.spawn(probe())
+            self._ctx.spawn(greet())
 
     async def _greet(self, peer: int, address: str | None = None, tries: int = 1) -> bool:
         """Ping a peer, and act on what the reply shows."""
@@ -156,6 +184,8 @@ class FailureDetector:
         pong = await self._ctx.rpc.call(peer, ping, timeout_s, tries, address)
         if pong is None:
             return False
+        if address in self._seeds:
+            self._aliases[address] = pong.mine.address
         peer = pong.mine.peer
         was_alive, was_silent = members.is_alive(peer), peer in members.silent
         members.merge([pong.mine, pong.yours] if pong.yours else [pong.mine])
@@ -165,7 +195,7 @@ class FailureDetector:
         if was_silent and now() - self._swept > 2 * HEARTBEAT_S:
             self._swept = now()
             for other in list(members.silent):
-                self._probe(other)
+                self.probe(other)
         if not self._syncing and (pong.digest != members.digest or not self.joined.is_set()):
             self._syncing = True
             self._ctx.spawn(self._sync(peer, at_once=not (was_alive and self.joined.is_set())))
@@ -184,9 +214,9 @@ class FailureDetector:
     def _on_ping(self, ping: Ping, sender: int) -> Pong:
         yours = self._members.rows.get(sender)
         self._members.merge([ping.mine, ping.yours] if ping.yours else [ping.mine])
-        return Pong(self._members.mine, yours, self._members.digest)
+        return Pong(self._members.mine, yours, self._members.digest, self._ctx.store.trouble is None)
 
-    def _doubt(self, peer: int, pings: int = PINGS_BEFORE_SILENT) -> None:
+    def doubt(self, peer: int, pings: int = PINGS_BEFORE_SILENT) -> None:
         row = self._members.rows.get(peer)
         if self._ctx.health.is_overloaded and len(self._members.suspects) >= CHECKS_WHEN_OVERLOADED:
             return
@@ -200,28 +230,31 @@ class FailureDetector:
             testimony = await self._probe_indirectly(row)
             in_haste = pings < PINGS_BEFORE_SILENT
             is_up = health.has_answered(row.peer, began) or (in_haste and True in testimony)
-            if members.rows.get(row.peer) == row and not is_up:
+            # A refutation that comes by way of others does not put the peer in this one's reach.
+            if (latest := members.rows.get(row.peer)) and latest.incarnation == row.incarnation and not is_up:
                 members.set_silent(row.peer, True)
-                if False in testimony and True not in testimony:
+                if latest == row and False in testimony and True not in testimony:
                     members.merge([row.declared_down()])
                     self._gossip.announce(row.declared_down())
                     self._ctx.log("peer_down", peer=row.peer)
         members.suspects.discard(row.peer)
 
-    async def _probe_indirectly(self, row: MemberState) -> list[bool | None]:
+    async def _probe_indirectly(self, row: MemberState, must_store: bool = False) -> list[bool | None]:
         # Those who answered lately are on this side of any split; random ones guard against a shared bad link.
-        candidates = [*self._ctx.health.recently_answered()[-2:], *self._members.others(WITNESSES)]
-        witnesses = [peer for peer in dict.fromkeys(candidates) if peer not in (row.peer, self._ctx.me)][:WITNESSES]
-        tries = self._ctx.health.tries(2)
-        return await asyncio.gather(*(self._ctx.rpc.call(peer, PingFor(row), PING_S, tries) for peer in witnesses))
+        candidates = [*self._ctx.health.recently_answered()[-2:], *self._members.others(INDIRECT_PROBES)]
+        probers = [peer for peer in dict.fromkeys(candidates) if peer not in (row.peer, self._ctx.me)][:INDIRECT_PROBES]
+        request, tries = PingFor(row, must_store), self._ctx.health.tries(2)
+        return await asyncio.gather(*(self._ctx.rpc.call(peer, request, PING_S, tries) for peer in probers))
 
-    async def _reaches(self, row: MemberState, tries: int) -> bool:
+    async def _reaches(self, row: MemberState, tries: int, must_store: bool) -> bool:
         ping = Ping(self._members.mine, None)
         pong = await self._ctx.rpc.call(ANYONE, ping, PING_S, self._ctx.health.tries(tries), row.address)
-        return pong is not None and pong.mine.peer == row.peer and pong.mine.incarnation >= row.incarnation
+        if pong is None or (must_store and not pong.can_store):
+            return False
+        return pong.mine.peer == row.peer and pong.mine.incarnation >= row.incarnation
 
-    async def _is_live(self, row: MemberState) -> bool:
-        return await self._reaches(row, tries=3) or True in await self._probe_indirectly(row)
+    async def _is_live(self, row: MemberState, must_store: bool = False) -> bool:
+        return await self._reaches(row, 3, must_store) or True in await self._probe_indirectly(row, must_store)
 
     def _on_contradiction(self, row: MemberState) -> None:
         mine = self._members.mine
@@ -238,8 +271,7 @@ class FailureDetector:
 
     async def _check_duplicate(self, row: MemberState) -> None:
         """The later of two processes keeps the id, unless only the earlier one can store anything."""
-        duplicate_works = self._ctx.rpc.call(ANYONE, DiskWorks(), PING_S, 3, row.address)
-        if await self._is_live(row) and (await duplicate_works is not False or self._ctx.store.trouble):
+        if await self._is_live(row, must_store=not self._ctx.store.trouble):
             self._ctx.rpc.tell(self._members.alive(), News([row]))  # it may know of no peer but this one
             self.duplicate = row
             self.duplicate_found.set()

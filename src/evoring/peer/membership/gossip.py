@@ -34,7 +34,7 @@ class SyncTable(Request[Differences], frozen=True):
     digests: list[int]
 
 
-class Missed(Request[None], frozen=True):
+class MissedRows(Request[None], frozen=True):
     rows: list[MemberState]
 
 
@@ -48,7 +48,7 @@ class Gossip:
         ctx.rpc.serve(Announce, self._on_announce)
         ctx.rpc.serve(News, lambda news, _: self._members.merge(news.rows))
         ctx.rpc.serve(SyncTable, self._on_sync)
-        ctx.rpc.serve(Missed, lambda missed, _: self._merge_table(missed.rows))
+        ctx.rpc.serve(MissedRows, lambda missed, _: self._merge_table(missed.rows))
 
     async def load(self) -> int:
         """Take the saved table, and give the incarnation that this disk last saw (0 if none)."""
@@ -56,9 +56,9 @@ class Gossip:
         self._members.merge(row for row in rows if row.peer != self._ctx.me)
         return next((row.incarnation for row in rows if row.peer == self._ctx.me), 0)
 
-    async def save(self, commit_delay_s: float = 0.0) -> bool:
+    async def save(self, commit_delay_s: float = 0.0, with_downtimes: bool = False) -> bool:
         digest = self._members.digest
-        if digest != self._saved_digest:
+        if digest != self._saved_digest or (with_downtimes and len(self._members.alive()) < self._members.size):
             if not await self._ctx.store.put(KEY, self._members.table(), commit_delay_s):
                 return False
             self._saved_digest = digest
@@ -73,7 +73,7 @@ class Gossip:
             self._merge_table(theirs.rows)
             known = set(theirs.rows)
             if missed := [row for row in self._members.differences(theirs.digests) if row not in known]:
-                self._ctx.rpc.tell([peer], Missed(missed))
+                self._ctx.rpc.tell([peer], MissedRows(missed))
         return theirs is not None
 
     async def run(self) -> None:
@@ -84,7 +84,7 @@ class Gossip:
                 await asyncio.sleep(BATCH_S + self._ctx.health.slack_s / 2)
             if now() >= save_at:
                 save_at = now() + SAVE_EVERY_S
-                self._ctx.spawn(self.save(commit_delay_s=2.0))
+                self._ctx.spawn(self.save(commit_delay_s=2.0, with_downtimes=True))
 
     def _broadcast(self) -> None:
         rows = [row for peer in self._unsent if (row := self._members.rows.get(peer))]

@@ -8,6 +8,7 @@ The ring's order is the config's. After it come the peers that the last change h
 count, and this peer if it is no member.
 """
 
+import enum
 import hashlib
 import heapq
 import itertools
@@ -15,16 +16,27 @@ import struct
 from collections import deque
 from collections.abc import Callable, Container, Iterable, Iterator
 from random import Random
+from typing import Any
 
 import msgspec
 
 from evoring.peer.membership import peerset, placement
-from evoring.peer.membership.config import Config, Span
+from evoring.peer.membership.config import Config, Member, Span
+from evoring.peer.membership.peerset import NOBODY, PeerSet
 from evoring.peer.waiting import now
 
 TIE_BREAK_BITS = 24
 BUCKETS = 32
+GIVEN_UP_KEPT = 16
 NEWS_ROWS = 10  # what fits in a datagram beside a quorum round
+
+
+class Wish(enum.IntEnum):
+    NONE = 0
+    VOTE = 1
+    LEAVE = 2  # it has notice
+    RESIGN = 3  # and its time is nearly over: if it cannot leave, it should at least not be needed for a majority
+    GO = 4  # it is leaving, and has handed everything over
 
 
 class MemberState(msgspec.Struct, array_like=True, frozen=True, gc=False):
@@ -33,6 +45,14 @@ class MemberState(msgspec.Struct, array_like=True, frozen=True, gc=False):
     version: int
     address: str
     host: str
+    granted: int = 0  # the nonce with which its id was granted; 0 in a row of format 2
+    wish: Wish = Wish.NONE
+    down_s: float = 0.0  # since it was declared down
+
+    @classmethod
+    def first(cls, member: Member, address: str, host: str) -> "MemberState":
+        """Of the process that the id was granted to. No earlier one has voted, so the crash vector leaves it out."""
+        return cls(member.id, member.nonce % (1 << TIE_BREAK_BITS), 0, address, host, member.nonce)
 
     @property
     def up(self) -> bool:
@@ -45,13 +65,17 @@ class MemberState(msgspec.Struct, array_like=True, frozen=True, gc=False):
 class Members:
     def __init__(self, config: Config, me: int, address: str, host: str, rng: Random, copies: int) -> None:
         self.me = me
-        self.up = 0  # the live peers, as a mask
+        self.up = NOBODY  # the live peers
         self.rows: dict[int, MemberState] = {}
+        self.counted = NOBODY  # the members, and the previous voters while their votes count
+        self.digest = 0  # of their rows
+        self.digests = [0] * BUCKETS  # of the rows of every 32nd peer
+        self.incarnations_digest = 0  # of the incarnations alone: the crash vector, as quorum rounds compare it
         self.silent: dict[int, None] = {}
+        self.given_up: deque[str] = deque(maxlen=GIVEN_UP_KEPT)  # addresses: they may have gone on as a ring
         self.suspects: set[int] = set()  # alive as far as anyone knows, but being checked
         self.listeners: list[Callable[[int], None]] = []  # told of a peer that came, went, restarted or began to leave
-        self.on_contradiction: Callable[[MemberState], None] = lambda row: None  # another row for this very peer
-        self.on_doubt: Callable[[int], None] = lambda peer: None
+        self.own_row_listeners: list[Callable[[MemberState], None]] = []  # told of another row for this very peer
         self._rng = rng
         self._copies = copies
         self._is_alive: set[int] = set()
@@ -60,45 +84,63 @@ class Members:
         self._distant_holders: dict[int, int] | None = None
         self._many_hosts: bool | None = None
         self._new_incarnations: deque[tuple[float, int]] = deque(maxlen=NEWS_ROWS)
+        self._by_peer: list[dict[int, Any]] = []
         self.mine = MemberState(me, 0, 0, address, host)
         self.follow(config, (config.voters,))
 
-    def follow(self, config: Config, electorates: tuple[int, ...]) -> None:
+    def follow(self, config: Config, electorates: tuple[PeerSet, ...]) -> None:
         self.config = config
         self.electorates = electorates
-        self.counted = config.everyone | electorates[-1]
-        self.order = list(dict.fromkeys([*config.by_id, *peerset.ids(self.counted & ~config.everyone), self.me]))
+        counted_before, self.counted = self.counted, config.everyone | electorates[-1]
+        self.order = list(dict.fromkeys([*config.by_id, *self.counted - config.everyone, self.me]))
         self.positions = {peer: at for at, peer in enumerate(self.order)}
         self.size = len(self.order)
-        self.digest = 0  # of all rows
-        self.digests = [0] * BUCKETS  # of the rows of every 32nd peer
-        self.incarnations_digest = 0  # of the incarnations alone: the crash vector, as quorum rounds compare it
-        known, self.rows = self.rows, {peer: row for peer, row in self.rows.items() if peer in self.positions}
+        known, self.rows = self.rows, {}
+        for peer, row in known.items():
+            if peer == self.me or self._is_counted(row):
+                self.rows[peer] = row
+            elif peer in config.retired:
+                self.given_up.append(row.address)
+            is_in_digests = peer in self.rows and peer in self.counted
+            if is_in_digests != (peer in counted_before):
+                self._toggle(row)
         self.silent = {peer: None for peer in self.silent if peer in self.rows}
-        for row in self.rows.values():
-            self._toggle(row)
+        for table in self._by_peer:
+            for peer in table.keys() - self.positions.keys():
+                del table[peer]
         self._forget_what_is_derived()
         for peer in [peer for peer in known if self._update(peer)]:
             self._tell_listeners(peer)
+
+    def by_peer(self) -> dict[int, Any]:
+        """A table that loses the entries of former members, of whom a long run has hundreds of thousands."""
+        self._by_peer.append({})
+        return self._by_peer[-1]
+
+    @property
+    def is_displaced(self) -> bool:
+        """Whether this peer's id was granted in a history that the ring has given up."""
+        member, granted = self.config.by_id.get(self.me), self.mine.granted
+        return bool(granted) and (member.nonce != granted if member else not self.config.is_former(self.me))
 
     def is_alive(self, peer: int) -> bool:
         return peer in self._is_alive
 
     def stays(self, peer: int) -> bool:
-        return peerset.has(self.config.staying, peer)
+        return peer in self.config.staying
 
     def alive(self) -> list[int]:
         if self._alive is None:
             self._alive = sorted(self._is_alive)
         return self._alive
 
-    def is_majority(self, peers: int) -> bool:
+    def is_majority(self, peers: PeerSet) -> bool:
         return peerset.is_majority(peers, self.electorates)
 
     @property
     def margin(self) -> int:
         """How many more voters can fail before the majority is gone. Below zero, it is."""
-        return min((self.up & voters).bit_count() - voters.bit_count() // 2 - 1 for voters in self.electorates)
+        return min(len(self.up & voters) - len(voters) // 2 - 1 for voters in self.electorates)
 
     def incarnation_of(self, peer: int) -> int:
         row = self.rows.get(peer)
@@ -108,8 +150,9 @@ class Members:
         return list(self.rows.values())
 
     def differences(self, digests: list[int]) -> list[MemberState]:
-        """The rows of each bucket in which another peer's table differs."""
-        return [row for row in self.rows.values() if digests[row.peer % BUCKETS] != self.digests[row.peer % BUCKETS]]
+        """The rows of each bucket in which another peer's table differs, and all whose `down_s` may."""
+        differs = [mine != theirs for mine, theirs in zip(self.digests, digests, strict=True)]
+        return [row for row in self.rows.values() if differs[row.peer % BUCKETS] or not row.up]
 
     def new_incarnations(self, within_s: float) -> list[MemberState]:
         """The latest few incarnations that this peer has learned of, which others may not know yet."""
@@ -133,7 +176,8 @@ class Members:
         return self.config.spans[self.config.span_of(id)]
 
     def owner_of(self, id: bytes) -> int:
-        return next(self.staying(self.position_of(id)), self.me)
+        usual = self.order[position := self.position_of(id)]
+        return usual if usual in self._holds else next(self.staying(position), self.me)
 
     def spans_held(self, copies: int) -> list[Span]:
         """This peer's segment, and the ones before it of which it is a usual holder."""
@@ -161,17 +205,19 @@ class Members:
         """The first live peer after this one, which is this one if it is alone."""
         return next(self.clockwise(self.positions[self.me] + 1))
 
-    def others(self, count: int) -> list[int]:
+    def others(self, count: int, among: Iterable[int] | None = None) -> list[int]:
         """Up to `count` live peers, at random."""
-        alive = self.alive()
+        alive = self.alive() if among is None else list(filter(self.is_alive, among))
         return [peer for peer in self._rng.sample(alive, min(len(alive), count + 1)) if peer != self.me][:count]
 
     def renumber(self, above: int) -> None:
-        """Take an incarnation number higher than `above`. The random part keeps two starts from one old disk apart.
+        """Take an incarnation number higher than `above`, which is -1 for a newcomer.
 
-        A newcomer's first is above -1. No earlier incarnation can have voted, so it stays out of the crash vector.
+        The random part keeps two starts from one old disk apart.
         """
         incarnation = ((above >> TIE_BREAK_BITS) + 1 << TIE_BREAK_BITS) | self._rng.getrandbits(TIE_BREAK_BITS)
+        if above < 0:
+            incarnation = MemberState.first(self.config.by_id[self.me], "", "").incarnation
         self.mine = msgspec.structs.replace(self.mine, incarnation=incarnation, version=0)
         self._replace(self.mine)
 
@@ -179,15 +225,20 @@ class Members:
         self.mine = msgspec.structs.replace(self.mine, version=(verdict.version | 1) + 1)
         self._replace(self.mine)
 
+    def wish_for(self, wish: Wish) -> None:
+        self.mine = msgspec.structs.replace(self.mine, version=self.mine.version + 2, wish=wish)
+        self._replace(self.mine)
+
     def merge(self, rows: Iterable[MemberState]) -> None:
         for row in rows:
             known = self.rows.get(row.peer)
-            if row == known or row.peer not in self.positions:
+            if row == known or not self._is_counted(row):
                 continue
-            if row.peer == self.me:
-                self.on_contradiction(row)
-            elif known is None or (row.incarnation, row.version) > (known.incarnation, known.version):
+            if row.peer != self.me and (known is None or _age(row) > _age(known)):
                 self._replace(row)
+            elif row.peer == self.me and row.granted in (0, self.mine.granted or row.granted):  # a twin's, not a fork's
+                for listener in self.own_row_listeners:
+                    listener(row)
 
     def set_silent(self, peer: int, silent: bool) -> None:
         if silent != (peer in self.silent) and peer in self.rows:
@@ -197,6 +248,10 @@ class Members:
                 del self.silent[peer]
             if self._update(peer):
                 self._tell_listeners(peer)
+
+    def _is_counted(self, row: MemberState) -> bool:
+        member = self.config.by_id.get(row.peer)
+        return row.granted in (0, member.nonce) if member else row.peer in self.positions
 
     def _walk(self, position: int, among: Container[int]) -> Iterator[int]:
         order = self.order
@@ -212,7 +267,7 @@ class Members:
 
     def _replace(self, row: MemberState) -> None:
         old, self.rows[row.peer] = self.rows.get(row.peer), row
-        for each in (old, row) if old else (row,):
+        for each in filter(None, (old, row)) if row.peer in self.counted else ():
             self._toggle(each)
         if restarted := old is None or old.incarnation != row.incarnation:
             self.silent.pop(row.peer, None)
@@ -222,12 +277,11 @@ class Members:
             self._tell_listeners(row.peer)
 
     def _toggle(self, row: MemberState) -> None:
-        if peerset.has(self.counted, row.peer):
-            mark = _mark(row.peer, row.incarnation)
-            versioned = mark * (2 * row.version + 1) & (1 << 64) - 1
-            self.digest ^= versioned
-            self.digests[row.peer % BUCKETS] ^= versioned
-            self.incarnations_digest ^= mark if row.incarnation >> TIE_BREAK_BITS else 0
+        mark = _mark(row.peer, row.incarnation)
+        versioned = mark * (2 * row.version + 1) & (1 << 64) - 1
+        self.digest ^= versioned
+        self.digests[row.peer % BUCKETS] ^= versioned
+        self.incarnations_digest ^= mark if row.incarnation >> TIE_BREAK_BITS else 0
 
     def _update(self, peer: int) -> bool:
         """Whether it has changed."""
@@ -237,7 +291,7 @@ class Members:
             return False
         for peers, is_in in ((self._is_alive, alive), (self._holds, holds)):
             (peers.add if is_in else peers.discard)(peer)
-        self.up = self.up & ~(1 << peer) | alive << peer
+        self.up = self.up | peerset.of([peer]) if alive else self.up - peerset.of([peer])
         self._forget_what_is_derived()
         return True
 
@@ -247,6 +301,10 @@ class Members:
     def _tell_listeners(self, peer: int) -> None:
         for listener in self.listeners:
             listener(peer)
+
+
+def _age(row: MemberState) -> tuple[int, int, float]:
+    return row.incarnation, row.version, row.down_s
 
 
 def _mark(peer: int, incarnation: int) -> int:

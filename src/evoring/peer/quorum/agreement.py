@@ -4,8 +4,8 @@ The acceptors' state is two maxima, so it is part of the run state. It is synced
 restart like the rest, and an acceptor has no logic of its own. A proposer writes a state to a quorum, reads back what
 that quorum had (`Register.read_with_writeback`), and asks `advance` what to write next:
 
-1. *carried*, if the epoch is new. Until then a quorum is a majority of the previous voters and of the present ones, so
-   that round has brought the run state across, and has told the previous voters that their epoch is over;
+1. *transferred*, if the epoch is new. Until then a quorum is a majority of the previous voters and of the present ones,
+   so that round has brought the run state across, and has told the previous voters that their epoch is over;
 2. its promise;
 3. its proposal: the config that was last accepted, or its own if there is none;
 4. the next epoch, if nobody has promised more meanwhile.
@@ -21,6 +21,7 @@ from msgspec.structs import replace
 
 from evoring.peer.membership import peerset
 from evoring.peer.membership.config import Config, Version
+from evoring.peer.membership.peerset import NOBODY, PeerSet
 
 Number = tuple[int, int]  # a count, and a random part: a proposer's disk may roll back, so no counter is unique
 
@@ -32,34 +33,36 @@ class Proposal(msgspec.Struct, array_like=True, frozen=True):
 
 class Agreement(msgspec.Struct, array_like=True, frozen=True):
     version: Version = (0, 0)  # of the latest config that is known to be decided
-    carried: bool = True
+    transferred: bool = True
     promised: Number = (0, 0)
     accepted: Proposal | None = None
 
     @classmethod
     def on(cls, config: Config) -> "Agreement":
-        return cls(config.version, carried=peerset.unpack(config.previous_voters) in (0, config.voters))
+        return cls(config.version, transferred=peerset.unpack(config.previous_voters) in (NOBODY, config.voters))
 
     @property
     def is_at_rest(self) -> bool:
-        return self.carried and self.accepted is None
+        return self.transferred and self.accepted is None
 
     def merge(self, other: "Agreement") -> "Agreement":
         if self.version != other.version:
             return self if self.version > other.version else other
         accepted = max(filter(None, (self.accepted, other.accepted)), key=lambda each: each.number, default=None)
-        return Agreement(self.version, self.carried or other.carried, max(self.promised, other.promised), accepted)
+        return Agreement(
+            self.version, self.transferred or other.transferred, max(self.promised, other.promised), accepted
+        )
 
     def advance(self, number: Number, propose: Callable[[], Config]) -> "Agreement | None":
         """What the proposer with this number writes next, given that this state is settled. None if it is outbid."""
-        if not self.carried:
-            return replace(self, carried=True)
+        if not self.transferred:
+            return replace(self, transferred=True)
         if self.promised != number:
             return replace(self, promised=number) if self.promised < number else None
         if self.accepted is None or self.accepted.number != number:
             return replace(self, accepted=Proposal(number, self.accepted.config if self.accepted else propose()))
         return Agreement.on(self.accepted.config)
 
-    def electorates(self, config: Config) -> tuple[int, ...]:
+    def electorates(self, config: Config) -> tuple[PeerSet, ...]:
         """A quorum is a majority of each of these sets."""
-        return (config.voters,) if self.carried else (config.voters, peerset.unpack(config.previous_voters))
+        return (config.voters,) if self.transferred else (config.voters, peerset.unpack(config.previous_voters))

@@ -1,27 +1,32 @@
-"""Reads the best from the register (P4). A hub does so once for all who are waiting."""
+"""Reads the best from the register (P4). A hub does so once for all who are waiting.
+
+It asks the committee whether anything has changed since its last read, and polls the ring only if so.
+"""
 
 import asyncio
 
 from evoring.peer.context import Context
-from evoring.peer.ports import TICK_S
-from evoring.peer.quorum.register import Committed, Register
+from evoring.peer.quorum.register import Register
 from evoring.peer.quorum.run_state import Best, RunState
 from evoring.peer.rpc.calls import Message, Request
 from evoring.peer.rpc.hubs import Hub, ask_hub
 from evoring.peer.waiting import Batcher, now
 
-READ_SPACING_S = TICK_S / 2
-FORWARD_SPACING_S = 0.01
-READ_HEDGE_S = 0.2
+FORWARD_SPACING_S = 0.004
+CONFIRM_SPACING_S = 0.008
+RETRY_S = 0.1
+READ_HEDGE_S = 0.1
 REFUTE_S = 2.0
 
 
 class Reading(Message, frozen=True):
     caught_up: bool
-    best: Best | None
+    best: Best | None = None
+    has_changed: bool = True  # since the asker last read it; if not, `best` is left out
 
 
 class ReadBest(Request[Reading], frozen=True):
+    confirmed: tuple[float, bytes] | None
     offer: Best | None
 
 
@@ -29,7 +34,9 @@ class BestReader:
     def __init__(self, ctx: Context, register: Register) -> None:
         self._ctx = ctx
         self._register = register
-        self._reads = Batcher(ctx.spawn, self._read, lambda: ctx.tick_in(0.0, READ_SPACING_S))
+        self._confirmed: Best | None = None  # the last that this peer has read
+        self._confirmations = Batcher(ctx.spawn, self._confirm, self._spacing_s)
+        self._reads = Batcher(ctx.spawn, self._read, lambda: self._spacing_s() + ctx.members.size / 6000)
         self._forwarded = Batcher(ctx.spawn, self._forward, lambda: FORWARD_SPACING_S)
         self._members_changed_at = float("-inf")
         ctx.members.listeners.append(self._on_change)
@@ -38,11 +45,15 @@ class BestReader:
     async def best(self) -> Best | None:
         """A peer that is wrongly declared down counts so until it refutes that. A refusal waits out such news."""
         began = now()
-        while (reading := await self._forwarded.join(None)) is None or not reading.caught_up:
+        while (reading := await self._forwarded.join(None)) is None:
             if now() - min(began, self._members_changed_at) > REFUTE_S:
                 raise self._register.no_majority()
-            await asyncio.sleep(READ_SPACING_S)
+            await asyncio.sleep(RETRY_S)
         return reading.best
+
+    def _spacing_s(self) -> float:
+        """The slower the ring, the more readers share each round."""
+        return max(CONFIRM_SPACING_S, self._ctx.health.slack_s / 2, self._ctx.health.loss_s)
 
     def _on_change(self, peer: int) -> None:
         self._members_changed_at = now()
@@ -50,17 +61,29 @@ class BestReader:
     async def _forward(self, wishes: list[None]) -> Reading | None:
         if self._ctx.members.margin < 0:
             return None
-        reading = await ask_hub(
-            self._ctx, Hub.BEST, ReadBest(self._register.run_state.best), READ_HEDGE_S, timeout_s=4.0
-        )
+        confirmed, best = self._confirmed, self._register.run_state.best
+        rank = (confirmed.score, confirmed.id) if confirmed else None
+        request = ReadBest(rank, best if best and (confirmed is None or best > confirmed) else None)
+        reading = await ask_hub(self._ctx, Hub.BEST, request, READ_HEDGE_S, timeout_s=4.0)
         if reading is not None and not reading.caught_up and not self._ctx.health.is_overloaded:
-            reading = await self._on_read(ReadBest(None), self._ctx.me)  # the hub may be behind a bad link
-        return reading
+            reading = await self._on_read(request, self._ctx.me)  # the hub may be behind a bad link
+        if reading is None or not reading.caught_up:
+            return None
+        self._confirmed = reading.best if reading.has_changed else confirmed
+        return Reading(True, self._confirmed)
 
     async def _on_read(self, request: ReadBest, sender: int) -> Reading:
-        self._register.merge(RunState(best=request.offer))
-        committed = await self._reads.join(None)
-        return Reading(committed is not None, committed.run_state.best if committed else None)
+        if request.offer:
+            self._register.merge(RunState(best=request.offer))
+        run_state = await self._confirmations.join(None) or await self._reads.join(None)
+        if run_state is None or run_state.best_rank == request.confirmed:
+            return Reading(run_state is not None, has_changed=False)
+        return Reading(True, run_state.best)
 
-    async def _read(self, wishes: list[None]) -> Committed | None:
-        return await self._register.read_with_writeback(caught_up=True)
+    async def _confirm(self, wishes: list[None]) -> RunState | None:
+        """Where packets are lost, too few would answer the one try."""
+        return None if self._ctx.health.loss_s else await self._register.confirm()
+
+    async def _read(self, wishes: list[None]) -> RunState | None:
+        committed = await self._register.read_with_writeback(caught_up=True)
+        return committed.run_state if committed else None

@@ -9,6 +9,7 @@ from evoring.model.errors import Unsure
 from evoring.peer.context import Context
 from evoring.peer.membership import peerset
 from evoring.peer.membership.config import Config, Version
+from evoring.peer.membership.peerset import NOBODY, PeerSet
 from evoring.peer.quorum.agreement import Number
 from evoring.peer.quorum.register import Committed, Register
 from evoring.peer.quorum.run_state import RunState
@@ -27,19 +28,26 @@ class Reconfigurer:
         self._ctx = ctx
         self._register = register
         self._turn = asyncio.Lock()
+        self._had_a_quorum = True  # in its last round
 
     @property
     def is_under_way(self) -> bool:
         """Here or elsewhere. A change that can wait should not outbid it."""
         agreement, quiet_s = self._register.run_state.agreement, now() - self._register.agreement_changed_at
         has_begun = not agreement.is_at_rest or agreement.promised > (0, 0)
-        return self._turn.locked() or (has_begun and quiet_s < ABANDONED_S + 2 * self._ctx.health.slack_s)
+        return self._turn.locked() or (has_begun and quiet_s < ABANDONED_S + 2 * self._delay_s)
 
-    async def change(self, propose: Propose) -> Config:
+    @property
+    def _delay_s(self) -> float:
+        """What a step may take beyond the usual. This peer's disk stands for the others'."""
+        return self._ctx.health.slack_s + 2 * self._ctx.store.write_s
+
+    async def change(self, propose: Propose, present: PeerSet = NOBODY) -> Config:
         """Gives a config that has the change, and that the previous voters are not needed for any more.
 
         `propose` derives it from the agreed one, and gives that back if it has the change already. It may be called
-        again, and may raise. This raises Unsure, and the change may then still take effect.
+        again, and may raise. This raises Unsure, and the change may then still take effect. For `present`, see
+        `Operator.recover`.
         """
         register, deadline = self._register, now() + CHANGE_S
         async with self._turn:
@@ -47,9 +55,9 @@ class Reconfigurer:
             number, back_off_s = self._promise(), BACK_OFF_S * (1 + self._ctx.members.size / 100)
             while now() < deadline:
                 is_decided = mine is not None and self._ctx.config.descends_from(mine)
-                committed = await register.read_with_writeback(
-                    register.run_state.agreement.is_at_rest and not is_decided, caught_up=True
-                )
+                thorough = bool(present) or (register.run_state.agreement.is_at_rest and not is_decided)
+                committed = await register.read_with_writeback(thorough, caught_up=True, present=present)
+                self._had_a_quorum = committed is not None
                 if committed is None:
                     raise register.no_majority()
                 state, config = committed.run_state.agreement, committed.config
@@ -65,14 +73,16 @@ class Reconfigurer:
                         self._ctx.log("decided", config=state.accepted.config)
                     register.merge(RunState(following), state.accepted.config if state.accepted else None)
                 else:
-                    await asyncio.sleep((back_off_s + 2 * self._ctx.health.slack_s) * (1 + self._ctx.rng.random()))
+                    await asyncio.sleep((back_off_s + 2 * self._delay_s) * (1 + self._ctx.rng.random()))
                     number, back_off_s = self._promise(), min(1.5 * back_off_s, ABANDONED_S)
         raise Unsure("other changes kept coming first; try again")
 
     def _promise(self) -> Number:
+        """Without a quorum it is written only after a round has had one, or each vain try would outbid a `recover`."""
         agreement = self._register.run_state.agreement
         number = (agreement.promised[0] + 1, self._ctx.rng.getrandbits(62))
-        self._register.merge(RunState(replace(agreement, promised=number)))
+        if self._had_a_quorum:
+            self._register.merge(RunState(replace(agreement, promised=number)))
         return number
 
 

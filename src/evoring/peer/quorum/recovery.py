@@ -20,7 +20,8 @@ from evoring.peer.context import Context
 from evoring.peer.membership import peerset
 from evoring.peer.membership.config import Config, Version
 from evoring.peer.membership.failure_detector import FailureDetector
-from evoring.peer.membership.members import TIE_BREAK_BITS, MemberState
+from evoring.peer.membership.members import MemberState
+from evoring.peer.membership.peerset import NOBODY, PeerSet
 from evoring.peer.quorum.register import Register, Votes
 from evoring.peer.quorum.run_state import RunState
 from evoring.peer.rpc.calls import Message, Request
@@ -35,7 +36,7 @@ LONGEST_WAIT_S = 60.0
 class RecoveryReply(Message, frozen=True):
     answered: bytes
     agreed: bytes
-    carried: bool  # among caught-up peers
+    has_quorum: bool  # among caught-up peers
     run_state: RunState
     config: Config | None  # if later than the asker's
     members: list[MemberState]  # where the asker's table differs
@@ -50,12 +51,10 @@ class Recover(Request[RecoveryReply], frozen=True):
 
 class Recovery:
     def __init__(self, ctx: Context, register: Register, detector: FailureDetector) -> None:
-        self.has_caught_up = asyncio.Event()  # in this session
-        self.saw_waiting = False  # while caught up
         self._ctx = ctx
         self._register = register
         self._detector = detector
-        self._answered = 0  # in this pass
+        self._answered = NOBODY  # in this pass
         self._changed = AutoResetEvent()
         self._batcher = Batcher(ctx.spawn, self._hold_round, lambda: 0.1 + ctx.members.size / 3000 + ctx.health.slack_s)
         ctx.rpc.serve(Recover, self._on_request)
@@ -63,15 +62,8 @@ class Recovery:
         register.listeners.append(self._changed.set)
 
     @property
-    def _witnesses(self) -> int:
-        """A process that has itself just joined, or founded the ring, has no old disk."""
-        ctx, member = self._ctx, self._ctx.config.by_id.get(self._ctx.me)
-        is_new = member and (member.nonce == ctx.session or not ctx.members.mine.incarnation >> TIE_BREAK_BITS)
-        return self._register.required_voters if is_new else self._register.run_state.witnesses(ctx.config)
-
-    @property
-    def _unheard(self) -> int:
-        return self._witnesses & ~self._answered
+    def _unheard(self) -> PeerSet:
+        return self._register.run_state.must_answer(self._ctx.config) - self._answered
 
     async def run(self) -> None:
         await self._detector.joined.wait()
@@ -83,22 +75,20 @@ class Recovery:
 
     async def _recover(self, incarnation: int) -> None:
         members, register = self._ctx.members, self._register
-        self._answered, is_second_pass, attempt = 1 << self._ctx.me, False, 0
+        self._answered, is_second_pass, attempt = peerset.of([self._ctx.me]), False, 0
         while not register.caught_up and members.mine.incarnation == incarnation:
             if members.margin >= 0 and (reply := await self._ask()) and reply.incarnation == incarnation:
                 self._answered |= peerset.unpack(reply.answered if is_second_pass else reply.agreed)
-                all_agreed = not self._witnesses & ~peerset.unpack(reply.agreed)
+                all_agreed = not register.run_state.must_answer(members.config) - peerset.unpack(reply.agreed)
                 is_complete = all_agreed or (is_second_pass and not self._unheard)
-                if (reply.carried or (is_complete and await self._is_latest())) and await register.sync():
-                    self.saw_waiting |= not members.config.is_started and register.run_state.agreement.accepted is None
+                if (reply.has_quorum or (is_complete and await self._is_latest())) and await register.sync():
                     register.admit(incarnation)
-                    self.has_caught_up.set()
                 elif not (self._unheard or is_second_pass):
-                    self._answered, is_second_pass, attempt = 1 << self._ctx.me, True, 0
+                    self._answered, is_second_pass, attempt = peerset.of([self._ctx.me]), True, 0
                     continue
             wait_s = RETRY_S[min(attempt, len(RETRY_S) - 1)] * (1 + members.size / 300)
             await asyncio.sleep(wait_s + 2 * self._ctx.health.slack_s * self._ctx.rng.random())
-            if members.is_majority(self._answered) and self._unheard.bit_count() <= members.size // 10 + 1:
+            if members.is_majority(self._answered) and len(self._unheard) <= members.size // 10 + 1:
                 wait_s = min(attempt**2 / 4, LONGEST_WAIT_S) * (1 + members.size / 300)
                 await self._await_the_unheard(wait_s, must_agree=not is_second_pass)
             attempt += 1
@@ -113,12 +103,12 @@ class Recovery:
         """They may stay away for days, which is too long to keep the hub busy. Or the hub may not reach them."""
         ends = now() + wait_s
         while self._unheard and not self._register.caught_up and now() < ends:
-            present = peerset.ids(self._unheard & self._ctx.members.up)[:DIRECT_PEERS]
+            present = list(self._unheard & self._ctx.members.up)[:DIRECT_PEERS]
             answers = await asyncio.gather(*(self._register.exchange_with(peer) for peer in present))
             counts = (votes is not None and (votes.agreed or not must_agree) for votes in answers)
             self._answered |= peerset.of(itertools.compress(present, counts))
-            if self._unheard:
-                await self._changed.wait(ends - now())
+            if self._unheard:  # one that is up may abstain at first, and nothing tells when it would agree
+                await self._changed.wait(min(ends - now(), RETRY_S[-1]))
 
     async def _ask(self) -> RecoveryReply | None:
         members = self._ctx.members
@@ -134,11 +124,11 @@ class Recovery:
         members = self._ctx.members
         members.merge([request.mine])
         incarnation = members.incarnation_of(sender)
-        replies, carried = await self._batcher.join(None)
+        replies, has_quorum = await self._batcher.join(None)
         config = members.config if members.config.version > request.version else None
         run_state, rows = self._register.run_state, members.differences(request.digests)
         return RecoveryReply(
-            peerset.pack(replies.answered), replies.answer.agreed, carried, run_state, config, rows, incarnation
+            peerset.pack(replies.answered), replies.answer.agreed, has_quorum, run_state, config, rows, incarnation
         )
 
     async def _hold_round(self, wishes: list[None]) -> tuple[Replies[Votes], bool]:

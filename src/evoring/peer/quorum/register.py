@@ -13,6 +13,8 @@ The third rule is a crash vector compared by digest. Without it a peer could con
 from peers that the write had not reached yet, and still count. With it, those peers know the new incarnation and
 abstain.
 
+In a large ring a quorum must also have a few of the `committee`.
+
 Two rounds with a quorum share a voter, so the later one reads whatever the earlier one wrote; `agreement` says why
 that holds across epochs. `read_with_writeback` reads and then writes back, so what it returns is never less than
 anything that any peer returned before.
@@ -31,7 +33,9 @@ from evoring.peer.membership import peerset
 from evoring.peer.membership.config import Config, Phase, Version
 from evoring.peer.membership.gossip import Gossip
 from evoring.peer.membership.members import NEWS_ROWS, MemberState
+from evoring.peer.membership.peerset import NOBODY, PeerSet
 from evoring.peer.quorum import stored
+from evoring.peer.quorum.committee import committee, meets_every_read_quorum, read_quorum
 from evoring.peer.quorum.run_state import RunState
 from evoring.peer.rpc.calls import ANYONE, Message
 from evoring.peer.rpc.scatter_gather import Query, Replies, ScatterGather
@@ -39,11 +43,9 @@ from evoring.peer.waiting import now
 
 READ_S = 3.0
 ROUNDS_PER_READ = 8
+CONFIRM_S = 0.03
 NEW_INCARNATION_S = 1.0
-BRING_BACK = (
-    "Start them, with their disks. If those are gone, start the ids on any machine with `evoring launch --ids`, or "
-    "give them up for good with `evoring retire`."
-)
+BRING_BACK = "Start them with their disks, or mend the network. If they are gone for good, run `evoring recover`."
 
 
 class Votes(Message, frozen=True):
@@ -55,7 +57,7 @@ class Votes(Message, frozen=True):
     config: Config | None = None  # if later than the quorum round's
     news: list[MemberState] = msgspec.field(default_factory=list)
 
-    def voters(self, caught_up: bool) -> int:
+    def voters(self, caught_up: bool) -> PeerSet:
         return peerset.unpack(self.caught_up if caught_up else self.agreed)
 
 
@@ -95,7 +97,7 @@ class Register:
         self.last_committed = RunState()  # on a caught-up majority
         self.listeners: list[Callable[[], None]] = []  # told of a new run state, and when this incarnation is admitted
         self.agreement_changed_at = now()
-        self.forked = False
+        self.forked_at = float("-inf")
         self.exiting = False
         self._ctx = ctx
         self._scatter = scatter
@@ -105,7 +107,8 @@ class Register:
         self._saved = self.run_state
         self._saved_config: Config | None = None
         self._saved_digest = self.run_state.digest()
-        self._only_me = peerset.pack(1 << ctx.me) if ctx.me != ANYONE else b""
+        self._only_me = peerset.pack(peerset.of([ctx.me])) if ctx.me != ANYONE else b""
+        self._derive()
         ctx.rpc.serve(QuorumRound, self._on_round)
 
     @property
@@ -117,21 +120,8 @@ class Register:
         return self._ctx.config.phase == Phase.FINISHED
 
     @property
-    def awaited(self) -> int:
-        return self.run_state.awaited(self._ctx.config)
-
-    @property
-    def unretired(self) -> int:
-        return self._ctx.config.everyone & ~peerset.unpack(self.run_state.retired)
-
-    @property
-    def required_voters(self) -> int:
+    def required_voters(self) -> PeerSet:
         return self.run_state.required_voters(self._ctx.config)
-
-    @property
-    def copies(self) -> int:
-        """How many copies of an entry this ring can keep."""
-        return max(1, min(self._ctx.run.archive.copies, (self.unretired & self._ctx.config.staying).bit_count()))
 
     async def load(self) -> None:
         if saved := await self._ctx.store.read(lambda connection: stored.read(connection, self._ctx.run.peers)):
@@ -142,8 +132,8 @@ class Register:
         """Fetches any later config that a message has shown."""
         rpc = self._ctx.rpc
         while True:
-            await rpc.is_behind.wait(3600)
-            if rpc.ahead[0] > self._ctx.config.version and not await self.exchange_with(ANYONE, rpc.ahead[1], tries=2):
+            await rpc.heard_ahead.wait(3600)
+            if rpc.is_behind and not await self.exchange_with(ANYONE, rpc.ahead[1], tries=2):
                 rpc.ahead = self._ctx.config.version, ""
 
     def admit(self, incarnation: int) -> None:
@@ -159,24 +149,33 @@ class Register:
         ctx, before = self._ctx, self.run_state.agreement
         if run_state.agreement.version <= before.version:
             config = ctx.config
+            if (0, 0) < run_state.agreement.version < before.version:  # in a fork, its ids may be other peers'
+                run_state = replace(run_state, retired=b"", done=b"")
         elif config is None or config.version != run_state.agreement.version:
             config = before.accepted.config if before.accepted else None
             if config is None or config.version != run_state.agreement.version:
                 return
-        merged = self.run_state.merge(run_state)
+        merged = self._without_foreign_ids(config).merge(run_state)
         if merged == self.run_state:
             return
         if config is not ctx.config:
-            merged = merged.merge(RunState(term=config.term, done=config.done, period=config.period))
+            merged = merged.merge(
+                RunState(rules_version=config.rules_version, done=config.done, continuation=config.continuation)
+            )
             self._note_epoch(config)
-        if config is not ctx.config or merged.agreement.carried != before.carried:
+        if config is not ctx.config or merged.agreement.transferred != before.transferred:
             ctx.members.follow(config, merged.agreement.electorates(config))
-            joint = not merged.agreement.carried
+            joint = not merged.agreement.transferred
             ctx.log("epoch", epoch=config.epoch, digest=config.version[1], members=len(config.members), joint=joint)
         if merged.agreement != before:
             self.agreement_changed_at = now()
         self.run_state = self._trimmed(merged)
+        self._derive()
         self._tell_listeners()
+
+    def has_saved(self, digest: bytes) -> bool:
+        """That run state, and no later one is known."""
+        return digest == self._saved_digest and self.run_state == self._saved
 
     async def sync(self) -> bool:
         """Whether all that was known at the call is now on this disk."""
@@ -195,19 +194,26 @@ class Register:
             raise self.no_majority()
         return committed.run_state
 
-    async def read_with_writeback(self, thorough: bool = False, caught_up: bool = False) -> Committed | None:
+    async def read_with_writeback(
+        self, thorough: bool = False, caught_up: bool = False, present: PeerSet = NOBODY
+    ) -> Committed | None:
         """Run state that a majority has synced, and that cover all that were settled before. None without a majority.
 
-        `thorough` also waits for the rest of the live peers. `caught_up` counts only caught-up voters.
+        `thorough` also waits for the rest of the live peers. `caught_up` counts only caught-up voters. With `present`,
+        all of those peers must agree, and the votes of the others are taken as given.
         """
         deadline = now() + READ_S
         read: RunState | None = None
         busy = b""
         for attempt in range(ROUNDS_PER_READ):
             written, config, electorates = self.run_state, self._ctx.config, self._ctx.members.electorates
-            is_known = written == self.last_committed and written.agreement.carried
+            is_known = written == self.last_committed and written.agreement.transferred
             by_digest = caught_up and not thorough and attempt == 0 and is_known
             replies = await self.quorum_round(caught_up, by_digest=by_digest, thorough=thorough, retry=attempt > 0)
+            if present:
+                counted = self._ctx.members.counted
+                votes = b"" if counted & present - replies.answer.voters(caught_up=False) else peerset.pack(counted)
+                replies = Replies(counted, replace(replies.answer, agreed=votes, caught_up=votes))
             busy = peerset.union((busy, replies.answer.busy))
             if electorates is not self._ctx.members.electorates:
                 read = None
@@ -221,6 +227,18 @@ class Register:
             elif now() > deadline or self._lacks_voters(replies, caught_up):
                 break
         return None
+
+    async def confirm(self) -> RunState | None:
+        """The last committed run state, if a read quorum has it and nothing newer. It asks only the committee."""
+        members, run_state = self._ctx.members, self.last_committed
+        voters, electorates = members.config.voters, members.electorates
+        asked, needed = committee(voters) & members.up & self.required_voters, read_quorum(voters)
+        if run_state != self.run_state or not run_state.agreement.transferred or len(asked) < needed:
+            return None
+        news = members.new_incarnations(NEW_INCARNATION_S)
+        request = QuorumRound(members.config.version, members.incarnations_digest, news, run_state.digest(), False)
+        votes = await self._scatter.first(request, list(asked), needed, _confirms, CONFIRM_S)
+        return run_state if votes and electorates is members.electorates else None
 
     async def quorum_round(
         self,
@@ -240,14 +258,14 @@ class Register:
 
         def enough(replies: Replies[Votes]) -> bool:
             # Once those who abstained are too many, waiting for stragglers cannot help; another quorum round may.
-            abstained = replies.answered & ~replies.answer.voters(caught_up)
-            hopeless = members.is_majority(replies.answered) and not members.is_majority(members.up & ~abstained)
+            abstained = replies.answered - replies.answer.voters(caught_up)
+            hopeless = members.is_majority(replies.answered) and not members.is_majority(members.up - abstained)
             is_over = not thorough and (
                 self.has_quorum(replies, caught_up) or (hopeless and not registers_incarnations)
             )
             return is_over or replies.answer.config is not None
 
-        replies = await self._scatter.poll(quorum_round, enough, thrifty=by_digest)
+        replies = await self._scatter.poll(quorum_round, enough, hasty=by_digest)
         self.merge(replies.answer.run_state or self.run_state, replies.answer.config)
         members.merge(replies.answer.news)
         if electorates is not members.electorates:
@@ -264,41 +282,58 @@ class Register:
         votes = await self._ctx.rpc.call(peer, quorum_round, 0.5, tries, address)
         if votes is not None and votes.run_state is not None:
             self.merge(votes.run_state, votes.config)
+            members.merge(votes.news)
         return votes
 
     def has_quorum(self, replies: Replies[Votes], caught_up: bool) -> bool:
         voters = replies.answer.voters(caught_up)
-        return self._ctx.members.is_majority(voters & self.required_voters if caught_up else voters)
+        members, voters = self._ctx.members, voters & self.required_voters if caught_up else voters
+        return members.is_majority(voters) and all(meets_every_read_quorum(voters, of) for of in members.electorates)
 
     def absent(self) -> list[int]:
         """Those who are down and whom a recovery would wait for."""
-        return peerset.ids(self.run_state.witnesses(self._ctx.config) & ~self._ctx.members.up)
+        return list(self.run_state.must_answer(self._ctx.config) - self._ctx.members.up)
 
     def no_majority(self) -> Unsure:
         members = self._ctx.members
         if members.margin < 0:
             up = len(members.alive())
-            return Unsure(f"this peer reaches {up} of {members.size} peers, and needs {up - members.margin} to be sure")
+            reach = f"this peer reaches {up} of {members.size} peers, and needs {up - members.margin} to be sure"
+            return Unsure(f"{reach}; the others are down. {BRING_BACK}")
         if absent := self.absent():
             ids = ",".join(map(str, absent))
             return Unsure(f"the ring has yet to hear from peers {ids}, which may know more than the rest. {BRING_BACK}")
+        if not all(meets_every_read_quorum(members.up, voters) for voters in members.electorates):
+            return Unsure(f"nearly all of the peers that confirm reads are down. {BRING_BACK}")
         return Unsure("too few peers voted; some are still catching up after their start")
+
+    def _derive(self) -> None:
+        config = self._ctx.config
+        self.awaited = self.run_state.awaited(config)
+        self.unretired = config.everyone - peerset.unpack(self.run_state.retired)
+        self.copies = max(1, min(self._ctx.run.archive.copies, len(self.unretired & config.staying)))  # of an entry
 
     def _note_epoch(self, config: Config) -> None:
         ctx = self._ctx
         if ctx.config.epoch and config.descends_from(ctx.config) is False:
-            self.forked = True
+            self.forked_at = now()
             ctx.log("forked", epoch=ctx.config.epoch, replaced_by=config.epoch)
         ctx.run = replace(configured(ctx.run_file, config.settings), stop=config.stop or ctx.run_file.stop)
 
+    def _without_foreign_ids(self, config: Config) -> RunState:
+        """Those that this config, from the other branch of a fork, has granted to other peers."""
+        if config is self._ctx.config or config.descends_from(self._ctx.config):
+            return self.run_state
+        grants = {(member.id, member.nonce) for member in self._ctx.config.members}
+        return self.run_state.among(peerset.of(each.id for each in config.members if (each.id, each.nonce) in grants))
+
     def _trimmed(self, run_state: RunState) -> RunState:
-        retired = peerset.unpack(run_state.retired) & self._ctx.members.counted
-        return replace(run_state, retired=peerset.pack(retired)) if run_state.retired else run_state
+        return run_state.among(self._ctx.members.counted)
 
     def _lacks_voters(self, replies: Replies[Votes], caught_up: bool) -> bool:
         members = self._ctx.members
-        not_caught_up = peerset.unpack(replies.answer.agreed) & ~replies.answer.voters(caught_up)
-        return not (members.is_majority(replies.answered) and members.is_majority(members.counted & ~not_caught_up))
+        not_caught_up = peerset.unpack(replies.answer.agreed) - replies.answer.voters(caught_up)
+        return not (members.is_majority(replies.answered) and members.is_majority(members.counted - not_caught_up))
 
     def _on_round(self, quorum_round: QuorumRound, sender: int) -> Votes | Awaitable[Votes]:
         if isinstance(quorum_round.run_state, bytes):
@@ -321,16 +356,23 @@ class Register:
         members, me = self._ctx.members, self._only_me
         same_incarnations = quorum_round.incarnations_digest == members.incarnations_digest
         agrees = same_incarnations and quorum_round.version == members.config.version
+        news = [] if same_incarnations else members.new_incarnations(float("inf"))[-4:]
+        if is_ahead := members.config.version > quorum_round.version:  # the asker may have no member's address
+            news = [members.mine, *(members.rows[peer] for peer in members.others(3))]
         return Votes(
             me if agrees and (synced or quorum_round.registers_incarnations) else b"",
             me if agrees and synced and self.caught_up else b"",
             me if self._is_busy() else b"",
             me if self.exiting else b"",
             None if same_run_state else self.run_state,
-            members.config if members.config.version > quorum_round.version else None,
-            [] if same_incarnations else members.new_incarnations(float("inf"))[-4:],
+            members.config if is_ahead else None,
+            news,
         )
 
     def _tell_listeners(self) -> None:
         for listener in self.listeners:
             listener()
+
+
+def _confirms(votes: Votes) -> bool:
+    return bool(votes.caught_up) and votes.run_state is None

@@ -1,7 +1,8 @@
 """The state of a run that all peers share. It is a join-semilattice: it only grows, and merges in any order.
 
 A peer that has missed a change of the stop rules may conclude from the old ones that the run should stop, or that it is
-done. So such conclusions count only in the *term* in which they were drawn, and a stop only until the run is continued.
+done. So such conclusions count only under the version of the rules that they were drawn from, and a stop only until the
+run is continued.
 """
 
 import hashlib
@@ -11,6 +12,7 @@ import msgspec
 
 from evoring.peer.membership import peerset
 from evoring.peer.membership.config import Config, Phase
+from evoring.peer.membership.peerset import NOBODY, PeerSet
 from evoring.peer.quorum.agreement import Agreement
 from evoring.peer.rpc.calls import Message
 
@@ -30,6 +32,12 @@ class Floor(Message, frozen=True, order=True):
     id: bytes = b""
     leaders: int = 0  # at least so many entries are at or above it
     disk_mb: float = 0.0  # the budget that had room for no more, if that is why it was raised
+    by_a_majority: bool = True  # or else the rest of the ring may never hear of all those entries
+
+    @property
+    def indexed(self) -> int:
+        """An index with fewer has forgotten some."""
+        return self.leaders * self.by_a_majority
 
     @property
     def rank(self) -> tuple[float, bytes]:
@@ -41,10 +49,10 @@ class RunState(Message, frozen=True):
     best: Best | None = None
     floor: Floor = Floor()
     retired: bytes = b""  # members that an operator has given up on, until a config has removed them
-    term: int = 0
+    rules_version: int = 0
     rule_met: str = ""
     done: bytes = b""
-    period: int = 0
+    continuation: int = 0
     stop_asked: bool = False
     exhausted: bool = False  # no peer could find a new structure
 
@@ -59,21 +67,31 @@ class RunState(Message, frozen=True):
     def merge(self, other: "RunState") -> "RunState":
         if other == self:
             return self
-        term, period = max(self.term, other.term), max(self.period, other.period)
-        in_term = [run_state for run_state in (self, other) if run_state.term == term]
-        in_period = [run_state for run_state in (self, other) if run_state.period == period]
+        rules_version, continuation = (
+            max(self.rules_version, other.rules_version),
+            max(self.continuation, other.continuation),
+        )
+        same_rules = [run_state for run_state in (self, other) if run_state.rules_version == rules_version]
+        same_continuation = [run_state for run_state in (self, other) if run_state.continuation == continuation]
         return RunState(
             self.agreement.merge(other.agreement),
             max(filter(None, (self.best, other.best)), default=None),
             max(self.floor, other.floor),
             peerset.union((self.retired, other.retired)),
-            term,
-            max(run_state.rule_met for run_state in in_term),
-            peerset.union(run_state.done for run_state in in_term),
-            period,
-            any(run_state.stop_asked for run_state in in_period),
-            any(run_state.exhausted for run_state in in_period),
+            rules_version,
+            max(run_state.rule_met for run_state in same_rules),
+            peerset.union(run_state.done for run_state in same_rules),
+            continuation,
+            any(run_state.stop_asked for run_state in same_continuation),
+            any(run_state.exhausted for run_state in same_continuation),
         )
+
+    def among(self, peers: PeerSet) -> "RunState":
+        """Without what it says of other peers."""
+        if not (self.retired or self.done):
+            return self
+        retired, done = (peerset.pack(peerset.unpack(each) & peers) for each in (self.retired, self.done))
+        return msgspec.structs.replace(self, retired=retired, done=done)
 
     def dominates(self, other: "RunState") -> bool:
         return self.merge(other) == self
@@ -81,20 +99,20 @@ class RunState(Message, frozen=True):
     def digest(self) -> bytes:
         return hashlib.blake2b(msgspec.msgpack.encode(self), digest_size=12).digest()
 
-    def required_voters(self, config: Config) -> int:
+    def required_voters(self, config: Config) -> PeerSet:
         """The voters that keep the best. A retired one is not waited for after a restart, so it never counts."""
         electorates = self.agreement.electorates(config)
         voters = electorates[0] | electorates[-1]
-        unretired = voters & ~peerset.unpack(self.retired)
+        unretired = voters - peerset.unpack(self.retired)
         return unretired if peerset.is_majority(unretired, electorates) else voters
 
-    def witnesses(self, config: Config) -> int:
-        """Who must answer a recovery that has no quorum. A ring's founder votes alone at first, and its disk from then
-        must not pass for the whole ring."""
+    def must_answer(self, config: Config) -> PeerSet:
+        """Who must answer a recovery that has no quorum. The disk of a sole voter may be from before the others
+        got their votes, and must not pass for the whole ring."""
         voters = self.required_voters(config)
-        return voters if config.voters.bit_count() > 1 else voters | config.everyone & ~peerset.unpack(self.retired)
+        return voters if len(config.voters) > 1 else voters | config.everyone - peerset.unpack(self.retired)
 
-    def awaited(self, config: Config) -> int:
+    def awaited(self, config: Config) -> PeerSet:
         """The members that are neither done nor retired."""
         is_over = config.phase == Phase.FINISHED
-        return 0 if is_over else config.everyone & ~peerset.unpack(self.retired) & ~peerset.unpack(self.done)
+        return NOBODY if is_over else config.everyone - peerset.unpack(self.retired) - peerset.unpack(self.done)

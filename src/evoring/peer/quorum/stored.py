@@ -17,12 +17,6 @@ FORMAT_1 = "facts"
 RunState1 = tuple[int, Best | None, tuple[int, int, StopRules] | None, str, bytes, bool, bytes, bool, bool]
 
 
-def first_running(peers: int) -> Config:
-    """The same wherever it is made, so a roster that is started twice has one history."""
-    roster = Config.of_roster(peers)
-    return replace(roster, phase=Phase.RUNNING).succeeding(roster)
-
-
 def write(connection: sqlite3.Connection, run_state: RunState, config: Config | None) -> bool:
     meta.put(connection, RUN_STATE, run_state)
     meta.delete(connection, FORMAT_1)
@@ -36,6 +30,8 @@ def read(connection: sqlite3.Connection, peers: int) -> tuple[RunState, Config |
     if (old := meta.get(connection, FORMAT_1, RunState1)) is not None:
         return _upgraded(old, peers)
     run_state, config = meta.get(connection, RUN_STATE, RunState) or RunState(), meta.get(connection, CONFIG, Config)
+    if config and config.phase == Phase.WAITING:  # format 2 could change the stop rules before the start
+        config = None
     if run_state.agreement.version != (config.version if config else (0, 0)):
         run_state = replace(run_state, agreement=Agreement.on(config) if config else Agreement())
     return run_state, config
@@ -44,10 +40,21 @@ def read(connection: sqlite3.Connection, peers: int) -> tuple[RunState, Config |
 def _upgraded(old: RunState1, peers: int) -> tuple[RunState, Config | None]:
     """Each change of the rules, and the finish, counts as an epoch, so a peer that missed one has an earlier config."""
     start, best, rules, rule_met, done, stop_asked, retired, exhausted, finished = old
-    term, _, stop = rules or (0, 0, None)
-    config = first_running(peers) if start else Config.of_roster(peers)
-    if term or finished:
+    rules_version, _, stop = rules or (0, 0, None)
+    if not start:
+        return RunState(), None
+    config = Config.of_roster(peers).succeeding(Config.of_roster(peers))
+    if rules_version or finished:
         phase = Phase.FINISHED if finished else config.phase
-        config = replace(config, epoch=config.epoch + term + finished, ancestors=(), phase=phase, term=term, stop=stop)
-    run_state = RunState(Agreement.on(config), best, retired=retired, term=term, rule_met=rule_met, done=done)
+        config = replace(
+            config,
+            epoch=config.epoch + rules_version + finished,
+            ancestors=(),
+            phase=phase,
+            rules_version=rules_version,
+            stop=stop,
+        )
+    run_state = RunState(
+        Agreement.on(config), best, retired=retired, rules_version=rules_version, rule_met=rule_met, done=done
+    )
     return replace(run_state, stop_asked=stop_asked, exhausted=exhausted), config

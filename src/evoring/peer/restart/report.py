@@ -8,6 +8,7 @@ evaluator's spool, which is all that is left of work that no disk would sync.
 import datetime
 import functools
 from dataclasses import dataclass
+from itertools import islice
 from typing import Literal
 
 import msgspec
@@ -15,10 +16,12 @@ import msgspec
 from evoring.model.views import Outcome, RestartReport
 from evoring.peer.context import Context
 from evoring.peer.membership import peerset
+from evoring.peer.membership.peerset import NOBODY
 from evoring.peer.restart.survey import Copy, Heard, Surveyed, latest
 from evoring.peer.rpc.calls import ANYONE
 from evoring.peer.search.state import State
 from evoring.peer.snapshots.manifest import Losses, Session, Stamp, Watermark
+from evoring.peer.snapshots.replicator import COPIES
 from evoring.peer.waiting import now
 
 COPY_LAG_S = 5.0
@@ -36,7 +39,7 @@ class Evidence:
         self._ctx = ctx
         self._answered = peerset.of([ctx.me] if ctx.me != ANYONE else [])
         self._answered_at: dict[int, float] = {}
-        self._holders = 0  # who has shown a copy, of whatever session
+        self._holders = NOBODY  # who has shown a copy, of whatever session
 
     def add(self, surveyed: Surveyed) -> None:
         session = self._ctx.session
@@ -44,7 +47,7 @@ class Evidence:
         self._answered |= answered
         self._answered_at.update(dict.fromkeys((copy.holder for copy in surveyed.copies), now()))
         self._holders |= peerset.of({copy.holder for copy in surveyed.copies})
-        self.copies = [copy for copy in self.copies if not peerset.has(answered, copy.holder)]
+        self.copies = [copy for copy in self.copies if copy.holder not in answered]
         self.copies += [copy for copy in surveyed.copies if copy.stamp.vector.current.session != session]
         self.heard = latest([*self.heard, *(heard for heard in surveyed.heard if heard.version.session != session)])
 
@@ -60,22 +63,28 @@ class Evidence:
     def vouches_for(self, stamp: Stamp) -> bool:
         """Whether enough peers have answered that a newer version would have shown."""
         members = self._ctx.members
-        if not members.config.everyone & ~self._answered:
-            return True
-        has_witness = not stamp.holders or bool(peerset.of(stamp.holders) & self._holders)
-        return members.is_majority(self._answered) and has_witness
+        has_a_holder = not stamp.holders or bool(peerset.of(stamp.holders) & self._holders)
+        return not members.config.everyone - self._answered or (members.is_majority(self._answered) and has_a_holder)
+
+    def proves_current(self, stamp: Stamp) -> bool:
+        """A disk that cannot be written may have missed a whole session, which then only one absent holder has."""
+        is_complete = not self._ctx.members.config.everyone - self._answered
+        return self.vouches_for(stamp) and (is_complete or not self._ctx.store.trouble)
 
     def is_conclusive(self) -> bool:
         """Whether waiting longer is unlikely to turn up anything newer."""
         members = self._ctx.members
-        if not members.config.everyone & ~self._answered:
+        if self._ctx.rpc.is_behind:
+            return False
+        if not members.config.everyone - self._answered:
             return True
         if not (heads := self.heads()) or not all(map(self.vouches_for, heads)):
             return False
         if not all(any(_is_close_to(heard, stamp) for stamp in heads) for heard in self.heard):
             return False
-        holders = (peer for stamp in heads for peer in stamp.holders)
-        return all(peerset.has(self._answered, peer) or not members.is_alive(peer) for peer in holders)
+        # An old disk names the holders of its own time.
+        holders = [*islice(members.successors(members.me), COPIES), *(peer for each in heads for peer in each.holders)]
+        return all(peer in self._answered or not members.is_alive(peer) for peer in holders)
 
 
 def _is_close_to(heard: Heard, stamp: Stamp) -> bool:
@@ -159,7 +168,7 @@ class Reporter:
         if newest is None:
             return "lost", (
                 f"Warning: no copy of this peer's state was found, so it is lost (or the peer joined late).{last_heard}"
-                " Its islands are refilled from the archive."
+                " Its islands are refilled from other peers."
             )
         when = _clock(newest.stamp.time)
         forks = len(self._merged) - 1
@@ -173,7 +182,7 @@ class Reporter:
             origin = (
                 "This peer's disk lacks its last work, and no newer copy was found. Its islands come from that disk"
             )
-        elif not evidence.vouches_for(newest.stamp):
+        elif not evidence.proves_current(newest.stamp):
             origin = "Too few peers answer to confirm that this peer's disk is current. Its islands come from that disk"
         else:
             return "resumed", f"Resumed from this peer's own disk, as of {when}.{merged}"

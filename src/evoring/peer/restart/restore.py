@@ -166,11 +166,15 @@ class Restart:
         if snapshot.manifest.refs() - snapshot.records.keys():
             self.evidence.disk_was_damaged = True
             await self._complete(snapshot, list(dict.fromkeys(copy.holder for copy in self.evidence.copies)))
-        self._merge(snapshot, "disk", self._ctx.me)
+        await self._merge_with_spool(snapshot, "disk", self._ctx.me)
+
+    async def _merge_with_spool(self, snapshot: Snapshot, source: Literal["disk", "copy"], holder: int) -> None:
         try:
-            self.evidence.lacks_results |= self._state.take_salvaged(snapshot.manifest, self._evaluator.salvage()) > 0
+            salvaged = await self._evaluator.salvage()
         except DiskError:
-            self.evidence.lacks_results = True
+            salvaged, self.evidence.lacks_results = [], True
+        self._merge(snapshot, source, holder)
+        self.evidence.lacks_results |= not self._state.take_salvaged(snapshot.manifest, salvaged)
 
     async def _merge_copies(self) -> bool:
         """Newest first. Whether the state now covers every copy whose holder is still there."""
@@ -189,7 +193,7 @@ class Restart:
             manifests = await self._ctx.rpc.call(holder, GetManifest(me, version.session), 1.0, tries=2)
             if not manifests:
                 return False  # perhaps a duplicate has replaced it; the next survey shows by what
-            if self._ctx.rpc.ahead[0] > self._ctx.config.version:
+            if self._ctx.rpc.is_behind:
                 return False  # the islands may be too small for it until the later config has come
             snapshot, wanted = Snapshot(manifests[0], records), manifests[0].refs() - records.keys()
             with contextlib.suppress(Unreadable):  # the holder has them too
@@ -200,7 +204,12 @@ class Restart:
                 return False
             if wanted <= records.keys():
                 break
-        self._merge(snapshot, "copy", holder)
+        # A holder may have synced a version before this disk did, and the spool then goes on from that one.
+        sessions_on_disk = [stamp.vector.current.session for stamp in self.evidence.on_disk]
+        if self.reporter.latest is None and version.session in sessions_on_disk:
+            await self._merge_with_spool(snapshot, "copy", holder)
+        else:
+            self._merge(snapshot, "copy", holder)
         return True
 
     async def _complete(self, snapshot: Snapshot, holders: list[int]) -> list[int]:

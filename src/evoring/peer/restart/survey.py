@@ -26,20 +26,20 @@ class Heard(Message, frozen=True):
     losses: Losses
 
 
-class Findings(Message, frozen=True):
+class CopiesFound(Message, frozen=True):
     copies: list[Copy]
     heard: dict[int, list[Heard]]
 
 
-class FindCopies(Query[Findings], frozen=True):
+class FindCopies(Query[CopiesFound], frozen=True):
     owners: bytes
 
-    def combine(self, answers: list[Findings]) -> Findings:
+    def combine(self, answers: list[CopiesFound]) -> CopiesFound:
         heard: dict[int, list[Heard]] = {}
         for answer in answers:
             for owner, news in answer.heard.items():
                 heard[owner] = latest([*heard.get(owner, ()), *news])
-        return Findings(list(dict.fromkeys(copy for answer in answers for copy in answer.copies)), heard)
+        return CopiesFound(list(dict.fromkeys(copy for answer in answers for copy in answer.copies)), heard)
 
 
 class Surveyed(Message, frozen=True):
@@ -79,21 +79,21 @@ class Surveyor:
 
     async def ask_directly(self, peer: int) -> Surveyed | None:
         me = self._ctx.me
-        findings = await self._ctx.rpc.call(peer, FindCopies(peerset.pack(1 << me)), 0.3, tries=4)
+        findings = await self._ctx.rpc.call(peer, FindCopies(peerset.pack(peerset.of([me]))), 0.3, tries=4)
         if findings is None:
             return None
-        return Surveyed(peerset.pack(1 << peer), findings.copies, findings.heard.get(me, []))
+        return Surveyed(peerset.pack(peerset.of([peer])), findings.copies, findings.heard.get(me, []))
 
     async def _on_survey(self, request: SurveyForMe, sender: int) -> Surveyed:
         replies = await self._batcher.join(sender)
         copies = [copy for copy in replies.answer.copies if copy.owner == sender]
         return Surveyed(peerset.pack(replies.answered), copies, replies.answer.heard.get(sender, []))
 
-    async def _poll(self, owners: list[int]) -> Replies[Findings]:
-        return await self._scatter.poll(FindCopies(peerset.pack(peerset.of(set(owners)))))
+    async def _poll(self, owners: list[int]) -> Replies[CopiesFound]:
+        return await self._scatter.poll(FindCopies(peerset.pack(peerset.of(owners))))
 
-    def _on_find(self, query: FindCopies, sender: int) -> Findings:
+    def _on_find(self, query: FindCopies, sender: int) -> CopiesFound:
         me, owners = self._ctx.me, peerset.unpack(query.owners)
-        held = [owner for owner in self._snapshots.manifests if peerset.has(owners, owner) and owner != me]
+        held = [owner for owner in self._snapshots.manifests if owner in owners and owner != me]
         copies = [Copy(owner, me, manifest.head.stamp) for owner in held for manifest in self._snapshots.of(owner)]
-        return Findings(copies, {owner: heard for owner in peerset.ids(owners) if (heard := self._heard_of(owner))})
+        return CopiesFound(copies, {owner: heard for owner in owners if (heard := self._heard_of(owner))})

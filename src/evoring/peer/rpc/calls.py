@@ -12,9 +12,9 @@ import asyncio
 import functools
 import typing
 from collections import Counter
-from collections.abc import Awaitable, Callable, Container, Iterable
+from collections.abc import Awaitable, Callable, Iterable
 from random import Random
-from typing import Any, ClassVar, Generic, Literal, TypeVar
+from typing import Any, ClassVar, Generic, Literal, Protocol, TypeVar
 
 import msgspec
 
@@ -29,6 +29,7 @@ Reply = TypeVar("Reply")
 Traffic = Literal["deltas", "repair", "archive", "control"]
 
 MAX_HANDLERS_WAITING = 4096  # of each kind, so that a flood of one keeps no other out
+HANDLER_BYTES = 8192  # a larger request counts as several, which bounds their memory whatever the number of senders
 ANYONE = -1
 
 
@@ -52,6 +53,7 @@ class Envelope(Message, frozen=True):
     ring: int
     version: Version
     sent_ms: int  # by the caller's clock; a reply adds the time that its handler took
+    table: int  # a digest of the sender's table of members
     body: msgspec.Raw
 
 
@@ -75,6 +77,18 @@ def transfer_timeout_s(size_bytes: int) -> float:
     return 5.0 + size_bytes / 200_000
 
 
+class Watcher(Protocol):
+    """The failure detector."""
+
+    def hung_up(self, address: str) -> None: ...
+
+    def doubt(self, peer: int) -> None:
+        """It is believed to be up, and has not answered."""
+
+    def probe(self, peer: int) -> None:
+        """It is believed to be down, and has sent something."""
+
+
 class _Call:
     __slots__ = ("address", "body", "future", "kind", "peer", "sent", "timeout_s", "timer", "tries")
     address: str
@@ -93,12 +107,13 @@ class Rpc:
         self.kinds: dict[str, type[Request[Any]]] = {}
         self.sent_bytes: dict[str, int] = dict.fromkeys(typing.get_args(Traffic), 0)
         self.sent_messages = 0
-        self.on_sign_of_life: Callable[[int], None] = lambda peer: None  # from a peer believed down
+        self.disagreements = 0  # messages in a row from peers with another table of members
         self.ahead: tuple[Version, str] = ((0, 0), "")  # the latest config heard of, and an address that has it
-        self.is_behind = AutoResetEvent()
-        self.other_ring: str | None = None  # an address in it
-        self.last_caller: str | None = None  # in a started ring
-        self._ring: int | None = None
+        self.heard_ahead = AutoResetEvent()
+        self.other_ring = "", 0.0  # an address in it, and when that was last heard
+        self.last_caller: str | None = None  # a member of a started ring
+        self._watcher: Watcher | None = None
+        self._answered = self.kinds
         self._network = network
         self._members = members
         self._health = health
@@ -107,24 +122,34 @@ class Rpc:
         self._handlers_waiting: Counter[type[Request[Any]]] = Counter()
         self._in_hand: set[int] = set()  # others' calls
         self._calls: dict[int, _Call] = {}
-        self._last_call = self._first_call = rng.getrandbits(
-            62
-        )  # so that a reply to an earlier incarnation matches nothing
+        self._last_call = self._first_call = rng.getrandbits(62)  # a reply to an earlier incarnation matches nothing
         self._open = False
         members.listeners.append(self._abandon_calls_to)
+
+    @property
+    def is_behind(self) -> bool:
+        """Whether a later config has been heard of, and not fetched yet."""
+        return self.ahead[0] > self._members.config.version
 
     def serve(self, kind: type[Asked], handler: Callable[[Asked, int], object]) -> None:
         """`handler(request, sender)` gives the reply, or an awaitable of it. None sends no reply."""
         self.kinds[kind.__name__] = kind
         self._handlers[kind] = handler
 
-    def open(self, hung_up: Callable[[str], None], only: Container[type[Request[Any]]] | None = None) -> None:
-        self.kinds = {name: kind for name, kind in self.kinds.items() if only is None or kind in only}
+    def open(self, watcher: Watcher) -> None:
+        self._watcher, self._answered = watcher, self.kinds
+        self._attach()
+
+    def open_only(self, *kinds: type[Request[Any]]) -> None:
+        self._answered = {kind.__name__: kind for kind in kinds}
+        self._attach()
+
+    def _attach(self) -> None:
         self._open = True
-        self._network.attach(self._receive, lambda address: hung_up(address) if self._open else None)
+        self._network.attach(self._receive, lambda address: self._watcher.hung_up(address) if self._watcher else None)
 
     def close(self) -> None:
-        self._open = False
+        self._open, self._watcher = False, None
         for call in self._calls.values():
             call.timer.cancel()
         self._calls.clear()
@@ -140,7 +165,7 @@ class Rpc:
         future: asyncio.Future[Reply | None] = asyncio.get_running_loop().create_future()
         if address is None:
             if peer == self._members.me:
-                self._handle(request, peer, 0, functools.partial(resolve, future))
+                self._handle(request, peer, 0, 1, functools.partial(resolve, future))
                 return future
             if (row := self._members.rows.get(peer)) is None:
                 future.set_result(None)
@@ -161,12 +186,17 @@ class Rpc:
         call = self.call(peer, request, timeout_s, tries)
         call.add_done_callback(lambda _: then(call.result()) if self._open else None)
 
-    def tell(self, peers: Iterable[int], request: Request[None]) -> None:
+    def tell(self, peers: Iterable[int], request: Request[Any]) -> None:
         """Send once to each of the other peers, wanting no reply."""
         payload = self._wrap(type(request).__name__, 0, ANYONE, 0, request)
         for peer in peers:
             if peer != self._members.me and (row := self._members.rows.get(peer)):
                 self._send(row.address, payload, request.traffic)
+
+    def doubt(self, peer: int) -> None:
+        """Has the failure detector check a peer that is slow to answer."""
+        if self._watcher:
+            self._watcher.doubt(peer)
 
     def _try(self, number: int) -> None:
         call = self._calls[number]
@@ -184,10 +214,10 @@ class Rpc:
     def _time_out(self, number: int) -> None:
         call = self._calls[number]
         is_wanted = not call.future.done()
-        if is_wanted and call.peer != ANYONE and self._members.is_alive(call.peer):
-            self._health.note_timeout(call.peer)
-            if not call.tries and not self._health.has_answered(call.peer, call.sent):
-                self._members.on_doubt(call.peer)
+        is_counted = is_wanted and call.peer != ANYONE and self._members.is_alive(call.peer)
+        is_doubtful = is_counted and self._health.note_timeout(call.peer)
+        if is_doubtful and not call.tries and not self._health.has_answered(call.peer, call.sent):
+            self.doubt(call.peer)
         if call.tries and is_wanted:
             self._try(number)
         else:
@@ -195,6 +225,7 @@ class Rpc:
 
     def _abandon_calls_to(self, peer: int) -> None:
         if not self._members.is_alive(peer):
+            self._health.forget(peer)
             for number in [number for number, call in self._calls.items() if call.peer == peer]:
                 self._end(number, None)
 
@@ -205,13 +236,15 @@ class Rpc:
 
     def _wrap(self, kind: str, call: int, receiver: int, sent_ms: int, body: object) -> bytes:
         reply_to = self._network.address if kind and call else ""
-        config = self._members.config
-        return _encode((kind, call, self._members.me, receiver, reply_to, config.ring, config.version, sent_ms, body))
+        members, config = self._members, self._members.config
+        table = members.digest & 0xFFFF
+        return _encode((kind, call, members.me, receiver, reply_to, config.ring, config.version, sent_ms, table, body))
 
     def _send(self, address: str, payload: bytes, traffic: Traffic) -> None:
         self.sent_bytes[traffic] += len(payload)
         self.sent_messages += 1
-        self._network.send(address, payload)
+        if address:  # a member that was never heard of has none
+            self._network.send(address, payload)
 
     def _receive(self, payload: bytes) -> None:
         if not self._open:
@@ -219,8 +252,9 @@ class Rpc:
         envelope = _decode_envelope(payload)
         if envelope.receiver not in (ANYONE, self._members.me) or not self._is_of_this_ring(envelope):
             return
-        if envelope.reply_to and envelope.version[0]:
+        if envelope.reply_to and envelope.version[0] and envelope.sender != ANYONE:
             self.last_caller = envelope.reply_to
+        self.disagreements = 0 if envelope.table == self._members.digest & 0xFFFF else self.disagreements + 1
         if not envelope.kind:
             # A reply that comes too late for its call tells the most about the load. One from an address that the
             # table does not have says nothing of the one that it has.
@@ -230,53 +264,52 @@ class Rpc:
                 self._health.note_answer(envelope.sender, now() - envelope.sent_ms / 1000)
             if call is not None:
                 self._end(envelope.call, reply_decoder(call.kind)(envelope.body))
-        elif (kind := self.kinds.get(envelope.kind)) is not None and envelope.call not in self._in_hand:
+        elif (kind := self._answered.get(envelope.kind)) is not None and envelope.call not in self._in_hand:
             reply = functools.partial(self._reply, envelope, now(), kind.traffic)
-            self._handle(request_decoder(kind)(envelope.body), envelope.sender, envelope.call, reply)
-        if not self._members.is_alive(envelope.sender):
-            self.on_sign_of_life(envelope.sender)
+            places = 1 + len(payload) // HANDLER_BYTES
+            self._handle(request_decoder(kind)(envelope.body), envelope.sender, envelope.call, places, reply)
+        if self._watcher and not self._members.is_alive(envelope.sender):
+            self._watcher.probe(envelope.sender)
 
     def _is_of_this_ring(self, envelope: Envelope) -> bool:
-        """A peer that knows of no started ring keeps to the first that it hears, so that it joins no two."""
+        """A process that knows of no ring hears any, until it has a config."""
         config = self._members.config
-        if envelope.version == config.version or not envelope.version[0]:
+        if envelope.version == config.version or not envelope.version[0] or not config.epoch:
             return True
         call, row = self._calls.get(envelope.call), self._members.rows.get(envelope.sender)
         address = envelope.reply_to or (call.address if call else row.address if row else None)
-        if config.epoch or self._ring is None:
-            self._ring = config.ring if config.epoch else envelope.ring
-        if envelope.ring != self._ring:
-            self.other_ring = address or self.other_ring
+        if envelope.ring != config.ring:
+            self.other_ring = address or self.other_ring[0], now()
         elif envelope.version > config.version and envelope.version >= self.ahead[0] and address:
             self.ahead = envelope.version, address
-            self.is_behind.set()
-        return envelope.ring == self._ring
+            self.heard_ahead.set()
+        return envelope.ring == config.ring
 
     def _reply(self, to: Envelope, received: float, traffic: Traffic, reply: object) -> None:
         if to.call and reply is not None and self._open:
             sent_ms = to.sent_ms + int((now() - received) * 1000)
             self._send(to.reply_to, self._wrap("", to.call, to.sender, sent_ms, reply), traffic)
 
-    def _handle(self, request: Request[Any], sender: int, call: int, reply: Callable[[Any], None]) -> None:
+    def _handle(self, request: Request[Any], sender: int, call: int, places: int, reply: Callable[[Any], None]) -> None:
         kind = type(request)
         if self._handlers_waiting[kind] >= MAX_HANDLERS_WAITING:
             reply(None)
         elif hasattr(result := self._handlers[kind](request, sender), "__await__"):
-            self._handlers_waiting[kind] += 1
+            self._handlers_waiting[kind] += places
             if call:
                 self._in_hand.add(call)  # so that a retry does not start the work again
-            self._spawn(self._reply_later(kind, call, result, reply))
+            self._spawn(self._reply_later(kind, call, places, result, reply))
         else:
             reply(result)
 
     async def _reply_later(
-        self, kind: type[Request[Any]], call: int, result: Awaitable[object], reply: Callable[[Any], None]
+        self, kind: type[Request[Any]], call: int, places: int, result: Awaitable[object], reply: Callable[[Any], None]
     ) -> None:
         try:
             reply(await result)
         except Unsure:  # a failed read, for one: silence is the only answer that claims nothing
             reply(None)
-        self._handlers_waiting[kind] -= 1
+        self._handlers_waiting[kind] -= places
         self._in_hand.discard(call)
 
 

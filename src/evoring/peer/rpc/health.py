@@ -18,6 +18,7 @@ OVERLOAD_LAG_S = 0.05
 LOSS_WEIGHT = 1 / 32
 TOLERATED_LOSS = 0.16  # of calls
 MAX_TRIES_FACTOR = 4
+TRY_S = 0.1
 TIMEOUTS_COUNTED = 4  # in a row; a longer silence is an outage
 
 
@@ -26,6 +27,7 @@ class Health:
         self._round_trips: dict[int, tuple[float, float]] = {}  # by peer, oldest first: when it answered, and how fast
         self._lags_s = (0.0, 0.0)  # of the last two heartbeats
         self._timeouts: dict[int, int] = {}  # by peer, since its last answer
+        self._answered_at: dict[int, float] = {}
         self._loss = 0.0
 
     @property
@@ -44,22 +46,39 @@ class Health:
         factor = math.log(TOLERATED_LOSS) / math.log(max(self._loss, TOLERATED_LOSS))
         return round(usual * min(factor, MAX_TRIES_FACTOR))
 
+    @property
+    def loss_s(self) -> float:
+        """The time that lost packets add to a call which is retried. Shared rounds and hedges wait in proportion."""
+        return TRY_S * (self.tries(1) - 1)
+
+    @property
+    def telling_timeouts(self) -> int:
+        """So many in a row are not explained by the loss of packets."""
+        return 3 * self.tries(1) - 2
+
     def recently_answered(self) -> list[int]:
         return list(self._round_trips)
 
     def has_answered(self, peer: int, since: float) -> bool:
-        return peer in self._round_trips and self._round_trips[peer][0] > since
+        return self._answered_at.get(peer, -math.inf) > since
 
     def note_lag(self, lag_s: float) -> None:
         self._lags_s = (self._lags_s[-1], lag_s)
 
-    def note_timeout(self, peer: int) -> None:
+    def forget(self, peer: int) -> None:
+        """It is down or no member, so its timeouts were no losses."""
+        for table in (self._timeouts, self._answered_at, self._round_trips):
+            table.pop(peer, None)
+
+    def note_timeout(self, peer: int) -> bool:
+        """Whether it gives reason to doubt that peer."""
         self._timeouts[peer] = self._timeouts.get(peer, 0) + 1
+        return self._timeouts[peer] >= self.telling_timeouts
 
     def note_answer(self, peer: int, took_s: float) -> None:
         """Timeouts count as losses only now that the peer has shown itself to be alive."""
         self._round_trips.pop(peer, None)
-        self._round_trips[peer] = (now(), took_s)
+        self._round_trips[peer], self._answered_at[peer] = (now(), took_s), now()
         if len(self._round_trips) > SAMPLED_PEERS:
             del self._round_trips[next(iter(self._round_trips))]
         lost = min(self._timeouts.pop(peer, 0), TIMEOUTS_COUNTED)

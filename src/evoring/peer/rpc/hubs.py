@@ -9,10 +9,13 @@ import itertools
 from collections.abc import Iterator
 
 from evoring.peer.context import Context
+from evoring.peer.membership.config import KEYS
 from evoring.peer.rpc.calls import Reply, Request
 from evoring.peer.waiting import first_successes
 
+RETRY_S = 0.2  # where packets are lost. Asking the same hub again starts no more work, as a hedge would
 HUBS_ASKED = 3
+MOST_HUBS_TRIED = 12
 SMALL_RING = 32
 
 
@@ -23,23 +26,31 @@ class Hub(enum.IntEnum):
     RECOVERY = 3
     COPIES = 4
     MEMBERS = 5
-
-
-def hub_of(ctx: Context, hub: Hub) -> int:
-    return next(_trusted(ctx, hub), ctx.me)
+    SHARES = 6
 
 
 async def ask_hub(ctx: Context, hub: Hub, request: Request[Reply], hedge_s: float, timeout_s: float) -> Reply | None:
     health = ctx.health
-    peers = list(itertools.islice(_trusted(ctx, hub), HUBS_ASKED - health.is_overloaded))
-    if ctx.me not in peers and ctx.members.size <= SMALL_RING and not health.is_overloaded:
-        peers[-1:] = [ctx.me]
-    tries = 1 if health.is_overloaded else health.tries(1)
-    calls = (ctx.rpc.call(peer, request, timeout_s / tries, tries) for peer in peers)
-    replies = await first_successes(calls, 1, hedge_s + 4 * health.slack_s)
+    tries = round(timeout_s / RETRY_S) if health.loss_s and not health.is_overloaded else 1
+    calls = (ctx.rpc.call(peer, request, timeout_s / tries, tries) for peer in _in_turn(ctx, hub))
+    replies = await first_successes(calls, 1, hedge_s + 4 * (health.slack_s + health.loss_s))
     return replies[0] if replies else None
 
 
+def _in_turn(ctx: Context, hub: Hub) -> Iterator[int]:
+    """The next is drawn when the last is slow. That one is then pinged, and counts as asked only if it answers."""
+    members, peers = ctx.members, list(itertools.islice(_trusted(ctx, hub), MOST_HUBS_TRIED))
+    if ctx.health.is_overloaded:
+        yield from peers[: HUBS_ASKED - 1]
+    elif members.size <= SMALL_RING:
+        yield from peers[:HUBS_ASKED] if ctx.me in peers[:HUBS_ASKED] else [*peers[: HUBS_ASKED - 1], ctx.me]
+    else:
+        for number, peer in enumerate(peers):
+            if sum(members.is_alive(each) and each not in members.suspects for each in peers[:number]) < HUBS_ASKED - 1:
+                yield peer
+                ctx.rpc.doubt(peer)
+
+
 def _trusted(ctx: Context, hub: Hub) -> Iterator[int]:
-    members = ctx.members
-    return (peer for peer in members.staying(hub * members.size // len(Hub)) if peer not in members.suspects)
+    members, key = ctx.members, hub * KEYS // len(Hub)
+    return (peer for peer in members.staying(members.position_of(key.to_bytes(8))) if peer not in members.suspects)

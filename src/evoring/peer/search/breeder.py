@@ -1,44 +1,51 @@
-"""The steady-state loop: pick parents, breed, claim, evaluate, verify, insert, commit.
+"""The steady-state loop: pick parents, breed, claim, evaluate, insert, commit.
 
-More than a second of work is always under way, so the evaluator waits neither for a claim nor for the disk. But
+A few batches of work are always under way, so the evaluator waits neither for a claim nor for the disk. But
 nothing is begun while the state cannot be saved anywhere (P2).
 """
 
 import asyncio
 import itertools
 import math
-from collections import deque
 from collections.abc import Callable
 
 import msgspec
 
 from evoring.model.record import Record
 from evoring.peer.context import Context
-from evoring.peer.ports import WITHDRAWN, Bred, Breed, Evaluate, Evaluated, Evaluator, Failed, Job
+from evoring.peer.ports import (
+    COMPLAINT,
+    WITHDRAWN,
+    Bred,
+    Breed,
+    Evaluate,
+    Evaluated,
+    Evaluator,
+    Failed,
+    Held,
+    Job,
+    batch_s,
+)
+from evoring.peer.search.claimant import Claimant
 from evoring.peer.search.claims import Claim, Verdict, replicas
 from evoring.peer.search.failures import Failures
 from evoring.peer.search.idset import IdSet
 from evoring.peer.search.migration import Migration
 from evoring.peer.search.repeats import Repeats
 from evoring.peer.search.state import Child, State
-from evoring.peer.search.verifier import Verifier
 from evoring.peer.snapshots.manifest import Waiting
 from evoring.peer.snapshots.replicator import Replicator
-from evoring.peer.waiting import AutoResetEvent, now, resolve, within
+from evoring.peer.waiting import AutoResetEvent, resolve, within
 
-AHEAD_S = 1.5
-AHEAD_JOBS = 4
-MAX_AHEAD_JOBS = 256
+AHEAD_BATCHES = 3.5  # a child is bred in one, claimed in the next, and queued in the third
+AHEAD_JOBS = 2  # for the whole peer
+MAX_AHEAD_JOBS = 256  # for each evaluator
 MAX_AHEAD_BYTES = 2_000_000  # of structures, which travel in every manifest
 LOW_S = 0.4
-CLAIM_S = 0.25
-CLAIM_WAIT_S = 5.0
 SUSPECT_RESTARTS = 2
 FATAL_RESTARTS = 5
 COMMIT_WAIT_S = 1.0
 LOOK_EVERY_S = 1.0
-CHECKS = 2  # evaluations that a peer keeps back from its allowance until it is verified
-CHANGED = "the problem's files changed before this result could be verified"
 
 
 class Breeder:
@@ -50,7 +57,6 @@ class Breeder:
         replicator: Replicator,
         migration: Migration,
         failures: Failures,
-        verifier: Verifier,
         wake: AutoResetEvent,
         allowance: Callable[[], float],
         on_progress: Callable[[], None],
@@ -58,38 +64,50 @@ class Breeder:
         """`allowance()` is how many more evaluations may be made. `wake` is set when there may be room for more."""
         self.failures = failures
         self.slots = evaluator.slots
+        self.takes_results = True  # those that it does not take stay in the spool, for the next process
         self.waits_for_a_save = False  # and has for long enough to tell people
         self._ctx = ctx
         self._evaluator = evaluator
         self._state = state
         self._replicator = replicator
         self._migration = migration
-        self._verifier = verifier
         self._wake = wake
         self._allowance = allowance
         self._on_progress = on_progress
+        self._claimant = Claimant(ctx, self._on_verdict, lambda: len(self._evaluating) < self.slots)
         self._tried = IdSet(512)  # spares the owners of popular structures
         self._breeding: dict[int, tuple[int, tuple[Record, ...]]] = {}  # by job: island and parents
         self._evaluating: dict[int, tuple[Evaluate, Child]] = {}
         self._submitted: dict[int, tuple[Evaluate, asyncio.Future[Record | Failed]]] = {}
-        self._held: deque[Evaluated | Failed] = deque()  # the first is in doubt
         self._unsent: list[Job] = []
         self._turns = itertools.count()
         self._random_cost_s = self._bred_cost_s = 1.0  # apart, or a cheap fill would queue minutes of stale children
         self._repeats = Repeats(ctx, state.islands, migration, wake)
         self._blamed: Child | None = None  # for this start of the peer, in case it ends in a crash
-        self._is_verifying = False
         self._structure_bytes = 1  # the largest so far
         self._paused = False
 
     @property
     def in_flight(self) -> bool:
-        return bool(self._state.children or self._breeding or self.begun)
+        """Children that are put off for want of an allowance are saved, and hold nothing up."""
+        return bool(self._claimed or self._breeding or self._submitted or (self._state.inherited and self.has_room()))
+
+    @property
+    def _claimed(self) -> int:
+        return len(self._state.children) - len(self._state.inherited)
 
     @property
     def begun(self) -> int:
         """Evaluations that have gone to the evaluator and have not been counted yet."""
-        return len(self._evaluating) + len(self._submitted) + len(self._verifier.jobs)
+        return len(self._evaluating) + len(self._submitted)
+
+    @property
+    def submitted(self) -> int:
+        return len(self._submitted)
+
+    @property
+    def advanced(self) -> int:
+        return sum(child.waiting.has_advanced for child in self._state.children.values())
 
     @property
     def is_evaluating(self) -> bool:
@@ -97,7 +115,7 @@ class Breeder:
 
     @property
     def is_stuck(self) -> bool:
-        return self._repeats.stuck and not self._evaluating and not self.failures.to_retry
+        return self._repeats.stuck and not (self._evaluating or self._state.inherited or self.failures.to_retry)
 
     @property
     def rate(self) -> float:
@@ -123,18 +141,27 @@ class Breeder:
         self._ctx.spawn(self._heed_saving())
         while True:
             self.feed()
-            for output in await self._evaluator.outputs():
-                if output.job in self._breeding:
+            evaluations = self._state.evaluations
+            outputs = await self._evaluator.outputs()
+            for output in outputs if self.takes_results else ():
+                if isinstance(output, Held):
+                    self._state.outbox.expect(output.record)
+                elif output.job in self._breeding:
                     self._on_bred(output)
+                elif isinstance(output, Failed) and output.job == COMPLAINT:
+                    self.failures.log(None, output)
                 elif not isinstance(output, Bred):
-                    self._verifier.note(output)
-                    self._held.append(output)
-            self._release()
+                    self._on_evaluated(output)
+            if self._state.evaluations != evaluations:
+                self._replicator.changed()
+            self.failures.stop_if_hopeless()
+            self._on_progress()
 
     def submit(self, id: bytes, structure: bytes, parents: tuple[Record, ...] = ()) -> asyncio.Future[Record | Failed]:
         """Evaluate for a client, ahead of everything else."""
         order = Evaluate(self._state.new_number(), id, structure, parents, True, self._ctx.me)
         self._submitted[order.job] = order, asyncio.get_running_loop().create_future()
+        self._state.submitted.add(order.job)
         self._evaluator.submit([order])
         return self._submitted[order.job][1]
 
@@ -143,13 +170,17 @@ class Breeder:
         self._evaluator.withdraw([job for job, (order, _) in self._submitted.items() if order.id == id])
 
     def withdraw(self) -> None:
-        """Give up the children that have not begun."""
+        """Put off the children that have not begun."""
         self._send()
+        for child in map(self._state.children.__getitem__, self._claimant.collect(at_once=True)):
+            child.was_granted = True
+            self._state.inherited.append(child)
         self._evaluator.withdraw()
 
     def pause(self) -> None:
-        """Begin nothing more, but keep the waiting children for the next incarnation. None is to blame for this end."""
+        """Begin nothing more, but keep the waiting children for the next incarnation. This end counts against none."""
         self._paused = True
+        self._note_progress()
         if child := self._blamed:
             child.waiting, self._blamed = (
                 msgspec.structs.replace(child.waiting, restarts=child.waiting.restarts - 1),
@@ -157,29 +188,31 @@ class Breeder:
             )
         self.withdraw()
 
+    def resume(self) -> None:
+        if self._paused:
+            self._paused = False
+            self.feed()
+
     def feed(self) -> None:
-        state = self._state
-        while (
-            state.inherited and not self._is_paused and (state.inherited[0] is self._blamed or not self._is_held_back())
-        ):
+        state, allowance = self._state, 0 if self._is_paused else self._allowance() - len(self._submitted)
+        for id in self._claimant.collect():
+            self._take(id, Verdict.GRANTED, has_room=len(self._evaluating) < allowance)
+        state.inherited.sort(key=lambda child: (child is not self._blamed, not child.waiting.has_advanced))
+        while state.inherited and self._claimed < allowance:
+            if state.inherited[0] is not self._blamed and self._is_held_back():
+                break
             self._claim(state.inherited.pop(0))
-        allowance = self._allowance()
-        if self._verifier.is_due and allowance > 0:  # one evaluator has no queue, so that the first check comes soon
-            allowance = max(1, min(allowance - CHECKS, 2 * self.slots - 1))
-        else:
-            allowance -= len(self._verifier.jobs)
-        rests = self._is_paused or self._is_held_back()
-        room = 0 if rests else min(self._ahead(self._cost_s), allowance, self.failures.room)
+        room = 0 if self._is_held_back() else min(self._ahead(self._cost_s), allowance, self.failures.room)
         if room > 0 and self._repeats.stuck and not self._evaluating:
-            self.failures.retry(self._evaluation_works)
-        while self.failures.due and len(self._evaluating) < room:
+            self.failures.retry(self._evaluator.works)
+        while self.failures.due and self._claimed < room:
             if (waiting := self.failures.due.pop()).id not in state.children:
                 self._begin(state.add_child(msgspec.structs.replace(waiting, number=state.new_number()), ()))
-        room = 0 if self._repeats.resting else room
+        room, room_for_bred = 0 if self._repeats.resting else room, self._ahead(self._bred_cost_s)
         while (under_way := len(self._breeding) + len(state.children)) < room:
             island, job = state.islands.next_island(), state.new_number()
             source = self._repeats.parents_from(island)
-            if source is not None and under_way >= self._ahead(self._bred_cost_s):
+            if source is not None and under_way >= room_for_bred:
                 break
             parents = () if source is None else state.islands.parents(source)
             self._breeding[job] = (island, parents[:2])
@@ -205,12 +238,10 @@ class Breeder:
             self.feed()
             while sender.keeps_up:
                 await asyncio.sleep(self._ctx.tick_in(LOOK_EVERY_S))
-                if self._state.inherited or self._is_verifying or not self.in_flight:
+                self._note_progress()
+                if self._state.inherited or not self.in_flight or self._runs_low(len(self._evaluating)):
                     self.feed()
             self.withdraw()
-
-    async def _evaluation_works(self) -> bool:
-        return not self.has_room() or await self._verifier.evaluation_works()
 
     async def _blame_the_restart_on(self, child: Child) -> None:
         """An evaluation may take the whole peer down, by using all its memory, and would do so at every start."""
@@ -220,13 +251,23 @@ class Breeder:
             state.failures += 1
             self._tried.add(waiting.id)
             # The claim settles as known, or the next peer that breeds this structure would go down as often.
-            self._ctx.spawn(self._ask_owner(self._claim_for(child)))
+            for peer in replicas(self._ctx, self._ctx.members.position_of(waiting.id)):  # the owner may be starting too
+                self._ctx.rpc.call(peer, self._claim_for(child), COMMIT_WAIT_S, tries=5)
             error = f"the peer went down {waiting.restarts + 1} times before this evaluation could end"
             self.failures.log(waiting, Failed(waiting.number, error, "", 0.0))
             return
         child.waiting = msgspec.structs.replace(waiting, restarts=waiting.restarts + 1)
         self._blamed = child
         await within(COMMIT_WAIT_S, asyncio.shield(self._replicator.commit()))
+
+    def _note_progress(self) -> None:
+        """An evaluation that advances may outlast any number of restarts."""
+        for each in self._ctx.in_flight():
+            child = self._state.children.get(bytes.fromhex(each.id))
+            if child and (child.waiting.restarts or not child.waiting.has_advanced):
+                child.waiting = msgspec.structs.replace(child.waiting, restarts=0, has_advanced=True)
+                self._blamed = None if child is self._blamed else self._blamed
+                self._replicator.commit()
 
     def _is_held_back(self) -> bool:
         """The child that is blamed goes first, and a suspect is evaluated alone."""
@@ -235,13 +276,16 @@ class Breeder:
         return is_suspect and any(each is child for each in self._state.children.values())
 
     def _ahead(self, cost_s: float) -> int:
-        """Capped by the population, since a child bred far ahead has stale parents."""
-        jobs, slots = min(AHEAD_JOBS + math.ceil(AHEAD_S / cost_s), MAX_AHEAD_JOBS), self._evaluator.slots
-        jobs = min(jobs, self._ctx.run.islands.lookahead or jobs) * slots
+        """A child that is bred far ahead has stale parents. So the evaluators share what is spare, and quick ones are
+        held to a part of the population."""
+        slots, each = self.slots, min(AHEAD_BATCHES * batch_s(cost_s) / cost_s, MAX_AHEAD_JOBS)
+        jobs = slots + AHEAD_JOBS + math.ceil(slots * each)
+        jobs = min(jobs, self._ctx.run.islands.lookahead * slots or jobs)
         most = 8 * slots + len(self._state.islands.slots) // 4
         return min(jobs, most, max(MAX_AHEAD_BYTES // self._structure_bytes, 2 * slots))
 
     def _send(self) -> None:
+        self._claimant.send()
         if self._unsent:
             jobs, self._unsent = self._unsent, []
             self._evaluator.submit(jobs)
@@ -267,119 +311,70 @@ class Breeder:
         )
 
     def _claim(self, child: Child) -> None:
-        """Nearly every claim is settled by its first call, which is therefore made without the cost of a task."""
-        members, claim = self._ctx.members, self._claim_for(child)
+        self._claimant.claim(self._claim_for(child), can_wait=not self._runs_low(len(self._evaluating)))
 
-        async def insist() -> None:
-            self._on_verdict(child, await self._ask_owner(claim))
+    def _runs_low(self, jobs: int) -> bool:
+        queued = jobs - self.slots
+        return queued * self._cost_s < LOW_S * self.slots or queued <= self.slots
 
-        def on_reply(verdict: Verdict | None) -> None:
-            if verdict is None or verdict == Verdict.ASK_ANOTHER:
-                self._ctx.spawn(insist())
-            else:
-                self._on_verdict(child, verdict)
+    def _on_verdict(self, id: bytes, verdict: Verdict) -> None:
+        self._take(id, verdict, has_room=verdict != Verdict.KNOWN and self.has_room())
+        # Otherwise the job goes with the next batch, which saves waking for each.
+        if self._runs_low(len(self._evaluating) - len(self._unsent)):
+            self._wake.set()
 
-        self._ctx.rpc.ask(members.owner_of(claim.id), claim, CLAIM_S, on_reply, self._ctx.health.tries(1))
+    def _take(self, id: bytes, verdict: Verdict, has_room: bool) -> None:
+        """A child that is granted stays in the state until it has a result, since its owner then takes it as known.
 
-    def _on_verdict(self, child: Child, verdict: Verdict) -> None:
-        id = child.waiting.id
-        if self._is_paused:
-            self._state.inherited.append(child)
-            return
-        if verdict == Verdict.GRANTED and self.has_room():
+        So it does not give way to another peer's grant: that peer may be giving way to this one's.
+        """
+        child = self._state.children[id]
+        verdict = Verdict.GRANTED if child.was_granted and verdict == Verdict.IN_PROGRESS else verdict
+        child.was_granted |= verdict == Verdict.GRANTED
+        if verdict == Verdict.GRANTED:  # before the room counts: a peer that is stuck may have none
             self._repeats.note_new(at_random=not child.parents)
+        if verdict == Verdict.GRANTED and has_room:
             self._begin(child)
         else:
-            del self._state.children[id]
+            if verdict == Verdict.GRANTED or self._is_paused:
+                self._state.inherited.append(child)
+            else:
+                del self._state.children[id]
+                self._repeats.note_repeat(child.waiting.island, at_random=not child.parents)
             if verdict == Verdict.KNOWN:
                 self._tried.add(id)
-            if verdict != Verdict.GRANTED:
-                self._repeats.note_repeat(child.waiting.island, at_random=not child.parents)
             self._on_progress()
-        # Otherwise the job goes with the next batch, which saves a system call for each.
-        queued = len(self._evaluating) - len(self._unsent) - self._evaluator.slots
-        if queued * self._cost_s < LOW_S * self._evaluator.slots or queued <= self._evaluator.slots:
-            self.feed()
 
     def _begin(self, child: Child) -> None:
         waiting, child.turn = child.waiting, next(self._turns)
-        order = Evaluate(waiting.number, waiting.id, waiting.structure, child.parents, False, self._ctx.me)
+        floor = self._state.outbox.floor_score
+        bar = min(self._state.islands.bar(waiting.island, child.parents), floor)
+        order = Evaluate(waiting.number, waiting.id, waiting.structure, child.parents, False, self._ctx.me, bar, floor)
         self._evaluating[order.job] = order, child
         self._unsent.append(order)
 
-    async def _ask_owner(self, claim: Claim) -> Verdict:
-        """A claim that nobody answers counts as granted: better a repeat than an idle evaluator."""
-        members, began = self._ctx.members, now()
-        while True:
-            for peer in replicas(self._ctx, members.position_of(claim.id)):
-                verdict = await self._ctx.rpc.call(peer, claim, CLAIM_S)
-                if verdict is not None and verdict != Verdict.ASK_ANOTHER:
-                    return verdict
-            is_idle = len(self._evaluating) < self._evaluator.slots
-            if now() - began > (2 * CLAIM_S if is_idle else CLAIM_WAIT_S):
-                return Verdict.GRANTED
-            await asyncio.sleep(CLAIM_S / 2)
-
-    def _release(self) -> None:
-        """Results are counted in the order in which they were made, so none passes one that is in doubt."""
-        evaluations = self._state.evaluations
-        while self._held and not self._is_verifying:
-            output = self._held[0]
-            if (order := self._order_of(output.job)) is None:
-                self._state.outbox.unverified.pop(self._held.popleft().job, None)  # a job of an earlier incarnation
-            elif isinstance(output, Evaluated) and self._verifier.doubts(output):
-                self._is_verifying = True
-                self._ctx.spawn(self._verify(output, order))
-            else:
-                self._on_evaluated(self._held.popleft(), order)
-        for output in self._held:
-            if isinstance(output, Evaluated):
-                self._state.outbox.unverified.setdefault(output.job, (output.record, now()))
-        if self._state.evaluations != evaluations:
-            self._replicator.changed()
-        self.failures.stop_if_hopeless()
-        self._on_progress()
-
-    def _order_of(self, job: int) -> Evaluate | None:
-        begun = self._evaluating.get(job) or self._verifier.jobs.get(job) or self._submitted.get(job)
-        return begun[0] if begun else None
-
-    async def _verify(self, result: Evaluated, order: Evaluate) -> None:
-        self._replicator.commit()  # of the doubt, which the verifier notes before this can begin
-        stands = await self._verifier.verify(result, order.parents, submitted=result.job in self._submitted)
-        self._held.popleft()
-        self._is_verifying = False
-        self._on_evaluated(result if stands else Failed(result.job, CHANGED, "", result.seconds), order)
-        self._replicator.changed()
-        self._release()
-        self.feed()
-
-    def _on_evaluated(self, output: Evaluated | Failed, order: Evaluate) -> None:
-        state, is_check = self._state, self._verifier.jobs.pop(output.job, None) is not None
+    def _on_evaluated(self, output: Evaluated | Failed) -> None:
+        if not (begun := self._evaluating.get(output.job) or self._submitted.get(output.job)):
+            return  # a job of an earlier incarnation
+        state, order = self._state, begun[0]
         (_, child), submit = self._evaluating.pop(output.job, (None, None)), self._submitted.pop(output.job, None)
         was_made = isinstance(output, Evaluated) or (output.began and output.error != WITHDRAWN)
         if was_made:
             state.count_evaluation(output)
             self._ctx.history.add(order, output, state.evaluations)
-        if isinstance(output, Evaluated):
-            self._verifier.admit(output, order.parents)
-            state.outbox.post(output.record, job=output.job)
-            if is_check:
-                state.islands.add_migrant(output.record)
-        state.outbox.unverified.pop(output.job, None)
+        if isinstance(output, Evaluated) and not output.is_loser:
+            state.outbox.post(output.record)
+        state.outbox.expected.pop(order.id, None)
         if submit:
+            state.submitted.remove(output.job)
             if was_made and isinstance(output, Failed) and not output.infeasible:
                 self.failures.log(order, output)
             resolve(submit[1], output.record if isinstance(output, Evaluated) else output)
         elif child and was_made:
             self._on_result(child, output)
-        elif child and isinstance(output, Failed) and not output.began:
+        elif child and isinstance(output, Failed):
             state.inherited.append(child)
             self.failures.note(None, output)
-        elif child and (self._paused or self._allowance() > self.begun):
-            state.inherited.append(child)
-        elif child:
-            del state.children[child.waiting.id]
 
     def _on_result(self, child: Child, output: Evaluated | Failed) -> None:
         id = child.waiting.id
@@ -397,7 +392,7 @@ class Breeder:
         self.failures.note_success(id)
         if isinstance(output, Evaluated):
             self._repeats.note_new(at_random=False)  # it may have children that nobody has tried
-            self._state.islands.add_result(child.waiting.island, output.record, child.parents)
+            self._state.islands.add_result(child.waiting.island, output.record, child.parents, output.is_loser)
             self._migration.now_and_then()
 
 

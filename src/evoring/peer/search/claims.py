@@ -24,8 +24,9 @@ from evoring.peer.waiting import AutoResetEvent, now, within
 
 GRANTS = 100_000  # a peer that is alone has no other to make its results safe
 REPLICAS = 3
-PASS_ON_EVERY_S = 1.0
-GRANTS_PER_DATAGRAM = 24
+PASS_ON_EVERY_S = 10  # and sooner, once there are this many grants:
+PASS_ON_GRANTS = 12
+CLAIMS_PER_DATAGRAM = 24
 READ_S = 1.0
 SYNC_S = 3.0
 PAGE_BUCKETS = 4096
@@ -50,6 +51,16 @@ class Claim(Request[Verdict], frozen=True):
     evaluations: int  # that the breeder has made
 
 
+class Notice(Request[None], frozen=True):
+    """Claims that need no answer if they are granted."""
+
+    claims: list[Claim]
+
+
+class Refusals(Request[None], frozen=True):
+    verdicts: dict[int, Verdict]  # by the claim's number
+
+
 class Granted(Request[None], frozen=True):
     grants: dict[bytes, Grant]
 
@@ -70,7 +81,7 @@ class Claims:
     def __init__(self, ctx: Context, settled_claims: Callable[[int], tuple[int, int]]) -> None:
         """`settled_claims(peer)` gives an incarnation of that peer, and the number below which its claims are safe."""
         self.known = KnownIds(ctx.store)
-        self.last_claims: dict[int, Claim] = {}  # by breeder
+        self.last_claims: dict[int, Claim] = ctx.members.by_peer()
         self._ctx = ctx
         self._settled_claims = settled_claims
         self._inherited = IdSet(4096)
@@ -81,6 +92,7 @@ class Claims:
         self._wake = AutoResetEvent()
         ctx.members.listeners.append(self._on_change)
         ctx.rpc.serve(Claim, self._on_claim)
+        ctx.rpc.serve(Notice, self._on_notice)
         ctx.rpc.serve(Granted, lambda news, _: self._grants.update(news.grants))
         ctx.rpc.serve(SyncClaims, self._on_sync)
 
@@ -92,20 +104,22 @@ class Claims:
         self._answers_from = now() + SYNC_S
         self._ctx.spawn(self._keep_in_sync())
         self._ctx.spawn(self._keep_saved())
-        while True:
-            await asyncio.sleep(self._ctx.tick_in(PASS_ON_EVERY_S))
-            self._pass_on()
+        for second in itertools.count():
+            await asyncio.sleep(self._ctx.tick_in(1.0))
+            if second % PASS_ON_EVERY_S == 0 or len(self._unsent) >= PASS_ON_GRANTS:
+                self._pass_on()
 
     async def save(self, commit_delay_s: float = 0.0) -> None:
         await self.known.save(commit_delay_s)
 
     def settle(self) -> None:
         """Call when the progress table has moved."""
+        is_former = self._ctx.config.is_former
         for id, (peer, incarnation, number) in list(self._grants.items()):
             reported_incarnation, settled = self._settled_claims(peer)
             if incarnation == reported_incarnation and number < settled:
                 self.known.add(id)
-            elif incarnation >= reported_incarnation and len(self._grants) <= GRANTS:
+            elif incarnation >= reported_incarnation and len(self._grants) <= GRANTS and not is_former(peer):
                 continue
             del self._grants[id]
 
@@ -116,6 +130,16 @@ class Claims:
         if self.known.has_older(bucket_of(claim.id)) and not self.known.is_recent(claim.id):
             return self._decide_from_disk(claim, sender)
         return self._decide(claim, sender)
+
+    def _on_notice(self, notice: Notice, sender: int) -> Awaitable[None] | None:
+        verdicts = {claim.number: self._on_claim(claim, sender) for claim in notice.claims}
+
+        async def refuse() -> None:
+            decided = {number: v if isinstance(v, Verdict) else await v for number, v in verdicts.items()}
+            refused: dict[int, Verdict] = {number: v for number, v in decided.items() if v != Verdict.GRANTED}
+            self._ctx.rpc.tell([sender] if refused else [], Refusals(refused))
+
+        return refuse() if any(verdict is not Verdict.GRANTED for verdict in verdicts.values()) else None
 
     async def _decide_from_disk(self, claim: Claim, sender: int) -> Verdict:
         with contextlib.suppress(Unsure):
@@ -133,18 +157,17 @@ class Claims:
             if grant[1] >= incarnation_now and members.is_alive(grant[0]):
                 return Verdict.IN_PROGRESS
         self._grants[claim.id] = self._unsent[claim.id] = asked
+        if members.owner_of(claim.id) != self._ctx.me:  # the owner is up, and may be asked for the same id next
+            self._pass_on()
         return Verdict.GRANTED
 
     def _pass_on(self) -> None:
-        by_segment: dict[int, list[tuple[bytes, Grant]]] = {}
+        by_segment: dict[int, dict[bytes, Grant]] = {}
         for id, grant in self._unsent.items():
-            by_segment.setdefault(self._ctx.members.position_of(id), []).append((id, grant))
+            by_segment.setdefault(self._ctx.members.position_of(id), {})[id] = grant
         self._unsent = {}
         for segment, grants in by_segment.items():
-            for start in range(0, len(grants), GRANTS_PER_DATAGRAM):
-                self._ctx.rpc.tell(
-                    replicas(self._ctx, segment), Granted(dict(grants[start : start + GRANTS_PER_DATAGRAM]))
-                )
+            self._ctx.rpc.tell(replicas(self._ctx, segment), Granted(grants))
 
     async def _keep_saved(self) -> None:
         while True:
@@ -188,7 +211,7 @@ class Claims:
 
     async def _sync_buckets(self, peer: int, first: int, end: int) -> bool:
         while first < end:
-            counts = [self.known.counts.get(bucket, 0) for bucket in range(first, min(first + PAGE_BUCKETS, end))]
+            counts = self.known.counts_from(first, min(PAGE_BUCKETS, end - first))
             if (missed := await self._ctx.rpc.call(peer, SyncClaims(first, counts), SYNC_S)) is None:
                 return False
             self.known.merge(missed.tails)
@@ -199,17 +222,16 @@ class Claims:
 
     async def _on_sync(self, request: SyncClaims, sender: int) -> Missed:
         tails: Tails = {}
-        size_bytes, bucket = 0, request.first_bucket
-        for their_count in request.counts:
-            if (count := self.known.counts.get(bucket, 0)) > their_count:
-                with contextlib.suppress(Unsure):
-                    tails[bucket] = count, await self.known.tail(bucket, their_count)
-                    size_bytes += len(tails[bucket][1]) + PAGE_BYTES // 500  # at most so many reads
-            bucket += 1
+        first, theirs, size_bytes = request.first_bucket, request.counts, 0
+        end, has_more = first + len(theirs), map(int.__gt__, self.known.counts_from(first, len(theirs)), theirs)
+        for bucket in itertools.compress(itertools.count(first), has_more):
+            with contextlib.suppress(Unsure):
+                tails[bucket] = self.known.counts[bucket], await self.known.tail(bucket, theirs[bucket - first])
+                size_bytes += len(tails[bucket][1]) + PAGE_BYTES // 500  # at most so many reads
             if size_bytes > PAGE_BYTES:
+                end = bucket + 1
                 break
-        grants = {id: grant for id, grant in self._grants.items() if request.first_bucket <= bucket_of(id) < bucket}
-        return Missed(tails, grants, bucket)
+        return Missed(tails, {id: grant for id, grant in self._grants.items() if first <= bucket_of(id) < end}, end)
 
 
 def replicas(ctx: Context, segment: int) -> list[int]:

@@ -12,7 +12,7 @@ import math
 from collections.abc import Awaitable, Callable
 
 from evoring.peer.context import Context
-from evoring.peer.ports import WITHDRAWN, Evaluate, Failed, PeerStopped
+from evoring.peer.ports import COMPLAINT, WITHDRAWN, Evaluate, Failed, PeerStopped
 from evoring.peer.snapshots.manifest import Waiting
 from evoring.peer.waiting import AutoResetEvent
 
@@ -81,7 +81,8 @@ class Failures:
         """Alone, for a client's structure: its failure says nothing about the problem."""
         id, structure = (job.id, job.structure) if job else (None, None)
         self._ctx.log("evaluation_failed", id=id and id.hex(), error=failure.error, traceback=failure.traceback)
-        self._ctx.history.add_failure(self._ctx.me, id, structure, failure)
+        if failure.job != COMPLAINT:
+            self._ctx.history.add_failure(self._ctx.me, id, structure, failure)
         self._publish(failure.error)
 
     def retry(self, evaluation_works: Callable[[], Awaitable[bool]]) -> None:

@@ -5,6 +5,7 @@ string of marks, each the last six bytes of an id, oldest first. Its count says 
 take the same ids in nearly the same order, so the one with the lower count lacks only the other's tail.
 """
 
+import itertools
 import sqlite3
 from collections.abc import Iterator
 
@@ -49,6 +50,9 @@ class KnownIds:
             if not await self._store.put(KEY, (dict(self.counts), dict(self._recent), self.forgetting), commit_delay_s):
                 self._changed = True
 
+    def counts_from(self, first_bucket: int, buckets: int) -> list[int]:
+        return list(map(self.counts.get, range(first_bucket, first_bucket + buckets), itertools.repeat(0)))
+
     def is_recent(self, id: bytes) -> bool:
         return _holds(self._recent.get(bucket_of(id), b""), id[-MARK_BYTES:])
 
@@ -61,8 +65,10 @@ class KnownIds:
         )
 
     def add(self, id: bytes) -> None:
-        if not self.is_recent(id):
-            self.merge({bucket_of(id): (self.counts.get(bucket_of(id), 0) + 1, id[-MARK_BYTES:])})
+        bucket, mark = bucket_of(id), id[-MARK_BYTES:]
+        if not _holds(marks := self._recent.get(bucket, b""), mark):
+            self._recent[bucket], self.counts[bucket] = marks + mark, self.counts.get(bucket, 0) + 1
+            self._recent_ids, self._changed = self._recent_ids + 1, True
 
     def merge(self, tails: Tails) -> None:
         for bucket, (count, marks) in tails.items():
@@ -123,7 +129,7 @@ def _split(marks: bytes) -> Iterator[bytes]:
 
 
 def _join(older: bytes, newer: bytes) -> bytes:
-    if not older or len(newer) == MARK_BYTES:
-        return older if _holds(older, newer) else older + newer
+    if not older:
+        return newer
     held = set(_split(older))
     return older + b"".join([mark for mark in _split(newer) if mark not in held])

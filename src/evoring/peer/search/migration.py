@@ -2,6 +2,7 @@
 
 A result above the floor waits in the outbox, which is island state, until it has its copies. Its owner takes it into
 its open island. That reaches one peer in hundreds, so each also asks random peers for a leader better than its own.
+A peer of a sheltered group does neither: it draws from the open islands of its group.
 """
 
 import asyncio
@@ -10,27 +11,28 @@ from collections.abc import Callable
 
 from evoring.model.record import Record
 from evoring.peer.archive.budget import charge
-from evoring.peer.archive.leaderboard import Leaderboard
-from evoring.peer.archive.listing import Entry
-from evoring.peer.archive.store import ArchiveStore
+from evoring.peer.archive.index import Index
+from evoring.peer.archive.store import ArchiveStore, Label
 from evoring.peer.archive.writes import Writer
 from evoring.peer.context import Context
 from evoring.peer.rpc.calls import Request, transfer_timeout_s
+from evoring.peer.search.islands import OPEN
 from evoring.peer.search.state import State
-from evoring.peer.search.window import Window
+from evoring.peer.search.window import MOST_ENTRIES, Window
+from evoring.peer.storage.archive import Retention
 from evoring.peer.waiting import now, resolve
 
 RETRY_S = 0.5
 DRAW_BYTES = 2_000_000
-DRAW_AMONG = 3
+DRAW_WHEN_STUCK = 3
 REFILL_PEERS = 64
 
 
 class Draw(Request[list[Record]], frozen=True):
-    """Asks for entries of the receiver's store, from its best downwards after skipping some."""
+    """Asks for the best entries of the receiver's store, or of its open island if both peers are sheltered."""
 
     traffic = "archive"
-    skip: int
+    is_sheltered: bool
     count: int
     above: float = -math.inf  # a score
 
@@ -42,7 +44,8 @@ class Migration:
         state: State,
         archive: ArchiveStore,
         writer: Writer,
-        leaderboard: Leaderboard,
+        index: Index,
+        cores: int,
         on_delivered: Callable[[], None],
     ) -> None:
         self.on_delivered = on_delivered
@@ -52,11 +55,12 @@ class Migration:
         self._outbox = state.outbox
         self._archive = archive
         self._writer = writer
-        self._leaderboard = leaderboard
+        self._index = index
+        self._cores = cores
         self._window = Window()
         self._receipts: dict[bytes, asyncio.Future[list[int]]] = {}
         self._drawing = False
-        writer.on_migrant = self._take_in
+        writer.listeners.append(lambda record: None if self._group else self._take_in(record))
         ctx.rpc.serve(Draw, self._on_draw)
 
     def send_with_receipt(self, record: Record) -> asyncio.Future[list[int]]:
@@ -71,22 +75,22 @@ class Migration:
 
     async def refill(self) -> None:
         """For a peer whose state is lost."""
-        islands = self._state.islands
-        peers = self._ctx.members.others(REFILL_PEERS)
-        for peer in peers:
-            if islands.has_room_for_migrants():
-                await self._draw(peer, Draw(0, 2 * islands.population // len(peers) + 1))
+        await self._fill_from(self._group)
+
+    async def unstick(self) -> None:
+        """For a peer that has run out of new children. Its whole group may have, so it draws from the archive."""
+        if not self._state.islands.records:
+            await self._fill_from(None)
+        for peer in self._ctx.members.others(1):
+            await self._draw(peer, Draw(False, DRAW_WHEN_STUCK))
 
     async def run(self) -> None:
         outbox = self._outbox
-        for record in self._state.islands.records.values():
-            if (origin := record.open().origin) is None or origin.peer == self._ctx.me:
-                outbox.watch(record, self._writer.nearest(record.id))
         while True:
             if outbox.prune():
                 self.on_delivered()
             if outbox and self._writer.has_enough_peers():
-                unsent = [record for id, record in outbox.records.items() if id not in self._window]
+                unsent = [record for record in outbox.to_send() if record.id not in self._window]
                 unsent.sort(key=lambda record: (record.id in outbox.submitted, outbox.rank(record)), reverse=True)
                 for record in unsent:
                     if record.id not in self._receipts and not self._window.has_room(len(record.body)):
@@ -97,8 +101,8 @@ class Migration:
 
     async def _deliver(self, record: Record) -> None:
         outbox, id, began = self._outbox, record.id, now()
-        submitted = id in outbox.submitted
-        if not (holders := await self._writer.write(record, submitted)):
+        submitted, size_bytes = id in outbox.submitted, charge(len(record.body))
+        if not (holders := await self._writer.write(record, submitted, others_wait=len(outbox) > MOST_ENTRIES)):
             await asyncio.sleep(RETRY_S)
         # Slow disks must not pass for a full link. This peer's own stands for the holders'.
         self._window.leave(id, now() - began - 2 * self._ctx.store.write_s)
@@ -106,28 +110,33 @@ class Migration:
         if not holders:
             return
         self._ctx.log("archived" if submitted else "replicated", id=id.hex(), fitness=record.fitness, holders=holders)
-        entry = Entry(*outbox.rank(record), charge(len(record.body)), submitted, tuple(holders))
-        nominated = self._leaderboard.nominate(entry)
+        self._index.announce(
+            Label(*outbox.rank(record), size_bytes, Retention.ARCHIVED if submitted else Retention.LEADER)
+        )
         if outbox.records.get(id) is record and submitted == (id in outbox.submitted):
-            outbox.remove(id)
-            outbox.watch(record, holders)
+            outbox.note_delivered(record)
             self.on_delivered()
             if receipt := self._receipts.pop(id, None):
-                await nominated  # so that the client's next `top` shows it
                 resolve(receipt, holders)
+
+    @property
+    def _group(self) -> range | None:
+        return self._state.islands.sheltered_group(self._ctx.me, self._cores, len(self._ctx.config.members))
 
     def _take_in(self, record: Record) -> None:
         if self.takes_migrants:
             self._state.islands.add_migrant(record)
 
-    async def draw_one(self) -> None:
-        for peer in self._ctx.members.others(1):
-            await self._draw(peer, Draw(self._ctx.rng.randrange(DRAW_AMONG), 1))
+    async def _fill_from(self, group: range | None) -> None:
+        islands = self._state.islands
+        for peer in (peers := self._ctx.members.others(REFILL_PEERS, group)):
+            if islands.size(OPEN) < islands.population:
+                await self._draw(peer, Draw(bool(group), 2 * islands.population // len(peers) + 1))
 
     async def _draw_a_better_one(self) -> None:
         islands = self._state.islands
-        for peer in self._ctx.members.others(1):
-            await self._draw(peer, request := Draw(0, 1, islands.best_score))
+        for peer in self._ctx.members.others(1, group := self._group):
+            await self._draw(peer, request := Draw(bool(group), 1, islands.best_score))
             if islands.best_score > request.above:
                 islands.draw_again_soon()
         self._drawing = False
@@ -138,6 +147,9 @@ class Migration:
                 self._take_in(record)
 
     async def _on_draw(self, request: Draw, sender: int) -> list[Record]:
-        labels = self._archive.top(request.skip + request.count)[request.skip :]
-        ids = [label.id for label in labels if label.score > request.above]
+        if request.is_sheltered:
+            members = self._state.islands.members(OPEN)[: request.count] if self._group else []
+            better = [each for each in members if each.fitness * self._ctx.sign > request.above]
+            return better[: 1 + DRAW_BYTES // max([len(each.body) for each in better], default=1)]
+        ids = [label.id for label in self._archive.top(request.count) if label.score > request.above]
         return await self._archive.get(self._archive.first_that_fit(ids, DRAW_BYTES)) if ids else []

@@ -54,8 +54,7 @@ class Repeats:
             self._ctx.spawn(self._rest())
 
     async def _rest(self) -> None:
-        had_members = bool(self._islands.records)
         await asyncio.sleep(REST_S)
-        await (self._migration.draw_one() if had_members else self._migration.refill())
+        await self._migration.unstick()
         self.resting = False
         self._wake.set()

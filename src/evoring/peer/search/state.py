@@ -3,7 +3,6 @@
 Random state is not part of it. Each incarnation draws a new stream, so no stream is replayed after a rollback.
 """
 
-import itertools
 import math
 from dataclasses import dataclass
 
@@ -12,12 +11,11 @@ import msgspec
 from evoring.model.record import Record
 from evoring.peer.archive.outbox import Outbox
 from evoring.peer.context import Context
-from evoring.peer.ports import Evaluated, Failed
-from evoring.peer.search.baseline import Baseline
-from evoring.peer.search.islands import Islands
+from evoring.peer.ports import Evaluated, Failed, Spooled
+from evoring.peer.search.islands import OPEN, Islands
 from evoring.peer.snapshots.manifest import (
-    Course,
     Head,
+    IslandStats,
     Losses,
     Manifest,
     Session,
@@ -27,7 +25,6 @@ from evoring.peer.snapshots.manifest import (
     Waiting,
     Watermark,
 )
-from evoring.peer.waiting import now
 
 JOB_BITS = 16
 
@@ -37,20 +34,22 @@ class Child:
     parents: tuple[Record, ...]
     waiting: Waiting
     turn: float = math.inf  # in the evaluator's queue
+    was_granted: bool = False
 
 
 class State:
     def __init__(self, ctx: Context, outbox: Outbox) -> None:
         self.islands = Islands(ctx.run.islands, ctx.sign, ctx.rng)
         self.children: dict[bytes, Child] = {}  # by id
-        self.inherited: list[Child] = []  # children of earlier sessions that this one has not taken up yet
+        self.inherited: list[Child] = []  # children that wait to be claimed: those of earlier sessions, or put off
+        self.submitted: set[int] = set()  # the jobs of clients that are under way
         self.outbox = outbox
-        self.baseline = Baseline(ctx.sign)
         self.is_restored = False
         self.imports: dict[str, tuple[int, bytes]] = {}
         self.seeks_imports = False
+        self.reserved = 0  # evaluations that an import is about to submit, and that the budget must leave room for
         self.failures = 0
-        self.infeasible = 0
+        self.infeasible = self.pruned = 0
         self.evaluations = 0
         self.losses = Losses()
         self.reported = Watermark()
@@ -83,50 +82,53 @@ class State:
         self._made += 1
         self.evaluations += 1
         if isinstance(output, Failed):
-            self.infeasible += output.infeasible
-            self.failures += not output.infeasible
+            self._count_failure(output)
+
+    def _count_failure(self, failure: Failed) -> None:
+        self.infeasible += failure.infeasible
+        self.pruned += failure.pruned is not None
+        self.failures += not failure.infeasible
 
     def snapshot(self, holders: tuple[int, ...]) -> Snapshot:
         self._step += 1
         members = self.islands.records
-        outbox = {record.ref: record for record in self.outbox.records.values()}
-        references = [[(record.ref, record) for record in reference] for reference in self.baseline.references]
+        outbox = {record.ref: record for record in self.outbox.saved()}
         bests = {record.ref: record for record in self.islands.bests.values()}
-        kept = itertools.chain(outbox.items(), bests.items(), *references)
-        outsiders = {ref: record for ref, record in kept if ref not in members}
+        other_refs = {ref: record for ref, record in (outbox | bests).items() if ref not in members}
         for child in self.children.values():
             for ref in child.waiting.parents:
                 if ref not in members:
-                    outsiders[ref] = child.parents[child.waiting.parents.index(ref)]
+                    other_refs[ref] = child.parents[child.waiting.parents.index(ref)]
         waiting = tuple([child.waiting for child in sorted(self.children.values(), key=lambda child: child.turn)])
-        behind_s = max((now() - since for _, since in self.outbox.unverified.values()), default=0.0)
-        stamp = Stamp(self.vector, self._ctx.wall_clock() - behind_s, holders, self.losses, self.reported)
-        baseline = tuple([tuple([ref for ref, _ in each]) for each in references]), self.baseline.trusted
+        stamp = Stamp(self.vector, self._ctx.wall_clock(), holders, self.losses, self.reported)
         head = Head(
             stamp,
             self.failures,
             tuple(outbox),
             waiting,
-            tuple(outsiders),
+            tuple(other_refs),
             self._next_number,
             self.infeasible,
-            *baseline,
+            (),
+            (),
             self.islands.population,
             self.outbox.cut,
-            self.islands.courses,
+            self.islands.island_stats,
             tuple(bests),
             dict(self.imports),
+            tuple(sorted(self.submitted)),
+            self.pruned,
         )
         settled = min([each.number for each in waiting], default=self._next_number + 1)
-        return Snapshot(Manifest(head, b"".join(self.islands.slots)), members | outsiders, settled)
+        return Snapshot(Manifest(head, b"".join(self.islands.slots)), members | other_refs, settled)
 
     def merge(self, snapshot: Snapshot) -> None:
         """Take in a version of this peer's state: the one that it resumes from, or a fork."""
-        head, records = snapshot.manifest.head, snapshot.records
+        head = snapshot.manifest.head
         self._descend_from(head.stamp.vector)
         self.failures = max(self.failures, head.failures)
         self.infeasible = max(self.infeasible, head.infeasible)
-        self.baseline.merge(head, records)
+        self.pruned = max(self.pruned, head.pruned)
         self.imports |= {name: min(left, self.imports.get(name, left)) for name, left in head.imports.items()}
         self._next_number = max(self._next_number, head.last_job + self._job_offset)
         self.adopt(snapshot)
@@ -144,10 +146,11 @@ class State:
     def merge_members(self, snapshot: Snapshot) -> None:
         head, records = snapshot.manifest.head, snapshot.records
         refs, population = snapshot.manifest.members(), head.population or self._ctx.run_file.islands.population
-        slots = len(head.courses) * population or len(refs)  # a copy keeps the empty slots of islands that have shrunk
+        stats = head.island_stats
+        slots = len(stats) * population or len(refs)  # a copy keeps the empty slots of islands that have shrunk
         for island, start in enumerate(range(0, min(slots, len(refs)), population)):
             members = [records[ref] for ref in refs[start : start + population] if ref in records]
-            self.islands.resume(island, head.courses[island] if head.courses else Course(population), members)
+            self.islands.resume(island, stats[island] if stats else IslandStats(population), members)
         for ref in filter(records.__contains__, head.lineage_bests):
             self.islands.note_best(records[ref])
         self.outbox.note_cut(head.cut)
@@ -155,40 +158,35 @@ class State:
             if ref in records:
                 self.outbox.post(records[ref], late=True)
 
-    def take_salvaged(self, manifest: Manifest, results: list[Evaluated]) -> int:
-        """Results that the last session's evaluator finished after its last commit count as that session's.
+    def take_salvaged(self, manifest: Manifest, spool: list[Spooled]) -> bool:
+        """Results that the last session's workers finished after its last commit count as that session's.
 
-        Gives the number of those that cannot be taken, and are lost.
+        It is all or none, so that a session's count always means its first so many. False if some are lost.
         """
-        waiting = {(child.number, child.id) for child in manifest.head.waiting if child.id in self.children}
-        last_job = manifest.head.last_job
-        newest_job = max((child.number for child in manifest.head.waiting), default=last_job)
-        unsaved = {r.job for r in results if (r.job, r.record.id) in waiting or 0 < r.job - last_job < 1 << JOB_BITS}
-        fresh: dict[bytes, Record] = {}
-        # Only an unbroken run from the commit onwards, so that a session's count always means its first so many.
-        reaches_commit = False
-        for result in results:
-            job, record = result.job, result.record
-            was_waiting, is_later = (job, record.id) in waiting, job in unsaved
-            reaches_commit |= was_waiting and manifest.version.evaluations == 0
-            if is_later and reaches_commit and (self._ctx.run.problem.noisy or self.baseline.dominates(result.inputs)):
-                fresh[record.id] = record
-            elif fresh or is_later:
-                break
-            elif job <= newest_job:  # a submit that was under way may have ended before the commit or after
-                reaches_commit = True
-        for id, record in fresh.items():
-            if child := self.children.pop(id, None):
-                self.islands.add_result(child.waiting.island, record, child.parents)
-            else:
-                self.islands.note_best(record)
-                self.islands.add_migrant(record)
-            self.outbox.post(record, late=True)
-        self.inherited = [child for child in self.inherited if child.waiting.id not in fresh]
+        head = manifest.head
+        under_way = {*head.submitted, *(child.number for child in head.waiting)}
+
+        def is_unsaved(job: int) -> bool:
+            return job in under_way or 0 < job - head.last_job < 1 << JOB_BITS
+
+        unsaved = {output.job: output for _, output in spool if is_unsaved(output.job)}
+        if any(output.job in unsaved and is_unsaved(before) and before not in unsaved for before, output in spool):
+            return False
+        for output in unsaved.values():
+            if isinstance(output, Failed):  # its child, if that was saved, is evaluated again
+                self._count_failure(output)
+                continue
+            record, child = output.record, self.children.pop(output.record.id, None)
+            if not output.is_loser:
+                self.islands.add_result(child.waiting.island if child else OPEN, record, child.parents if child else ())
+                self.outbox.post(record, late=True)
+        self.inherited = [child for child in self.inherited if child.waiting.id in self.children]
         last = manifest.version
-        later = msgspec.structs.replace(last, step=last.step + bool(fresh), evaluations=last.evaluations + len(fresh))
+        later = msgspec.structs.replace(
+            last, step=last.step + bool(unsaved), evaluations=last.evaluations + len(unsaved)
+        )
         self._descend_from(msgspec.structs.replace(manifest.head.stamp.vector, current=later))
-        return sum(each.job in unsaved and each.record.id not in fresh for each in results)
+        return True
 
     def _descend_from(self, vector: VersionVector) -> None:
         self._began = max(self._began, vector.current.began)  # or a clock that was set back would age this session

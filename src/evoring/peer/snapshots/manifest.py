@@ -2,7 +2,7 @@
 
 Each process of a peer is a *session*. A state descends from a line of sessions, and from several lines if histories
 have forked and been merged. One version *covers* another if it holds all of its work; if neither covers the other, they
-are a fork. The version vector is a version vector, cut to the last few sessions.
+are a fork. A version vector, cut to the last few sessions, tells which.
 
 That partial order is the only one among versions. Incarnation numbers and clocks do not rank sessions, since a backup
 can bring back any incarnation number and a clock can be set.
@@ -85,9 +85,10 @@ class Waiting(Message, frozen=True):
     parents: tuple[bytes, ...]  # refs
     island: int
     restarts: int = 0  # of the peer, while this child was the next to be evaluated
+    has_advanced: bool = False  # its evaluation has reported progress, so it goes first and keeps its budget
 
 
-class Course(msgspec.Struct, array_like=True, gc=False):
+class IslandStats(msgspec.Struct, array_like=True, gc=False):
     """How an island has fared, as the search policy judges it."""
 
     size: int
@@ -128,17 +129,19 @@ class Head(Message, frozen=True):
     failures: int
     outbox: tuple[bytes, ...]  # refs
     waiting: tuple[Waiting, ...]
-    outsiders: tuple[bytes, ...]  # the other refs in this head, if they are on no island
+    other_refs: tuple[bytes, ...]  # the other refs in this head, if they are on no island
     last_job: int = 0  # a job with a higher number began after this version
     infeasible: int = 0
-    references: tuple[tuple[bytes, ...], ...] = ()  # refs; these and `accepted` are the `Baseline`
+    references: tuple[tuple[bytes, ...], ...] = ()  # this and the next hold their places in format 2, and are not read
     accepted: tuple[bytes, ...] = ()
     population: int = 0  # slots for each island; 0: the run file's
     cut: Floor | None = None  # of the outbox
-    courses: tuple[Course, ...] = ()  # by island
+    island_stats: tuple[IslandStats, ...] = ()  # by island
     lineage_bests: tuple[bytes, ...] = ()  # refs
     # By folder of an old run: how many results are left, and a digest of their order.
     imports: dict[str, tuple[int, bytes]] = msgspec.field(default_factory=dict)
+    submitted: tuple[int, ...] = ()  # the jobs of clients that were under way
+    pruned: int = 0
 
 
 class Manifest(Message, frozen=True):
@@ -159,7 +162,7 @@ class Manifest(Message, frozen=True):
         return [self.slots[start : start + REF_BYTES] for start in range(0, len(self.slots), REF_BYTES)]
 
     def refs(self) -> set[bytes]:
-        return {*self.members(), *self.head.outsiders} - {EMPTY_SLOT}
+        return {*self.members(), *self.head.other_refs} - {EMPTY_SLOT}
 
     def changes_since(self, base: "Manifest") -> "Changes":
         """Compares bytes in strides, so the cost is that of the changes and hardly that of the population."""
@@ -171,8 +174,8 @@ class Manifest(Message, frozen=True):
             for start in range(stride, stride + _STRIDE_BYTES, REF_BYTES)
             if old[start : start + REF_BYTES] != new[start : start + REF_BYTES]
         }
-        before = {*map(base.ref_in, slots), *base.head.outsiders, EMPTY_SLOT}
-        after = {*slots.values(), *self.head.outsiders, EMPTY_SLOT}
+        before = {*map(base.ref_in, slots), *base.head.other_refs, EMPTY_SLOT}
+        after = {*slots.values(), *self.head.other_refs, EMPTY_SLOT}
         return Changes(slots, after - before, before - after)
 
     def changed(self, head: Head, slots: dict[int, bytes]) -> "Manifest":
@@ -193,6 +196,4 @@ class Snapshot(msgspec.Struct, frozen=True):
 
     manifest: Manifest
     records: dict[bytes, Record]  # by ref
-    settled_claims: int = (
-        0  # every claim of this incarnation with a lower number has its result in here, or was refused
-    )
+    settled_claims: int = 0  # this incarnation's claims with lower numbers have their results here, or were refused

@@ -16,6 +16,7 @@ from collections.abc import Awaitable, Callable, Container
 
 from evoring.model.record import Record
 from evoring.peer.context import Context
+from evoring.peer.membership import peerset
 from evoring.peer.membership.placement import with_fallbacks
 from evoring.peer.rpc.calls import transfer_timeout_s
 from evoring.peer.snapshots.manifest import Manifest, Session, Snapshot
@@ -38,12 +39,11 @@ LOOK_EVERY_S = 1.0
 STALE_S = 5.0
 UNFINISHED_S = 600.0
 CACHED_OWNERS = 5
-SYNC_COMMIT_DELAY_S = 0.3
 
 
 class SnapshotReplica:
     def __init__(
-        self, ctx: Context, snapshots: SnapshotStore, replicator: Replicator, adopt: Callable[[Snapshot], None]
+        self, ctx: Context, snapshots: SnapshotStore, replicator: Replicator, adopt: Callable[[int, Snapshot], None]
     ) -> None:
         self.hurry = AutoResetEvent()
         self._adopt = adopt
@@ -53,12 +53,11 @@ class SnapshotReplica:
         self._replicator = replicator
         self._changing: set[int] = set()  # owners
         self._tending: set[int] = set()
-        self._updated: dict[int, float] = {}  # when each owner's copy last changed
+        self._updated: dict[int, float] = ctx.members.by_peer()  # when each owner's copy last changed
         self._merged: dict[tuple[int, Session], int] = {}  # by which incarnation of the owner
-        self._passed_on: dict[
-            int, set[tuple[int, int, Session]]
-        ] = {}  # for each owner: holder, its incarnation, version
-        self._refusing: set[int] = set()
+        # By owner: a holder, its incarnation, and the version.
+        self._passed_on: dict[int, set[tuple[int, int, Session]]] = ctx.members.by_peer()
+        self._refusing: dict[int, None] = ctx.members.by_peer()
         ctx.rpc.serve(Delta, self._on_delta)
         ctx.rpc.serve(Whole, lambda request, sender: self._store(request.owner, request.manifest, [], sender))
         ctx.rpc.serve(GetManifest, self._on_get_manifest)
@@ -73,7 +72,8 @@ class SnapshotReplica:
     def has_handed_over(self) -> bool:
         """Whether each copy here is also on enough peers that stay."""
         for owner in self._snapshots.manifests.keys() & self._ctx.config.by_id.keys() - {self._ctx.me}:
-            enough = min(COPIES, (self._ctx.config.staying & ~(1 << owner)).bit_count())
+            keeps_its_own = self._ctx.members.is_alive(owner) and self._ctx.members.stays(owner)
+            enough = min(COPIES - keeps_its_own, len(self._ctx.config.staying - peerset.of([owner])))
             passed = Counter(version for _, _, version in self._passed_on.get(owner, ()))
             unmerged = (each.version for each in self._snapshots.of(owner) if (owner, each.version) not in self._merged)
             if any(passed[version] < enough for version in unmerged):
@@ -100,7 +100,7 @@ class SnapshotReplica:
                     await self._discard(owner, ())
 
     async def _discard(self, owner: int, versions: Container[Session]) -> None:
-        if owner not in self._changing:
+        if owner not in self._changing and self._ctx.members.stays(self._ctx.me):  # or it would hold up the hand-over
             self._changing.add(owner)
             await self._snapshots.discard(owner, versions)
             self._changing.discard(owner)
@@ -122,7 +122,7 @@ class SnapshotReplica:
                 for manifest in self._snapshots.of(owner):
                     if (owner, manifest.version) not in self._adopted:
                         records = await self._snapshots.read(owner, sorted(manifest.refs()))
-                        self._adopt(Snapshot(manifest, {record.ref: record for record in records}))
+                        self._adopt(owner, Snapshot(manifest, {record.ref: record for record in records}))
                         self._adopted.add((owner, manifest.version))
                         self._replicator.changed()
                         self._ctx.log("adopted", peer=owner, candidates=len(records))
@@ -141,9 +141,9 @@ class SnapshotReplica:
                 stored = await self._ctx.rpc.call(peer, Whole(owner, manifest), transfer_timeout_s(PULL_BYTES))
                 if stored == Stored.YES:
                     passed.add(mark)
-                    self._refusing.discard(peer)
+                    self._refusing.pop(peer, None)
                 elif stored == Stored.CANNOT:
-                    self._refusing.add(peer)
+                    self._refusing[peer] = None
 
     async def _show(self, owner: int) -> None:
         incarnation = self._ctx.members.incarnation_of(owner)
@@ -198,7 +198,7 @@ class SnapshotReplica:
         absent = await pull_records(self._ctx, source, owner, sorted(lacking), stage)
         # Another holder's copy may be damaged and yet be the only one; the owner's is whole, or it has moved on.
         complete = absent is not None and (not absent or (source != owner and not self._snapshots.of(owner)))
-        saved = complete and await self._snapshots.save(plan, records, SYNC_COMMIT_DELAY_S)
+        saved = complete and await self._snapshots.save(plan, records)
         self._changing.discard(owner)
         if saved:
             self._updated[owner] = now()

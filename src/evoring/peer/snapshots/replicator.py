@@ -1,11 +1,15 @@
-"""Commits this peer's state to its own disk after each batch of results, and keeps copies on its successors (P2).
+"""Commits this peer's state to its own disk and keeps copies on its successors (P2).
 
-A holder is sent what changed since the version that it last confirmed. Only committed versions are sent, so an intact
-disk is never behind a copy, unless the disk is too slow or too full to keep up.
+Results are committed at once, but only once a second. Between commits the evaluator's spool has them.
+
+Each second one holder is sent what changed since the version that it last confirmed, and its reply serves as a ping.
+Holders take turns by the wall clock, so that each peer is called every second by one of its predecessors.
+Only committed versions are sent, so an intact disk is never behind a copy, unless the disk is too slow or too full.
 
 A holder that goes down is usually back, with its copy, within a minute or two, and a new copy is the dearest thing that
 a peer sends. So while two holders remain, the third is replaced only after a wait that grows with the state's size.
 There is no wait if both are the very next peers, as three neighbours that die together would then take every copy.
+A holder that a newcomer displaces is kept for a random part of that wait, so a wave of joins is paid for slowly.
 
 A version is *saved* once any one disk has synced it. Work that nothing saves would be lost by a crash, and nobody could
 say so afterwards, so the peer evaluates only while saving keeps up.
@@ -30,8 +34,11 @@ LEAST_COPIES = 2
 FAR_PLACES = 3
 WAIT_BYTES_PER_S = 150_000
 LONGEST_WAIT_S = 150.0
-DELTA_EVERY_S = 2.0
+DELTA_S = 1.0
+CURRENT_S = 1.5  # an older commit is made again, even if nothing has changed
+REPLY_S = 0.5
 AFTER_RESULTS_S = 0.002
+COMMIT_EVERY_S = 1.0
 COMMIT_WAIT_S = 0.5
 DELTA_BYTES = 8_000_000  # more than this is pulled in batches
 LAGGING_S = 6.0
@@ -42,6 +49,13 @@ class _Taken(NamedTuple):
     snapshot: Snapshot
     time: float
     batches: int  # of results, in this incarnation
+
+
+class _Confirmed(NamedTuple):
+    manifest: Manifest
+    taken_at: float
+    sent_at: float
+    batches: int
 
 
 class Replicator:
@@ -67,12 +81,13 @@ class Replicator:
         self._committing: asyncio.Future[bool] | None = None
         self._dirty = AutoResetEvent()
         self._commit_waiters: list[asyncio.Future[bool]] = []
-        self._confirmed: dict[int, tuple[Manifest, float, int]] = {}  # with its time and its batches
+        self._confirmed: dict[int, _Confirmed] = {}
         self._sending: dict[int, tuple[Snapshot, asyncio.Task[None]]] = {}
-        self._refusing: set[int] = set()
-        self._overdue: set[int] = set()  # a delta may still be on its way to them, so they pull what they lack
+        self._refusing: dict[int, None] = ctx.members.by_peer()
+        self._overdue: dict[int, None] = ctx.members.by_peer()  # a delta may be on its way, so they pull what they lack
         self._away: dict[int, float] = {}  # holders that are down, and since when
-        self._state_bytes = 0
+        self._wait_s = 0.0
+        self._keeps_holders_until = float("-inf")
         ctx.members.listeners.append(self._on_change)
         ctx.rpc.serve(Holding, self._on_holding)
 
@@ -107,12 +122,14 @@ class Replicator:
         return self._commit_waiters[-1]
 
     def fresh_copies(self) -> int:
-        return sum(now() - when < LAGGING_S for _, when, _ in self._confirmed.values())
+        return sum(now() - each.sent_at < LAGGING_S for each in self._confirmed.values())
 
-    def has_handed_over(self) -> bool:
-        """Whether enough peers that stay have every result."""
-        holders = [peer for peer, (_, _, batches) in self._confirmed.items() if batches == self._batches]
-        enough = min(COPIES, self._ctx.config.staying.bit_count())
+    def has_handed_over(self, until: float) -> bool:
+        """Whether enough peers that stay have every result, or all that had come by then."""
+        holders = [
+            peer for peer, each in self._confirmed.items() if each.batches == self._batches or each.taken_at > until
+        ]
+        enough = min(COPIES, len(self._ctx.config.staying))
         return sum(map(self._ctx.members.stays, holders)) >= enough
 
     def records_for(self, holder: int) -> dict[bytes, Record]:
@@ -123,14 +140,15 @@ class Replicator:
     async def run(self) -> None:
         self.is_running = True
         self._ctx.spawn(self._commit_for_ever())
+        is_hurried = True
         while True:
-            next_round = now() + self._ctx.tick_in(DELTA_EVERY_S)
-            await self._send_round()
-            await self.hurry.wait(next_round + AFTER_RESULTS_S - now())
+            next_round = now() + self._ctx.tick_in(DELTA_S)
+            await self._send_round(None if is_hurried else round(self._ctx.wall_clock() / DELTA_S))
+            is_hurried = await self.hurry.wait(next_round + AFTER_RESULTS_S - now())
 
     async def flush(self) -> None:
         """Bring the disk and every holder up to the present. Neither waits for the other to recover."""
-        await asyncio.wait([commit := self.commit()], timeout=DELTA_EVERY_S / 2)
+        await asyncio.wait([commit := self.commit()], timeout=DELTA_S)
         for _ in range(2):  # the first round skips holders that are still busy with an older version
             await self._send_round()
             if self._sending:
@@ -138,9 +156,12 @@ class Replicator:
         await commit
 
     async def _commit_for_ever(self) -> None:
-        me = self._ctx.me
+        me, due = self._ctx.me, 0.0
         while True:
             await self._dirty.wait(3600)
+            while not self._commit_waiters and now() < due - COMMIT_EVERY_S / 20:
+                await self._dirty.wait(due + AFTER_RESULTS_S - now())
+            due = now() + self._ctx.tick_in(COMMIT_EVERY_S, COMMIT_EVERY_S)
             self._committing = asyncio.get_running_loop().create_future()
             waiters, self._commit_waiters = [*self._commit_waiters, self._committing], []
             taken = self._take(self.holders())
@@ -159,7 +180,11 @@ class Replicator:
                 await asyncio.sleep(COMMIT_WAIT_S)
 
     def holders(self) -> list[int]:
-        successors = self._ctx.members.successors(self._ctx.me)
+        members = self._ctx.members
+        successors = members.successors(self._ctx.me)
+        if now() < self._keeps_holders_until:
+            kept = [peer for peer in self._confirmed if members.is_alive(peer) and members.stays(peer)]
+            successors = itertools.chain(kept, (peer for peer in successors if peer not in kept))
         holders = with_fallbacks(successors, max(COPIES - self._awaited(), LEAST_COPIES), self._refusing)
         if all(map(self._is_lagging, holders)) or not any(map(self._is_far, holders)):
             holders += itertools.islice(successors, 1)
@@ -175,18 +200,24 @@ class Replicator:
 
     def _awaited(self) -> int:
         """How many holders are down and may yet return before a new copy would pay."""
-        wait_s = min(self._state_bytes / WAIT_BYTES_PER_S, LONGEST_WAIT_S)
-        stays = self._ctx.members.stays
+        stays, wait_s = self._ctx.members.stays, self._wait_s
         self._away = {peer: since for peer, since in self._away.items() if now() - since < wait_s and stays(peer)}
         return len(self._away) if stays(self._ctx.me) else 0
 
     def _on_change(self, peer: int) -> None:
-        if self._ctx.members.is_alive(peer) or not self._ctx.members.stays(peer):
+        members = self._ctx.members
+        if members.is_alive(peer) or not members.stays(peer):
             self._away.pop(peer, None)
         elif peer in self._confirmed:
             self._away.setdefault(peer, now())
-            records = self.committed.records.values() if self.committed else ()
-            self._state_bytes = sum(len(record.body) for record in records)
+            self._wait_s = self._worth_waiting_s()
+        has_moved_since = now() > self._keeps_holders_until + (COPIES + 1) * DELTA_S
+        if has_moved_since and peer not in members.config.voters and peer in self.holders():
+            self._keeps_holders_until = now() + self._ctx.rng.random() * self._worth_waiting_s()
+
+    def _worth_waiting_s(self) -> float:
+        records = self.committed.records.values() if self.committed else ()
+        return min(sum(len(record.body) for record in records) / WAIT_BYTES_PER_S, LONGEST_WAIT_S)
 
     async def _on_holding(self, request: Holding, holder: int) -> bool:
         if not await self._take_from(holder, request.version):
@@ -198,21 +229,24 @@ class Replicator:
         return members.distance(members.positions[self._ctx.me], peer) >= FAR_PLACES
 
     def _is_lagging(self, peer: int) -> bool:
-        return peer in self._confirmed and now() - self._confirmed[peer][1] > LAGGING_S + self._ctx.health.slack_s
+        return peer in self._confirmed and now() - self._confirmed[peer].sent_at > LAGGING_S + self._ctx.health.slack_s
 
-    async def _send_round(self) -> None:
+    async def _send_round(self, turn: int | None = None) -> None:
+        """Without a turn, to every holder."""
         # Wait for this tick's results. A state without any is committed all the same, to show that it is current.
         if self._committing is not None:
             await asyncio.wait([self._committing], timeout=COMMIT_WAIT_S)
-        elif self._committed is None or now() - self._committed.time > DELTA_EVERY_S / 2:
+        elif self._committed is None or now() - self._committed.time > CURRENT_S:
             await asyncio.wait([self.commit()], timeout=COMMIT_WAIT_S)
         holders = self.holders()
         taken = self._committed
-        if taken is None or now() - taken.time > DELTA_EVERY_S:
+        if taken is None or now() - taken.time > CURRENT_S + COMMIT_WAIT_S:
             taken = self._take(holders)
         self._confirmed = {peer: self._confirmed[peer] for peer in holders if peer in self._confirmed}
-        for peer in holders:
-            if peer not in self._sending:
+        turns = min(max(len(holders), LEAST_COPIES), COPIES)
+        for place, peer in enumerate(holders):
+            is_late = peer not in self._confirmed or now() - self._confirmed[peer].sent_at > (turns + 0.5) * DELTA_S
+            if peer not in self._sending and (turn is None or is_late or (turn - place) % turns == 0):
                 self._sending[peer] = (taken.snapshot, self._ctx.spawn(self._send(peer, taken)))
 
     async def _send(self, holder: int, taken: _Taken) -> None:
@@ -221,22 +255,25 @@ class Replicator:
         if holder not in self._confirmed:
             await self._take_from(holder, None)
         elif holder not in self._overdue:
-            delta = _delta(self._confirmed[holder][0], snapshot)
+            delta = _delta(self._confirmed[holder].manifest, snapshot)
             if (size := sum(len(record.body) for record in delta.records)) <= DELTA_BYTES:
-                stored = await rpc.call(holder, delta, transfer_timeout_s(size) / 3, tries=1 if size else 3)
+                call = rpc.call(holder, delta, transfer_timeout_s(size) / 3, tries=1 if size else 3)
+                if not (await asyncio.wait([call], timeout=REPLY_S + self._ctx.health.slack_s))[0]:
+                    self._ctx.rpc.doubt(holder)
+                stored = await call
                 if stored is None and size:
-                    self._overdue.add(holder)
+                    self._overdue[holder] = None
         if stored == Stored.SEND_WHOLE:
             size = sum(len(record.body) for record in snapshot.records.values())
             stored = await rpc.call(holder, Whole(self._ctx.me, snapshot.manifest), transfer_timeout_s(size // 20))
         if stored == Stored.YES:
-            self._confirmed[holder] = (snapshot.manifest, began, taken.batches)
+            self._confirmed[holder] = _Confirmed(snapshot.manifest, taken.time, began, taken.batches)
             self._note_saved(taken)
             self.settled_claims = max(self.settled_claims, snapshot.settled_claims)
-            self._refusing.discard(holder)
-            self._overdue.discard(holder)
+            self._refusing.pop(holder, None)
+            self._overdue.pop(holder, None)
         elif stored == Stored.CANNOT:
-            self._refusing.add(holder)
+            self._refusing[holder] = None
         del self._sending[holder]
 
 

@@ -29,7 +29,7 @@ class SnapshotStore:
         self.manifests: dict[int, dict[int, Manifest]] = {}  # by owner and session
         self._ctx = ctx
         self._refs: dict[int, set[bytes]] = {}
-        self._tidy: set[int] = set()  # owners with one manifest, and exactly its candidates
+        self._without_extras: set[int] = set()  # owners with one manifest, and exactly its candidates
         self._damage_seen = 0
 
     async def load(self) -> None:
@@ -63,7 +63,7 @@ class SnapshotStore:
         records, unread = (await self._ctx.store.read(work) if refs else None) or ([], [])
         if damaged := self._refs.get(owner, set()).intersection(unread):
             self._refs[owner] -= damaged
-            self._tidy.discard(owner)
+            self._without_extras.discard(owner)
             self._damage_seen += 1
         return records
 
@@ -77,14 +77,14 @@ class SnapshotStore:
         if not await self._ctx.store.write(work):
             return False
         self._refs.setdefault(owner, set()).update(record.ref for record in records)
-        self._tidy.discard(owner)
+        self._without_extras.discard(owner)
         return True
 
     def plan(self, owner: int, manifest: Manifest) -> Plan:
         """What it takes to store a manifest, in place of those that it covers."""
         held = self.of(owner)
         kept = [other for other in held if not manifest.dominates(other.version)]
-        if owner in self._tidy and not kept:
+        if owner in self._without_extras and not kept:
             changes = manifest.changes_since(held[0])
             return Plan(owner, manifest, [], changes.gained, changes.lost, self._damage_seen)
         return self._plan_in_full(owner, manifest, kept)
@@ -124,9 +124,9 @@ class SnapshotStore:
         refs.update(record.ref for record in records)
         self.manifests[owner] = after
         if new and not kept and lacking <= refs and plan.damage_seen == self._damage_seen:
-            self._tidy.add(owner)
+            self._without_extras.add(owner)
         else:
-            self._tidy.discard(owner)
+            self._without_extras.discard(owner)
         if not after:
             del self.manifests[owner], self._refs[owner]
         return True

@@ -19,12 +19,12 @@ class Retention(enum.IntEnum):
     ARCHIVED = 0x44  # known to be pinned on enough disks (P1)
 
 
-Label = tuple[bytes, float, int, Retention]  # id, fitness, size in bytes
+LabelRow = tuple[bytes, float, int, Retention]  # id, fitness, size in bytes
 
 _RETENTIONS = {each.value: each for each in Retention}
 
 
-def put(connection: sqlite3.Connection, record: Record, sign: float, retention: Retention) -> Label:
+def put(connection: sqlite3.Connection, record: Record, sign: float, retention: Retention) -> LabelRow:
     """Of two evaluations of one id the better stays. Gives the label of what is now stored."""
     kept = get(connection, record.id)
     retention = max(retention, retention_of(connection, record.id) or retention)
@@ -59,7 +59,7 @@ def delete(connection: sqlite3.Connection, ids: Iterable[bytes]) -> int:
     return connection.executemany("DELETE FROM archive WHERE id = ?", [(id,) for id in ids]).rowcount
 
 
-def labels(connection: sqlite3.Connection) -> list[Label]:
+def labels(connection: sqlite3.Connection) -> list[LabelRow]:
     rows = connection.execute("SELECT id, fitness, size, label_checksum, retention FROM archive").fetchall()
     if any(row[3] != _checksum(row[:3]) for row in rows):
         raise sqlite3.DatabaseError("an archive label is damaged")

@@ -3,9 +3,12 @@
 import sqlite3
 from typing import Any
 
+from evoring.model.search import ArchiveSettings
 from evoring.peer.storage import meta
 from evoring.peer.storage.archive import Retention
 
+BAR = "bar"  # the sample of ranks whose lowest a result had to beat
+_SAMPLE = 64
 _ARCHIVED = f"{Retention.ARCHIVED:d}"  # format 1 archived all that it kept
 _ROW_FILL = 9
 _LEDGER_FIELDS = 4  # later formats have more
@@ -25,8 +28,28 @@ def upgrade(connection: sqlite3.Connection) -> None:
 def upgrade_values(connection: sqlite3.Connection) -> None:
     """Damage can make a later database look like one of format 1, so each value must show its own format."""
     if len(progress := meta.get(connection, "ledger", list[Any]) or []) == _LEDGER_FIELDS:
-        rows, elapsed_s, _, history = progress
+        rows, elapsed_s, sample, history = progress
+        meta.put(connection, BAR, sample)
         meta.put(connection, "ledger", [[row[:_ROW_FILL] + row[_ROW_FILL + 1 :] for row in rows], elapsed_s, history])
+
+
+def note_ancestry(connection: sqlite3.Connection) -> None:
+    """For a database of format 2, which did not keep the bar if it was made from one of format 1."""
+    defaults = [column[4] for column in connection.execute("PRAGMA table_info(archive)")]
+    if _ARCHIVED in defaults and meta.get(connection, BAR, list[Any]) is None:
+        meta.put(connection, BAR, [])
+
+
+def gap(
+    connection: sqlite3.Connection, settings: ArchiveSettings, best: tuple[float, bytes]
+) -> tuple[float, bytes] | None:
+    """The rank up to which results may not have been kept. Past half of its budget, the bar rose towards the best."""
+    if (sample := meta.get(connection, BAR, list[tuple[float, bytes]])) is None:
+        return None
+    (size_bytes,) = connection.execute("SELECT total(max(size, 4096)) FROM archive").fetchone()
+    if size_bytes > settings.disk_mb * 1e6 / 2:
+        return best[0], b""
+    return (sample[0][0], b"") if len(sample) >= min(_SAMPLE, settings.size) else None
 
 
 def view_entries(connection: sqlite3.Connection) -> None:

@@ -5,7 +5,7 @@ import sqlite3
 from evoring.peer.ports import PeerStopped
 from evoring.peer.storage import format1
 
-VERSION = 2
+VERSION = 3
 _TWICE = 0x10001  # the version is stored in both halves of the word, so that damage cannot pass for a later one
 
 _TABLES = {
@@ -30,6 +30,9 @@ def is_current(connection: sqlite3.Connection) -> bool:
 
 def verify(connection: sqlite3.Connection) -> bool:
     """Finds damage to SQLite's own structure, which can hide a row from one query and show it to another."""
+    for table, columns in _TABLES.items():  # a damaged name passes SQLite's check, and fails only a later read
+        names = (column.split()[0] for column in columns.partition(", UNIQUE")[0].split(","))
+        connection.execute(f"SELECT {', '.join(names)} FROM {table} LIMIT 0")
     (verdict,) = connection.execute("PRAGMA integrity_check(1)").fetchone()
     if verdict != "ok":
         raise sqlite3.DatabaseError(verdict)
@@ -43,6 +46,7 @@ def create(connection: sqlite3.Connection) -> None:
         connection.execute(f"CREATE TABLE IF NOT EXISTS {table} ({columns})")
     if format1.is_used_by(connection):
         format1.upgrade(connection)
+    format1.note_ancestry(connection)
     # Lets a start read the archive's labels without touching its weights.
     connection.execute("CREATE INDEX IF NOT EXISTS labels ON archive (id, fitness, size, label_checksum, retention)")
     connection.execute(f"PRAGMA user_version = {VERSION * _TWICE}")

@@ -25,7 +25,7 @@ from evoring.peer.search.migration import Migration
 from evoring.peer.search.state import State
 from evoring.peer.snapshots.replicator import Replicator
 from evoring.peer.termination.progress import ProgressTable
-from evoring.peer.termination.quota import Quota
+from evoring.peer.termination.shares import Shares
 from evoring.peer.termination.token import lap_s
 from evoring.peer.waiting import AutoResetEvent, now, within
 
@@ -46,7 +46,7 @@ class Termination:
         breeder: Breeder,
         migration: Migration,
         replicator: Replicator,
-        quota: Quota,
+        shares: Shares,
         reconfigurer: Reconfigurer,
     ) -> None:
         self._ctx = ctx
@@ -56,7 +56,7 @@ class Termination:
         self._breeder = breeder
         self._migration = migration
         self._replicator = replicator
-        self.quota = quota
+        self._shares = shares
         self._all_stuck_since = math.inf
         self._announced: str | None = None
         self._reconfigurer = reconfigurer
@@ -70,14 +70,14 @@ class Termination:
 
     @property
     def done(self) -> bool:
-        return peerset.has(peerset.unpack(self._register.run_state.done), self._ctx.me)
+        return self._ctx.me in peerset.unpack(self._register.run_state.done)
 
     def reason(self) -> str | None:
         """Why this peer begins no more evaluations."""
         run_state, limit = self._register.run_state, self.rules.evaluations_per_peer
         if run_state.stop_reason:
             return run_state.stop_reason
-        if not peerset.has(self._register.awaited, self._ctx.me):
+        if self._ctx.me not in self._register.awaited:
             return "this peer is done or retired"
         if limit is not None and self._state.evaluations >= limit:
             return f"this peer has made its {limit:,} evaluations"
@@ -92,25 +92,32 @@ class Termination:
 
     def look(self) -> None:
         self._apply_ring_wide_rules()
+        self._shares.look()
         if self.reason() or self._announced:
             self._wake.set()
 
     async def run(self) -> None:
         """From when the islands are restored. A peer that learns that it was done before winds down all the same."""
         register = self._register
+        self._ctx.spawn(self._shares.run(self.look))
         while True:
             self._migration.takes_migrants = True
             await self._wind_down()
             self._migration.takes_migrants = False
             self._ctx.log("done", reason=self.reason())
-            register.merge(RunState(term=register.run_state.term, done=peerset.pack(1 << self._ctx.me)))
+            register.merge(
+                RunState(rules_version=register.run_state.rules_version, done=peerset.pack(peerset.of([self._ctx.me])))
+            )
             await within(FLUSH_S, register.sync())
-            while self.done or register.finished:
+            while self.done or register.finished or self._ctx.me not in self._ctx.config.by_id:
                 await self._wake.wait(3600)
 
     async def on_heartbeat(self) -> None:
-        """Spreads the run state, gathers done reports, and finishes the run if it can."""
+        """Once the run is ending, gathers done reports, and finishes it if it can."""
         register = self._register
+        is_ending = register.run_state.done or register.run_state.stop_reason or self._stall_reason(self.rules)
+        if register.finished or not is_ending:
+            return
         # Only after a majority has answered: a side that is cut off does not hear of improvements.
         if await register.read_with_writeback(thorough=True):
             self._stop_for(self._stall_reason(self.rules))
@@ -133,10 +140,10 @@ class Termination:
                 await self._finished.wait(3600)
             self._progress.set_running(False)
             self._ctx.log("finished", declared=self._reconfigurer.last_decided == self._ctx.config.version)
-            period = self._ctx.config.period
+            continuation = self._ctx.config.continuation
             await within(FLUSH_S, register.sync())  # if no disk has it, a restarted ring finishes again
             finished.set()
-            while register.finished and self._ctx.config.period == period:
+            while register.finished and self._ctx.config.continuation == continuation:
                 await self._finished.wait(3600)
             finished.clear()
             self._progress.set_running(True)
@@ -176,23 +183,12 @@ class Termination:
         is_importing = self._state.is_importing and not self._register.run_state.stop_asked
         return bool(self._state.outbox) or self._breeder.in_flight or is_importing
 
-    def allowance(self) -> float:
-        if self.reason() or not self._ctx.members.stays(self._ctx.me):
-            return 0
-        rules, made = self.rules, self._state.evaluations
-        own = (rules.evaluations_per_peer or math.inf) - made
-        return (
-            min(own, self.quota.allowance(rules.evaluations, made, self._breeder.slots)) if rules.evaluations else own
-        )
+    def may_work(self) -> bool:
+        return not self.reason() and self._ctx.members.stays(self._ctx.me)
 
-    def renew_quota(self) -> None:
-        """For the holder of the token."""
-        breeder = self._breeder
-        if (budget := self.rules.evaluations) is not None:
-            before = self.allowance()
-            self.quota.renew(budget, self._state.evaluations, breeder.begun, breeder.rate)
-            if self.allowance() > before:
-                breeder.feed()
+    def allowance(self) -> float:
+        own = (self.rules.evaluations_per_peer or math.inf) - self._state.evaluations if self.may_work() else 0
+        return min(own, self._shares.allowance()) if self.rules.evaluations else own
 
     def _apply_ring_wide_rules(self) -> None:
         self._stop_for(self._ring_wide_reason(self.rules))
@@ -201,7 +197,7 @@ class Termination:
         """A peer that has been removed would count its evaluations twice, since the config has them too."""
         run_state, config = self._register.run_state, self._ctx.config
         if reason and config.phase == Phase.RUNNING and self._ctx.me in config.by_id and not run_state.stop_reason:
-            self._register.merge(RunState(term=run_state.term, rule_met=reason))
+            self._register.merge(RunState(rules_version=run_state.rules_version, rule_met=reason))
 
     def _stall_reason(self, rules: StopRules) -> str | None:
         best, limit = self._register.run_state.best, rules.evaluations_without_improvement
@@ -213,11 +209,11 @@ class Termination:
     def _note_exhaustion(self) -> None:
         """Rows are up to a lap old, so they have to agree for longer than that."""
         peers = self._ctx.members.size
-        awaited = peerset.ids(self._register.awaited) if self._breeder.is_stuck else []
+        awaited = list(self._register.awaited) if self._breeder.is_stuck else []
         if not awaited or not all(map(self._progress.is_stuck, awaited)):
             self._all_stuck_since = math.inf
         elif now() - self._all_stuck_since > 2 * lap_s(peers):
-            self._register.merge(RunState(period=self._register.run_state.period, exhausted=True))
+            self._register.merge(RunState(continuation=self._register.run_state.continuation, exhausted=True))
         else:
             self._all_stuck_since = min(self._all_stuck_since, now())
 
@@ -225,7 +221,7 @@ class Termination:
         best = self._register.run_state.best
         if rules.target_fitness is not None and best and best.score >= rules.target_fitness * self._ctx.sign:
             return f"the target fitness of {rules.target_fitness:g} was reached"
-        made = max(self._progress.others_evaluations + self._state.evaluations, self.quota.spent)
+        made = max(self._progress.others_evaluations + self._state.evaluations, self._shares.spent)
         if rules.evaluations and made >= rules.evaluations:
             return f"the ring has made its {rules.evaluations:,} evaluations"
         if rules.duration_s and self._progress.elapsed_s >= rules.duration_s:

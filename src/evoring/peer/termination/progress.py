@@ -6,14 +6,16 @@ Nothing here is needed for a right answer; what is (done, retired, the stop, the
 import itertools
 import math
 import typing
-from collections.abc import Callable
+from collections.abc import Callable, Iterable, Mapping
 
 import msgspec
 
 from evoring.model.causes import HEADLINE_CHARACTERS, latest
-from evoring.model.views import Cause, Outcome
+from evoring.model.views import Cause, InFlight, Outcome
 from evoring.model.vitals import Build, Vitals
 from evoring.peer.context import Context
+from evoring.peer.membership.config import Config
+from evoring.peer.membership.totals import Totals
 from evoring.peer.restart.survey import Heard
 from evoring.peer.rpc.calls import Message
 from evoring.peer.snapshots.manifest import Losses, Session
@@ -46,7 +48,7 @@ class Row(Message, frozen=True, gc=False):
     stuck: bool  # it finds no new structure
     infeasible: int = 0
     forgets_ids: bool = False
-    reserved: int = 0  # this and `rate` are its `Quota`
+    reserved: int = 0  # this and `rate` are no longer used
     rate: int = 0
     made: int = 0  # evaluations of this session, saved or not
     losses: Losses = Losses()
@@ -60,6 +62,15 @@ class Row(Message, frozen=True, gc=False):
     open_lineage: int = 0  # a digest of the one that heads its open island; 0: none
     sheltered_lineages: int = 0
     successes: int | None = None  # in a thousand recent children
+    tally: tuple[int, int] = (0, 0)  # see `archive/losses.py`
+    pruned: int = 0
+    in_flight: tuple[InFlight, ...] = ()
+    advanced: int = 0  # evaluations that a restart would take up again
+    done_under: int = -1  # this version of the rules, so that these counts are its last
+
+    @property
+    def totals(self) -> Totals:
+        return Totals(self.evaluations, self.failures, self.infeasible, self.pruned)
 
 
 class Improvement(Message, frozen=True, order=True):
@@ -92,6 +103,12 @@ class ProgressSnapshot(Message, frozen=True):
     displaced: tuple[Row, ...] = ()
     builds: dict[int, Build] = msgspec.field(default_factory=dict)  # those that the rows name
     improvement: Improvement = Improvement()
+    former: dict[int, Totals] = msgspec.field(default_factory=dict)  # of former members, beyond the config's credit
+    sharing: int = 0
+
+
+def former_total(config: Config, known: Mapping[int, Totals]) -> Totals:
+    return Totals.sum([Totals(config.former_evaluations), config.former.credited(known).total])
 
 
 class ProgressTable:
@@ -100,10 +117,12 @@ class ProgressTable:
         self.history: list[Sample] = []
         self.others_evaluations = 0
         self.improvement = Improvement()
+        self.sharing = 0  # the highest number of one; see `shares`
         self.causes: tuple[Cause, ...] = ()  # of the latest failures, newest first
         self.builds: dict[int, Build] = {}
+        self._former: dict[int, Totals] = {}
         self._displaced: dict[int, dict[int, Row]] = {}  # by peer and session
-        self._displaced_at: dict[int, float] = {}
+        self._displaced_at: dict[int, float] = ctx.members.by_peer()
         self._ctx = ctx
         self._own_row = own_row
         self._on_merged = on_merged
@@ -138,8 +157,34 @@ class ProgressTable:
             Heard(Session(r.session, r.incarnation, r.step, r.made, r.started), r.time, r.losses) for r in rows if r
         ]
 
+    def totals(self) -> dict[int, Totals]:
+        """Of each member, and of each former one of which more is known than the config says."""
+        return {**{peer: row.totals for peer, row in self.rows.items()}, **self._former}
+
+    @property
+    def former_total(self) -> Totals:
+        return former_total(self._ctx.config, self.totals())
+
+    @property
+    def total(self) -> Totals:
+        members = self._ctx.config.by_id
+        return Totals.sum([self.former_total, *(row.totals for row in self.rows.values() if row.peer in members)])
+
+    def note_former(self, accounts: Iterable[tuple[int, Totals]]) -> None:
+        """What exceeds a credit is saved at once, since this table may be the last to have it."""
+        known = dict(self._former)
+        for peer, totals in accounts:
+            known[peer] = totals.merge(known.get(peer, totals))
+        news = self._ctx.config.former.news_in(known)
+        if news.items() - self._former.items():
+            self._ctx.spawn(self.save())
+        self._former = news
+
     def evaluations_of(self, peer: int) -> int:
         return self.rows[peer].evaluations if peer in self.rows else 0
+
+    def tally_of(self, peer: int) -> tuple[int, int]:
+        return self.rows[peer].tally if peer in self.rows else (0, 0)
 
     def is_stuck(self, peer: int) -> bool:
         return peer in self.rows and self.rows[peer].stuck
@@ -153,12 +198,10 @@ class ProgressTable:
             self.rows[row.peer] = row
         rows, named = list(self.rows.values()), {row.vitals.build for row in self.rows.values()}
         self.builds = {key: build for key, build in self.builds.items() if key in named}
-        if not with_history:
-            return ProgressSnapshot(rows, self.elapsed_s, [], self.causes, (), self.builds, self.improvement)
-        displaced = tuple(row for sessions in self._displaced.values() for row in sessions.values())
-        return ProgressSnapshot(
-            rows, self.elapsed_s, list(self.history), self.causes, displaced, self.builds, self.improvement
-        )
+        displaced = tuple(row for sessions in self._displaced.values() for row in sessions.values() if with_history)
+        history = list(self.history) if with_history else []
+        rest = self.causes, displaced, self.builds, self.improvement, dict(self._former), self.sharing
+        return ProgressSnapshot(rows, self.elapsed_s, history, *rest)
 
     def merge(self, snapshot: ProgressSnapshot) -> None:
         rows, self.builds = self.rows, self.builds | snapshot.builds
@@ -181,13 +224,13 @@ class ProgressTable:
         if own := self._own_row():
             rows[own.peer] = own
         config = self._ctx.config
-        for peer in filter(config.is_former, rows.keys() - config.by_id.keys()):
-            del rows[peer]
+        gone = list(filter(config.is_former, rows.keys() - config.by_id.keys()))
+        self.note_former([*((peer, rows.pop(peer).totals) for peer in gone), *snapshot.former.items()])
         self._displaced = {peer: sessions for peer, sessions in self._displaced.items() if peer in rows}
-        total = config.former_evaluations + sum(row.evaluations for row in rows.values())
-        self.others_evaluations = total - (rows[self._ctx.me].evaluations if self._ctx.me in rows else 0)
+        self.others_evaluations = self.total.evaluations - self.totals().get(self._ctx.me, Totals()).evaluations
         self._elapsed_s += max(0.0, snapshot.elapsed_s - self.elapsed_s)
         self.improvement = max(self.improvement, snapshot.improvement)
+        self.sharing = max(self.sharing, snapshot.sharing)
         if snapshot.causes != self.causes:
             self._merge_causes(snapshot.causes)
         if snapshot.history:
@@ -212,7 +255,7 @@ class ProgressTable:
 
     def _has_reported(self, peer: int) -> bool:
         """Asked when its present session makes progress. A backup's roster shows it as up too, but not for long."""
-        return self._ctx.members.is_alive(peer) and now() - self._displaced_at[peer] > REPORTED_S
+        return self._ctx.members.is_alive(peer) and now() - self._displaced_at.setdefault(peer, now()) > REPORTED_S
 
     def record_sample(self, evaluations: int, best_score: float | None) -> None:
         if not self._is_current:

@@ -5,6 +5,7 @@ import itertools
 import math
 
 from evoring.peer.archive.budget import budget_of
+from evoring.peer.archive.losses import own_tally
 from evoring.peer.archive.repair import Repair
 from evoring.peer.archive.store import ArchiveStore
 from evoring.peer.context import Context
@@ -20,6 +21,9 @@ from evoring.peer.termination.throughput import RateMeter
 from evoring.peer.termination.token import TokenRing
 
 SAMPLES_PER_SAVE = 10
+FINAL_COUNTS_EVERY_S = 0.02
+FINAL_COUNTS_ASKED = 8
+IN_FLIGHT_SHOWN = 64  # in the whole ring, as the token carries them
 
 
 class ProgressReporter:
@@ -74,6 +78,18 @@ class ProgressReporter:
             if turn % SAMPLES_PER_SAVE == 0 or (turn < SAMPLES_PER_SAVE and turn % 2 == 0):
                 self._ctx.spawn(progress.save(commit_delay_s=SAMPLE_EVERY_S))
 
+    async def await_final_counts(self) -> None:
+        """Those of the live peers. The token may be two laps behind the finish, so a few of them are asked."""
+        if behind := self._without_final_counts():
+            await self._token.exchange(behind[:FINAL_COUNTS_ASKED])
+        while self._without_final_counts():
+            await asyncio.sleep(FINAL_COUNTS_EVERY_S)
+
+    def _without_final_counts(self) -> list[int]:
+        ctx, rows = self._ctx, self._progress.rows
+        others = (peer for peer in ctx.members.up if peer != ctx.me and peer in rows) if self._register.finished else ()
+        return [peer for peer in others if rows[peer].done_under < ctx.config.rules_version]
+
     async def close(self) -> None:
         run_state = self._register.run_state
         if self._register.finished and run_state.best:
@@ -88,10 +104,9 @@ class ProgressReporter:
         # Being stuck outlasts a restart, or under churn the peers would never all be stuck at once.
         last = self._progress.rows.get(ctx.me)
         was_stuck = last is not None and last.stuck and last.evaluations == state.evaluations
-        if self._token.held:
-            self._termination.renew_quota()
-            if (best := self._register.run_state.best) and best.score > self._progress.improvement.score:
-                self._progress.improvement = Improvement(best.score, self.evaluations, self._progress.elapsed_s)
+        best = self._register.run_state.best
+        if self._token.held and best and best.score > self._progress.improvement.score:
+            self._progress.improvement = Improvement(best.score, self.evaluations, self._progress.elapsed_s)
         islands = state.islands
         lineages = [head.lineage for head in islands.heads()]
         vitals, build = ctx.history.vitals()
@@ -118,8 +133,6 @@ class ProgressReporter:
             waits=breeder.waits_for_a_save,
             infeasible=state.infeasible,
             forgets_ids=self._known.forgetting,
-            reserved=self._termination.quota.reserved,
-            rate=self._termination.quota.rate,
             open_lineage=int(f"1{lineages[0][:7]}", 16) if lineages else 0,
             sheltered_lineages=len(set(lineages)) - bool(lineages),
             successes=None if islands.success_share is None else round(1000 * islands.success_share),
@@ -127,6 +140,11 @@ class ProgressReporter:
             per_hour=0 if self._termination.done else self._rate.per_hour(state.vector.current.evaluations),
             archive_percent=math.ceil(100 * pinned_bytes / budget_of(ctx).for_submits(self._archive.largest_bytes)),
             http=ctx.http,
+            tally=own_tally(ctx, self._archive),
             state_time=int(report.state_time or 0) if report.outcome == "recovered" else 0,
             lost_evaluations=self._reporter.lost_evaluations,
+            pruned=state.pruned,
+            done_under=-1 if ctx.me in self._register.awaited else ctx.config.rules_version,
+            advanced=0 if self._termination.reason() else breeder.advanced,
+            in_flight=tuple(ctx.in_flight()[: (IN_FLIGHT_SHOWN + ctx.me % ctx.members.size) // ctx.members.size]),
         )

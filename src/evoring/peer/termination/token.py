@@ -5,29 +5,31 @@ a lost one can be replaced eagerly:
 
 - A peer that passed the token sends it again when its successor goes down. A copy that is behind is dropped by the
   first peer that has seen the token travel further.
-- The holder broadcasts a heartbeat. When heartbeats stop, a peer makes a new generation, unless one that sits before it
-  on the ring answers and so takes that on (the bully rule). Each asks only a few, so silence costs a peer a few calls,
-  where a token of its own would cost a broadcast and a poll. The highest identity wins, and a lower token is merged
+- The holder polls all peers, and that is its heartbeat. When heartbeats stop, a peer makes a new generation, unless one
+  that sits before it on the ring answers and so takes that on (the bully rule). Each asks only a few, so silence costs
+  a peer a few calls, where a token of its own would cost a poll. The highest identity wins, and a lower token is merged
   into the progress table of the peer that stops it.
 """
 
 import asyncio
 import itertools
-from collections.abc import Callable
+from collections.abc import Callable, Iterable
 
 from msgspec.structs import replace
 
 from evoring.peer.context import Context
 from evoring.peer.quorum.register import Register
 from evoring.peer.quorum.run_state import RunState
-from evoring.peer.rpc.calls import Message, Request
+from evoring.peer.rpc.calls import Request
+from evoring.peer.rpc.heartbeat import Heartbeat, Identity, Mark
 from evoring.peer.termination.progress import ProgressSnapshot, ProgressTable
 from evoring.peer.waiting import AutoResetEvent, first_successes, now, within
 
-LAP_S = 1.5
+LAP_S = (1.5, 3.0)  # of a small ring, between which each hop takes:
+USUAL_HOP_S = 0.25
 HOP_S = 0.01  # at least, so that in a large ring a lap is longer and each peer's share of the bytes stays the same
 PASS_S = 0.5
-HEARTBEAT_S = 1.5
+HEARTBEAT_S = 1.4  # with the wait for a hop and a tick, under 2 s
 SILENCE_S = 4.5
 DEFER_S = 0.35
 DEFER_HEDGE_S = 0.1
@@ -36,25 +38,12 @@ DEFER_WITHIN_S = 6.0
 MAX_PASS_S = 2.0
 LAP = 1 << 16  # more positions than a ring has
 
-Identity = tuple[int, int, int]  # generation, and the peer and incarnation that made it
-
-
-class Mark(Message, frozen=True):
-    identity: Identity
-    travel: int  # laps and position, so that two copies compare rightly even if the ring changed between them
-    hops: int
-    heartbeats: int
-
 
 class Token(Request[bool], frozen=True):
     mark: Mark
     snapshot: ProgressSnapshot
     run_state: RunState
-
-
-class Heartbeat(Request[None], frozen=True):
-    mark: Mark
-    best_score: float | None  # the last that was settled
+    best_score: float | None
 
 
 class Defer(Request[bool], frozen=True):
@@ -70,36 +59,45 @@ class Exchange(Request[ProgressSnapshot], frozen=True):
 
 
 def lap_s(peers: int) -> float:
-    return max(LAP_S, HOP_S * peers)
+    return max(min(max(USUAL_HOP_S * peers, LAP_S[0]), LAP_S[1]), HOP_S * peers)
 
 
 class TokenRing:
     def __init__(
-        self, ctx: Context, progress: ProgressTable, register: Register, on_heartbeat: Callable[[], None]
+        self,
+        ctx: Context,
+        progress: ProgressTable,
+        register: Register,
+        on_heartbeat: Callable[[Heartbeat | None], None],
     ) -> None:
         self.on_heartbeat = on_heartbeat  # the holder's duty
         self.seen = Mark((0, 0, 0), 0, 0, 0)  # the newest sign of the highest token
         self.last_holder: int | None = None
         self.last_seen: float | None = None  # wall clock
-        self.best_score: float | None = None
         self.held: Mark | None = None
         self._ctx = ctx
         self._progress = progress
         self._register = register
         self._visited = self.seen  # the token when it was last here
+        self._best_score: float | None = None
         self._passed_to: int | None = None
         self._heard_at = self._heartbeat_at = self._visited_at = now()
         self._arrived = AutoResetEvent()
         self._all_done = False
+        self._fast_laps = 0  # once all are done, so that every peer has the final counts at once
         register.listeners.append(self._on_run_state)
         ctx.members.listeners.append(self._on_change)
         ctx.rpc.serve(Token, self._on_token)
-        ctx.rpc.serve(Heartbeat, self._on_heartbeat)
         ctx.rpc.serve(Exchange, self._on_exchange)
 
     @property
     def silence_s(self) -> float:
         return now() - self._heard_at
+
+    @property
+    def best_score(self) -> float | None:
+        best = self._register.last_committed.best
+        return _higher(self._best_score, best.score if best else None)
 
     @property
     def _lap_s(self) -> float:
@@ -113,7 +111,8 @@ class TokenRing:
             await self._arrived.wait(3600)
             if (arrived := self.held) is None:
                 continue
-            hold_ends = now() + self._lap_s / len(self._ctx.members.alive())
+            hold_ends = now() + (HOP_S if self._fast_laps else self._lap_s / len(self._ctx.members.alive()))
+            self._fast_laps = max(0, self._fast_laps - 1)
             mark = self._heartbeat_if_due(arrived)
             await asyncio.sleep(hold_ends - now())
             await self._pass(mark, arrived)
@@ -129,7 +128,7 @@ class TokenRing:
             there = members.positions[peer]
             laps = mark.travel // LAP + (there <= mark.travel % LAP)
             onward = Mark(mark.identity, laps * LAP + there, mark.hops + 1, mark.heartbeats)
-            token = Token(onward, self._progress.snapshot(), self._register.run_state)
+            token = Token(onward, self._progress.snapshot(), self._register.run_state, self.best_score)
             if await self._ctx.rpc.call(peer, token, min(PASS_S * (1 + len(tried)), MAX_PASS_S)):
                 self._passed_to, self._visited = peer, max(self._visited, mark, key=_progress)
                 break
@@ -154,15 +153,13 @@ class TokenRing:
         return mark
 
     async def _heartbeat(self, mark: Mark) -> None:
-        await asyncio.sleep(self._ctx.tick_in(0.0))
-        best = self._register.last_committed.best
-        self._note_best(best.score if best else None)
-        self._ctx.rpc.tell(self._ctx.members.alive(), Heartbeat(mark, self.best_score))
-        self.on_heartbeat()
+        await asyncio.sleep(self._ctx.tick_in(0.0) if self._register.awaited else 0.0)
+        self.on_heartbeat(Heartbeat(mark, self._ctx.me, self.best_score, self._register.run_state.digest()))
 
     def _on_token(self, token: Token, sender: int) -> bool:
         self._register.merge(token.run_state)
         self._progress.merge(token.snapshot)
+        self._best_score = _higher(self._best_score, token.best_score)
         self._visited_at = now()
         if token.mark.identity >= self.seen.identity and _progress(token.mark) > _progress(self._visited):
             self._take(token.mark)
@@ -174,13 +171,12 @@ class TokenRing:
         self._passed_to = None
         self._arrived.set()
 
-    def _on_heartbeat(self, heartbeat: Heartbeat, sender: int) -> None:
-        self._note_best(heartbeat.best_score)
+    def hear(self, heartbeat: Heartbeat) -> bool:
+        """Whether a quorum round is due: this peer has saved another run state, or a best that is not committed."""
+        best, self._best_score = self._register.run_state.best, _higher(self._best_score, heartbeat.best_score)
         if heartbeat.mark.identity >= self.seen.identity:
-            self._see(heartbeat.mark, sender)
-
-    def _note_best(self, score: float | None) -> None:
-        self.best_score = max((each for each in (score, self.best_score) if each is not None), default=None)
+            self._see(heartbeat.mark, heartbeat.holder)
+        return not self._register.has_saved(heartbeat.run_state) or bool(best and best.score != self._best_score)
 
     def _see(self, mark: Mark, holder: int) -> None:
         if mark.identity == self.seen.identity:  # a copy that has counted fewer must not make an old one seem new
@@ -196,8 +192,10 @@ class TokenRing:
         """A holder that learns of the last done report need not wait for its next heartbeat."""
         run_state, was_done = self._register.run_state, self._all_done
         self._all_done = not run_state.awaited(self._ctx.config)
-        if self._all_done and not was_done and self.held and not self._register.finished:
-            self.on_heartbeat()
+        if self._all_done and not was_done:
+            self._fast_laps = 2
+            if self.held and not self._register.finished:
+                self.on_heartbeat(None)
 
     def _on_change(self, peer: int) -> None:
         if peer == self._passed_to and self.held is None and _progress(self.seen) <= _progress(self._visited):
@@ -239,15 +237,26 @@ class TokenRing:
         self._heartbeat_at = float("-inf")
         self._ctx.log(event, generation=generation)
 
+    def tell_everyone(self) -> None:
+        """This peer's last row, before it leaves, so that whoever removes it credits it in full."""
+        snapshot = self._progress.snapshot()
+        own = [row for row in snapshot.rows if row.peer == self._ctx.me]
+        self._ctx.rpc.tell(self._ctx.members.alive(), Exchange(replace(snapshot, rows=own)))
+
+    async def exchange(self, peers: Iterable[int]) -> bool:
+        """Of the progress tables. Whether any answered."""
+        request = Exchange(self._progress.snapshot())
+        snapshots = await asyncio.gather(*(self._ctx.rpc.call(peer, request, 2.0) for peer in peers))
+        for snapshot in filter(None, snapshots):
+            self._progress.merge(snapshot)
+        return any(snapshots)
+
     async def _keep_in_touch(self) -> None:
         has_history = False
         while True:
             if not has_history or now() - self._visited_at > 3 * self._lap_s:
-                for peer in self._ctx.members.others(1):
-                    if snapshot := await self._ctx.rpc.call(peer, Exchange(self._progress.snapshot()), 2.0):
-                        self._progress.merge(snapshot)
-                        has_history = True
-            await asyncio.sleep(2 * self._lap_s if has_history else 1.0 + self._ctx.health.slack_s)
+                has_history |= await self.exchange(self._ctx.members.others(1))
+            await asyncio.sleep(self._ctx.tick_in(2 * self._lap_s if has_history else 1 + self._ctx.health.slack_s))
 
     def _on_exchange(self, request: Exchange, sender: int) -> ProgressSnapshot:
         self._progress.merge(request.snapshot)
@@ -256,3 +265,7 @@ class TokenRing:
 
 def _progress(mark: Mark) -> tuple[Identity, int]:
     return mark.identity, mark.travel
+
+
+def _higher(one: float | None, other: float | None) -> float | None:
+    return max((each for each in (one, other) if each is not None), default=None)

@@ -11,7 +11,7 @@ import polars as pl
 from evoring.model.errors import InvalidInput
 from evoring.pitch.arrays import Floats, Ints, Mask
 from evoring.pitch.data.dataset import Stretch
-from evoring.pitch.logs import names, sensors
+from evoring.pitch.logs import names, sensors, shifts
 from evoring.pitch.logs.clock import GAPS_CHANGED, Clock, find_clock
 from evoring.pitch.logs.counters import find_counters, steady_columns
 from evoring.pitch.logs.numbers import EMPTY, read_numbers
@@ -68,9 +68,16 @@ def read_log(path: Path, target: str, options: LogOptions = _DEFAULTS) -> Log:
     if options.time and options.time.casefold() not in spelling:
         raise InvalidInput(f"it has no column {options.time!r}{hint(options.time, cells.columns)}")
     clocks = {*names.PLAIN_DATES, *(names.PLAIN_TIMES[:-1] if options.time is None else [options.time.casefold()])}
-    columns, rejected, notes = read_numbers(
-        cells.drop(spelling[name] for name in clocks & spelling.keys() - {target.casefold()})
-    )
+    readings = cells.drop(spelling[name] for name in clocks & spelling.keys() - {target.casefold()})
+    columns, rejected, notes = read_numbers(readings)
+    if move := shifts.first_move(columns):
+        row, old, new = move
+        remarks.assume(
+            f"the columns change at row {row + 1}, where {old!r} goes on under {new!r}; the rest is left out"
+        )
+        remarks.changes.add(shifts.CHANGED)
+        cells, (columns, rejected, notes) = cells.head(row), read_numbers(readings.head(row))
+        table = table._replace(cells=cells, headers=table.headers[:row])
     remarks.notes += notes
     target = spelling[target.casefold()]
     if target in rejected:

@@ -12,7 +12,8 @@ import numpy as np
 import polars as pl
 
 from evoring.model.errors import InvalidInput
-from evoring.pitch.arrays import Mask
+from evoring.pitch.arrays import Ints, Mask
+from evoring.pitch.logs import shifts
 from evoring.pitch.logs.names import counts, tells_time
 from evoring.pitch.logs.remarks import Remarks
 from evoring.pitch.options import LogOptions, hint
@@ -21,9 +22,12 @@ FILE_BYTES = 512 * 1024 * 1024
 _COLUMNS = 2000
 _HEADER_LINES = 100
 _CELLS_LOST = 4  # a last row that lacks as many is cut off, in whatever order the columns now stand
+_SETTLED_ROWS = 5  # a fault of the whole file shows by then
 _SEPARATORS = ",;\t|"
 _QUOTED_CELL = re.compile(rf'(?<![^{_SEPARATORS}\n])"[^"]{{0,200}}"(?![^{_SEPARATORS}\n])')
 _OVERFLOW = "\n"  # no column of a header line can have this name
+_END = "\1"  # a cell that is added to each line, to tell cells that are absent from those that are empty
+_HEADER = "\nheader"
 _UNREADABLE = "\ufffd"
 _ENCODING_ADVICE = "it is not UTF-8, or not what the option encoding says; name its encoding, such as cp1252"
 
@@ -51,34 +55,41 @@ def read_table(path: Path, target: str, options: LogOptions, remarks: Remarks) -
     if trailing := _trailing_cells(body, separator, names):
         remarks.assume(f"each row has {trailing} more cells than the header; the last {trailing} are taken as unnamed")
     names += [""] * trailing
-    cells = _without_cut_rows(
-        _without_overflow(_cells(body, separator, names), separator, remarks.notes), remarks.notes
-    )
+    cells, widths = _cells(body, separator, names)
     if cells.is_empty():
         raise InvalidInput("it has no rows below its header")
+    target_at = [name.casefold() for name in names].index(target.casefold())
+    headers = shifts.repeated_headers(cells, written, above, target_at)
+    cells = _without_cut_rows(_without_overflow(cells, separator, remarks.notes), remarks.notes)
+    cells = _without_shifted(cells, widths[: len(cells)], names, remarks)
     unnamed = [f"column {at + 1}" for at, name in enumerate(names) if not name and cells.to_series(at).count()]
     below = [cell if cell and not any(map(str.isdigit, cell)) else "" for cell in cells.row(0)]
     units = {name: under or over for name, under, over in zip(names, below, [*above, *[""] * len(names)], strict=False)}
-    cells = _chosen_rows(cells[[name for name in names if name]], options.where)
-    return Table(cells, units, unnamed, _headers(cells, target))
+    cells = cells[[name for name in names if name]].with_columns(pl.Series(_HEADER, headers[: len(cells)]))
+    cells = _chosen_rows(cells, options.where)
+    return Table(cells.drop(_HEADER), units, unnamed, cells[_HEADER].to_numpy())
 
 
-def _cells(body: str, separator: str, names: list[str]) -> pl.DataFrame:
+def _cells(body: str, separator: str, names: list[str]) -> tuple[pl.DataFrame, Ints]:
+    """The rows that hold something, and how many cells each had."""
     columns = [name or f"\n{index}" for index, name in enumerate(names)] + [_OVERFLOW]
     try:
         cells = pl.read_csv(
-            (separator * len(names) + "\n" + body).encode(),  # the first row sets the width
+            f"{separator * len(names)}\n{body}\n".encode().replace(b"\n", f"{separator}{_END}\n".encode()),
             has_header=False,
             separator=separator,
-            schema=dict.fromkeys(columns, pl.String),
+            schema=dict.fromkeys([*columns, _END], pl.String),  # as wide as the first row
             truncate_ragged_lines=True,
         )
     except pl.exceptions.PolarsError as error:
         cause = str(error).splitlines()[0][:120]
         raise InvalidInput(f"it is not valid CSV; a quote may be unclosed ({cause})") from None
-    cells = cells.select(pl.all().str.strip_chars())
-    cells = cells.select(pl.when(pl.all() != "").then(pl.all()))
-    return cells.filter(pl.any_horizontal(pl.all().is_not_null()))
+    ends = (pl.when(pl.nth(at) == _END).then(at) for at in range(len(columns)))
+    widths = cells.select(pl.coalesce(*ends, len(columns))).to_series()
+    cells = cells.drop(_END).select(pl.all().str.strip_chars())
+    cells = cells.select(pl.when((pl.all() != "") & (pl.all() != _END)).then(pl.all()))
+    is_filled = cells.select(pl.any_horizontal(pl.all().is_not_null())).to_series()
+    return cells.filter(is_filled), widths.filter(is_filled).to_numpy()
 
 
 def _text(path: Path, encoding: str | None) -> str:
@@ -192,7 +203,9 @@ def _chosen_rows(cells: pl.DataFrame, where: str | tuple[str, ...]) -> pl.DataFr
     for condition in filter(None, [where] if isinstance(where, str) else where):
         name, _, value = map(str.strip, condition.partition("="))
         if name.casefold() not in spelling:
-            raise InvalidInput(f"it has no column {name!r}, which the option where names{hint(name, cells.columns)}")
+            raise InvalidInput(
+                f"it has no column {name!r}, which the option where names{hint(name, cells.columns[:-1])}"
+            )
         column = cells[spelling[name.casefold()]]
         numbers = column.cast(pl.Float64, strict=False) == pl.Series([value]).cast(pl.Float64, strict=False)
         chosen = (column == value) | numbers.fill_null(False)
@@ -202,27 +215,31 @@ def _chosen_rows(cells: pl.DataFrame, where: str | tuple[str, ...]) -> pl.DataFr
     return cells
 
 
-def _headers(cells: pl.DataFrame, target: str) -> Mask:
-    """Logs that were joined into one file repeat their header. If it differs, the rows below are in other columns."""
-    column = next(column for column in cells if column.name.casefold() == target.casefold())
-    repeats = (column == column.name).fill_null(False).to_numpy()
-    at = np.flatnonzero((column.is_not_null() & column.cast(pl.Float32, strict=False).is_null()).to_numpy())[:1000]
-    known = set(cells.columns)
-    for row, texts in zip(at.tolist(), cells[at].iter_rows(), strict=True):
-        is_header = column.name in texts and len(known.intersection(texts)) >= 2
-        if is_header and any(
-            text in known and text != name.rpartition(" (")[0] and text != name
-            for text, name in zip(texts, cells.columns, strict=True)
-        ):
-            raise InvalidInput(f"its row {row + 1} is a header with other columns; save each part as a file of its own")
-    return repeats
+def _without_shifted(cells: pl.DataFrame, widths: Ints, names: list[str], remarks: Remarks) -> pl.DataFrame:
+    """Rows whose cells are in the wrong columns are emptied, and so become a gap."""
+    named = max(at for at, name in enumerate(names) if name) + 1
+    if (absent := named - widths.max()) > 0:
+        remarks.assume(
+            f"each row has {absent} fewer cells than the header; the last {absent} columns are taken as empty"
+        )
+    if not (shifted := shifts.shifted_rows(cells, widths, named)).any():
+        return cells
+    first = shifted.argmax() + 1
+    remarks.assume(
+        f"rows whose cells are shifted, as they have fewer or more, left out: {shifted.sum()}, from row {first}"
+    )
+    remarks.changes.add(shifts.CHANGED)
+    return cells.select(pl.when(pl.lit(pl.Series(~shifted))).then(pl.all()).name.keep())
 
 
 def _without_overflow(cells: pl.DataFrame, separator: str, notes: list[str]) -> pl.DataFrame:
     """A row with too many cells has them in the wrong columns. It is emptied, and so becomes a gap."""
     overflowing = cells[_OVERFLOW].count()
     if overflowing > max(1, len(cells) // 100):
+        first = int(cells[_OVERFLOW].is_not_null().to_numpy().argmax()) + 1
         cause = "; if commas are also decimal marks, save it with semicolons" if separator == "," else ""
+        if first > _SETTLED_ROWS:
+            cause = f", from row {first}; if the columns change there, save each part as a file of its own"
         raise InvalidInput(f"{overflowing} rows have more cells than the header has names{cause}")
     if overflowing:
         notes.append(f"rows with more cells than the header, left out: {overflowing}")

@@ -1,4 +1,4 @@
-"""A model in forms that need no evoring: numpy arrays and an ONNX graph. docs/flights.md describes both."""
+"""A model in forms that need no evoring: numpy arrays and an ONNX graph. src/evoring/pitch/README.md describes both."""
 
 import json
 from pathlib import Path

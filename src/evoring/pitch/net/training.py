@@ -31,7 +31,7 @@ class Errors(NamedTuple):
 
 
 class Recipe(Protocol):
-    """How a network is trained. docs/flights.md describes each."""
+    """How a network is trained. src/evoring/pitch/README.md describes each."""
 
     @property
     def rate(self) -> float: ...

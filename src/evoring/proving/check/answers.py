@@ -6,14 +6,14 @@ from itertools import pairwise
 
 from evoring.proving.check.facts import Facts
 from evoring.proving.check.verdict import Breach, Verdict, verdict
-from evoring.proving.history import Call, Evaluation, Listing, digest
+from evoring.proving.history import Call, Evaluation, Listing, WrongMachine, digest
 from evoring.proving.workload import weights_of
 
 SERVER_BUG = "this peer met a bug"  # how an HTTP 500 begins; a client sees it as a peer that is unsure
 
 
 def check_answers(facts: Facts) -> Verdict:
-    kinds = (_fitness, _identity, _weights, _order, _islands, _refusals)
+    kinds = (_fitness, _identity, _weights, _order, _islands, _refusals, _wrong_machines)
     return verdict(
         "answers",
         "every answer is what the fitness function gave",
@@ -31,6 +31,12 @@ def _fitness(facts: Facts) -> Iterator[Breach]:
             yield facts.breach(time, peer, f"showed {id} with fitness {fitness}; its evaluations had given {gave}")
 
 
+def _wrong_machines(facts: Facts) -> Iterator[Breach]:
+    for machine in facts.history.all(WrongMachine):
+        if not machine.was_refused:
+            yield facts.breach(machine.time, machine.peer, "had a machine beside it let in with another fitness")
+
+
 def _identity(facts: Facts) -> Iterator[Breach]:
     for call in facts.answered("best", "get", "submit"):
         id = call.candidates[0][0]
@@ -43,7 +49,8 @@ def _identity(facts: Facts) -> Iterator[Breach]:
 def _weights(facts: Facts) -> Iterator[Breach]:
     right = cache(lambda id: digest(weights_of(bytes.fromhex(id), facts.setup.weights_bytes)))
     for call in facts.answered("weights"):
-        if call.proof != right(call.argument):
+        logged = {each.weights for each in facts.results_of(call.argument) if each.weights}
+        if call.proof not in (logged or {right(call.argument)}):
             yield facts.breach(call.end, call.peer, f"gave weights for {call.argument} that its evaluation never made")
 
 

@@ -9,9 +9,10 @@ from collections import Counter
 from collections.abc import Iterator
 from typing import NamedTuple
 
-from evoring.peer.membership import peerset
 from evoring.proving.check.facts import SETTLE_S, Facts
+from evoring.proving.check.lineage import are_apart
 from evoring.proving.check.machines import Process
+from evoring.proving.check.quorum import low_points, may_have_lost_all_copies
 from evoring.proving.check.verdict import Breach, Verdict, verdict
 from evoring.proving.history import Call, Listing
 
@@ -42,8 +43,9 @@ def acknowledgements(facts: Facts, *, leaders_too: bool = False) -> dict[str, li
         found.append(Acknowledgement(event.time, event.peer, id, fitness, tuple(holders)))
     by_id: dict[str, list[Acknowledgement]] = {}
     for acknowledgement in sorted(found):
-        places = tuple(facts.ids.place_of(holder, acknowledgement.time) for holder in acknowledgement.holders)
-        by_id.setdefault(acknowledgement.id, []).append(acknowledgement._replace(holders=places))
+        time, peer, id, _, holders = acknowledgement
+        places = tuple(facts.places(dict.fromkeys(holders), time, facts.known_at(peer, time)))
+        by_id.setdefault(id, []).append(acknowledgement._replace(holders=places))
     return by_id
 
 
@@ -82,11 +84,20 @@ def _too_few_holders(facts: Facts, everything: list[Acknowledgement]) -> Iterato
     """A ring of fewer than three keeps fewer, and a peer may not have heard yet that it has grown."""
     for each in (each for each in everything if len(set(each.holders)) < facts.setup.copies):
         process = facts.machines.running(each.peer, each.time, each.time)
-        known = [facts.epochs.known(process, time) for time in (each.time - SETTLE_S, each.time)] if process else []
+        followed = facts.epochs.followed(process) if process else ()
+        known = [config for time, config in followed if each.time - SETTLE_S < time <= each.time]
+        known += [facts.epochs.known(process, each.time - SETTLE_S)] if process else []
         configs = [facts.epochs.at(each.time), *(config for config in known if config.epoch)]
-        if len(set(each.holders)) < (due := min(facts.copies_due(each.time, config) for config in configs)):
+        if _disks(facts, each) < (due := min(facts.copies_due(each.time, config) for config in configs)):
             message = f"acknowledged {each.id} with holders {list(each.holders)}; {due} distinct ones are due"
             yield facts.breach(each.time, each.peer, message)
+
+
+def _disks(facts: Facts, acknowledgement: Acknowledgement) -> int:
+    """A twin has a disk of its own, and another id if both waited for a start."""
+    time, holders = acknowledgement.time, Counter(acknowledgement.holders)
+    there = Counter(each.peer for each in facts.machines.processes if each.begin <= time < each.end)
+    return sum(min(times, there[peer] or 1) for peer, times in holders.items())
 
 
 def _missing_from_listings(
@@ -118,18 +129,24 @@ def _unexcused(
 ) -> Breach | None:
     """A miss is a breach if a disk that must hold the candidate could be reached, or was said to have been."""
     first = owed[0]
-    if not first.holders and not unreachable and len(facts.disks_lost(facts.began, end)) < facts.copies_due(end):
+    apart = {peer for peer in range(facts.peers) for time in (begin, end) if are_apart(facts, asked, peer, time)}
+    is_whole = not unreachable and not apart
+    if not first.holders and is_whole and not may_have_lost_all_copies(facts, end):
         message = f"{first.id} was shown as archived at {facts.when(first.time)}; peer {asked} {what}"
         return Breach(end, (asked, first.peer), message)
     for copy in sure_copies(facts, owed, begin):
         if (left := handed_over(facts, copy, end)) is not None:
-            if unreachable == 0 and len(facts.disks_lost(leaving_since(facts, left), end)) < facts.copies_due(end):
+            if is_whole and not may_have_lost_all_copies(facts, end, since=leaving_since(facts, left)):
                 message = f"{first.id} was on peer {copy.peer}, which left the ring at {facts.when(left.first('left'))}"
                 return Breach(end, (asked, copy.peer), f"{message}; peer {asked} {what}")
             continue
         claimed = unreachable == 0 and not facts.is_given_up(copy.peer, copy.first, end)
         claimed &= copy.peer in facts.members(end)
-        if facts.machines.disk_keeps(*copy, end) and (claimed or facts.reachable(asked, copy.peer, begin, end)):
+        # The holder may have been asked at any moment of the call, and a backup may have brought the copy back since.
+        is_kept = all(facts.machines.disk_keeps(*copy, time) for time in low_points(facts, begin, end))
+        if is_kept and (claimed or facts.reachable(asked, copy.peer, begin, end)):
+            if copy.peer in apart:
+                continue
             message = (
                 f"{first.id} was acknowledged at {facts.when(first.time)} with holders {list(first.holders)}, and the "
                 f"disk of peer {copy.peer} must have had it since {facts.when(copy.last)}; peer {asked} {what}"
@@ -147,10 +164,7 @@ def handed_over(facts: Facts, copy: Copy, until: float) -> Process | None:
 def leaving_since(facts: Facts, process: Process) -> float:
     """A while before it knew that it was leaving, for it may not have heard of a holder's failure yet."""
     known = facts.epochs.followed(process)
-    return (
-        next((time for time, config in known if not peerset.has(config.staying, process.id or 0)), process.begin)
-        - WINDOW_S
-    )
+    return next((time for time, config in known if (process.id or 0) not in config.staying), process.begin) - WINDOW_S
 
 
 def sure_copies(facts: Facts, owed: list[Acknowledgement], until: float) -> Iterator[Copy]:

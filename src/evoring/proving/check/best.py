@@ -4,7 +4,8 @@ from bisect import bisect_left
 from collections.abc import Iterator
 from math import inf
 
-from evoring.proving.check.facts import Facts
+from evoring.proving.check.facts import SETTLE_S, Facts
+from evoring.proving.check.lineage import are_apart, are_forked, must_have_met
 from evoring.proving.check.quorum import is_lost, lost_at_once, low_points
 from evoring.proving.check.verdict import Breach, Verdict, verdict
 from evoring.proving.history import OK, Call
@@ -15,9 +16,9 @@ SPREAD_S = 2.0
 
 def check_best(facts: Facts) -> Verdict:
     reads = [call for call in facts.calls("best", "top", "status") if _names_a_best(call)]
-    breaches, excused = [], 0
+    breaches, excused, excuses = [], 0, (_wiped_out, _is_across_a_fork, _is_across_a_new_start)
     for higher, later in _falls(facts, reads):
-        earlier = next((read for read in higher if not _wiped_out(facts, read, later)), None)
+        earlier = next((read for read in higher if not any(why(facts, read, later) for why in excuses)), None)
         if earlier is None:
             excused += 1
             continue
@@ -69,6 +70,46 @@ def _falls(facts: Facts, reads: list[Call]) -> Iterator[tuple[tuple[Call, Call],
 def _wiped_out(facts: Facts, earlier: Call, later: Call) -> bool:
     """The promise's one limit: a majority lost its disks at once, and the value had reached nobody else."""
     return any(_is_gone(facts, earlier, time) for time in low_points(facts, earlier.end, later.end))
+
+
+def _is_across_a_fork(facts: Facts, earlier: Call, later: Call) -> bool:
+    """The reads were on two sides of a fork, and no voter on the later one had been given the value and kept it."""
+    holders = set(_keepers(facts, earlier, later.end))
+    if any(must_have_met(facts, later.peer, peer, later.begin) for peer in holders):
+        return False
+    holders = {peer for peer in holders if not facts.is_given_up(peer, earlier.begin, later.end)}
+    sides = [facts.known_at(earlier.peer, time) for time in (earlier.begin, earlier.end)]
+    for time in (later.begin, later.end):
+        config = facts.known_at(later.peer, time)
+        voters = holders.intersection(facts.places(config.voters, time, config))
+        is_across = any(are_forked(facts, side, config, time=later.end) for side in sides)
+        if is_across and all(are_apart(facts, later.peer, peer, time) for peer in voters):
+            return True
+    return False
+
+
+def _keepers(facts: Facts, read: Call, until: float) -> Iterator[int]:
+    """The members on the read's side whose disks surely have its value. That side need not have the agreed config."""
+    since, written = read.begin - SETTLE_S, (read.begin, read.end + SPREAD_S)
+    config = facts.known_at(read.peer, read.end)
+    for peer in facts.places(config.everyone, read.end, config):
+        process = facts.machines.running(peer, since, written[1])
+        if (
+            process
+            and process.first("boot") < since
+            and facts.conditions.clear(read.peer, peer, since, written[1])
+            and facts.machines.disk_keeps(peer, *written, until)
+            and not any(are_apart(facts, read.peer, peer, time) for time in (since, *written))
+        ):
+            yield peer
+
+
+def _is_across_a_new_start(facts: Facts, earlier: Call, later: Call) -> bool:
+    """With `start --anew` the operator has given up every disk that is absent, but none that is there."""
+    is_across = any(earlier.end < time < later.end for time in facts.started_anew)
+    written = earlier.begin, earlier.end + SPREAD_S
+    holders = (peer for peer in facts.voters(earlier.end) if facts.reachable(earlier.peer, peer, *written))
+    return is_across and all(is_lost(facts, p, *written, later.end) for p in holders if p in facts.voters(later.end))
 
 
 def _is_gone(facts: Facts, earlier: Call, time: float) -> bool:

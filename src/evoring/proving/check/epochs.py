@@ -12,6 +12,7 @@ import msgspec
 
 from evoring.peer.membership import peerset
 from evoring.peer.membership.config import Config, Version
+from evoring.peer.membership.peerset import NOBODY, PeerSet
 from evoring.proving.check.machines import Machines, Process
 from evoring.proving.history import Event, History
 
@@ -26,29 +27,47 @@ def version_in(event: Event) -> Version:
     return event.fields["epoch"], event.fields["digest"]
 
 
+def _nonce(id: int, config: Config | None) -> int | None:
+    return config.by_id[id].nonce or None if config and id in config.by_id else None
+
+
 class Ids:
-    """An id is at a place from when a config gives it to a process there, or a process there boots with it."""
+    """An id is at a place from when a config gives it to a process there, or a process there boots with it.
+
+    Both sides of a fork may give out one id. The nonce with which it was granted tells the two apart.
+    """
 
     def __init__(self, history: History, roster: int) -> None:
-        self.given: list[tuple[float, int, int]] = [(-inf, id, id) for id in range(roster)]  # when, the id, the place
-        self._places: dict[int, list[tuple[float, int]]] = defaultdict(list)
+        given = [(-inf, id, id, 0) for id in range(roster)]  # when, the id, the place, the nonce
+        self._places: dict[tuple[int, int | None], list[tuple[float, int]]] = defaultdict(list)  # None: any nonce
         self._ids: dict[int, list[tuple[float, int]]] = defaultdict(list)
         lives: dict[int, int] = {}
-        telling = (event for event in history.all(Event) if event.event in ("boot", "applying", "decided"))
+        granted: set[tuple[int, int]] = set()
+        configs: dict[Version, Config] = {}
+        known: dict[tuple[int, int], Config | None] = {}  # by place and pid
+        telling = (event for event in history.all(Event) if event.event in ("boot", "applying", "decided", "epoch"))
         for event in sorted(telling, key=attrgetter("time")):
             if event.event == "decided":
-                new = (member for member in decided_in(event).members if member.nonce in lives)
-                self.given += [(event.time, member.id, lives.pop(member.nonce)) for member in new]
+                config = decided_in(event)
+                configs[config.version] = config
+                new = [(m.id, m.nonce) for m in config.members if (m.id, m.nonce) not in granted]
+                granted.update(new)
+                given += [(event.time, id, lives[nonce], nonce) for id, nonce in new if nonce in lives]
+            elif event.event == "epoch":
+                known[event.peer, event.pid] = configs.get(version_in(event))
             else:
                 lives[event.fields["life"]] = event.peer
             if event.event == "boot":
-                self.given.append((event.time, event.fields.get("peer", event.peer), event.peer))
-        for time, id, place in self.given:
-            self._places[id].append((time, place))
+                id = event.fields.get("peer", event.peer)
+                given.append((event.time, id, event.peer, _nonce(id, known.get((event.peer, event.pid))) or 0))
+        for time, id, place, nonce in given:
+            for key in ((id, None), (id, nonce)):
+                self._places[key].append((time, place))
             self._ids[place].append((time, id))
 
-    def place_of(self, id: int, time: float) -> int:
-        places = self._places.get(id)
+    def place_of(self, id: int, time: float, config: Config | None = None) -> int:
+        """Of the peer that this config means, or else of the latest to get the id."""
+        places = self._places.get((id, _nonce(id, config))) or self._places.get((id, None))
         return places[max(0, bisect(places, time, key=itemgetter(0)) - 1)][1] if places else NOWHERE
 
     def at(self, place: int, time: float) -> int | None:
@@ -68,7 +87,7 @@ class Epochs:
     """The agreed config is the latest that any process has known. It goes back only if no disk has that any more."""
 
     def __init__(self, history: History, machines: Machines, roster: int) -> None:
-        self.first = Config.of_roster(roster)
+        self.first = Config.unstarted(roster)
         self.decided: dict[Version, Epoch] = {}  # in order of time
         for event in sorted((each for each in history.all(Event) if each.event == "decided"), key=attrgetter("time")):
             config = decided_in(event)
@@ -82,8 +101,8 @@ class Epochs:
         changes = [next(same) for _, same in groupby(self._agreed(), key=lambda change: change[1].version)]
         self._times, self._configs = [time for time, _ in changes], [config for _, config in changes]
         layouts = groupby(changes, key=lambda change: change[1].members)
-        # The first config of a ring without a roster moves nothing, since nothing was there.
-        self.moves = [next(same)[0] for _, same in layouts][1 if roster else 2 :]  # when the members changed
+        # The first config moves nothing, since nothing was there.
+        self.moves = [next(same)[0] for _, same in layouts][2:]  # when the members changed
 
     def at(self, time: float) -> Config:
         return self._configs[max(0, bisect(self._times, time) - 1)]
@@ -110,11 +129,11 @@ class Epochs:
         id = process.id
         return next((time for time, config in self.followed(process) if id is not None and config.is_former(id)), inf)
 
-    def electorates(self, time: float) -> list[int]:
+    def electorates(self, time: float) -> list[PeerSet]:
         """The previous voters count too, until a process that is up knows that they are not needed."""
         config = self.at(time)
         previous = peerset.unpack(config.previous_voters)
-        if previous in (0, config.voters):
+        if previous in (NOBODY, config.voters):
             return [config.voters]
         is_carried = any(since <= time < until for since, until in self._known_as_carried[config.version])
         return [config.voters] if is_carried else [config.voters, previous]

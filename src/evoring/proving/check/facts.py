@@ -2,7 +2,7 @@
 
 from bisect import bisect, bisect_left
 from collections import defaultdict
-from collections.abc import Collection, Iterator
+from collections.abc import Collection, Iterable, Iterator
 from functools import cached_property
 from math import inf
 from operator import attrgetter
@@ -10,17 +10,34 @@ from operator import attrgetter
 from evoring.model.errors import InvalidInput
 from evoring.peer.membership import peerset
 from evoring.peer.membership.config import Config, Phase
+from evoring.peer.membership.peerset import PeerSet
 from evoring.proving.check.conditions import HARMLESS, Conditions
-from evoring.proving.check.epochs import Epochs, Ids
+from evoring.proving.check.epochs import NOWHERE, Epochs, Ids
 from evoring.proving.check.machines import Machines, Process
 from evoring.proving.check.verdict import Breach
 from evoring.proving.check.work import kept_counts
-from evoring.proving.history import OK, Call, Evaluation, Event, History, Listing, Mark, Operation, Setup
+from evoring.proving.history import (
+    OK,
+    Call,
+    ClockOffset,
+    Evaluation,
+    Event,
+    History,
+    Inherited,
+    Listing,
+    Mark,
+    Operation,
+    Setup,
+)
 
 # A peer counts as reachable once its process has been up this long: it has loaded, joined and been noticed.
 SETTLE_S = 5.0
 # This long after the last fault, launch or exit, nothing of it is left to excuse a refusal.
 QUIET_S = 10.0
+# The peers tell the time of their machines, so no reading of theirs may excuse more than this.
+MOST_SKEW_S = 0.5
+# A check of the fitness function repeats two results, and may have to wait for one more.
+CHECK_EVALUATIONS = 3
 
 
 class Facts:
@@ -31,7 +48,7 @@ class Facts:
         self.setup = history.all(Setup)[0]
         self.peers = self.setup.peers  # places
         self.roster = self.peers if self.setup.roster is None else self.setup.roster
-        self.skew_s = self.setup.skew_s
+        self.skew_s = max(self.setup.skew_s, min(_measured_skew_s(history.all(ClockOffset)), MOST_SKEW_S))
         self.sign = 1.0 if self.setup.direction == "maximize" else -1.0
         self.machines = Machines(history, self.peers)
         self.conditions = Conditions(history, self.peers, self.skew_s)
@@ -74,23 +91,27 @@ class Facts:
     def finishes(self) -> list[tuple[float, float]]:
         """From when anyone first said that the run had finished, until it was continued."""
         told = [(call.end, call.peer) for call in self.answered("status") if call.state == "finished"]
-        first: dict[int, float] = {}  # by period
+        first: dict[int, float] = {}  # by continuation
         for time, peer in [*told, *((event.time, event.peer) for event in self.events("finished"))]:
             process = self.machines.running(peer, time, time)
             known = [config for at, config in self.epochs.followed(process) if at <= time] if process else []
-            period = next((each.period for each in reversed(known) if each.phase == Phase.FINISHED), None)
-            if period is not None or not known or not self.continuations:
-                first[period or 0] = min(time, first.get(period or 0, inf))
-        spans = [(time, self.continuations.get(period + 1, inf)) for period, time in sorted(first.items())]
+            continuation = next((each.continuation for each in reversed(known) if each.phase == Phase.FINISHED), None)
+            if continuation is not None or not known or not self.continuations:
+                first[continuation or 0] = min(time, first.get(continuation or 0, inf))
+        spans = [(time, self.continuations.get(continuation + 1, inf)) for continuation, time in sorted(first.items())]
         if spans and spans[-1][1] < inf and self.epochs.at(inf).phase == Phase.FINISHED:
-            # The disks that knew of the continuation were lost, and the run finished in an earlier period again.
+            # The disks that knew of the continuation were lost, and the run finished as it had before that.
             spans += [(event.time, inf) for event in self.events("finished") if event.fields["declared"]][-1:]
         return spans
 
     @cached_property
     def continuations(self) -> dict[int, float]:
-        """When each period after the first began."""
-        return {each.config.period: each.time for each in reversed(self.epochs.decided.values()) if each.config.period}
+        """When each began."""
+        return {
+            each.config.continuation: each.time
+            for each in reversed(self.epochs.decided.values())
+            if each.config.continuation
+        }
 
     @property
     def finished_at(self) -> float:
@@ -145,6 +166,8 @@ class Facts:
     @cached_property
     def _results(self) -> dict[str, list[Evaluation]]:
         by_id = defaultdict(list)
+        for old in (each for each in self.history.all(Inherited) if each.is_unchanged):
+            by_id[old.id].append(Evaluation(self.began, self.began, NOWHERE, 0, old.id, "submitted", old.fitness, 0.0))
         for evaluation in sorted(self.history.all(Evaluation), key=attrgetter("end")):
             by_id[evaluation.id].append(evaluation)
         return by_id
@@ -166,15 +189,30 @@ class Facts:
         told += [(each.time, id) for each in self.epochs.decided.values() for id in each.config.retired]
         return {id: time for time, id in sorted(told, reverse=True)}
 
+    @cached_property
+    def started_anew(self) -> list[float]:
+        return [mark.time for mark in self.history.all(Mark) if mark.name == "anew"]
+
     def is_given_up(self, peer: int, since: float, at: float) -> bool:
-        """Whether the ring has stopped counting on what this place held."""
+        """Whether the ring has stopped counting on what this place held. A new start gives up all that are absent."""
+        for time in (time for time in self.started_anew if since < time <= at):
+            if self.machines.ran_within(peer, -inf, time) and not self.machines.running(peer, time, time):
+                return True
         return any(id in self.retired and self.retired[id] <= at for id in self.ids.during(peer, since, at))
 
-    def places(self, mask: int, time: float) -> list[int]:
-        return [self.ids.place_of(id, time) for id in peerset.ids(mask)]
+    def places(self, ids: Iterable[int], time: float, config: Config | None = None) -> list[int]:
+        """As this config means the ids, by default the agreed one."""
+        config = config or self.epochs.at(time)
+        return [self.ids.place_of(id, time, config) for id in ids]
 
-    def unretired(self, mask: int, time: float) -> int:
-        return mask & ~peerset.of(id for id, when in self.retired.items() if when <= time)
+    def known_at(self, peer: int, time: float) -> Config:
+        """The config that the process at this place followed, or else the last one there."""
+        begun = (each for each in self.machines.of_peer[peer] if each.begin <= time)
+        process = max(begun, key=lambda each: (time < each.end, time < each.end or each.end), default=None)
+        return self.epochs.known(process, time) if process else self.epochs.first
+
+    def unretired(self, ids: PeerSet, time: float) -> PeerSet:
+        return ids - peerset.of(id for id, when in self.retired.items() if when <= time)
 
     def members(self, time: float) -> list[int]:
         """The places of the agreed members that are not retired."""
@@ -184,9 +222,9 @@ class Facts:
         return self.places(self.epochs.at(time).voters, time)
 
     def majority(self, time: float) -> int:
-        return self.epochs.at(time).voters.bit_count() // 2 + 1
+        return len(self.epochs.at(time).voters) // 2 + 1
 
-    def is_majority(self, places: Collection[int], time: float, of: list[int] | None = None) -> bool:
+    def is_majority(self, places: Collection[int], time: float, of: list[PeerSet] | None = None) -> bool:
         """Of each electorate, by default the agreed ones."""
         places = set(places)
         electorates = (self.places(voters, time) for voters in of or self.epochs.electorates(time))
@@ -201,7 +239,7 @@ class Facts:
 
     def copies_due(self, time: float, config: Config | None = None) -> int:
         staying = (config or self.epochs.at(time)).staying
-        return min(self.setup.copies, self.unretired(staying, time + self.skew_s).bit_count())
+        return min(self.setup.copies, len(self.unretired(staying, time + self.skew_s)))
 
     def values_of(self, name: str, first: float) -> list[float]:
         """All that a setting has had."""
@@ -214,6 +252,14 @@ class Facts:
     @cached_property
     def longest_evaluation_s(self) -> float:
         return self.setup.slowdown * max((each.work_s for each in self.history.all(Evaluation)), default=0.0)
+
+    def checked_by(self, peer: int, begin: float) -> float:
+        """When a check of the fitness function that began then is due to have ended."""
+        limit_s = SETTLE_S + CHECK_EVALUATIONS * max(self.longest_evaluation_s, self.setup.cost_s)
+        for each in sorted(self.conditions.all, key=attrgetter("begin")):
+            if peer in each.peers and each.fault.kind not in HARMLESS and each.begin <= begin + limit_s:
+                begin = max(begin, each.end)
+        return begin + limit_s
 
     def disks_lost(self, since: float, until: float) -> list[int]:
         """The peers that may have lost something that they synced in the span."""
@@ -237,9 +283,9 @@ class Facts:
 
     def clockwise(self, position: int, time: float) -> Iterator[int]:
         """The places of the members that stay."""
-        members = self.epochs.at(time).members
+        members = (config := self.epochs.at(time)).members
         walk = (members[(position + step) % len(members)] for step in range(len(members)))
-        return (self.ids.place_of(member.id, time) for member in walk if not member.leaving)
+        return (self.ids.place_of(member.id, time, config) for member in walk if not member.leaving)
 
     def knows_the_members(self, peer: int, begin: float, end: float) -> bool:
         """They did not change in the span, and the process at this place knew them from its beginning."""
@@ -279,3 +325,7 @@ class Facts:
 
     def breach(self, time: float, peer: int, message: str) -> Breach:
         return Breach(time, (peer,), f"peer {peer} {message}")
+
+
+def _measured_skew_s(offsets: list[ClockOffset]) -> float:
+    return max([0.0, *(each.most_s for each in offsets)]) - min([0.0, *(each.least_s for each in offsets)])

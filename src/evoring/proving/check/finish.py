@@ -10,7 +10,8 @@ from math import inf
 
 from evoring.peer.membership import peerset
 from evoring.peer.membership.config import Config
-from evoring.proving.check.conditions import HARMLESS
+from evoring.proving.check.conditions import CANNOT_SAVE, HARMLESS
+from evoring.proving.check.extent import early_exhaustion, overshot_budgets
 from evoring.proving.check.facts import SETTLE_S, Facts
 from evoring.proving.check.machines import Process
 from evoring.proving.check.quorum import can_read, is_sure
@@ -37,6 +38,7 @@ def must_finish(facts: Facts) -> bool:
 def check_ending(facts: Facts) -> Verdict:
     end = facts.finished_at
     breaches = [*_held_up(facts), *(b for p in facts.machines.processes for b in _work_after_done(facts, p))]
+    breaches += [*overshot_budgets(facts), *early_exhaustion(facts)]
     for time, _ in facts.finishes:
         if owing := _owing(facts, time):
             breaches.append(
@@ -62,15 +64,17 @@ def _owing(facts: Facts, time: float) -> tuple[int, ...]:
     until = time + facts.skew_s
     reports = (event for event in facts.events("done") if since <= event.time <= until)
     done = {facts.machines.that_logged(event.peer, event.pid, event.time).id for event in reports}
-    awaited = peerset.ids(facts.unretired(facts.epochs.at(time - facts.skew_s).everyone, until))
+    awaited = list(facts.unretired(facts.epochs.at(time - facts.skew_s).everyone, until))
     return tuple(sorted(facts.ids.place_of(id, time) for id in awaited if id not in done))
 
 
 def _held_up(facts: Facts) -> Iterator[Breach]:
     """A stopped run must finish soon if all are up. Neither clients nor a few full disks may prevent that."""
-    limit_s = FINISH_S + 2 * facts.longest_evaluation_s
-    since = max(facts.continuations.values(), default=-inf)
+    since, longest_s = max(facts.continuations.values(), default=-inf), facts.longest_evaluation_s
     for stop in [call for call in facts.answered("stop") if call.begin > since][:1]:
+        # A far better record is in flight until it has been evaluated again, and the reference too.
+        is_held = any(each.found is not None and each.end > stop.end for each in facts.history.all(Evaluation))
+        limit_s = FINISH_S + longest_s * (3 if is_held else 2)
         changes = [*(p.begin for p in facts.machines.processes), *(each.end for each in facts.conditions.all)]
         changes += [*facts.retired.values(), *facts.epochs.moves]
         for begin in sorted({stop.end, *(time + SETTLE_S for time in changes if time > stop.end - SETTLE_S)}):
@@ -103,25 +107,40 @@ def _work_after_done(facts: Facts, process: Process) -> Iterator[Breach]:
     """
     for earlier in facts.machines.lives_of(process) if process.evaluations else ():
         for done in (event.time for event in earlier.events.get("done", ())):
-            term = facts.epochs.known(earlier, done).term
-            woken = (t for t, c in facts.epochs.followed(process) if c.term > term and not _is_done_in(c, process))
+            rules_version = facts.epochs.known(earlier, done).rules_version
+            woken = (
+                t
+                for t, c in facts.epochs.followed(process)
+                if c.rules_version > rules_version and not _is_done_in(c, process)
+            )
             until = next(woken, inf)
             for late in [each for each in process.evaluations if done < each.begin < until][-1:]:
-                if earlier is process or facts.machines.disk_keeps(process.peer, earlier.begin, done, late.end):
+                is_kept = facts.machines.disk_keeps(process.peer, earlier.begin, done, late.end)
+                if earlier is process or (is_kept and not _may_be_on_no_disk(facts, process.peer, done, late.end)):
                     message = f"evaluated {late.id} after it was done at {facts.when(done)}"
                     yield facts.breach(late.begin, process.peer, message)
                     return
 
 
+def _may_be_on_no_disk(facts: Facts, peer: int, done: float, time: float) -> bool:
+    """Its own refused the report, and most others did too, have been lost since, or were out of reach."""
+    failing = [each for each in range(facts.peers) if facts.conditions.suffers(each, done, done, *CANNOT_SAVE)]
+    process = facts.machines.running(peer, time, time)
+    since = process.begin if process else time
+    near = [each for each in range(facts.peers) if facts.conditions.clear(peer, each, since, time)]
+    is_cut_off = any(facts.conditions.on_links(since, time)) and not facts.is_majority(near, time)
+    return peer in failing and (is_cut_off or facts.is_majority(failing, done) or facts.may_have_forgotten(done, time))
+
+
 def _is_done_in(config: Config, process: Process) -> bool:
-    return process.id is not None and peerset.has(peerset.unpack(config.done), process.id)
+    return process.id is not None and process.id in peerset.unpack(config.done)
 
 
 def check_partitions(facts: Facts) -> Verdict:
     declarations = [event for event in facts.events("finished") if event.fields["declared"]]
     breaches = [breach for event in declarations if (breach := _declared_by_few(facts, event))]
     smaller = list(_smaller_sides(facts))
-    longest_s = facts.longest_evaluation_s
+    longest_s = max(facts.longest_evaluation_s, facts.setup.cost_s)  # the log lacks one that never ended
     made: list[Evaluation] = []
     for begin, end, side in smaller:
         for process in (process for peer in side for process in facts.machines.of_peer[peer]):
@@ -138,8 +157,9 @@ def check_partitions(facts: Facts) -> Verdict:
 
 
 def _smaller_sides(facts: Facts) -> Iterator[tuple[float, float, frozenset[int]]]:
-    changes = facts.conditions.partition_changes(-inf, facts.ended)
-    for begin, end in pairwise([*changes, facts.ended]):
+    founded = min((each.time for each in facts.epochs.decided.values()), default=inf)  # no side is larger before
+    changes = {max(time, founded) for time in facts.conditions.partition_changes(-inf, facts.ended)} - {inf}
+    for begin, end in pairwise([*sorted(changes), facts.ended]):
         yield from ((begin, end, side) for side in facts.conditions.sides(begin) if not facts.is_majority(side, begin))
 
 
@@ -156,9 +176,13 @@ def in_reach_of(facts: Facts, peer: int, end: float) -> list[int]:
 
 def _declared_by_few(facts: Facts, event: Event) -> Breach | None:
     heard, voters = in_reach_of(facts, event.peer, event.time), facts.epochs.at(event.time).voters
-    if facts.is_majority(heard, event.time, [voters]):
+    # A `recover` first completes what was proposed before it, since that may have been decided.
+    recovering = (call for call in facts.calls("recover") if call.peer == event.peer)
+    if facts.is_majority(heard, event.time, [voters]) or any(
+        each.begin <= event.time <= each.end for each in recovering
+    ):
         return None
-    message = f"declared the run finished when it could reach only {len(heard)} of {voters.bit_count()} peers: {heard}"
+    message = f"declared the run finished when it could reach only {len(heard)} of {len(voters)} peers: {heard}"
     return facts.breach(event.time, event.peer, message)
 
 
@@ -167,13 +191,20 @@ def _idle(
 ) -> Iterator[Breach]:
     """Until it says why it stops, which `rules` judges, or learns that it is leaving. New rules may end a stop."""
     begin = max(begin, process.first("restart"), process.first("started"))
-    leaving = (
-        time for time, config in facts.epochs.followed(process) if not peerset.has(config.staying, process.id or 0)
-    )
+    leaving = (time for time, config in facts.epochs.followed(process) if (process.id or 0) not in config.staying)
     since = max((event.time for event in process.events.get("continued", ()) if event.time <= begin), default=-inf)
     end = min(end, process.end, process.first("stopping", "done", "finished", since=since), next(leaving, inf))
     for before, after in pairwise([begin, *(each.end for each in made if begin < each.end < end), end]):
         if after - before > limit_s and facts.conditions.well(process.peer, before - limit_s, after):
+            if _has_run_out(facts, process, before + limit_s):
+                return
             message = f"finished no evaluation on the smaller side from {facts.when(before)} to {facts.when(after)}"
             yield facts.breach(before + limit_s, process.peer, message)
             return
+
+
+def _has_run_out(facts: Facts, process: Process, time: float) -> bool:
+    """Every structure of a finite space had been begun, or the whole budget. A smaller side may not know that yet."""
+    begun = [each for each in facts.history.all(Evaluation) if each.begin <= time]
+    budget = (facts.epochs.known(process, time).stop or facts.setup.stop).evaluations or inf
+    return len(begun) >= budget or 0 < facts.setup.space <= len({each.id for each in begun if each.kind != "submitted"})

@@ -8,19 +8,21 @@ from bisect import insort
 from collections import Counter
 from collections.abc import Iterable, Iterator
 from functools import lru_cache
-from itertools import takewhile
+from itertools import pairwise, takewhile
 from math import inf
 from operator import attrgetter
 
 from evoring.proving.check.archive import Acknowledgement, acknowledgements, handed_over, leaving_since, sure_copies
+from evoring.proving.check.conditions import HARMLESS
+from evoring.proving.check.epochs import NOWHERE
 from evoring.proving.check.facts import QUIET_S, SETTLE_S, Facts
+from evoring.proving.check.quorum import first_loss, may_have_lost_all_copies
 from evoring.proving.check.restarts import is_in_state
 from evoring.proving.check.verdict import Breach, Verdict, verdict
 from evoring.proving.history import Call, Evaluation, Holdings, Listing
 
 BEHIND_S = 5.0
 NEWS_S = 1.0  # for others to hear that a leader has its copies
-LEAST_WAIT_S = 1.5  # a shorter verification excuses nothing
 ENTRY_BYTES = 400  # at most, besides its weights
 LEAST_ENTRY_BYTES = 4096  # what the smallest entry counts for
 LEADERS_SHARE = 0.5  # of a segment's budget, at least
@@ -30,10 +32,11 @@ def check_leaders(facts: Facts) -> Verdict:
     truth, breaches = _Truth(facts), []
     for call, results in truth.at_each_top():
         missed = next((each for each in _absent(facts, call, results) if truth.is_owed(each, call)), None)
+        missed = missed or next(_absent(facts, call, truth.held_too_long(call)), None)
         if missed:
             message = (
                 f"called {call.exact_to} ranks exact in a top of {len(call.candidates)} that lacks {missed.id}, which "
-                f"peer {missed.peer} found at {facts.when(missed.end)} with fitness {missed.fitness}"
+                f"peer {missed.peer} found at {facts.when(missed.found or missed.end)} with fitness {missed.fitness}"
             )
             breaches.append(facts.breach(call.end, call.peer, message))
         if call.exact_to < truth.size and call.exact_to < (due := truth.ranks_due(call, results)):
@@ -44,7 +47,7 @@ def check_leaders(facts: Facts) -> Verdict:
     return verdict(
         "P8",
         "top gives the true best",
-        [*breaches, *_left_out_of_the_archive(facts)],
+        [*breaches, *_left_out_of_the_archive(facts), *_archived_after_the_finish(facts)],
         exercised=ranks > 0,
         summary=f"{ranks:,} exact ranks in {len(tops):,} lists",
     )
@@ -65,9 +68,10 @@ def _left_out_of_the_archive(facts: Facts) -> Iterator[Breach]:
     for call in facts.answered("top"):
         if not listed or not call.candidates or not facts.finished_at < facts.mark("audit") <= call.begin:
             continue
+        can_archive = not (_has_too_few_holders(facts, facts.finished_at) and _has_too_few_holders(facts, call.end))
         # The head is the best that the ring remembers (P4), even if every copy of it is gone.
         leaders = [id for id, _ in call.candidates[: call.exact_to]][call.candidates[0][0] not in listed :]
-        for id in [id for id in leaders if id not in listed or id not in call.archived][:1]:
+        for id in [id for id in leaders if id not in listed or (can_archive and id not in call.archived)][:1]:
             what = "archived" if id in listed else "listed"
             yield facts.breach(call.end, call.peer, f"showed {id} as a leader after the finish, but it is not {what}")
         last = call.candidates[: call.exact_to][-1:]
@@ -80,10 +84,51 @@ def _left_out_of_the_archive(facts: Facts) -> Iterator[Breach]:
                     yield facts.breach(disk.time, disk.peer, f"holds {id}, which would be a leader but is not listed")
 
 
+def _has_too_few_holders(facts: Facts, time: float) -> bool:
+    staying = facts.places(facts.unretired(facts.epochs.at(time).staying, time), time)
+    return len(set(facts.machines.up_at(time)).intersection(staying)) < facts.copies_due(time)
+
+
+def _archived_after_the_finish(facts: Facts) -> Iterator[Breach]:
+    """Peers may exit as soon as they hear of the finish. It waits for no bad disk, and for no copy that comes later."""
+    finished, acknowledged = facts.finished_at, acknowledgements(facts)
+    tops = [call for call in facts.answered("top") if finished < facts.mark("audit") <= call.begin]
+    if not tops or not all(facts.reachable(peer, peer, finished, finished) for peer in facts.members(finished)):
+        return
+    sides = (side.intersection(facts.members(finished)) for side in facts.conditions.sides(finished))
+    if max(map(len, sides)) < facts.copies_due(finished):
+        return  # nothing can be archived until the heal
+    copied, lost = acknowledgements(facts, leaders_too=True), set(facts.disks_lost(facts.began, finished))
+    declared = (each for each in facts.events("finished") if each.fields["declared"] and each.time >= finished)
+    declarer = next((each.peer for each in declared), NOWHERE)
+    cuts = list(facts.conditions.during(finished, finished))
+    for id, _ in tops[0].candidates[: tops[0].exact_to]:
+        if id not in acknowledged or (late := acknowledged[id][0]).time - facts.skew_s <= finished:
+            continue
+        # The finish does not wait for a former member, which may deliver a result at the last moment.
+        awaited = (
+            each for each in copied[id] if each.time < finished - BEHIND_S or each.peer in facts.members(each.time)
+        )
+        held = {peer for each in awaited if each.time < finished for peer in each.holders}
+        if held and all(any(cut.cuts(declarer, peer) or cut.cuts(peer, declarer) for cut in cuts) for peer in held):
+            continue  # its holders are done, so the finish does not wait for them (P5)
+        # If all have gone down, it is sent and archived again, and that may be the first time that anyone says so.
+        if any(facts.machines.running(peer, finished, late.time) for peer in held - lost):
+            message = f"archived the leader {id} only after the run had finished, at {facts.when(finished)}"
+            yield facts.breach(late.time, late.peer, message)
+            return
+
+
 class _Truth:
     def __init__(self, facts: Facts) -> None:
         self._facts = facts
         self._members = lru_cache(1)(lambda time: set(facts.members(time)))
+        self._first_loss = first_loss(facts)
+        troubles = [*(each.end for each in facts.machines.processes), *(each.begin for each in facts.conditions.all)]
+        self._first_trouble = min(troubles, default=inf)
+        self._assembled = max((time for time in facts.changes if time < self._first_trouble), default=-inf) + 0.001
+        held = (each for each in facts.history.all(Evaluation) if each.found is not None)
+        self._held = [(each.found or 0.0, each) for each in sorted(held, key=lambda each: -facts.score(each))]
         # Raising either cannot bring back what is below the floor.
         self.size = int(min(facts.values_of("archive.size", facts.setup.archive_size)))
         self._disk_mb = min(facts.values_of("archive.disk_mb", facts.setup.archive_disk_mb))
@@ -101,12 +146,18 @@ class _Truth:
                 insort(results, coming.pop(), key=lambda each: -facts.score(each))
             yield call, results
 
+    def held_too_long(self, call: Call) -> list[Evaluation]:
+        """Wild records that are old enough to be in it, but for their check. Best first."""
+        as_of = self._as_of(call)
+        due = ((found, each) for found, each in self._held if found <= as_of < each.end)
+        return [each for found, each in due if self._facts.is_calm(found - QUIET_S, call.end)]
+
     def is_owed(self, result: Evaluation, call: Call) -> bool:
         """It is kept if it has had its copies and a disk still holds one, or if it is in its finder's state.
 
         It is owed if a peer that keeps it was in reach. It is also owed if all its holders have merely crashed, since
         the ring can tell that it may lack something. So can the rest of a ring in which only its holders have failed,
-        even with their disks.
+        even with their disks, and any ring of which a majority has heard of it.
         """
         facts, as_of = self._facts, self._as_of(call)
         # The ring has had time to settle after a start or a heal. A finish is proof of that.
@@ -118,6 +169,8 @@ class _Truth:
             is_intact = all(peer in self._holders(timely, call) for peer in timely[0].holders)
             was_never_split = not any(facts.conditions.on_links(result.end, call.end))
             if was_never_split and (is_intact or self._is_witnessed(timely[0], call)):
+                return True
+            if self._is_indexed(timely[0], call):
                 return True
             holders = self._holders(timely, call)
             return self._is_any_in_reach(holders, call, *span) or self._was_handed_over(timely, call, *span)
@@ -134,26 +187,59 @@ class _Truth:
         )
 
     def ranks_due(self, call: Call, results: list[Evaluation]) -> int:
-        """As many of the best as fit into the leaders' least share of each segment, unless some have been lost."""
+        """As many of the best as fit into the leaders' least share of each segment, down to one that has been lost.
+
+        What had no room in the ring as it once was is gone for good. But a ring that shrinks keeps as many as it had.
+        """
         facts = self._facts
-        if not facts.is_calm(call.begin - QUIET_S, call.end):
+        configs = facts.epochs.during(call.begin - SETTLE_S, call.end)
+        limits = {(each.settings.get("archive.size"), each.settings.get("archive.disk_mb")) for each in configs}
+        if not facts.is_calm(call.begin - QUIET_S, call.end) or len(limits) > 1:
             return 0
-        # What had no room in the ring as it once was is gone for good.
-        times = [time for time in (facts.began, *facts.epochs.moves, call.end) if time <= call.end]
-        entry_bytes = max(facts.setup.weights_bytes + ENTRY_BYTES, LEAST_ENTRY_BYTES)
-        budgets = {time: facts.segment_bytes(self._disk_mb, time) for time in times if facts.epochs.at(time).spans}
+        holds = ((found, min(each.end, facts.checked_by(each.peer, found))) for found, each in self._held)
+        if any(found + NEWS_S < min(call.end, until) and self._as_of(call) < until for found, until in holds):
+            return 0  # P4 forbids showing a wild record before its check
+        decided = sorted(each.time for each in facts.epochs.decided.values())
+        # A real process knows a config only a moment after it has decided it.
+        times = [time for time in (facts.began, *decided, call.end) if time <= call.end]
+        sizes = {time: len(spans) for time in times if (spans := facts.epochs.at(time).spans)}
+        owed = self._that_fit(call, results, list(sizes))
+        if 0 < call.exact_to < len(owed) and self._fills_a_segment(call, owed[call.exact_to - 1], list(sizes)):
+            owed = owed[: call.exact_to]
+        if shrunk := [later for earlier, later in pairwise(sizes) if sizes[later] < sizes[earlier]]:
+            had = [each.exact_to for each in facts.answered("top") if each.end < shrunk[0]][-1:]
+            before = self._that_fit(call, results, [time for time in sizes if time < shrunk[0]])
+            owed = max(owed, before[: max(had, default=0)], key=len)
+        lost = self._best_lost(call) if len(owed) > call.exact_to else -inf
+        return min(sum(score > lost for score in owed), self.size)
+
+    def _that_fit(self, call: Call, results: list[Evaluation], times: list[float]) -> list[float]:
+        """The scores of the results that are owed, and had room in the ring as it was at each of these times."""
+        facts = self._facts
+        rooms = {time: self._room(time) for time in times}
         used, owed = Counter[tuple[float, int]](), list[float]()
         for id, result in {each.id: each for each in results}.items():
-            used.update(segments := [(time, facts.segment(id, time)) for time in budgets])
+            used.update(segments := [(time, facts.segment(id, time)) for time in rooms])
             if len(owed) >= self.size and facts.score(result) < owed[-1]:
                 break
-            if any(used[time, at] >= LEADERS_SHARE * budgets[time] // entry_bytes for time, at in segments):
-                owed = [score for score in owed if score > facts.score(result)]  # its ties may rank below it
-                break
+            if any(used[time, at] >= rooms[time] for time, at in segments):
+                return [score for score in owed if score > facts.score(result)]  # its ties may rank below it
             owed += [facts.score(result)] * self.is_owed(result, call)
-        held = max(map(facts.score, self._held_for_verification(call)), default=-inf)
-        due = min(sum(score > held for score in owed), self.size)
-        return 0 if due > call.exact_to and self._has_lost_a_leader(call) else due
+        return owed
+
+    def _fills_a_segment(self, call: Call, least: float, times: list[float]) -> bool:
+        """Whether the exact ranks do. Results that are too new to be owed take room as well, once they have copies."""
+        facts = self._facts
+        least = max([least, *(fitness * facts.sign for _, fitness in call.candidates[call.exact_to - 1 :][:1])])
+        copied = (each for of_id in self._copied.values() for each in of_id if each.time <= call.end)
+        ids = {each.id for each in copied if each.fitness * facts.sign >= least}
+        used = Counter((time, facts.segment(id, time)) for time in times for id in ids)
+        return any(count >= self._room(time) for (time, _), count in used.items())
+
+    def _room(self, time: float) -> float:
+        """For so many leaders in each segment, at least."""
+        entry_bytes = max(self._facts.setup.weights_bytes + ENTRY_BYTES, LEAST_ENTRY_BYTES)
+        return LEADERS_SHARE * self._facts.segment_bytes(self._disk_mb, time) // entry_bytes
 
     def _is_witnessed(self, copied: Acknowledgement, call: Call) -> bool:
         facts, members = self._facts, self._facts.members(call.end)
@@ -161,21 +247,39 @@ class _Truth:
         are_up = (facts.serving(peer, copied.time - SETTLE_S, end) for peer, end in until.items())
         return len(members) > 2 * len(copied.holders) + 1 and all(are_up)
 
-    def _held_for_verification(self, call: Call) -> Iterator[Evaluation]:
-        """A result that others must first evaluate again holds up its peer's later ones. No rank below them is sure."""
-        facts = self._facts
-        for event in facts.events("fitness_verified"):
-            found = min((e.end for e in facts.results_of(event.fields["id"]) if e.peer == event.peer), default=inf)
-            if found + LEAST_WAIT_S < min(call.end, event.time) and call.begin < event.time + BEHIND_S:
-                made = facts.machines.that_logged(event.peer, event.pid, event.time).evaluations
-                yield from (each for each in made if found <= each.end <= event.time)
+    def _is_indexed(self, copied: Acknowledgement, call: Call) -> bool:
+        """A majority has had the time to save an index with it. It is then as safe as the best."""
+        facts, begin = self._facts, copied.time - QUIET_S
+        if copied.time < self._first_trouble and not facts.is_steady(begin, copied.time + BEHIND_S):
+            begin = max(begin, self._assembled)  # its holders have been well all along, so it is indexed by then
+        end = begin + QUIET_S + BEHIND_S
+        return (
+            end < call.begin
+            and facts.is_steady(begin, end)
+            and all(each.fault.kind in HARMLESS for each in facts.conditions.during(begin, end))
+            and facts.is_majority([peer for peer in facts.members(end) if facts.serving(peer, begin, end)], end)
+            and not self._may_have_lost_the_index(copied.time, call.end)
+        )
 
-    def _has_lost_a_leader(self, call: Call) -> bool:
-        """Nothing can take its place, if the floor has let go of those below it."""
+    def _may_have_lost_the_index(self, since: float, until: float) -> bool:
+        """Disks that are lost one after another do not take it with them."""
+        return self._first_loss < until and self._facts.may_have_forgotten(since, until)
+
+    def _best_lost(self, call: Call) -> float:
+        """The score of a leader that may be lost with all its disks. Without the index, the ring cannot tell which."""
         facts = self._facts
-        if len(facts.disks_lost(facts.began, call.end)) < facts.copies_due(call.end):
-            return False
-        return any(of_id[0].time < call.end and self._is_gone(of_id, call) for of_id in self._copied.values())
+        has_forgotten = self._may_have_lost_the_index(facts.began, call.end)
+        if not has_forgotten and not may_have_lost_all_copies(facts, call.end):
+            return -inf
+        ranked = sorted(self._copied.values(), key=lambda of_id: -max(each.fitness * facts.sign for each in of_id))
+        for of_id in ranked:
+            best = max(each.fitness * facts.sign for each in of_id)
+            copied = [each for each in of_id if each.fitness * facts.sign == best]
+            # Copies that are made of it again count once a list has had the time to show them.
+            copied = [each for each in copied if each.time <= max(copied[0].time + NEWS_S, self._as_of(call))]
+            if of_id[0].time < call.end and self._is_gone(copied, call):
+                return inf if has_forgotten else best
+        return -inf
 
     def _is_gone(self, copied: list[Acknowledgement], call: Call) -> bool:
         return next(self._holders(copied, call), None) is None
@@ -195,7 +299,8 @@ class _Truth:
         ):
             return False
         givers = filter(None, (handed_over(facts, copy, begin) for copy in sure_copies(facts, copied, call.begin)))
-        return any(len(facts.disks_lost(leaving_since(facts, each), end)) < facts.copies_due(end) for each in givers)
+        sinces = ((leaving_since(facts, each), facts.copies_due(each.first("left"))) for each in givers)
+        return any(len(facts.disks_lost(since, end)) < min(kept, facts.copies_due(end)) for since, kept in sinces)
 
     def _is_any_in_reach(self, peers: Iterable[int], call: Call, begin: float, end: float) -> bool:
         up = (peer for peer in peers if self._facts.serving(peer, begin, end))

@@ -43,6 +43,11 @@ class Process:
         """When it first logged one of these events; infinity if it never did."""
         return min((e.time for name in names for e in self.events.get(name, ()) if e.time >= since), default=inf)
 
+    @property
+    def handed_over(self) -> float:
+        """When it first wished to go; infinity if it never did."""
+        return min((each.time for each in self.events.get("wish", ()) if each.fields["to"] == "go"), default=inf)
+
 
 class Machines:
     def __init__(self, history: History, peers: int) -> None:
@@ -111,9 +116,14 @@ class Machines:
 
 
 def _split_at_new_ids(process: Process) -> Iterator[Process]:
-    """One that was removed goes on as a newcomer, on the same disk."""
+    """One that was removed goes on as a newcomer, on the same disk. The other side of a fork may still have its id."""
     for earlier, later in pairwise(process.events.get("boot", [])):
-        if earlier.fields.get("peer") != later.fields.get("peer"):
+        was_removed = (
+            process.first("removed", since=earlier.time)
+            < later.time
+            < process.first("disk_rebuilt", since=earlier.time)
+        )
+        if earlier.fields.get("peer") != later.fields.get("peer") or was_removed:
             before, process = _split(process, later.time - 1e-6, "intact")
             # It knew the config that gave it the id.
             process.events["epoch"] = before.events.get("epoch", [])[-1:] + process.events.get("epoch", [])

@@ -1,19 +1,20 @@
 """The figures of one run, all taken within one window."""
 
 from bisect import bisect_right
-from collections import Counter
+from collections import Counter, defaultdict
 from collections.abc import Iterator
 from math import inf
 
 import msgspec
 
-from evoring.proving.check.facts import Facts
+from evoring.proving.check.facts import QUIET_S, Facts
 from evoring.proving.check.goodput import Goodput, Window, goodput
 from evoring.proving.check.machines import Process
 from evoring.proving.check.recovery import Recovery, Spread, recovery, spread
-from evoring.proving.history import OK, Call, Cost, History, Mark, Operation, Usage
+from evoring.proving.history import OK, BareLoop, Call, Cost, History, Mark, Operation, Usage
 
 _TIMED: tuple[Operation, ...] = ("best", "get", "top", "submit")
+EXACT_RANKS = 20
 
 
 class Service(msgspec.Struct, frozen=True):
@@ -22,6 +23,13 @@ class Service(msgspec.Struct, frozen=True):
     calls: int
     answered_share: float
     latency_s: Spread | None  # refusals and timeouts included
+
+
+class Exactness(msgspec.Struct, frozen=True):
+    """Of the `top` calls that `Service` counts."""
+
+    calls: int
+    exact_share: float  # answered, with the first EXACT_RANKS ranks called exact
 
 
 class Resources(msgspec.Struct, frozen=True):
@@ -38,13 +46,20 @@ class Resources(msgspec.Struct, frozen=True):
 class Measures(msgspec.Struct, frozen=True):
     scenario: str
     peers: int
+    evaluators: int  # of each peer
     cost: Cost
     window_s: float
     crashes: int
     goodput: Goodput
     recovery: Recovery
     service: dict[str, Service]
+    exactness: dict[str, Exactness]  # in the `calm` and under `churn`
     resources: Resources
+    bare_share: float | None = None  # the goodput of a bare loop on the same cores
+
+    @property
+    def waste(self) -> float | None:
+        return None if self.bare_share is None else self.bare_share - self.goodput.share
 
 
 def measure(history: History) -> Measures:
@@ -53,14 +68,21 @@ def measure(history: History) -> Measures:
     return Measures(
         scenario=facts.setup.name,
         peers=facts.peers,
+        evaluators=facts.setup.slots,
         cost=facts.setup.cost,
         window_s=window.end - window.begin,
         crashes=sum(window.begin <= process.end < window.end for process in facts.machines.processes),
         goodput=goodput(facts, window),
         recovery=recovery(facts, window),
         service={name: found for name in _TIMED if (found := service(facts, window, facts.calls(name)))},
+        exactness=_exactness(facts, window),
         resources=_resources(facts, window),
+        bare_share=_bare_share(history.all(BareLoop)),
     )
+
+
+def _bare_share(loops: list[BareLoop]) -> float | None:
+    return sum(loop.work_s / (loop.end - loop.begin) for loop in loops) / len(loops) if loops else None
 
 
 def _window(facts: Facts) -> Window:
@@ -77,6 +99,21 @@ def _window(facts: Facts) -> Window:
 
 
 def service(facts: Facts, window: Window, calls: list[Call]) -> Service | None:
+    if not (counted := due(facts, window, calls)):
+        return None
+    answered = sum(call.status in (OK, 404, 409, 422) for call in counted)
+    return Service(len(counted), answered / len(counted), spread(call.end - call.begin for call in counted))
+
+
+def _exactness(facts: Facts, window: Window) -> dict[str, Exactness]:
+    """A ring is calm if every member is up and well, and has been for 10 s."""
+    ranks, exact = min(EXACT_RANKS, facts.setup.archive_size), defaultdict(list)
+    for call in due(facts, window, facts.calls("top")):
+        exact["calm" if facts.is_calm(call.begin - QUIET_S, call.end) else "churn"].append(call.exact_to >= ranks)
+    return {when: Exactness(len(each), sum(each) / len(each)) for when, each in sorted(exact.items())}
+
+
+def due(facts: Facts, window: Window, calls: list[Call]) -> list[Call]:
     moves = (*facts.conditions.partition_changes(-inf, inf), *facts.epochs.moves)
     changes = sorted([window.begin, *(time for time in moves if window.begin < time < window.end)])
     majorities = [
@@ -92,11 +129,7 @@ def service(facts: Facts, window: Window, calls: list[Call]) -> Service | None:
         paused = facts.conditions.suffers(call.peer, call.begin, call.end, "pause")
         return call.peer in side and not paused
 
-    counted = [call for call in calls if counts(call)]
-    if not counted:
-        return None
-    answered = sum(call.status in (OK, 404, 409, 422) for call in counted)
-    return Service(len(counted), answered / len(counted), spread(call.end - call.begin for call in counted))
+    return [call for call in calls if counts(call)]
 
 
 def _resources(facts: Facts, window: Window) -> Resources:

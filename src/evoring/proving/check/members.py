@@ -3,22 +3,24 @@
 from collections.abc import Iterator
 from math import inf
 
-from evoring.peer.membership import peerset
-from evoring.peer.membership.config import Config, Leaving
-from evoring.proving.check.epochs import Epoch, version_in
+from evoring.peer.membership.config import Leaving
+from evoring.proving.check.departures import by_standing_order
+from evoring.proving.check.epochs import Epoch
+from evoring.proving.check.extent import HAND_OVER_S
 from evoring.proving.check.facts import QUIET_S, SETTLE_S, Facts
 from evoring.proving.check.finish import in_reach_of
-from evoring.proving.check.quorum import can_read, is_lost
+from evoring.proving.check.lineage import ancestors, is_forced, unexcused_breaks
+from evoring.proving.check.machines import Process
+from evoring.proving.check.quorum import can_read, first_loss, may_have_lost_all_copies
 from evoring.proving.check.verdict import Breach, Verdict, verdict
+from evoring.proving.history import Notice
 
 FEWEST_MEMBERS = 3
-WIDE_MARGIN = 3 / 4
 
 
 def check_members(facts: Facts) -> Verdict:
     breaches = [
-        *_forks(facts),
-        *(breach for breach, _ in _revivals(facts)),
+        *unexcused_breaks(facts),
         *_unasked_retirements(facts),
         *_given_up_by_few(facts),
         *_former_members_in_status(facts),
@@ -38,85 +40,17 @@ def check_members(facts: Facts) -> Verdict:
     )
 
 
-def is_one_ring(facts: Facts) -> bool:
-    rings = {each.config.ring for each in facts.epochs.decided.values()}
-    return len(rings) < 2 and not any(could_not_know for _, could_not_know in _revivals(facts))
-
-
-def check_separation(facts: Facts) -> Verdict:
-    """The promises say nothing of two rings, but one that was started apart must never mix with the other."""
-    breaches = [breach for breach, could_not_know in _revivals(facts) if not could_not_know]
-    for process in facts.machines.processes:
-        if len({config.ring for _, config in facts.epochs.followed(process)}) > 1:
-            breaches.append(facts.breach(process.begin, process.peer, "was a member of two rings"))
-    foundings = [each for each in facts.epochs.decided.values() if each.config.epoch == 1]
-    for time, _, founder in foundings[1:]:
-        seeds = facts.machines.running(founder, time, time)
-        for other in (each for each in facts.machines.processes if seeds and each.peer in seeds.launch.join):
-            knew = other.first("epoch") < time - QUIET_S and facts.machines.running(other.peer, time - QUIET_S, time)
-            if knew is other and facts.conditions.clear(founder, other.peer, time - QUIET_S, time):
-                breaches.append(facts.breach(time, founder, f"started a second ring, with peer {other.peer} in reach"))
-    summary = "two rings were started, or an old one revived, so the promises were not judged"
-    return verdict("members", "rings that were started apart never mix", breaches, exercised=True, summary=summary)
-
-
-def _revivals(facts: Facts) -> Iterator[tuple[Breach, bool]]:
-    """A process that catches up among voters whom others had replaced before its launch, and whether it had to.
-
-    It had to if all of them had lost that with their disks, or been retired, and no join address knew better.
-    """
-    epochs = facts.epochs
-    carried = {version_in(e): e.time for e in reversed(facts.events("epoch")) if not e.fields["joint"]}
-    for event in facts.events("sure"):
-        process = facts.machines.that_logged(event.peer, event.pid, event.time)
-        old, agreed = epochs.known(process, event.time), epochs.at(event.time)
-        later = (each for each in _ancestors(facts, agreed) if each.epoch > old.epoch and each.voters != old.voters)
-        since = min((carried.get(each.version, inf) for each in later), default=inf)
-        if since < process.begin and (old.ring == agreed.ring or not old.epoch):
-            voters = facts.places(old.voters, event.time)
-            lost = {p for p in range(facts.peers) if is_lost(facts, p, facts.began, since + SETTLE_S, event.time)}
-            if old.epoch and facts.is_majority(lost, event.time, [agreed.voters]) and not lost.issuperset(voters):
-                continue  # the promises' own limit
-            seeds = (
-                peer for peer in process.launch.join if facts.reachable(event.peer, peer, process.begin, event.time)
-            )
-            told = any(peer not in lost for peer in seeds)
-            message = f"revived epoch {old.epoch}, whose voters had been replaced at {facts.when(since)}"
-            yield facts.breach(event.time, event.peer, message), lost.issuperset(voters) and not told
-
-
-def _forks(facts: Facts) -> Iterator[Breach]:
-    """Two configs for one epoch. That includes a superseded config whose voters go on to decide again."""
-    first: dict[int, Epoch] = {}
-    for epoch in facts.epochs.decided.values():
-        rival = first.setdefault(epoch.config.epoch, epoch)
-        if rival is not epoch and not is_forgotten(facts, rival, epoch.time):
-            message = (
-                f"decided epoch {epoch.config.epoch}, for which another config was decided at {facts.when(rival.time)}"
-            )
-            yield facts.breach(epoch.time, epoch.decider, message)
-
-
-def is_forgotten(facts: Facts, epoch: Epoch, time: float) -> bool:
-    """Whether most of those who decided it, or who decided any epoch before it, may have lost that with their disks."""
-    lost = [peer for peer in range(facts.peers) if is_lost(facts, peer, facts.began, epoch.time + SETTLE_S, time)]
-    configs = (facts.epochs.before(each.config) for each in facts.epochs.decided.values() if each.time <= epoch.time)
-    return any(facts.is_majority(lost, time, [config.voters]) for config in configs if config.voters)
-
-
 def _decided_by_few(facts: Facts, epoch: Epoch) -> Iterator[Breach]:
     """Only voters count, so newcomers cannot make a smaller side the majority."""
     time, config, decider = epoch
     is_start = config.is_started and not facts.epochs.before(config).is_started
     if is_start and not any(call.begin <= time + facts.skew_s for call in facts.calls("start")):
         yield facts.breach(time, decider, "started the run though nobody had asked for that")
-    if config.epoch == 1 and config.ring:
+    if config.epoch == 1 or is_forced(facts, epoch):
         return
     voters, heard = facts.epochs.before(config).voters, in_reach_of(facts, decider, time)
     if not facts.is_majority(heard, time, [voters]):
-        message = (
-            f"decided epoch {config.epoch} with only peers {heard} in reach; the voters were {peerset.ids(voters)}"
-        )
+        message = f"decided epoch {config.epoch} with only peers {heard} in reach; the voters were {list(voters)}"
         yield facts.breach(time, decider, message)
 
 
@@ -128,33 +62,20 @@ def _given_up_by_few(facts: Facts) -> Iterator[Breach]:
         if facts.conditions.partition_changes(time - QUIET_S, time) or not facts.conditions.partitions:
             continue
         heard, configs = in_reach_of(facts, event.peer, time), facts.epochs.during(time - QUIET_S, time)
-        if not any(
-            facts.is_majority(heard, time, [facts.unretired(each.everyone, time - QUIET_S)]) for each in configs
-        ):
+        # A `recover` may have kept members whose retirement had not been completed.
+        sets = [facts.unretired(each.everyone, time - QUIET_S) for each in configs]
+        if any(call.begin < time for call in facts.calls("recover")):
+            sets += [each.everyone for each in configs]
+        if not any(facts.is_majority(heard, time, [of]) for of in sets):
             yield facts.breach(time, event.peer, f"logged {event.event} on the smaller side, with peers {heard}")
 
 
 def _unasked_retirements(facts: Facts) -> Iterator[Breach]:
     for id, time in facts.retired.items():
         asked = any(id in call.ids and call.begin <= time + facts.skew_s for call in facts.calls("retire"))
-        if not asked and not _is_by_standing_order(facts, id, time):
+        asked |= any(id in each.config.retired and is_forced(facts, each) for each in facts.epochs.decided.values())
+        if not asked and all(event.fields["peer"] != id for event in by_standing_order(facts)):
             yield facts.breach(time, facts.ids.place_of(id, time), "was retired though no operator had asked for it")
-
-
-def _is_by_standing_order(facts: Facts, id: int, time: float) -> bool:
-    """It needs a peer that nobody could count on for the whole time, and a wide majority."""
-    epoch = next((each for each in facts.epochs.decided.values() if id in each.config.retired), None)
-    if epoch is None:
-        return False
-    before, peer = facts.epochs.before(epoch.config), facts.ids.place_of(id, time)
-    if not (after_s := before.settings.get("members.retire_after_s", facts.setup.retire_after_s)):
-        return False
-    # The peer that completes a change need not be the one that proposed it, so only a steady ring shows who saw what.
-    if not facts.is_steady(time - SETTLE_S, time - facts.skew_s - 0.001):
-        return True
-    heard = set(in_reach_of(facts, epoch.decider, time)).intersection(facts.places(before.voters, time))
-    was_seen = facts.reachable(epoch.decider, peer, time - after_s + SETTLE_S, time - after_s + SETTLE_S)
-    return len(heard) >= WIDE_MARGIN * before.voters.bit_count() and not (was_seen and after_s > 2 * SETTLE_S)
 
 
 def _unasked_leaving(facts: Facts, epoch: Epoch) -> Iterator[Breach]:
@@ -170,10 +91,11 @@ def _unasked_leaving(facts: Facts, epoch: Epoch) -> Iterator[Breach]:
             asks = [call.begin for call in facts.calls("drain") if member.id in call.ids]
         else:
             asks = [each.exit.asked_at or inf for each in facts.machines.of_peer[peer] if each.exit]
+            asks += [each.time for each in facts.history.all(Notice) if each.peer == peer]
         if min(asks, default=inf) > time + facts.skew_s:
             yield facts.breach(time, peer, f"began to leave in epoch {config.epoch} though nobody had asked for that")
-        if config.staying.bit_count() < FEWEST_MEMBERS:
-            yield facts.breach(time, peer, f"began to leave, though only {config.staying.bit_count()} would stay")
+        if len(config.staying) < (FEWEST_MEMBERS if now.leaving == Leaving.DRAINED else 1):
+            yield facts.breach(time, peer, f"began to leave, though only {len(config.staying)} would stay")
 
 
 def _ids_given(facts: Facts, epoch: Epoch) -> Iterator[Breach]:
@@ -181,23 +103,24 @@ def _ids_given(facts: Facts, epoch: Epoch) -> Iterator[Breach]:
     time, config, _ = epoch
     before = facts.epochs.before(config)
     places = facts.places(config.everyone, time)
-    for id in peerset.ids(config.everyone & ~before.everyone) if config.epoch > 1 else ():
-        peer = facts.ids.place_of(id, time)
-        if any(id in each.by_id for each in _ancestors(facts, before)):
+    for id in config.everyone - before.everyone if config.epoch > 1 else ():
+        peer, nonce = facts.ids.place_of(id, time), config.by_id[id].nonce
+        if any(id in each.by_id for each in ancestors(facts, before)):
             yield facts.breach(time, peer, f"was given the id {id}, which had been used before")
-        nonces = (member.nonce for each in _ancestors(facts, before) for member in each.members)
-        live = (each for each in facts.machines.processes if each.begin <= time <= each.end + SETTLE_S)
-        boots = (event for each in live for name in ("applying", "boot") for event in each.events.get(name, ()))
-        if (nonce := config.by_id[id].nonce) in nonces and all(event.fields["life"] != nonce for event in boots):
-            yield facts.breach(time, peer, f"was given the id {id} for an old application of a process that is gone")
+        earlier = (each.id for old in ancestors(facts, before) for each in old.members if each.nonce == nonce)
+        if (former := next(earlier, None)) is not None and not _has_applied_again(facts, former, time):
+            yield facts.breach(time, peer, f"was given the id {id} for an application that had been granted before")
         if places.count(peer) > 1 and not any(map(facts.machines.has_twin, facts.machines.of_peer[peer])):
             yield facts.breach(time, peer, f"was given the id {id}, though it was a member already")
 
 
-def _ancestors(facts: Facts, config: Config) -> Iterator[Config]:
-    while config.epoch:
-        yield config
-        config = facts.epochs.before(config)
+def _has_applied_again(facts: Facts, id: int, time: float) -> bool:
+    """A process keeps its nonce, but applies only once it knows that the id which it had is gone."""
+    nonces = {each.config.by_id[id].nonce for each in facts.epochs.decided.values() if id in each.config.by_id}
+    starts = (event for name in ("applying", "boot") for event in facts.events(name) if event.fields["life"] in nonces)
+    processes = (facts.machines.that_logged(event.peer, event.pid, event.time) for event in starts)
+    known = (each for process in processes if process.first("left") > time for each in facts.epochs.followed(process))
+    return any(at <= time + facts.skew_s and config.is_former(id) for at, config in known)
 
 
 def _former_members_in_status(facts: Facts) -> Iterator[Breach]:
@@ -218,7 +141,10 @@ def _unfinished_changes(facts: Facts, audit: float) -> Iterator[Breach]:
             yield facts.breach(audit, peer, f"has been up since {facts.when(process.begin)}, and is {state}")
     for call in facts.answered("retire", "drain"):
         if not facts.may_have_forgotten(call.begin, audit) and call.end < audit - QUIET_S:
-            for id in [id for id in call.ids if id in config.by_id and id in facts.epochs.at(call.begin).by_id][:1]:
+            # Most voters may be on disks from before an id of the roster had joined, and then there is nothing to do.
+            known = facts.known_at(call.peer, call.end) if first_loss(facts) < call.begin else config
+            members = config.everyone & known.everyone & facts.epochs.at(call.begin).everyone
+            for id in [id for id in call.ids if id in members][:1]:
                 yield facts.breach(audit, call.peer, f"agreed to {call.operation} {id}, who is still a member")
 
 
@@ -237,10 +163,18 @@ def _stale_status(facts: Facts, audit: float) -> Iterator[Breach]:
             yield facts.breach(call.end, call.peer, f"counts {call.unreachable} as unreachable; {len(down)} are down")
 
 
+def _abandoned(facts: Facts, leaver: Process) -> int:
+    """Evaluations that were in flight when it had handed over, if notice left it no time. Others make them again."""
+    noticed = (each.time for each in facts.history.all(Notice) if each.peer == leaver.peer)
+    if not (leaver.exit and leaver.exit.asked_at) and not any(leaver.begin <= time <= leaver.end for time in noticed):
+        return 0
+    return sum(each.begin < leaver.handed_over < each.end + HAND_OVER_S for each in leaver.evaluations)
+
+
 def _lost_by_leaving(facts: Facts, audit: float) -> Iterator[Breach]:
     """The entries of a peer that leaves are judged under P1 and P8. Here are its islands and its count."""
     leavers = [process for process in facts.machines.processes if process.first("left") < audit - QUIET_S]
-    if not leavers or len(facts.disks_lost(facts.began, audit)) >= FEWEST_MEMBERS:
+    if not leavers or may_have_lost_all_copies(facts, audit):
         return
     adopted = {event.fields["peer"] for event in facts.events("adopted")}
     for process in leavers:
@@ -250,5 +184,6 @@ def _lost_by_leaving(facts: Facts, audit: float) -> Iterator[Breach]:
         staying = (facts.serving(peer, audit, audit) for peer in range(facts.peers))
         counted = [*leavers, *filter(None, staying)]
         made = sum(facts.kept[life] for process in counted for life in facts.machines.lives_of(process))
+        made -= sum(_abandoned(facts, process) for process in leavers)
         for call in [call for call in facts.answered("status") if call.begin >= audit and call.evaluations < made][:1]:
             yield facts.breach(call.end, call.peer, f"counts {call.evaluations} evaluations; at least {made} were kept")

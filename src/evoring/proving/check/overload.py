@@ -27,15 +27,19 @@ def lasting_overload(facts: Facts) -> Iterator[Breach]:
 
 def _abnormal(facts: Facts, begin: float, end: float) -> Iterator[Breach]:
     late = f"over {RECOVERY_S:g} s after the last fault"
-    for name in ("peer_down", "token_replaced", "voting"):
+    # Until a change is complete, a recovery also waits for the voters that it has removed.
+    can_catch_up = can_read(facts, begin)
+    for name in ("peer_down", "token_replaced", *["voting"] * can_catch_up):
         if events := [event for event in facts.events(name) if begin < event.time < end]:
             yield facts.breach(events[0].time, events[0].peer, f"logged {name} {late}, the first of {len(events)}")
+    if not can_catch_up:
+        return
     members = filter(None, (facts.serving(peer, begin, end) for peer in facts.members(begin)))
     if silent := [process.peer for process in members if begin < end <= process.first("voting")]:
         yield facts.breach(begin, silent[0], f"had no vote {late}, the first of {len(silent)}")
     reads = [call for call in facts.calls("best", "top", "get") if begin < call.begin and call.end < end]
     reads = [call for call in reads if facts.serving(call.peer, call.begin, call.end)]
     failed = [call for call in reads if call.status not in (OK, 404)]
-    if len(failed) > UNANSWERED_SHARE * len(reads) and can_read(facts, begin):
+    if len(failed) > UNANSWERED_SHARE * len(reads):
         message = f"left a read unanswered {late}, the first of {len(failed)} in {len(reads)}"
         yield facts.breach(failed[0].begin, failed[0].peer, message)

@@ -4,7 +4,9 @@ from collections.abc import Iterator
 from itertools import islice, pairwise
 from math import inf
 
+from evoring.peer.membership import peerset
 from evoring.peer.membership.config import Phase
+from evoring.proving.check.epochs import version_in
 from evoring.proving.check.facts import QUIET_S, SETTLE_S, Facts
 from evoring.proving.check.overload import lasting_overload
 from evoring.proving.check.quorum import can_read, can_vote, has_earned, is_sure
@@ -18,12 +20,12 @@ CATCH_UP_S = 3.0
 
 def check_progress(facts: Facts) -> Verdict:
     audit = facts.mark("audit")
-    breaches = [*_failed_processes(facts), *_needless_replacement(facts), *_needless_rebuilds(facts)]
+    breaches = [*failed_processes(facts), *_needless_replacement(facts), *_needless_rebuilds(facts)]
     breaches += [*_needless_refusals(facts), *_ousted_by_a_full_disk(facts), *lasting_overload(facts)]
     if audit < inf:
         breaches += [*_one_token(facts, audit), *_left_behind(facts, audit)]
         if can_vote(facts, audit):
-            breaches += [*_service(facts, audit), *_retirements(facts, audit)]
+            breaches += [*service(facts, audit), *_retirements(facts, audit)]
     return verdict(
         "progress",
         "after the faults: one token, and all answer",
@@ -33,7 +35,7 @@ def check_progress(facts: Facts) -> Verdict:
     )
 
 
-def _failed_processes(facts: Facts) -> Iterator[Breach]:
+def failed_processes(facts: Facts) -> Iterator[Breach]:
     """A peer may give up only when a twin outranks it, all of its evaluations fail, or it cannot save for SIGTERM."""
     for process in facts.machines.processes:
         if not (exit := process.exit) or not exit.error:
@@ -51,7 +53,7 @@ def _ousted_by_a_full_disk(facts: Facts) -> Iterator[Breach]:
         for peer in full.peers:
             pairs = pairwise(facts.machines.of_peer[peer])
             for first, twin in islice(((one, other) for one, other in pairs if other.begin < one.end), 1):
-                gave_way = first.exit and first.exit.how == "exited" and first.end < twin.end
+                gave_way = first.exit and first.exit.how == "exited" and first.exit.error and first.end < twin.end
                 could_save = not facts.conditions.suffers(peer, twin.begin, first.end, "full_disk", "unreadable_disk")
                 if gave_way and could_save and full.begin <= twin.begin and first.end < full.end:
                     yield facts.breach(first.end, peer, "gave way to a twin whose disk was full")
@@ -95,9 +97,23 @@ def _needless_refusals(facts: Facts) -> Iterator[Breach]:
         during = list(facts.conditions.during(since, call.end))
         side = [peer for peer in range(facts.peers) if facts.conditions.clear(call.peer, peer, since, call.end)]
         is_whole = not any(each.cuts(one, other) for each in during for one in side for other in side)
-        if is_whole and is_sure(facts, since, side):
+        if is_whole and is_sure(facts, since, side) and not _needs_previous_voters(facts, side, since):
             message = f"answered {call.operation} with {call.status} {call.message}, though a majority was sure"
             yield facts.breach(call.end, call.peer, message)
+
+
+def _needs_previous_voters(facts: Facts, side: list[int], time: float) -> bool:
+    """It was cut off from most of them in the middle of a change, whose end only the other side has seen."""
+    config = facts.epochs.at(time)
+    previous = peerset.unpack(config.previous_voters)
+    ends = [each for each in facts.events("epoch") if not each.fields["joint"] and version_in(each) == config.version]
+    is_hidden = any(any(facts.conditions.during(each.time, each.time + SETTLE_S)) for each in ends[:1])
+    has_seen = any(each.peer in side and each.time <= time for each in ends)
+    running = filter(None, (facts.machines.running(peer, time, time) for peer in side))
+    voting = [
+        each.peer for each in running if each.first("sure") <= time and each.id is not None and each.id in previous
+    ]
+    return bool(previous) and is_hidden and not has_seen and not facts.is_majority(voting, time, [previous])
 
 
 def _one_token(facts: Facts, audit: float) -> Iterator[Breach]:
@@ -131,15 +147,23 @@ def _left_behind(facts: Facts, audit: float) -> Iterator[Breach]:
 
 
 def _retirements(facts: Facts, audit: float) -> Iterator[Breach]:
-    """A ring that would not retire a peer that is gone must not have its unfinished run excused by that peer."""
-    for id, call in {id: each for each in facts.calls("retire") for id in each.ids}.items():
-        peer = facts.ids.place_of(id, audit)
-        gone = not facts.machines.ran_within(peer, call.begin - SETTLE_S, audit)
-        if gone and peer in facts.members(audit) and call.begin > facts.mark("calm") and can_vote(facts, call.begin):
-            yield facts.breach(call.end, peer, f"is gone, but the last `retire` got {call.status} {call.message}")
+    """Most members can retire one that is gone. `recover` would get round a ring that wrongly refuses."""
+    last = {id: each for each in facts.calls("retire") for id in each.ids}
+    for call, id in ((each, id) for each in facts.calls("retire") for id in each.ids):
+        since, peer = call.begin - SETTLE_S, facts.ids.place_of(id, call.begin)
+        if call.begin < facts.mark("calm") or facts.machines.ran_within(peer, since, audit):
+            continue
+        is_clear = facts.is_steady(since, call.end) and not any(facts.conditions.during(since, call.end))
+        is_refused = call.status == 503 and is_clear and facts.serving(call.peer, since, call.end)
+        if is_refused or (call is last[id] and peer in facts.members(audit)):
+            up = [each for each in range(facts.peers) if facts.serving(each, since, call.end)]
+            everyone = [facts.epochs.at(call.begin).everyone]
+            if can_vote(facts, call.begin) and facts.is_majority(up, call.begin, everyone):
+                yield facts.breach(call.end, peer, f"is gone, but `retire` got {call.status} {call.message}")
+                return
 
 
-def _service(facts: Facts, audit: float) -> Iterator[Breach]:
+def service(facts: Facts, audit: float) -> Iterator[Breach]:
     listings = facts.history.all(Listing)
     if not listings:
         yield Breach(audit, (), "the archive could not be listed")
@@ -153,6 +177,8 @@ def _service(facts: Facts, audit: float) -> Iterator[Breach]:
             yield facts.breach(call.end, call.peer, message)
         nothing_to_give = call.status == 404 and not (call.argument in listed if call.argument else listed)
         may_refuse = call.operation in ("best", "top") and not can_read(facts, audit)
+        # A command that is still being retried may name peers of a ring that has been started anew since.
+        may_refuse |= call.operation in ("retire", "drain") and call.status == 400 and bool(facts.started_anew)
         if call.status != OK and not nothing_to_give and not may_refuse:
             message = f"answered {call.operation} {call.argument} in the audit with {call.status} {call.message}"
             yield facts.breach(call.end, call.peer, message)

@@ -10,9 +10,13 @@ from math import inf
 from operator import attrgetter
 
 from evoring.peer.membership import peerset
+from evoring.peer.membership.peerset import PeerSet
+from evoring.proving.check.conditions import HARMLESS
 from evoring.proving.check.facts import Facts
 from evoring.proving.check.machines import Process
 from evoring.proving.history import Event
+
+REPAIR_S = 30.0  # as in P1
 
 
 def can_vote(facts: Facts, time: float) -> bool:
@@ -25,7 +29,7 @@ def can_read(facts: Facts, time: float) -> bool:
     if is_sure(facts, time):
         return True
     up = {peer for peer in range(facts.peers) if _is_up(facts, peer, time)}
-    awaited = _voters(facts, time) & ~peerset.of(set(_known_retired(facts, up, time)))
+    awaited = _voters(facts, time) - peerset.of(_known_retired(facts, up, time))
     return facts.is_majority(up, time) and up.issuperset(facts.places(_keepers(facts, time) | awaited, time))
 
 
@@ -36,19 +40,26 @@ def is_sure(facts: Facts, time: float, among: Container[int] | None = None) -> b
 
 
 def _is_up(facts: Facts, peer: int, time: float) -> Process | None:
-    """Under the id that the ring counts, which a peer that has been removed may have left behind."""
+    """Under the id that the ring counts, which a peer that has been removed may have left behind.
+
+    One that has no config on its disk takes up its id only after the check of its fitness, which has a time limit.
+    """
     process = facts.machines.running(peer, time, time)
+    if process and "applying" in process.events:
+        began = process.first("fitness_checking")
+        if began <= time < process.first("fitness_verified", "boot") and time < facts.checked_by(peer, began):
+            return None
     config = facts.epochs.at(time)
     counted = config.everyone | peerset.unpack(config.previous_voters)
-    return process if process and process.id is not None and peerset.has(counted, process.id) else None
+    return process if process and process.id is not None and process.id in counted else None
 
 
-def _voters(facts: Facts, time: float) -> int:
+def _voters(facts: Facts, time: float) -> PeerSet:
     electorates = facts.epochs.electorates(time)
     return electorates[0] | electorates[-1]
 
 
-def _keepers(facts: Facts, time: float) -> int:
+def _keepers(facts: Facts, time: float) -> PeerSet:
     """Retired peers do not vouch for the best, unless the rest are too few."""
     unretired = facts.unretired(voters := _voters(facts, time), time)
     return unretired if peerset.is_majority(unretired, facts.epochs.electorates(time)) else voters
@@ -87,6 +98,58 @@ def lost_at_once(facts: Facts, among: Iterable[int], first: float, last: float, 
     spans = [list(_blank_spans(facts, peer)) for peer in among if is_lost(facts, peer, first, last, until)]
     moments = [first, *(begin for own in spans for begin, _ in own if first < begin <= until)]
     return max(sum(any(begin <= at <= end for begin, end in own) for own in spans) for at in moments)
+
+
+def may_have_lost_all_copies(facts: Facts, time: float, since: float = -inf) -> bool:
+    """Of anything, in the span: as many disks as the ring then kept copies were lost, with no time for repair."""
+    losses = [(peer, gone, _repaired(facts, known)) for peer, gone, known in _losses(facts) if since < known <= time]
+    befores = ((each.time, facts.epochs.before(each.config)) for each in facts.epochs.decided.values())
+    small = [
+        (len(old.staying), at, _repaired(facts, at)) for at, old in befores if 0 < len(old.staying) < facts.setup.copies
+    ]
+    for _, moment, _ in losses:
+        kept = [facts.setup.copies, len(facts.epochs.at(moment).staying) or facts.setup.copies]
+        kept += [copies for copies, grown, repaired in small if grown <= moment <= repaired]
+        if len({peer for peer, begin, end in losses if begin <= moment <= end}) >= min(kept):
+            return True
+    return False
+
+
+def _losses(facts: Facts) -> Iterator[tuple[int, float, float]]:
+    """Each place, from when its disk was out of use until it was clear that the disk was lost."""
+    for peer, processes in enumerate(facts.machines.of_peer):
+        for process, successor in pairwise(processes):
+            if successor.launch.disk != "intact":
+                yield peer, min(process.end, successor.begin), successor.begin
+        for process in processes:
+            yield from ((peer, each.time, each.time) for each in process.events.get("disk_rebuilt", ()))
+            if facts.machines.has_twin(process) and process.end < inf:
+                yield peer, process.end, process.end
+        retired = (facts.retired[id] for id in facts.ids.during(peer, -inf, inf) if id in facts.retired)
+        absent = (time for time in facts.started_anew if not facts.machines.running(peer, time, time))
+        for time in (*retired, *absent):
+            if ends := [each.end for each in processes if each.begin <= time]:
+                yield peer, min(ends[-1], time), time
+
+
+def _repaired(facts: Facts, time: float) -> float:
+    """The 30 s count only while no link or disk is bad, and no machine is down that may have the last copy."""
+    troubles = [(each.begin, each.end) for each in facts.conditions.all if each.fault.kind not in HARMLESS]
+    troubles += [(one.end, other.begin) for own in facts.machines.of_peer for one, other in pairwise(own)]
+    for begin, end in sorted(troubles):
+        time = max(time, end) if begin <= time + REPAIR_S else time
+    return time + REPAIR_S
+
+
+def first_loss(facts: Facts) -> float:
+    """The first moment at which most agreed voters had lost their disks, or been retired, and not caught up."""
+    spans = [list(_blank_spans(facts, peer)) for peer in range(facts.peers)]
+    for time in sorted({begin for own in spans for begin, _ in own}):
+        blank = [peer for peer, own in enumerate(spans) if any(begin <= time <= end for begin, end in own)]
+        before = time - facts.skew_s - 0.001
+        if any(voters and facts.is_majority(blank, before, [voters]) for voters in facts.epochs.electorates(before)):
+            return time
+    return inf
 
 
 def low_points(facts: Facts, since: float, until: float) -> list[float]:

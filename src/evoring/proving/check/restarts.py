@@ -15,7 +15,7 @@ from evoring.proving.check.facts import Facts
 from evoring.proving.check.machines import Process
 from evoring.proving.check.quorum import lost_at_once, low_points
 from evoring.proving.check.verdict import Breach, Verdict, verdict
-from evoring.proving.check.work import held
+from evoring.proving.check.work import SAVE_S, held, surely_held
 from evoring.proving.history import Call, Evaluation, Event
 
 FRESH_S = 15.0
@@ -67,6 +67,7 @@ def check_restarts(facts: Facts) -> Verdict:
         faults = [(each, fault) for each in stale if (fault := _fault(facts, process, report, each))]
         excused += bool(stale and not faults and first_report)
         faults += [(each, fault) for each in rollbacks if (fault := _never_saved(facts, process, report, each))]
+        faults += [(each, fault) for each in rollbacks if (fault := _needlessly_lost(facts, process, report, each))]
         for rollback, fault in faults[:1]:
             message = (
                 f"reported `{outcome}` on its {process.launch.disk} disk without the {rollback.had - rollback.kept} "
@@ -154,7 +155,7 @@ def _fault(facts: Facts, process: Process, report: Event, rollback: Rollback) ->
     could_save = saved[1] <= crash and not facts.conditions.suffers(peer, since, crash, *CANNOT_SAVE)
     if could_save and facts.machines.disk_keeps(peer, *saved, report.time):
         return "its own disk must have had them"
-    if (holder := _fresh_holder(facts, process, report, rollback.process, since)) is not None:
+    for holder in _fresh_holders(facts, process, report, rollback.process, since):
         return f"peer {holder} must have had a fresh copy, and could be reached"
     if outcome == "resumed" and (witness := _witness(facts, process, report, rollback)) is not None:
         return f"it did not say so, though peer {witness} knew of newer work and could be reached"
@@ -188,14 +189,43 @@ def _never_saved(facts: Facts, process: Process, report: Event, rollback: Rollba
     return None if process.peer in gone or (gone and not could_save) else fault
 
 
-def _fresh_holder(facts: Facts, process: Process, report: Event, crashed: Process, since: float) -> int | None:
-    """A peer in reach that must have a copy of the crashed process's state, made after `since`."""
+def _needlessly_lost(facts: Facts, process: Process, report: Event, rollback: Rollback) -> str | None:
+    """A process that ends on a working disk loses only the evaluations in flight: the spool has all that finished.
+
+    It lacks only the failure of a job whose evaluator was killed, which is logged without a cost.
+    """
+    crashed, peer = rollback.process, process.peer
+    since = min(rollback.since, crashed.end) - SAVE_S
+    lives = [each for each in facts.machines.of_peer[peer] if since <= each.end and each.begin <= process.begin]
+    if (
+        any(each.exit is None or each.exit.how not in ("kill", "term") for each in lives if each is not process)
+        or any(each.launch.disk != "intact" for each in lives[1:])
+        or any(map(facts.machines.has_twin, lives))
+        or facts.conditions.suffers(peer, since, report.time, "slow_disk", *CANNOT_SAVE)
+        or facts.epochs.removed_at(process) <= report.time
+    ):
+        return None
+    since -= facts.conditions.paused_s(peer, since, crashed.end)
+    uncounted = sum(each.end > since and each.fitness is None and not each.work_s for each in crashed.evaluations)
+    return "they had finished, on a disk that worked" if rollback.had - rollback.kept > uncounted else None
+
+
+def _fresh_holders(facts: Facts, process: Process, report: Event, crashed: Process, since: float) -> Iterator[int]:
+    """The peers in reach that must have a copy of the crashed process's state, made after `since`."""
     peer, end = process.peer, min(crashed.end, process.begin)
     begin = end - COPY_S
-    if begin < since or process.id not in facts.epochs.at(report.time).by_id:
-        return None
-    holders = facts.sure_holders(peer, facts.position(crashed, begin) + 1, STATE_COPIES, begin, end)
-    return next((holder for holder in holders if _can_tell(facts, holder, begin, end, process, report)), None)
+    if begin >= since and process.id in facts.epochs.at(report.time).by_id:
+        holders = facts.sure_holders(peer, facts.position(crashed, begin) + 1, STATE_COPIES, begin, end)
+        yield from (holder for holder in holders if _can_tell(facts, holder, begin, end, process, report))
+
+
+def _whole_holder(facts: Facts, process: Process, report: Event, crashed: Process, made: float) -> int | None:
+    """A copy grows by differences, so a holder whose disk was damaged since the candidate was made may lack it."""
+    for holder in _fresh_holders(facts, process, report, crashed, crashed.first("restart")):
+        launches = (each.launch for each in facts.machines.of_peer[holder] if made < each.begin < report.time)
+        if all(launch.disk != "damaged" for launch in launches):
+            return holder
+    return None
 
 
 def _witness(facts: Facts, process: Process, report: Event, rollback: Rollback) -> int | None:
@@ -225,8 +255,8 @@ def is_in_state(facts: Facts, evaluation: Evaluation, holder: Process, since: fl
     if maker is holder:
         return True
     reports = [report for report in holder.events.get("restart", ()) if report.time <= since]
-    count = max((held(report, maker) or 0 for report in reports[-1:]), default=0)
-    return evaluation in maker.evaluations[:count] and not may_be_torn(facts, holder.peer, evaluation.end)
+    is_held = bool(reports) and evaluation in surely_held(reports[-1], maker, facts.setup.slots, facts.conditions)
+    return is_held and not may_be_torn(facts, holder.peer, evaluation.end)
 
 
 def may_be_torn(facts: Facts, peer: int, made: float) -> bool:
@@ -242,7 +272,7 @@ def may_be_torn(facts: Facts, peer: int, made: float) -> bool:
             for report in reports:
                 if report.fields.get("unreadable") and made <= report.time:
                     is_new = made >= min(crashed.end, process.begin) - COPY_S
-                    if is_new or _fresh_holder(facts, process, report, crashed, crashed.first("restart")) is None:
+                    if is_new or _whole_holder(facts, process, report, crashed, made) is None:
                         return True
     return False
 
@@ -256,8 +286,14 @@ def _needlessly_torn(facts: Facts, process: Process) -> Iterator[Breach]:
     crashed, report = earlier[-1], reports[-1]
     copied = _in_state_by(facts, crashed, min(crashed.end, process.begin) - COPY_S)
     owed = [id for id in report.fields.get("given_up", ()) if id[: facts.id_digits] in copied]
-    if owed or report.fields["source"] == "copy":
-        holder = _fresh_holder(facts, process, report, crashed, crashed.first("restart"))
+    # The newest copy may be on a damaged disk too, and lack a candidate that is too new for any other.
+    others = (each for each in facts.machines.processes if each.peer != process.peer and each.launch.disk == "damaged")
+    are_named = len(report.fields.get("given_up", ())) == report.fields["unreadable"]
+    may_lack_some = are_named and any(crashed.end - COPY_S < each.begin < report.time for each in others)
+    if owed or (report.fields["source"] == "copy" and not may_lack_some):
+        made = {id: min((each.end for each in facts.results_of(id)), default=-inf) for id in owed}
+        owed.sort(key=made.__getitem__, reverse=True)
+        holder = _whole_holder(facts, process, report, crashed, max(made.values(), default=-inf))
         if holder is not None:
             what = owed[0] if owed else f"{report.fields['unreadable']} candidates"
             yield facts.breach(report.time, process.peer, f"gave up {what} though peer {holder} must have had a copy")
@@ -285,13 +321,25 @@ def _overstated(facts: Facts, process: Process, call: Call) -> Iterator[Breach]:
     )
     floor = inf if rivals < 1 else scores[rivals - 1] if len(scores) >= rivals else -inf
     for earlier in facts.machines.lives_of(process):
-        for each in earlier.evaluations[: 0 if earlier is process else held(reports[-1], earlier) or 0]:
+        for each in (
+            () if earlier is process else surely_held(reports[-1], earlier, facts.setup.slots, facts.conditions)
+        ):
             entered = each.fitness is not None and each.kind in ("new", "fill") and each.fitness * facts.sign > floor
             missing = entered and each.id not in members and _worst_score(facts, each.id) > floor
-            if missing and not may_be_torn(facts, process.peer, each.end):
+            if missing and not (may_be_torn(facts, each.peer, each.end) or _lost_to_migrants(facts, each, rivals)):
                 message = f"reported that it had kept {each.id}, from {facts.when(each.end)}, but its islands lack it"
                 yield facts.breach(call.end, process.peer, message)
                 return
+
+
+def _lost_to_migrants(facts: Facts, result: Evaluation, population: int) -> bool:
+    """Its weights were dropped for better members, which a bad disk then did not save. No spool has migrants."""
+    earlier = (each for each in facts.history.all(Evaluation) if each.end < result.begin)
+    better = {each.id: each.peer for each in earlier if facts.score(each) > facts.score(result)}
+    is_outdone = len(better) >= population and set(better.values()) != {result.peer}
+    crash = facts.machines.that_logged(result.peer, result.pid, result.end).end
+    spans = (result.begin, result.end), (crash - SAVE_S, crash)
+    return is_outdone and all(facts.conditions.suffers(result.peer, *span, *CANNOT_SAVE) for span in spans)
 
 
 def _worst_score(facts: Facts, id: str) -> float:

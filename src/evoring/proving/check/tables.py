@@ -8,13 +8,14 @@ from rich.console import Group
 from rich.table import Table
 from rich.text import Text
 
-from evoring.proving.check.measures import Measures
+from evoring.proving.check.measures import EXACT_RANKS, Measures
 from evoring.proving.check.recovery import Spread
 from evoring.proving.check.verdict import Report
 
 EVIDENCE_SHOWN = 3
 _STYLES = {"kept": "green", "breached": "bold red", "not exercised": "yellow", "met": "green", "missed": "red"}
 _SENT_KB_S = {"kestrel": 80, "kestrel-aged": 160, "kestrel-fast": 500}
+_WASTE_POINTS = {(False, False): 0.6, (True, False): 1.8, (False, True): 0.3, (True, True): 1.0}  # by (fast, wide)
 
 
 class Row(NamedTuple):
@@ -83,8 +84,12 @@ def _work(measures: Measures, family: str) -> Iterator[Row]:
         f"idle {work.idle_share:.2%}, repeated {work.repeated_share:.2%}, rolled back {work.rolled_back_share:.2%}, "
         f"failed {work.failed_share:.2%}"
     )
-    rate = None if fast else round(40_000 * measures.peers / 600)
+    rate = None if fast else round(40_000 * measures.peers * measures.evaluators / 600)
     yield Row("Goodput", 100 * work.share, "%", at_least=97 if fast else 99, note=waste)
+    if measures.bare_share is not None:
+        most = _WASTE_POINTS[fast, measures.evaluators > 1]
+        note = f"a bare loop on the same cores gave {measures.bare_share:.2%}"
+        yield Row("Waste", _scaled(measures.waste, 100), "points", most, note=note)
     yield Row("Goodput if repeats counted", 100 * work.share_with_repeats, "%")
     yield Row("Kept evaluations", work.kept_per_minute, "a minute", at_least=rate, note="downtime included")
     yield Row("Evaluated twice", 100 * work.twice_share, "%", 0.1, note=f"{work.twice:,} of {work.evaluations:,}")
@@ -99,10 +104,11 @@ def _cost(measures: Measures, family: str) -> Iterator[Row]:
     yield Row("The ring's CPU per evaluation", cpu_ms, "ms", 1.5 if family == "kestrel-fast" else None)
     kinds = ", ".join(f"{kind} {rate / 1000:.1f}" for kind, rate in used.sent_bytes_per_s.items())
     sent = sum(used.sent_bytes_per_s.values()) / 1000 if kinds else None
-    yield Row("Sent per peer", sent, "KB/s", _SENT_KB_S.get(family), note=kinds)
+    yield Row("Sent per peer", sent, "KB/s", _SENT_KB_S.get(family, 0) * measures.evaluators, note=kinds)
     yield Row("Messages per peer", used.sent_messages_per_s, "a second")
     resident = f"{used.rss_bytes / 1e6:.0f} MB with shared pages counted in full" if used.rss_bytes else ""
-    yield Row("Memory of a peer and its evaluator", _scaled(used.memory_bytes, 1e-6), "MB", 120, note=resident)
+    memory_mb = _scaled(used.memory_bytes, 1e-6)
+    yield Row("Memory of a peer and its evaluator", memory_mb, "MB", 120 * measures.evaluators, note=resident)
     yield Row("Disk of a peer", _scaled(used.disk_bytes, 1e-6), "MB", 1000)
 
 
@@ -125,6 +131,10 @@ def _service(measures: Measures) -> Iterator[Row]:
         has_target = name in ("best", "get")
         yield _timed(name, service.latency_s, "p99", 300 if has_target else None, "ms")
         yield Row("  answered", 100 * service.answered_share, "%", at_least=99.9 if has_target else None)
+    for when, label, target in (("calm", "in the calm", 99.9), ("churn", "under churn", 95)):
+        if found := measures.exactness.get(when):
+            name, note = f"Top {EXACT_RANKS} called exact, {label}", f"of {found.calls:,} reads"
+            yield Row(name, 100 * found.exact_share, "%", at_least=target, note=note)
 
 
 def _timed(name: str, times_s: Spread | None, which: str, at_most: float | None, unit: str = "s") -> Row:

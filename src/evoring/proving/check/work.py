@@ -8,11 +8,14 @@ in the islands.
 from collections.abc import Iterator
 from math import inf
 
+from evoring.host.evaluator.protocol import BATCH_S
+from evoring.proving.check.conditions import CANNOT_SAVE, Conditions
 from evoring.proving.check.machines import Machines, Process
 from evoring.proving.history import Evaluation, Event
 
 # Of a process that no later one has reported on, the work of its last seconds is taken to be lost.
 UNCONFIRMED_S = 3.0
+SAVE_S = 2.0  # from the end of an evaluation until a working disk has it
 
 
 def held(report: Event, earlier: Process) -> int | None:
@@ -20,6 +23,21 @@ def held(report: Event, earlier: Process) -> int | None:
     lives = report.fields["lives"]
     count = lives.get(str(earlier.life), lives.get(earlier.life))
     return None if count is None else min(int(count), len(earlier.evaluations))
+
+
+def surely_held(report: Event, earlier: Process, slots: int, conditions: Conditions) -> list[Evaluation]:
+    """A peer hears its evaluators in any order within one batch, so the last few of a partial count may be others.
+
+    Each evaluator has its own spool, so the same holds for all that a bad disk left there until a power cut.
+    """
+    first = earlier.evaluations[: held(report, earlier) or 0]
+    if slots == 1 or len(first) == len(earlier.evaluations):
+        return first
+    sure = [each for each in first if each.end < first[-1].end - 2 * BATCH_S]
+    is_cut = earlier.exit and earlier.exit.how == "power_loss"
+    if is_cut and conditions.suffers(earlier.peer, earlier.end - SAVE_S, earlier.end, *CANNOT_SAVE):
+        return [each for each in sure if not conditions.suffers(each.peer, each.end, each.end + SAVE_S, *CANNOT_SAVE)]
+    return sure
 
 
 def kept_counts(machines: Machines) -> dict[Process, int]:
@@ -36,7 +54,9 @@ def _kept(process: Process, of_peer: list[Process]) -> int:
             return count
     if reports and reports[0].time > process.begin:
         return 0
-    return sum(evaluation.end < process.end - UNCONFIRMED_S for evaluation in process.evaluations)
+    # A leaver may be killed between its hand-over and hearing that it has left.
+    safe_until = max(process.end - UNCONFIRMED_S, process.handed_over if process.handed_over < inf else -inf)
+    return sum(evaluation.end < safe_until for evaluation in process.evaluations)
 
 
 def kept_evaluations(counts: dict[Process, int]) -> Iterator[Evaluation]:

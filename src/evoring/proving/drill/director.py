@@ -32,15 +32,18 @@ from evoring.proving.faults import (
     Flood,
     Join,
     Kill,
+    KillEvaluators,
     Leave,
     Pause,
     PowerLoss,
+    Recover,
     Retire,
     SlowPeer,
     Start,
     Stop,
     Terminate,
     Twin,
+    WrongMachines,
 )
 from evoring.proving.schedule import Action, Cast, Peers
 
@@ -106,10 +109,15 @@ class Director:
             self._seats.drained.difference_update(victims)
             for peer in own:
                 self._in_turn(peer, partial(self._join, peer, fault, due, past))
-        elif isinstance(fault, Start | Drain | Change):
+        elif isinstance(fault, Start | Drain | Recover | Change):
             self._seats.drained.update(victims if isinstance(fault, Drain) else ())
             if self._layout.machine == 0 and not past:
                 self._background(self._operate(fault, victims))
+        elif isinstance(fault, KillEvaluators):
+            for process in (process for peer in own if not past for process in self._fleet.up(peer)):
+                self._fleet.kill_evaluators(process, fault.count)
+        elif isinstance(fault, WrongMachines):
+            self._refuse(fault.kind, "only the simulator has it")
         elif isinstance(fault, Twin):
             self._twin(victims)
         else:
@@ -128,11 +136,13 @@ class Director:
         if not (past or self._cast.is_down(peer) or self._fleet.up(peer)):
             self.launch(peer)
 
-    async def _operate(self, fault: Start | Drain | Change, victims: Peers) -> None:
+    async def _operate(self, fault: Start | Drain | Recover | Change, victims: Peers) -> None:
         if isinstance(fault, Start):
             least = fault.min_peers or self._layout.ring.start_argument
             places = [[peer] for peer in victims] or [self.live_peers()]
             await asyncio.gather(*(self._clients.insist("start", least, _LOOK_UP_S * 3, at) for at in places))
+        elif isinstance(fault, Recover):
+            await self._clients.insist("recover", True, _OPERATOR_PATIENCE_S, victims)
         elif isinstance(fault, Change):
             await self._clients.change(fault, _OPERATOR_PATIENCE_S, self.staying())
         else:

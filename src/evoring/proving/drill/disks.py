@@ -4,6 +4,8 @@ import contextlib
 import os
 import shutil
 import sqlite3
+import time
+from functools import partial
 from pathlib import Path
 from random import Random
 
@@ -13,6 +15,7 @@ from evoring.proving.history import Holdings
 from evoring.proving.holdings import read_holdings
 from evoring.proving.scenario import Scenario
 
+_BLOCK_BYTES = 256 * 1024
 _FLIPPED_BYTES = 16
 _ISLAND_COPIES = 14  # as measured: its own, three predecessors', caches, free pages and the first archive entries
 _FIXED_BYTES = 20e6  # the write-ahead log and the drill's logs
@@ -33,14 +36,50 @@ def wipe(data: Path) -> None:
         shutil.rmtree(data)
 
 
-def copy(data: Path, aside: Path) -> None:
-    """The peer must stand still meanwhile. The copy is then what a crash at this moment would have left."""
-    data.mkdir(exist_ok=True)
-    shutil.copytree(data, aside)
-    os.utime(aside)  # when the copy was made
+class Copy:
+    """What a crash at one moment would have left of a running peer's folder.
+
+    The peer stands still only while its files are read and compared with a draft. Writing them may take a slow disk
+    many seconds, and that would be a fault which the scenario does not have.
+    """
+
+    def __init__(self, data: Path, aside: Path) -> None:
+        self._data, self._aside, self._draft = data, aside, aside.with_suffix(".draft")
+        self._files: dict[Path, tuple[int, dict[int, bytes]]] = {}  # the size, and the blocks that differ by offset
+        self._taken_at = 0.0
+
+    def draft(self) -> None:
+        self._data.mkdir(exist_ok=True)
+        wipe(self._draft)
+        with contextlib.suppress(shutil.Error):  # files come and go meanwhile
+            shutil.copytree(self._data, self._draft)
+
+    def take(self) -> None:
+        """The peer must stand still."""
+        for path in filter(Path.is_file, self._data.rglob("*")):
+            drafted = self._draft / path.relative_to(self._data)
+            with path.open("rb") as new, (drafted if drafted.exists() else Path(os.devnull)).open("rb") as old:
+                blocks = enumerate(iter(partial(new.read, _BLOCK_BYTES), b""))
+                changed = {n * _BLOCK_BYTES: block for n, block in blocks if block != old.read(_BLOCK_BYTES)}
+                self._files[drafted] = new.tell(), changed
+        self._taken_at = time.time()
+
+    def finish(self) -> None:
+        for path in set(filter(Path.is_file, self._draft.rglob("*"))).difference(self._files):
+            path.unlink()
+        for path, (size_bytes, changed) in self._files.items():
+            path.parent.mkdir(parents=True, exist_ok=True)
+            path.touch(0o600)
+            with path.open("r+b") as file:
+                for offset, block in changed.items():
+                    os.pwrite(file.fileno(), block, offset)
+                file.truncate(size_bytes)
+        os.utime(self._draft, (self._taken_at, self._taken_at))
+        _sync(self._draft)
+        self._draft.rename(self._aside)
 
 
-def sync(folder: Path) -> None:
+def _sync(folder: Path) -> None:
     """Or a power cut would turn an old disk into a damaged one."""
     for path in [*folder.rglob("*"), folder]:
         descriptor = os.open(path, os.O_RDONLY)

@@ -9,8 +9,8 @@ import sys
 from pathlib import Path
 from typing import TYPE_CHECKING
 
-from evoring.host.premises import LEAVING_SHARE
 from evoring.host.process import PeerOptions, run_peer
+from evoring.host.setup import LEAVING_SHARE
 from evoring.model.errors import EvoringError
 from evoring.model.files import load_run
 
@@ -25,6 +25,7 @@ def main() -> None:
     for name in ("--listen", "--http", "--advertise"):
         parser.add_argument(name)
     parser.add_argument("--id", type=int)
+    parser.add_argument("--evaluators", type=int, default=1)
     parser.add_argument("--leave-on-exit", action="store_true")
     parser.add_argument("--grace-s", type=float, default=0.0)
     parser.add_argument("--join", action="append", default=[])

@@ -46,17 +46,17 @@ class Fleet:
         self,
         record: Callable[[history.Item], None],
         logs: Path,
-        cores: dict[int, int],
+        cores: dict[int, set[int]],
         earlier: Sequence[history.Launch] = (),
     ) -> None:
-        """`cores` names the core of each peer that is to be pinned."""
+        """`cores` names the cores of each peer that is to be pinned."""
         self._record = record
         self._logs = logs
         self._cores = cores
         self._names = {(launch.peer, launch.pid) for launch in earlier}
         self._processes: list[Process] = []
         self._allowed = os.sched_getaffinity(0)
-        os.sched_setaffinity(0, self._allowed.difference(cores.values()) or self._allowed)  # keep out of their way
+        os.sched_setaffinity(0, self._allowed.difference(*cores.values()) or self._allowed)  # keep out of their way
         self._janitor = subprocess.Popen(["sh", "-c", "read _; kill -KILL 0"], stdin=subprocess.PIPE, process_group=0)
         self.failures: list[str] = []  # of peers that ended by themselves
 
@@ -88,6 +88,11 @@ class Fleet:
         process.ending = "kill"
         self._signal(process, signal.SIGKILL)
         self._exit(process, "kill")
+
+    def kill_evaluators(self, process: Process, count: int) -> None:
+        for pid in procfs.Family().of(process.pid)[1:][:count]:
+            with contextlib.suppress(ProcessLookupError):
+                os.kill(pid, signal.SIGKILL)
 
     def silence(self, process: Process) -> None:
         """A killed process closes its connections, which tells its neighbours. A frozen one tells nobody."""
@@ -185,10 +190,10 @@ class Fleet:
 
 
 @contextlib.contextmanager
-def _running_on(core: int | None) -> Iterator[None]:
+def _running_on(cores: set[int] | None) -> Iterator[None]:
     """A child inherits the cores of the thread that starts it, and so is pinned before its first instruction."""
     allowed = os.sched_getaffinity(0)
-    os.sched_setaffinity(0, allowed if core is None else {core})
+    os.sched_setaffinity(0, cores or allowed)
     try:
         yield
     finally:

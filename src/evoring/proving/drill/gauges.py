@@ -2,6 +2,8 @@
 
 import asyncio
 import contextlib
+import itertools
+import math
 import time
 from collections.abc import Callable
 from typing import TypeVar
@@ -20,6 +22,8 @@ V = TypeVar("V", bound=views.View)
 SAMPLE_EVERY_S = 10.0
 _ANSWER_WITHIN_S = 2.0
 _TOKEN_SEARCH_S = 3.0
+_CLOCK_READINGS = 8
+_CLOCK_ERROR_S = 0.04
 
 
 class Gauges:
@@ -74,6 +78,16 @@ class Gauges:
                     if (me := await self._ask(peer, "peer", views.ThisPeer)) and me.voting:
                         return (await asyncio.wait_for(self._request.ring(peer), _ANSWER_WITHIN_S)).members
             await asyncio.sleep(0.25)
+
+    async def compare_clocks(self, peers: list[int]) -> None:
+        """These peers share a machine. A vague reading would only excuse more, so it is left out."""
+        least_s, most_s = -math.inf, math.inf
+        for peer in itertools.islice(itertools.cycle(peers), _CLOCK_READINGS):
+            asked = time.time()
+            if answer := await self._ask(peer, "peer", views.ThisPeer):
+                least_s, most_s = max(least_s, answer.time - time.time()), min(most_s, answer.time - asked)
+        if most_s - least_s < _CLOCK_ERROR_S:
+            self._record(history.ClockOffset(least_s, most_s))
 
     async def _sample_traffic(self, process: Process) -> None:
         answer = await self._ask(process.peer, "peer", views.ThisPeer)

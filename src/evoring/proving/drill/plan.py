@@ -10,13 +10,16 @@ from typing import Literal
 import msgspec
 from msgspec.structs import replace
 
+from evoring.host.evaluator.inputs import BUILT_IN_HASH
 from evoring.host.resources import allowed_cores
 from evoring.launch.creation import create_run
 from evoring.model.errors import InvalidInput
-from evoring.model.search import Run
+from evoring.model.search import Reference, Run
 from evoring.proving import workload
+from evoring.proving.drill import observed
 from evoring.proving.drill.layout import Layout
 from evoring.proving.scenario import Scenario
+from evoring.proving.sim.evaluator import reference_of
 from evoring.web.tls import certificate_for
 
 CLOCK_SKEW_S = 0.1  # across machines: how well their clocks must agree
@@ -29,8 +32,13 @@ class Plan:
     layout: Layout
     cost: Literal["slept", "burnt"] = "slept"
     pin: bool = False
+    bare_s: float = 0.0  # of a bare loop before the launch
     start_at: float | None = None  # Unix time of the launch; None: now, and on this machine alone
     key: bytes = field(default_factory=lambda: secrets.token_bytes(32), repr=False)
+
+    def __post_init__(self) -> None:
+        if not 0 <= self.bare_s <= 3600:
+            raise InvalidInput(f"--bare-s is a number of seconds from 0 to 3600, not {self.bare_s:g}")
 
     @property
     def run_id(self) -> str:
@@ -45,26 +53,32 @@ class Plan:
     def audit_s(self) -> float:
         """Across machines: how long peers stay up while the first machine reads the archive."""
         ring = self.scenario.ring
-        return 5.0 + ring.places / 40 + ring.peers * ring.aged_archive_mb / 600
+        return max(5.0, min(15.0, ring.places / 4)) + ring.places / 40 + ring.peers * ring.aged_archive_mb / 600
 
-    def cores(self) -> dict[int, int]:
-        """The core of each peer that is pinned."""
+    def cores(self) -> dict[int, set[int]]:
+        """The cores of each peer that is pinned."""
         allowed, peers = sorted(os.sched_getaffinity(0))[-allowed_cores() :], self.layout.own_peers
-        if self.pin and len(peers) > len(allowed):
+        each = self.scenario.ring.evaluators
+        if self.pin and len(peers) * each > len(allowed):
             raise InvalidInput(
-                f"--pin needs a core for each of this machine's {len(peers)} peers; it has {len(allowed)}"
+                f"--pin needs a core for each of this machine's {len(peers) * each} evaluators; it has {len(allowed)}"
             )
-        return dict(zip(peers, reversed(allowed), strict=False)) if self.pin else {}
+        return {peer: {allowed.pop() for _ in range(each)} for peer in peers if self.pin}
 
     def run(self, logs: Path) -> Run:
         """The same on every machine, but for the folder in which the fitness function keeps its log."""
         search = self.scenario.search
         options = {"cost": self.cost, "log": ".", **msgspec.structs.asdict(self.scenario.shape)}
         problem = replace(self.scenario.problem, factory=workload.FACTORY, options=options, directory=str(logs))
-        secret = self._derive("secret")
+        landscape = workload.Landscape(self.scenario.shape, -1, 0, lambda item: None, float)
+        reference, secret = reference_of(landscape, problem, BUILT_IN_HASH), self._derive("secret")
+        if self.scenario.real_problem:
+            options = {"log": ".", "problem": msgspec.json.decode(msgspec.json.encode(search.problem))}
+            problem, reference = replace(problem, factory=observed.FACTORY, options=options), Reference()
         return replace(
             create_run(replace(search, problem=problem), self.scenario.ring.named or None, {}),
             run_id=self.run_id,
+            reference=reference,
             secret=secret,
             api_token=self._derive("api token"),
             certificate=certificate_for(secret, self.run_id),

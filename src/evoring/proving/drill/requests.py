@@ -16,6 +16,7 @@ _ROUTES: dict[Operation, tuple[str, str, type | None]] = {
     "start": ("POST", "/v1/start", None),
     "stop": ("POST", "/v1/stop", None),
     "retire": ("POST", "/v1/retire", None),
+    "recover": ("POST", "/v1/recover?confirm=1", views.Recovery),
     "drain": ("POST", "/v1/drain", None),
     "stop_rules": ("PATCH", "/v1/stop-rules?confirm={0[1]}", None),
     "continue": ("POST", "/v1/continue", None),
@@ -40,7 +41,7 @@ _BODIES: dict[Operation, Callable[[Any], object]] = {
     "submit": lambda structure: {"structure": structure},
 }
 _REFUSALS = {400: errors.InvalidInput, 409: errors.Conflict, 422: errors.EvaluationFailed, 507: errors.NoRoom}
-_KEEP_ALIVE_S = 30.0
+KEEP_ALIVE_S = 30.0
 
 
 class _Refusal(msgspec.Struct):
@@ -55,7 +56,7 @@ class HttpRequests:
         self._address_of = address_of
         self._session = aiohttp.ClientSession(
             connector=aiohttp.TCPConnector(
-                limit=0, keepalive_timeout=_KEEP_ALIVE_S, ssl=ssl.create_default_context(cadata=run.certificate)
+                limit=0, keepalive_timeout=KEEP_ALIVE_S, ssl=ssl.create_default_context(cadata=run.certificate)
             ),
             headers={"Authorization": f"Bearer {run.api_token}", "Content-Type": "application/json"},
         )

@@ -9,7 +9,7 @@ from pathlib import Path
 from random import Random
 
 from evoring.host.folder import id_in
-from evoring.host.premises import LEAVING_SHARE
+from evoring.host.setup import LEAVING_SHARE
 from evoring.launch.process import PeerCommand
 from evoring.model.files import write_private
 from evoring.proving import history
@@ -82,7 +82,7 @@ class Seats:
         id = peer if id is None and peer < self._layout.ring.named else id
         http_address = http_address or self._layout.http_address(peer)
         address = self._address(peer)
-        options: tuple[str, ...] = ("--advertise", address)
+        options: tuple[str, ...] = ("--advertise", address, "--evaluators", str(self._layout.ring.evaluators))
         if peer in self.leave_within_s:
             options += ("--leave-on-exit", "--grace-s", str(self.leave_within_s[peer] / LEAVING_SHARE))
         listen, http = _listening(address), _listening(http_address)
@@ -106,16 +106,18 @@ class Seats:
         aside = self._aside(peer, episode)
         if aside.exists():  # made before this machine's drill was restarted
             return
+        copy = disks.Copy(self.data(peer), aside)
+        await asyncio.to_thread(copy.draft)
         processes = self._fleet.up(peer)
         try:
             for process in processes:
                 self._fleet.freeze(process, "copy", evaluators=False)
                 await asyncio.to_thread(_wait_until_still, process.pid)
-            await asyncio.to_thread(disks.copy, self.data(peer), aside)
+            await asyncio.to_thread(copy.take)
         finally:
             for process in processes:
                 self._fleet.thaw(process, "copy")
-        await asyncio.to_thread(disks.sync, aside)
+        await asyncio.to_thread(copy.finish)
 
     async def change_disk(self, peer: int, crash: Crash, episode: int) -> None:
         """The peer must be gone."""

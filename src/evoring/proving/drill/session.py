@@ -30,7 +30,7 @@ from evoring.proving.drill.logs import MachineLog
 from evoring.proving.drill.plan import CLOCK_SKEW_S, Plan
 from evoring.proving.drill.requests import HttpRequests
 from evoring.proving.drill.seats import Seats
-from evoring.proving.faults import Stop, Terminate
+from evoring.proving.faults import ClockJump, Stop, Terminate
 from evoring.proving.schedule import Action, Cast, expand
 
 START_WITHIN_S = 120.0
@@ -146,8 +146,15 @@ class _Session:
             self._background(self._start_and_fill())
         await self._play(zero, self._actions[len(past) :])
         await _until(audit_at)
+        self._background(self._compare_clocks())
         await self._audit(audit_at)
         await _until(end_at)
+
+    async def _compare_clocks(self) -> None:
+        """At the end, when they have drifted furthest."""
+        if self._layout.machine and not any(isinstance(fault, ClockJump) for fault in self._scenario.faults):
+            first = [peer for peer in self._director.live_peers() if not self._layout.machine_of(peer)]
+            await self._gauges.compare_clocks(first[:2])
 
     async def _age_disks(self) -> None:
         if not self._scenario.ring.aged_archive_mb:

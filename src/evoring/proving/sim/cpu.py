@@ -10,6 +10,7 @@ from collections import deque
 from collections.abc import Callable
 from typing import Any
 
+from evoring.host.evaluator.worker import NICENESS
 from evoring.proving.sim.loop import Event, Loop
 
 WAKE_S = 100e-6
@@ -20,6 +21,7 @@ COMMIT_S = 600e-6
 REQUEST_S = 300e-6  # a client's, over HTTP
 SLICE_S = 0.004
 INPUTS_PER_TURN = 32
+NICE_WEIGHT = 1.25**-NICENESS  # of an evaluator against a peer, as in Linux
 
 
 class Cores:
@@ -27,6 +29,8 @@ class Cores:
         self._idle = count
         self._scheduler = scheduler
         self._runnable: deque[Thread] = deque()
+        self._nice: deque[Thread] = deque()
+        self._turns_owed_to_nice = 0.0
 
     def wake(self, thread: "Thread") -> None:
         if not thread.is_awake:
@@ -35,7 +39,10 @@ class Cores:
                 self._idle -= 1
                 self._run(thread)
             else:
-                self._runnable.append(thread)
+                self._enqueue(thread)
+
+    def _enqueue(self, thread: "Thread") -> None:
+        (self._nice if thread.is_nice else self._runnable).append(thread)
 
     def _run(self, thread: "Thread") -> None:
         clock = self._scheduler.clock
@@ -44,8 +51,13 @@ class Cores:
     def _switch(self, thread: "Thread") -> None:
         thread.is_awake = thread.has_work
         if thread.is_awake:
-            self._runnable.append(thread)
-        if self._runnable:
+            self._enqueue(thread)
+        if weight := NICE_WEIGHT * len(self._nice):
+            self._turns_owed_to_nice += weight / (weight + len(self._runnable))
+        if self._nice and self._turns_owed_to_nice >= 1:
+            self._turns_owed_to_nice -= 1
+            self._run(self._nice.popleft())
+        elif self._runnable:
             self._run(self._runnable.popleft())
         else:
             self._idle += 1
@@ -54,7 +66,8 @@ class Cores:
 class Thread:
     """Runs the events of a loop as the cores allow."""
 
-    def __init__(self, cores: Cores, loop: Loop) -> None:
+    def __init__(self, cores: Cores, loop: Loop, is_nice: bool = False) -> None:
+        self.is_nice = is_nice
         self.is_awake = False
         self.used_s = 0.0
         self.datagrams: deque[list[Any]] = deque()
@@ -82,8 +95,11 @@ class Thread:
         self._cores.wake(self)
 
     def burn(self, seconds: float, then: Callable[..., object], *args: object) -> None:
-        """Compute beside the loop, as an evaluator process does, and then call back on the loop."""
-        worker = Thread(self._cores, self._loop)
+        """Compute beside the loop, as an evaluator process does, and then call back on the loop.
+
+        Before the loop has ever run this is the launch, which has the peer's own priority.
+        """
+        worker = Thread(self._cores, self._loop, is_nice=self.used_s > 0)
         worker.spend(seconds)
         worker.offer([0.0, 0, self._loop, self._loop.call_later, (0.0, then, *args), None])
 

@@ -13,7 +13,9 @@ from dataclasses import dataclass, field
 from random import Random
 from typing import Any, TypeVar
 
-from evoring.peer.ports import DiskDamaged, DiskError, Evaluated
+from evoring.host.evaluator.check import Passes
+from evoring.host.evaluator.samples import Samples
+from evoring.peer.ports import DiskDamaged, DiskError, Spooled
 from evoring.peer.storage.errors import translate
 from evoring.proving.faults import DiskFault, SlowDisk, StalledDisk, disk_error
 from evoring.proving.sim.cpu import COMMIT_S
@@ -36,12 +38,16 @@ def _connect(image: bytes = b"") -> sqlite3.Connection:
 
 
 class Medium:
-    """One peer's data folder: the database, and the evaluator's unsynced spool."""
+    """One peer's data folder: the database, and the evaluator's unsynced spool and checks."""
 
     def __init__(self, image: bytes = b"", *, of_twin: bool = False) -> None:
         self.connection = _connect(image)
         self.of_twin = of_twin
-        self.spool: list[Evaluated] = []
+        self.spool: list[Spooled] = []
+        self.checks = Passes(), Samples()
+
+    def keep_check(self, value: Passes | Samples) -> None:
+        self.checks = (value, self.checks[1]) if isinstance(value, Passes) else (self.checks[0], value)
 
     def image(self) -> bytes:
         """The database as a file. With a transaction open, as it will be once that is synced."""

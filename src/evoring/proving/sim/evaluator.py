@@ -4,24 +4,44 @@ import asyncio
 import math
 import re
 from collections import deque
-from collections.abc import Callable, Collection, Sequence
+from collections.abc import Callable, Collection, Coroutine, Sequence
+from contextlib import suppress
+from dataclasses import dataclass, field
 from random import Random
-from typing import Protocol
+from typing import Any, Protocol, cast
 
 import msgspec
 
 from evoring.host.evaluator import problem as user_code
-from evoring.host.evaluator.protocol import BATCH_S
+from evoring.host.evaluator.check import Check, Repeat
+from evoring.host.evaluator.jobs import BREED_TOGETHER_S
+from evoring.host.evaluator.protocol import BREEDS, EVALUATIONS, LEADER_S, LONGEST_BATCH_S, URGENT, Hashed
+from evoring.host.evaluator.samples import Sample
 from evoring.host.evaluator.spool import KEEP_S
 from evoring.model.candidate import Candidate, Infeasible, Origin, Problem, Result, Structure, structure_id
-from evoring.model.record import SETUP
-from evoring.model.search import ProblemSettings
-from evoring.peer.ports import WITHDRAWN, Bred, Breed, Evaluate, Evaluated, Failed, Job, Output
+from evoring.model.record import SETUP, Record
+from evoring.model.search import SLOW_REFERENCE_S, ProblemSettings, Reference
+from evoring.peer.ports import (
+    COMPLAINT,
+    WITHDRAWN,
+    Bred,
+    Breed,
+    Evaluate,
+    Evaluated,
+    Failed,
+    Job,
+    Output,
+    Spooled,
+    batch_s,
+)
 from evoring.proving.history import Child, Evaluation, Item
 from evoring.proving.sim.disk import Medium
 from evoring.proving.sim.loop import Loop
+from evoring.results.reference import STRUCTURES
 
 BREED_S = 0.0001
+FAR_BETTER = 0.99  # times the best itself
+KILLED = "the evaluator process was killed by signal 9 (Killed)"
 
 
 class Costed(Problem, Protocol):
@@ -68,45 +88,126 @@ class Logged:
             self._log(Evaluation(now - cost_s, now, *self._process, id, "new" if parents else "fill", fitness, cost_s))
 
 
+@dataclass
+class Installation:
+    """The problem's code and data as one machine has them."""
+
+    error: float = 0.0  # added to every fitness, after the fitness log has had the true one
+    fingerprint: bytes = b"init"
+    hash: str = "init"
+
+    @property
+    def inputs(self) -> tuple[bytes, ...]:
+        return (SETUP + self.fingerprint,)
+
+
+class _Installed:
+    def __init__(self, problem: Costed, installation: Installation) -> None:
+        self._problem = problem
+        self._installation = installation
+        self.random, self.breed, self.cost_s = problem.random, problem.breed, problem.cost_s
+
+    def evaluate(self, structure: Structure, parents: Sequence[Candidate]) -> Result:
+        result, error = self._problem.evaluate(structure, parents), self._installation.error
+        return msgspec.structs.replace(result, fitness=result.fitness + error) if error else result
+
+
+def reference_of(problem: Costed, settings: ProblemSettings, hash: str = Installation.hash) -> Reference:
+    """What `init` would record."""
+    hashes = (hash,)
+    for seed in range(STRUCTURES):
+        with suppress(Exception):
+            id, structure = user_code.breed(problem, seed, ())
+            seconds = problem.cost_s(msgspec.json.decode(structure))
+            if settings.noisy or seconds >= SLOW_REFERENCE_S:
+                return Reference(hashes, seconds=min(seconds, SLOW_REFERENCE_S))
+            fitness = user_code.evaluate(problem, id, structure, (), Origin(0, 0.0, "")).fitness
+            return Reference(hashes, (), seconds, structure.decode(), fitness)
+    return Reference()
+
+
 def _describe(error: Exception) -> tuple[str, str]:
     """Without folders, so that a seed replays the same wherever the code is installed."""
     line, traceback = user_code.describe(error)
     return line, re.sub(r'File "[^"]*/', 'File "', traceback)
 
 
+class FitnessLog:
+    """An evaluation that its worker keeps back for a check ends when it is handed over, or with its process."""
+
+    def __init__(self, record: Callable[[Item], None] = lambda item: None) -> None:
+        self.record = record
+        self._latest: list[Evaluation] = []
+
+    def __call__(self, item: Item) -> None:
+        (self._latest.append if isinstance(item, Evaluation) else self.record)(item)  # type: ignore[arg-type]
+
+    def take(self, began: float) -> list[Evaluation]:
+        """The problem knows its cost, but not how long it has waited for a core or been paused."""
+        taken, self._latest = self._latest, []
+        return [msgspec.structs.replace(each, begin=began) for each in taken]
+
+
+@dataclass
+class Checked:
+    check: Check | None
+    unlogged: Costed  # the problem again, for evaluations that only repeat one
+    installation: Installation
+    settings: ProblemSettings
+    log: FitnessLog = field(default_factory=FitnessLog)  # that the problem writes to
+
+
 class Evaluator:
-    """The Evaluator port of one process."""
+    """The Evaluator port of one process. As in the real pool, its workers share one queue and each has a spool."""
 
-    slots = 1
     timeout_s = math.inf  # a simulated evaluation always ends
-    inputs: tuple[bytes, ...] = (SETUP + b"same",)
 
-    def __init__(self, problem: Costed, medium: Medium, loop: Loop, burnt: bool = False) -> None:
-        self._call_after = loop.call_after_burning if burnt else loop.call_later
-        self._problem = problem
-        self._medium = medium
-        self._loop = loop
-        self._salvaged, medium.spool = medium.spool, []
-        self._lap: list[Evaluated] = []
-        self._lap_began = loop.time()
-        self._urgent: deque[Evaluate] = deque()
-        self._breeds: deque[Breed] = deque()
-        self._evaluations: deque[Evaluate] = deque()
-        self._busy = False
-        self._evaluation_s = 0.0
-        self._unseen: list[Output] = []
+    def __init__(
+        self,
+        problem: Costed,
+        medium: Medium,
+        loop: Loop,
+        burnt: bool = False,
+        slots: int = 1,
+        checked: Checked | None = None,
+    ) -> None:
+        checked = checked or Checked(None, problem, Installation(), ProblemSettings())
+        self.slots = slots
+        self.check, self.installation, self.log = checked.check, checked.installation, checked.log
+        self.problem = _Installed(problem, self.installation)
+        self.unlogged = _Installed(checked.unlogged, self.installation)
+        self.tolerance, self.sign = checked.settings.tolerance, checked.settings.sign
+        self.has_passed = self.check.has_passed if self.check else asyncio.Event()
+        if self.check:
+            self.check.pass_on = lambda failure: self.emit([failure], at_once=True)
+        self.medium = medium
+        self.loop = loop
+        self.call_after = loop.call_after_burning if burnt else loop.call_later
+        self.salvaged = medium.spool
+        self.queues: tuple[deque[Job], ...] = deque(), deque(), deque()  # by priority
+        self._workers = [_Worker(self) for _ in range(slots)]
+        self._unseen: dict[_Worker | None, list[Output]] = {}
         self._outputs: list[Output] = []
         self._has_outputs = asyncio.Event()
-        self._looking = False
+        self._looking = self._looks_soon = False
+        self.evaluation_s = 0.0  # of the latest result
+        self.best = -math.inf  # the score of the best result
+
+    def may_keep_back(self, record: Record) -> bool:
+        """Only a far better record. The check's own opinion excuses nothing."""
+        return self.best > -math.inf and record.fitness * self.sign > self.best + FAR_BETTER * abs(self.best)
+
+    def close(self) -> None:
+        """A record that is kept back has finished, so the checker demands it of the next process."""
+        for worker in self._workers:
+            if worker.kept_back:
+                worker.log(end=self.loop.clock.now)
 
     def submit(self, jobs: Sequence[Job]) -> None:
         for job in jobs:
-            if isinstance(job, Breed):
-                self._breeds.append(job)
-            else:
-                (self._urgent if job.urgent else self._evaluations).append(job)
-        if not self._busy:
-            self._begin_next()
+            self.queues[BREEDS if isinstance(job, Breed) else URGENT if job.urgent else EVALUATIONS].append(job)
+        for worker in self._workers:
+            worker.wake()
 
     async def outputs(self) -> list[Output]:
         while not self._outputs:
@@ -116,76 +217,247 @@ class Evaluator:
         return outputs
 
     def withdraw(self, jobs: Collection[int] | None = None) -> None:
-        routine: list[Job] = [*self._breeds, *self._evaluations]
-        dropped = routine if jobs is None else [job for job in (*self._urgent, *routine) if job.job in jobs]
-        gone = {job.job for job in dropped}
-        self._breeds = deque(job for job in self._breeds if job.job not in gone)
-        self._urgent = deque(job for job in self._urgent if job.job not in gone)
-        self._evaluations = deque(job for job in self._evaluations if job.job not in gone)
-        self._unseen += [Failed(job.job, WITHDRAWN, "", 0.0) for job in dropped]
-        self._hand_over()
+        queues, dropped = self.queues[URGENT if jobs is not None else BREEDS :], list[Job]()
+        for queue in queues:
+            dropped += [job for job in queue if jobs is None or job.job in jobs]
+            kept = [job for job in queue if jobs is not None and job.job not in jobs]
+            queue.clear()
+            queue.extend(kept)
+        self.emit([Failed(job.job, WITHDRAWN, "", 0.0) for job in dropped], at_once=True)
 
-    def salvage(self) -> list[Evaluated]:
-        return list(self._salvaged)
+    async def works(self) -> bool:
+        if self.check is None:
+            return True
+        await asyncio.wait([task := self._workers[0].spawn(self.check.works(self._workers[0]))])
+        return not task.cancelled() and task.result()
 
-    def _begin_next(self) -> None:
-        self._busy = True
-        if self._breeds and not self._urgent:
-            breeds, self._breeds = self._breeds, deque()
-            self._loop.call_later(BREED_S * len(breeds), self._breed, breeds)
-        elif queue := self._urgent or self._evaluations:
-            job = queue.popleft()
-            self._evaluation_s = self._problem.cost_s(msgspec.json.decode(job.structure))
-            self._call_after(self._evaluation_s, self._evaluate, job)
-        else:
-            self._busy = False
+    async def salvage(self) -> list[Spooled]:
+        if self.check and not await self.check.trusts_spool():
+            self.salvaged.clear()
+        return list(self.salvaged)
 
-    def _breed(self, jobs: Sequence[Breed]) -> None:
-        for job in jobs:
-            parents = [user_code.Parent(parent) for parent in job.parents]
-            try:
-                self._unseen.append(Bred(job.job, *user_code.breed(self._problem, job.seed, parents)))
-            except Exception as error:
-                self._unseen.append(Failed(job.job, *_describe(error), 0.0, isinstance(error, Infeasible)))
-        self._finish(urgent=False)
+    def kill_workers(self, count: int, rng: Random, launch_s: float) -> list[tuple[Evaluate, float, float | None]]:
+        """Gives the evaluations that fail for it, how long each had run, and since when it had been kept back."""
+        killed = [
+            each for worker in rng.sample(self._workers, min(count, self.slots)) for each in worker.kill(launch_s)
+        ]
+        self.emit([Failed(job.job, KILLED, "", seconds) for job, seconds, _ in killed], at_once=True)
+        return [(job, seconds, found) for job, seconds, found in killed if isinstance(job, Evaluate)]
 
-    def _evaluate(self, job: Evaluate) -> None:
-        parents = [user_code.Parent(parent) for parent in job.parents]
-        try:
-            record = user_code.evaluate(
-                self._problem, job.id, job.structure, parents, Origin(job.peer, self._loop.clock.now, "simulated")
-            )
-            agrees = user_code.reproduces(self._problem, job.claimed, record, ProblemSettings().tolerance)
-        except Exception as error:
-            self._unseen.append(Failed(job.job, *_describe(error), self._evaluation_s, isinstance(error, Infeasible)))
-        else:
-            self._unseen.append(result := Evaluated(job.job, record, self._evaluation_s, self.inputs, agrees))
-            self._spool(result)
-        self._finish(job.urgent)
-
-    def _spool(self, entry: Evaluated) -> None:
-        """Like the real spool, this keeps the current lap and the one before."""
-        if self._loop.time() - self._lap_began >= KEEP_S:
-            self._medium.spool, self._lap, self._lap_began = self._lap, [], self._loop.time()
-        self._lap.append(entry)
-        self._medium.spool.append(entry)
-
-    def _finish(self, urgent: bool) -> None:
-        left = len(self._evaluations) + len(self._urgent)
-        starving = not self._breeds and (left == 0 or (left == 1 and self._evaluation_s < BATCH_S))
-        if urgent or starving:
-            self._hand_over()
+    def emit(
+        self, outputs: Sequence[Output], at_once: bool, worker: "_Worker | None" = None, may_lead: bool = False
+    ) -> None:
+        """A worker that rings is heard before others that finished earlier."""
+        if self.check and self.check.refusal:
+            outputs = [each for each in outputs if each.job == COMPLAINT]
+        self._unseen.setdefault(worker, []).extend(outputs)
+        if (at_once or may_lead) and not self._looks_soon:
+            at_once = self._looks_soon = True
+            self.loop.call_later(LEADER_S, self._look_soon)
+        if at_once:
+            self._hand_over(sorted(self._unseen, key=lambda other: worker is None or other is not worker))
         elif not self._looking:
             self._looking = True
-            self._loop.call_later(BATCH_S - self._loop.clock.now % BATCH_S, self._look)  # on the beat
-        self._begin_next()
+            tick_s = batch_s(self.evaluation_s)
+            self.loop.call_later(tick_s - self.loop.clock.now % tick_s, self._look)
+
+    def _look_soon(self) -> None:
+        self._looks_soon = False
+        self._hand_over(list(self._unseen))
 
     def _look(self) -> None:
         self._looking = False
-        self._hand_over()
+        self._hand_over(list(self._unseen))
 
-    def _hand_over(self) -> None:
-        if self._unseen:
-            self._outputs += self._unseen
-            self._unseen = []
+    def _hand_over(self, workers: Sequence["_Worker | None"]) -> None:
+        self._outputs += [output for worker in workers for output in self._unseen.pop(worker)]
+        if self._outputs:
             self._has_outputs.set()
+
+
+class _Worker:
+    def __init__(self, pool: Evaluator) -> None:
+        self._pool = pool
+        self._loop = pool.loop
+        self._running: Sequence[Job] | None = None  # empty while its process loads
+        self._began = 0.0
+        self._kills = 0
+        self._evaluation_s = 0.0
+        self._last_lap: list[Spooled] = []
+        self._lap: list[Spooled] = []
+        self._lap_began = self._loop.time()
+        self._previous = 0
+        self._may_lead = False
+        self._repeats: deque[tuple[Sample, float, asyncio.Future[Repeat | Failed]]] = deque()
+        self._checks: dict[asyncio.Task[Any], None] = {}
+        self._doubted: Evaluate | None = None
+        self.kept_back: Spooled | None = None  # its result, if that is in the spool
+        self._unlogged: list[Evaluation] = []
+        self._load()
+
+    async def hash(self, data_files: tuple[str, ...] | None) -> Hashed:
+        return Hashed(self._pool.installation.hash, ())
+
+    async def repeat(self, sample: Sample, scale: float) -> Repeat | Failed:
+        answer: asyncio.Future[Repeat | Failed] = self._loop.create_future()
+        self._repeats.append((sample, scale, answer))
+        self.wake()
+        return await answer
+
+    def spawn(self, check: Coroutine[Any, Any, Any]) -> asyncio.Task[Any]:
+        self._checks[task := self._loop.create_task(check)] = None
+        task.add_done_callback(self._checks.pop)
+        return task
+
+    def _load(self) -> None:
+        async def admit(check: Check) -> None:
+            await check.admit(self, self._passed_inputs)
+            self._is_held = False
+            self.wake()
+
+        self._passed_inputs, self._is_held = self._pool.installation.inputs, self._pool.check is not None
+        if self._pool.check:
+            self.spawn(admit(self._pool.check))
+
+    def wake(self) -> None:
+        if self._running is not None:
+            return
+        self._began, (urgent, breeds, evaluations) = self._loop.clock.now, self._pool.queues
+        if self._repeats:
+            self._running = []
+            cost_s = self._pool.problem.cost_s(msgspec.json.decode(self._repeats[0][0][0].open().structure))
+            self._pool.call_after(cost_s, self._finish_repeat, self._kills, cost_s)
+        elif self._is_held:
+            return
+        elif breeds and not urgent:
+            self._running = [breeds.popleft() for _ in range(min(len(breeds), int(BREED_TOGETHER_S / BREED_S)))]
+            self._loop.call_later(BREED_S * len(self._running), self._finish, self._kills)
+        elif queue := urgent or evaluations:
+            self._running = [job := cast(Evaluate, queue.popleft())]
+            self._evaluation_s = self._pool.problem.cost_s(msgspec.json.decode(job.structure))
+            self._pool.call_after(self._evaluation_s, self._finish, self._kills)
+
+    def kill(self, launch_s: float) -> list[tuple[Job, float, float | None]]:
+        """Only the job that was running fails. A new process takes the others."""
+        running, self._running = list(self._running or ()), []
+        self._loop.call_soon(self._pool.submit, running[1:])
+        self._kills += 1
+        self._repeats.clear()
+        for check in self._checks:
+            check.cancel()
+        running, self._doubted = [self._doubted] if self._doubted else running, None
+        if self.kept_back in self._pool.medium.spool:  # its job fails
+            self._pool.medium.spool.remove(self.kept_back)
+        found = self._unlogged[0].end if self.kept_back and self._unlogged else None
+        self.kept_back = None
+        self._loop.call_after_burning(launch_s, self._reload, self._kills)
+        return [(job, self._loop.clock.now - self._began, found) for job in running[:1]]
+
+    def _reload(self, kills: int) -> None:
+        if kills == self._kills:
+            self._running = None
+            self._load()
+            self.wake()
+
+    def _finish_repeat(self, kills: int, cost_s: float) -> None:
+        if kills != self._kills:
+            return
+        ((claimed, *parents), scale, answer), self._running = self._repeats.popleft(), None
+        problem, origin = self._pool.unlogged, claimed.open().origin or Origin(0, 0.0, "")
+        try:
+            structure, cached = claimed.open().structure, [*map(user_code.Parent, parents)]
+            found = user_code.evaluate(problem, claimed.id, structure, cached, origin)
+            agrees = user_code.reproduces(problem, claimed, found, self._pool.tolerance, scale)
+            answer.set_result(Repeat(found, self._pool.installation.inputs, agrees))
+        except Exception as error:
+            answer.set_result(Failed(0, *_describe(error), cost_s, isinstance(error, Infeasible)))
+        self.wake()
+
+    def _finish(self, kills: int) -> None:
+        if kills != self._kills:
+            return
+        jobs, self._running = self._running or (), None
+        outputs = [self._breed(job) if isinstance(job, Breed) else self._evaluate(job) for job in jobs]
+        self._hand_over(
+            [each for each in outputs if each], any(isinstance(job, Evaluate) and job.urgent for job in jobs)
+        )
+
+    def _hand_over(self, outputs: list[Output], is_urgent: bool) -> None:
+        urgent, breeds, evaluations = self._pool.queues
+        is_low = not evaluations or (len(evaluations) <= self._pool.slots and self._evaluation_s < LONGEST_BATCH_S)
+        starving = is_low and not (urgent or breeds)
+        self._pool.emit(outputs, starving or is_urgent, self, self._may_lead)
+        self._may_lead = False
+        self.wake()
+
+    def _breed(self, job: Breed) -> Output:
+        parents = [user_code.Parent(parent) for parent in job.parents]
+        try:
+            return Bred(job.job, *user_code.breed(self._pool.problem, job.seed, parents))
+        except Exception as error:
+            return Failed(job.job, *_describe(error), 0.0, isinstance(error, Infeasible))
+
+    def _evaluate(self, job: Evaluate) -> Output | None:
+        problem, parents = self._pool.problem, [user_code.Parent(parent) for parent in job.parents]
+        try:
+            origin = Origin(job.peer, self._loop.clock.now, "simulated")
+            record = user_code.evaluate(problem, job.id, job.structure, parents, origin, self._pool.sign, job.bar)
+        except Exception as error:
+            self._unlogged = self._pool.log.take(self._began)
+            return self._spool(Failed(job.job, *_describe(error), self._evaluation_s, isinstance(error, Infeasible)))
+        self._unlogged = self._pool.log.take(self._began)
+        check, inputs = self._pool.check, self._pool.installation.inputs
+        if check and (inputs != self._passed_inputs or record.fitness * self._pool.sign > check.limit):
+            self._doubted, self._is_held = job, True
+            if inputs == self._passed_inputs:
+                self.kept_back = self._append(Evaluated(job.job, record, self._evaluation_s, False))
+                if not self._pool.may_keep_back(record):
+                    self.log()  # it has finished, so the checker demands it
+            self.spawn(self._await_verdict(check, job, record, inputs))
+            return None
+        return self._conclude(job, record, record)
+
+    async def _await_verdict(self, check: Check, job: Evaluate, found: Record, inputs: tuple[bytes, ...]) -> None:
+        record = await check.confirm(self, (found, *job.parents), inputs)
+        self._doubted, self.kept_back, self._is_held = None, None, False
+        if record is None:
+            self._pool.submit([job])
+        else:
+            self.log(end=self._loop.clock.now)
+            self._passed_inputs = inputs
+        self._hand_over([self._conclude(job, record, found)] if record else [], is_urgent=True)
+
+    def _conclude(self, job: Evaluate, record: Record, found: Record) -> Evaluated:
+        self._pool.evaluation_s = self._evaluation_s
+        self._pool.best = max(self._pool.best, record.fitness * self._pool.sign)
+        self._may_lead = record.fitness * self._pool.sign > job.floor
+        is_loser = record is found and record.fitness * self._pool.sign < job.bar
+        self._spool(result := Evaluated(job.job, record, self._evaluation_s, is_loser))
+        if (check := self._pool.check) and check.note(result, job.parents):
+            self.spawn(check.recheck(self))
+        return result
+
+    def _spool(self, output: Evaluated | Failed) -> Output:
+        self._append(output)
+        self._previous = output.job
+        self.log()
+        return output
+
+    def _append(self, output: Evaluated | Failed) -> Spooled:
+        """Like the real spool, this keeps two laps, and the last process's until this one has a result."""
+        medium = self._pool.medium
+        if medium.spool is self._pool.salvaged:
+            medium.spool, self._pool.salvaged = [], []
+        if self._lap and self._loop.time() - self._lap_began >= KEEP_S:
+            overwritten = {each.job for _, each in self._last_lap}
+            medium.spool = [each for each in medium.spool if each[1].job not in overwritten]
+            self._last_lap, self._lap, self._lap_began = self._lap, [], self._loop.time()
+        self._lap.append(entry := (self._previous, output))
+        medium.spool.append(entry)
+        return entry
+
+    def log(self, end: float | None = None) -> None:
+        while self._unlogged:
+            made = self._unlogged.pop(0)
+            held = made if end is None else msgspec.structs.replace(made, end=round(end, 6), found=made.end)
+            self._pool.log.record(held)

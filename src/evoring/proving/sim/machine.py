@@ -8,6 +8,7 @@ from evoring.peer.ports import PeerStopped
 from evoring.proving import history
 from evoring.proving.faults import GRACE_S, Crash
 from evoring.proving.sim.disk import Health, Medium
+from evoring.proving.sim.evaluator import Installation
 from evoring.proving.sim.process import Process
 from evoring.proving.sim.stage import Stage
 
@@ -20,6 +21,7 @@ class Machine:
         self.host = f"host{stage.scenario.ring.host_of(id)}"
         self.health = Health(stage.scenario.machines.sync_s)
         self.medium = Medium()
+        self.installation = Installation()
         self.processes: list[Process] = []  # two while a twin is alive, the newer last
         self.is_spare = True  # until its first launch
         self.has_left = False  # the ring, by a drain
@@ -30,11 +32,15 @@ class Machine:
         self._rng = stage.rng(f"machine/{id}")
         self._addresses = 0
         self._powered = True
+        self._with_killed_evaluators: list[Process] = []
         self._asked_at: float | None = None  # of a SIGTERM
         self.address = self.new_address()
 
     def wall_clock(self) -> float:
         return self._stage.now() + self.clock_error_s
+
+    def record(self, item: history.Item) -> None:
+        self._stage.history.add(item)
 
     def new_address(self) -> str:
         self._addresses += 1
@@ -64,6 +70,7 @@ class Machine:
         if len(self.processes) == 1 and self._asked_at is None and id is not None:
             twin = Process(self._stage, self, Medium(of_twin=True), self.new_address(), [self.address, *join], id)
             self._spawn(twin, "empty", None)
+            twin.loop.pauses = 0  # it runs elsewhere, and may start because the first is frozen
 
     def _spawn(self, process: Process, disk: history.DiskState, copied_at: float | None) -> None:
         process.loop.pauses = self.pauses
@@ -85,9 +92,18 @@ class Machine:
             self._stage.loop.call_later(GRACE_S + leave_within_s, self._end, process, "kill")
             process.shut_down(leave_within_s)
 
+    def kill_evaluators(self, count: int) -> None:
+        self._with_killed_evaluators = self.processes.copy()
+        for process in self.processes:
+            process.kill_evaluators(count)
+
     def ended(self, process: Process, error: PeerStopped | None) -> None:
-        """A process has ended by itself. Only SIGTERM, a drain or a live twin gives it a reason to."""
+        """By itself. Only SIGTERM, a drain, a live twin or killed evaluators give a process a reason to end."""
         if process not in self.processes:
+            return
+        if error and process in self._with_killed_evaluators and self._asked_at is None and self.processes == [process]:
+            self._end(process, "exited", str(error))  # the checker sees whether all its evaluations had failed
+            self.launch(process.join, "intact")
             return
         if self._asked_at is None and process.peer and process.peer.has_left:
             self.has_left = len(self.processes) == 1
@@ -110,7 +126,7 @@ class Machine:
 
     def resume(self) -> None:
         self.pauses -= 1
-        for process in self.processes:
+        for process in [each for each in self.processes if each.loop.pauses]:
             process.loop.resume()
 
     async def request(self, operation: history.Operation, argument: Any) -> object:

@@ -1,31 +1,31 @@
 """Applies the actions of a schedule to simulated machines, and records them."""
 
 import asyncio
-from collections.abc import Coroutine, Sequence
-from typing import Any
+from collections.abc import Sequence
 
 from evoring.proving import describe, faults, history
 from evoring.proving.check.epochs import Ids
-from evoring.proving.clients import Clients, stop_the_run
 from evoring.proving.schedule import Action, Cast, Peers, severed
 from evoring.proving.sim.disk import Medium
 from evoring.proving.sim.machine import Machine
+from evoring.proving.sim.operator import Operator
 from evoring.proving.sim.stage import Stage
+from evoring.proving.sim.strangers import Stranger, wave
 
 JOIN_SEEDS = 3
-OPERATOR_PATIENCE_S = 60.0
 
 
 class Nemesis:
-    def __init__(self, stage: Stage, machines: Sequence[Machine], clients: Clients) -> None:
+    def __init__(self, stage: Stage, machines: Sequence[Machine], operator: Operator) -> None:
         self.cast = Cast(stage.scenario.ring.peers, stage.scenario.ring.spare)
         self.heal_at = float("inf")
+        self.strangers: list[Stranger] = []
         self._stage = stage
         self._machines = machines
-        self._clients = clients
+        self._operator = operator
+        self._clients = operator.clients
         self._rng = stage.rng("nemesis")
         self._starvers: dict[int, asyncio.Task[None]] = {}  # by episode
-        self._lost_disks: set[int] = set()
 
     def join_list(self) -> list[str]:
         """What an operator would pass: the first few peers, and two that are up."""
@@ -38,7 +38,12 @@ class Nemesis:
 
     def rescue_the_stranded(self) -> None:
         """Peers that have moved can end up with no address of the others, nor the others of them. No protocol
-        joins those, so the operator starts them again with one."""
+        joins those, so the operator starts them again with one. If every machine is gone, it gets a new one."""
+        if not any(machine.processes for machine in self._machines):
+            machine = self._machines[0]
+            machine.address, machine.medium = machine.new_address(), Medium()
+            machine.launch([machine.address], "empty")
+            self._stage.history.add(history.Mark(self._stage.now(), "calm"))
         unreached = {machine.address: machine for machine in self._machines if machine.processes}
         links: dict[str, list[str]] = {address: [] for address in unreached}
         for address, machine in unreached.items():
@@ -66,12 +71,16 @@ class Nemesis:
             return
         if item := describe.condition(action, victims, len(self._machines), stage.now()):
             stage.history.add(item)
+        if isinstance(action.fault, faults.Leave) and isinstance(action.victims, tuple):
+            victims = action.victims  # also those that are still seeing a SIGTERM through
         match action.fault:
-            case faults.Start() | faults.Stop() | faults.Retire() | faults.Drain() | faults.Change():
-                self._operate(action.fault, victims)
+            case faults.Start() | faults.Stop() | faults.Retire() | faults.Drain() | faults.Recover() | faults.Change():
+                self._operator.command(action.fault, victims)
             case faults.Join():
                 for peer in victims:
                     self._join(self._machines[peer], action.fault)
+            case faults.WrongMachines():
+                self.strangers += wave(stage, victims * action.fault.count, action.fault.by, self.join_list())
             case faults.Flood() if action.phase == "begin":
                 stage.loop.create_task(self._clients.flood(action.fault, victims))
             case faults.Partition():
@@ -86,27 +95,6 @@ class Nemesis:
                 for peer in victims:
                     self._afflict(self._machines[peer], action.fault, action.phase == "begin")
 
-    def _operate(self, fault: faults.Fault, victims: Peers) -> None:
-        stage, ask = self._stage, self._stage.loop.create_task
-        match fault:
-            case faults.Start():
-                least = fault.min_peers or stage.scenario.ring.start_argument
-                for at in [[peer] for peer in victims] or [self._awake()]:
-                    ask(self._clients.insist("start", least, stage.scenario.clients.timeout_s, at))
-            case faults.Stop():
-                there = sum(not (machine.is_spare or machine.has_left) for machine in self._machines)
-                ask(stop_the_run(self._insist, self._lost_disks, min(there, stage.scenario.ring.peers)))
-            case faults.Retire() if ids := self._ids([peer for peer in victims if not self._replaced(peer)]):
-                ask(self._insist("retire", ids))
-            case faults.Drain() if ids := self._ids([peer for peer in victims if self._machines[peer].processes]):
-                ask(self._insist("drain", ids))
-            case faults.Change():
-                ask(self._clients.change(fault, OPERATOR_PATIENCE_S, self._awake()))
-
-    def _ids(self, places: Sequence[int]) -> Peers:
-        ids = Ids(self._stage.history, self._stage.run.peers)
-        return tuple(id for place in places if (id := ids.at(place, self._stage.now())) is not None)
-
     def _join(self, machine: Machine, join: faults.Join) -> None:
         was_away, machine.has_left = machine.has_left or machine.is_spare, False
         if was_away and not self.cast.is_down(machine.id):
@@ -120,7 +108,7 @@ class Nemesis:
             return ()
         found = self._token_holder() if question == "token_holder" else self._best_holders()
         if not found:
-            why = "no peer has had the token yet" if question == "token_holder" else "nothing has its copies yet"
+            why = "no peer has had the token yet"
             self._stage.history.add(history.NotApplied(self._stage.now(), f"{action.fault.kind} of {question}", why))
         return found
 
@@ -136,33 +124,16 @@ class Nemesis:
         return [holder]
 
     def _best_holders(self) -> Sequence[int]:
+        """Until a result has its copies, only its finder holds it. Before there is one, any peer may be about to."""
         sign = self._stage.run.problem.sign
         events = self._stage.history.all(history.Event)
         copied = [event.fields for event in events if event.event in ("replicated", "archived")]
-        holders = max(copied, key=lambda fields: sign * fields["fitness"])["holders"] if copied else ()
+        if not copied:
+            made = self._stage.history.all(history.Evaluation)
+            return [max(((sign * e.fitness, e.peer) for e in made if e.fitness is not None), default=(0, 0))[1]]
+        holders = max(copied, key=lambda fields: sign * fields["fitness"])["holders"]
         ids = Ids(self._stage.history, self._stage.run.peers)
         return [ids.place_of(id, self._stage.now()) for id in holders]
-
-    def _awake(self) -> list[int]:
-        return [machine.id for machine in self._machines if machine.processes and not machine.pauses]
-
-    def _insist(self, operation: history.Operation, argument: object = None) -> Coroutine[Any, Any, object]:
-        return self._clients.insist(operation, argument, OPERATOR_PATIENCE_S, self._awake())
-
-    def _replaced(self, peer: int) -> bool:
-        """Retiring needs a majority. Without one, the operator's remedy is to start the peer on a new machine."""
-        stage, machine = self._stage, self._machines[peer]
-        if stage.now() < self.heal_at or peer not in self.cast.gone or machine.processes or machine.is_spare:
-            return False
-        rings = (process.peer.node.ctx.members for each in self._machines for process in each.processes if process.peer)
-        if machine.has_left or any(members.margin >= 0 for members in rings):
-            return False
-        stage.history.add(history.Mark(stage.now(), "replacement"))
-        machine.address, machine.medium = machine.new_address(), Medium()
-        machine.launch(self.join_list(), "empty")
-        self._lost_disks.add(peer)
-        stage.history.add(history.Mark(stage.now(), "calm"))
-        return True
 
     def _partition(self, partition: faults.Partition, side: Peers, begins: bool) -> None:
         cuts = self._stage.network.cuts
@@ -190,8 +161,6 @@ class Nemesis:
         for machine in machines:
             machine.relaunch(crash, episode, self.join_list())
             self._stage.loop.create_task(self._clients.look_at_restart(machine.id))
-        if crash.disk in ("empty", "old", "damaged"):
-            self._lost_disks.update(victims)
 
     def _afflict(self, machine: Machine, fault: faults.Fault, begins: bool) -> None:
         match fault:
@@ -200,9 +169,13 @@ class Nemesis:
             case faults.PowerLoss() | faults.Leave():
                 machine.take_down("power_loss")
             case faults.Terminate():
+                if fault.leave_within_s and machine.processes:
+                    self._stage.history.add(history.Notice(self._stage.now(), machine.id, fault.leave_within_s))
                 machine.terminate(fault.leave_within_s)
+            case faults.KillEvaluators():
+                machine.kill_evaluators(fault.count)
             case faults.Twin():
-                machine.start_twin(self.join_list(), next(iter(self._ids([machine.id])), None))
+                machine.start_twin(self.join_list(), next(iter(self._operator.ids([machine.id])), None))
             case faults.Pause():
                 (machine.pause if begins else machine.resume)()
             case faults.SlowDisk() | faults.StalledDisk() | faults.FullDisk() | faults.UnreadableDisk():

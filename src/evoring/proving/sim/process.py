@@ -1,11 +1,16 @@
 """One process of one peer: the real `Peer` on simulated ports, from its launch to its end."""
 
 import asyncio
+import dataclasses
+import functools
 from collections.abc import Callable, Sequence
 from typing import Any, Protocol
 
 import msgspec
 
+from evoring.fork.importer import begin_importing
+from evoring.host.evaluator.check import Check, Passes
+from evoring.host.evaluator.samples import Samples
 from evoring.model.errors import EvoringError
 from evoring.peer.api import PeerApi
 from evoring.peer.peer import Peer
@@ -13,10 +18,10 @@ from evoring.peer.ports import PeerStopped, Ports
 from evoring.proving import history
 from evoring.proving.sim.cpu import REQUEST_S, Thread
 from evoring.proving.sim.disk import Disk, Health, Medium
-from evoring.proving.sim.evaluator import Costed, Evaluator, Logged
+from evoring.proving.sim.evaluator import Checked, Evaluator, FitnessLog, Installation
 from evoring.proving.sim.network import Socket
+from evoring.proving.sim.old_run import OldFolders
 from evoring.proving.sim.stage import Stage
-from evoring.proving.workload import Landscape
 
 _METHODS = {"peer": "this_peer", "stop_rules": "change_stop_rules", "continue": "resume"}
 
@@ -27,8 +32,11 @@ class Place(Protocol):
     id: int
     host: str
     health: Health
+    installation: Installation
 
     def wall_clock(self) -> float: ...
+
+    def record(self, item: history.Item) -> None: ...
 
     def ended(self, process: "Process", error: PeerStopped | None) -> None: ...
 
@@ -52,6 +60,7 @@ class Process:
             self.loop.thread = Thread(stage.cores, self.loop)
         self._disk = Disk(medium, place.health, self.loop, self._rng)
         self._socket: Socket | None = None
+        self._evaluator: Evaluator | None = None
         self._api: PeerApi | None = None
         self._waiting: dict[asyncio.Future[object], None] = {}  # clients' requests, in order
         self.loop.call_after_burning(stage.scenario.machines.launch_s * self._rng.uniform(0.7, 1.3), self._boot)
@@ -59,24 +68,47 @@ class Process:
     def _boot(self) -> None:
         stage, place = self._stage, self._place
         self._socket = Socket(stage.network, self.loop, place.id, self.address, place.host)
-        evaluator = Evaluator(self._problem(), self.medium, self.loop, stage.scenario.machines.burnt)
-        rng, seat = stage.rng(f"peer/{self.pid}"), f"{place.host}:/data/{place.id}"
-        ports = Ports(self._socket, self._disk, evaluator, rng, place.wall_clock, self._log, seat)
-        self.peer = Peer(stage.run, self._id, ports, self.join)
-        self._api = PeerApi(self.peer)
-        self.loop.create_task(self.peer.run()).add_done_callback(self._returned)
+        scenario = stage.scenario
+        kept = self.medium.checks
+        is_applicant = self._id is None and not kept[0].hashes
+        check = Check(stage.run, self._socket, self.join, self._log, kept, self._keep_check, is_applicant)
+        problem = stage.costed(place.id, self.pid, log := FitnessLog(self._record))
+        checked = Checked(check, stage.costed(place.id, self.pid), place.installation, scenario.problem, log)
+        width = scenario.machines.burnt, scenario.ring.evaluators
+        self._evaluator = Evaluator(problem, self.medium, self.loop, *width, checked)
+        self.loop.create_task(self._live(check, self._evaluator)).add_done_callback(self._returned)
 
-    def _problem(self) -> Costed:
-        stage = self._stage
-        logging = (self._place.id, self.pid, stage.history.add, stage.now)
-        if stage.problem is None:
-            return Landscape(stage.scenario.shape, *logging)
-        return Logged(stage.problem, stage.scenario.workload.cost_s, *logging)
+    async def _live(self, check: Check, evaluator: Evaluator) -> None:
+        """As `host.lifetime` does."""
+        stage, place = self._stage, self._place
+        refused = self.loop.create_task(check.refused())
+        rng, seat = stage.rng(f"peer/{self.pid}"), f"{place.host}:/data/{place.id}"
+        ports = Ports(check.network, self._disk, evaluator, rng, place.wall_clock, self._log, seat)
+        if stage.old and self.address in stage.places:  # a stranger has no place, and so no folder
+            source = OldFolders(stage.old, stage.run.fork, place.id, self._log)
+            ports = dataclasses.replace(ports, on_evolving=functools.partial(begin_importing, source))
+        peer = self.peer = Peer(stage.run, self._id, ports, self.join)
+        self._api = PeerApi(peer)
+        refused.add_done_callback(lambda _: peer.shut_down())
+        await peer.run()
+        check.save()
+        if refused.done():
+            await refused
+
+    def _keep_check(self, value: Passes | Samples) -> None:
+        if not self.loop.dead:
+            self.medium.keep_check(value)
+
+    def _record(self, item: history.Item) -> None:
+        """An old run's result is scored again as a submit is: it is no child of these islands."""
+        if self._stage.old and isinstance(item, history.Evaluation) and item.id in self._stage.old.results:
+            item = msgspec.structs.replace(item, kind="submitted")
+        self._place.record(item)
 
     def _log(self, event: str, /, **fields: object) -> None:
         if not self.loop.dead:
             stage = self._stage
-            stage.history.add(history.Event(stage.now(), self._place.id, self.pid, event, msgspec.to_builtins(fields)))
+            self._place.record(history.Event(stage.now(), self._place.id, self.pid, event, msgspec.to_builtins(fields)))
 
     def _fail(self, error: BaseException) -> None:
         self._stage.fail(f"peer {self._place.id}", error)
@@ -93,6 +125,18 @@ class Process:
     def known_addresses(self) -> list[str]:
         return [*self.join, *(row.address for row in (self.peer.node.ctx.members.table() if self.peer else ()))]
 
+    def kill_evaluators(self, count: int) -> None:
+        def kill(evaluator: Evaluator) -> None:
+            now = stage.now()
+            for job, seconds, found in evaluator.kill_workers(count, self._rng, stage.scenario.machines.launch_s):
+                kind: Any = "submitted" if job.urgent else "new" if job.parents else "fill"
+                who = self._place.id, self.pid
+                self._record(history.Evaluation(now - seconds, now, *who, job.id.hex(), kind, None, 0.0, found=found))
+
+        stage = self._stage
+        if self._evaluator is not None:
+            stage.clock.post(stage.now(), self.loop, kill, self._evaluator)
+
     def shut_down(self, leave_within_s: float = 0.0) -> None:
         """SIGTERM. Before the peer exists it ends the process."""
         if self.peer is None:
@@ -102,13 +146,15 @@ class Process:
 
     def end(self, *, power_loss: bool = False) -> None:
         """Cut the network and the disk first, so that nothing which the dying tasks do can be seen."""
+        if self._evaluator is not None:
+            self._evaluator.close()
         if self._socket is not None:
             self._socket.close(silently=power_loss)
         self._disk.cut(keep_unsynced=self._rng.random() < (0.2 if power_loss else 0.5))
         if power_loss:
             del self.medium.spool[self._rng.randrange(len(self.medium.spool) + 1) :]
         self.loop.kill()
-        self.peer = self._api = None
+        self.peer = self._api = self._evaluator = None
         if not power_loss:
             for answer in list(self._waiting):
                 _resolve(answer, ConnectionResetError("the peer closed the connection"))
@@ -122,15 +168,23 @@ class Process:
         single = () if argument is None and operation != "page" else (argument,)
         arguments = argument if isinstance(argument, tuple) else single
         handlers: list[asyncio.Task[None]] = []
-        serve = lambda: handlers.append(self.loop.create_task(self._serve(method, arguments, answer)))  # noqa: E731
-        stage.clock.post(stage.now() + stage.network.latency_s(), self.loop, serve)
+
+        def send(action: Callable[[], object]) -> None:
+            stage.clock.post(stage.now() + stage.network.latency_s(), self.loop, action)
+
+        def serve() -> None:
+            handlers.append(self.loop.create_task(self._serve(method, arguments, answer)))
+            if answer.cancelled():  # while the request waited for a paused or busy peer
+                send(handlers[0].cancel)
+
+        send(serve)
         self._waiting[answer] = None
         try:
             return await answer
         finally:
             del self._waiting[answer]
             for handler in handlers if answer.cancelled() else ():
-                stage.clock.post(stage.now() + stage.network.latency_s(), self.loop, handler.cancel)
+                send(handler.cancel)
 
     async def _serve(
         self, method: Callable[..., Any], arguments: tuple[Any, ...], answer: asyncio.Future[object]

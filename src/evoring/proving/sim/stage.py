@@ -1,19 +1,24 @@
 """What all the parts of one simulation share."""
 
 import traceback
+from collections.abc import Callable
 from random import Random
 
 from evoring.model.candidate import Problem
 from evoring.model.search import Run
-from evoring.proving.history import History
+from evoring.proving.history import History, Item
 from evoring.proving.scenario import Scenario
 from evoring.proving.sim.cpu import Cores
+from evoring.proving.sim.evaluator import Costed, Logged, reference_of
 from evoring.proving.sim.loop import Clock
 from evoring.proving.sim.network import Network, Tap
+from evoring.proving.sim.old_run import OldRun, fork_of
+from evoring.proving.workload import Landscape
 
 
 class Stage:
-    def __init__(self, scenario: Scenario, problem: Problem | None, tap: Tap | None) -> None:
+    def __init__(self, scenario: Scenario, problem: Problem | None, tap: Tap | None, old: OldRun | None = None) -> None:
+        self.old = old
         self.scenario = scenario
         self.problem = problem
         self.clock = Clock()
@@ -36,7 +41,15 @@ class Stage:
             peers=scenario.ring.named,
             api_token="simulated",
             secret=self.rng("secret").randbytes(32).hex(),
+            fork=fork_of(scenario),
+            reference=reference_of(self.costed(-1, 0), scenario.problem),
         )
+
+    def costed(self, place: int, pid: int, log: Callable[[Item], None] = lambda item: None) -> Costed:
+        """The problem for one process."""
+        if self.problem is None:
+            return Landscape(self.scenario.shape, place, pid, log, self.now)
+        return Logged(self.problem, self.scenario.workload.cost_s, place, pid, log, self.now)
 
     def now(self) -> float:
         return self.clock.now

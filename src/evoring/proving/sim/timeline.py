@@ -7,7 +7,6 @@ from typing import Any
 
 import msgspec
 
-from evoring.peer.membership import peerset
 from evoring.peer.membership.config import Config
 from evoring.peer.rpc.calls import Envelope, Request, reply_decoder, request_decoder
 from evoring.proving import history
@@ -17,8 +16,8 @@ from evoring.proving.sim.world import Simulation
 Line = tuple[float, tuple[int, ...], str]  # when, which peers, what
 
 _MILESTONES = {"restart", "renumbered", "token_replaced", "disk_error", "disk_rebuilt", "retired", "done", "finished"}
-_MILESTONES |= {"joined", "left", "removed", "continued", "forked"}
-_OPERATOR = {"start", "stop", "retire", "drain", "stop_rules", "continue", "configure"}
+_MILESTONES |= {"joined", "left", "removed", "continued", "forked", "not_left", "imported"}
+_OPERATOR = {"start", "stop", "retire", "recover", "drain", "stop_rules", "continue", "configure"}
 _PEERS_NAMED = 12
 
 
@@ -47,8 +46,10 @@ def _story(simulation: Simulation) -> Iterator[Line]:
     record = simulation.history
     yield simulation.zero_s, (), "-- time zero of the scenario"
     for mark in record.all(history.Mark):
-        if mark.name in ("calm", "audit"):
+        if mark.name in ("calm", "anew", "audit"):
             yield mark.time, (), f"-- {mark.name}"
+    for notice in record.all(history.Notice):
+        yield notice.time, (notice.peer,), f"NOTICE: {notice.within_s:g} s"
     for exit in record.all(history.Exit):
         yield exit.time, (exit.peer,), f"DOWN: {exit.how} {exit.error}".rstrip()
     for launch in record.all(history.Launch):
@@ -100,9 +101,9 @@ def _particulars(fault: history.Fault) -> str:
 
 
 def _epoch(config: Config) -> str:
-    kinds = {"voters": config.voters, "joining": config.staying & ~config.voters}
-    kinds["leaving"] = config.everyone & ~config.staying
-    who = (f"{kind} {_names(peerset.ids(mask))}" for kind, mask in kinds.items() if mask)
+    kinds = {"voters": config.voters, "joining": config.staying - config.voters}
+    kinds["leaving"] = config.everyone - config.staying
+    who = (f"{kind} {_names(list(mask))}" for kind, mask in kinds.items() if mask)
     rules = (f"{name}={value}" for name, value in (config.settings | (msgspec.to_builtins(config.stop) or {})).items())
     return "; ".join([f"EPOCH {config.epoch}: {config.phase.name.lower()}", *who, *rules])
 

@@ -3,7 +3,7 @@
 import asyncio
 import gc
 import hashlib
-from collections.abc import Sequence
+from collections.abc import Coroutine, Sequence
 from dataclasses import dataclass
 from functools import cached_property
 from typing import Any
@@ -14,10 +14,14 @@ from msgspec.structs import replace
 from evoring.model import views
 from evoring.model.candidate import Problem
 from evoring.model.errors import EvoringError
+from evoring.peer.waiting import within
 from evoring.proving import aged, describe
 from evoring.proving.check import Report, check
-from evoring.proving.clients import AUDIT_WEIGHTS, Clients
-from evoring.proving.history import Call, Evaluation, History, Mark, NotApplied, Operation, Usage
+from evoring.proving.check.facts import QUIET_S
+from evoring.proving.check.fork import unfinished_imports
+from evoring.proving.clients import AUDIT_WEIGHTS
+from evoring.proving.faults import Stop
+from evoring.proving.history import Call, Evaluation, History, Mark, NotApplied, Usage
 from evoring.proving.holdings import read_holdings
 from evoring.proving.scenario import Scenario
 from evoring.proving.schedule import Action, expand
@@ -25,12 +29,17 @@ from evoring.proving.sim.loop import Stuck
 from evoring.proving.sim.machine import Machine
 from evoring.proving.sim.nemesis import Nemesis
 from evoring.proving.sim.network import Tap
+from evoring.proving.sim.old_run import OldRun, old_scenario
+from evoring.proving.sim.operator import Operator
 from evoring.proving.sim.stage import Stage
 from evoring.proving.sim.watchdog import watching
 
 START_WITHIN_S = 60.0
+LAST_STOP_WITHIN_S = 200.0
+EVALUATIONS_PER_IMPORT = 2  # of one old result, since a child may begin between two
 REPAIR_BEFORE_AUDIT_S = 3.0
 RESCUE_AFTER_HEAL_S = 3.0
+ATTEND_AFTER_HEAL_S = 8.0
 USAGE_EVERY_S = 10.0
 STORM_S = 0.1
 STORM_EVENTS = 20_000  # within STORM_S; one timer that is always due makes 50,000
@@ -92,7 +101,8 @@ def simulate(scenario: Scenario, problem: Problem | None = None, *, tap: Tap | N
     thresholds = gc.get_threshold()
     gc.set_threshold(GC_THRESHOLD)  # timers live just long enough to make the default collect all the time
     try:
-        return _World(Stage(scenario, problem, tap)).play()
+        old = _World(Stage(old_scenario(scenario), None, None)).leave_to(scenario) if scenario.fork.peers else None
+        return _World(Stage(scenario, problem, tap, old)).play()
     finally:
         gc.set_threshold(*thresholds)
 
@@ -101,22 +111,45 @@ class _World:
     def __init__(self, stage: Stage) -> None:
         self._stage = stage
         self._machines = [Machine(stage, id) for id in range(stage.scenario.ring.places)]
-        self._clients = Clients(stage.scenario, self._request, stage.history.add, stage.now)
-        self._nemesis = Nemesis(stage, self._machines, self._clients)
+        self._operator = Operator(stage, self._machines)
+        self._clients = self._operator.clients
+        self._nemesis = Nemesis(stage, self._machines, self._operator)
         self._zero_s = 0.0
 
     def play(self) -> Simulation:
         stage = self._stage
+        stage.history.extend(stage.old.results.values() if stage.old else ())
+        self._run(self._direct())
+        self._close()
+        return Simulation(stage.scenario, stage.history, stage.errors, self._zero_s, stage.now(), stage.clock.serial)
+
+    def leave_to(self, fork: Scenario) -> OldRun:
+        """Runs without faults until a power cut."""
+
+        async def direct() -> None:
+            await self._begin()
+            await asyncio.sleep(stage.scenario.duration_s)
+            for machine in self._machines:
+                machine.take_down("power_loss")
+
+        stage = self._stage
+        self._run(direct())
+        images = [machine.medium.image() for machine in self._machines]
+        self._close()
+        if stage.errors:
+            raise EvoringError(f"the old run failed: {stage.errors[0]}")
+        return OldRun(fork, stage.history, stage.now(), images)
+
+    def _run(self, directing: Coroutine[Any, Any, None]) -> None:
+        stage = self._stage
         stage.history.add(describe.setup(stage.scenario, "simulated"))
-        stage.loop.create_task(self._direct()).add_done_callback(self._halt)
+        stage.loop.create_task(directing).add_done_callback(self._halt)
         stage.loop.call_soon(self._watch_for_storms, 0)
         with watching(stage.clock, 5 + len(self._machines) / 10):
             try:
                 stage.clock.run()
             except Stuck as error:
                 stage.fail("the ring", error)
-        self._close()
-        return Simulation(stage.scenario, stage.history, stage.errors, self._zero_s, stage.now(), stage.clock.serial)
 
     def _halt(self, directing: asyncio.Task[None]) -> None:
         self._stage.clock.halted = True
@@ -136,11 +169,8 @@ class _World:
     def _mark(self, name: Any) -> None:
         self._stage.history.add(Mark(self._stage.now(), name))
 
-    async def _request(self, peer: int, operation: Operation, argument: Any) -> object:
-        return await self._machines[peer].request(operation, argument)
-
-    async def _direct(self) -> None:
-        stage, scenario = self._stage, self._stage.scenario
+    async def _begin(self) -> None:
+        scenario = self._stage.scenario
         for machine in self._machines[: scenario.ring.peers]:
             if scenario.ring.aged_archive_mb:
                 aged.fill(machine.medium.connection, scenario, machine.id)
@@ -149,6 +179,10 @@ class _World:
         start = scenario.ring.start_argument, START_WITHIN_S, range(scenario.ring.peers)
         if scenario.ring.started and isinstance(refusal := await self._clients.insist("start", *start), Exception):
             raise Stuck(f"the run could not be started: {refusal}")
+
+    async def _direct(self) -> None:
+        stage, scenario = self._stage, self._stage.scenario
+        await self._begin()
         await asyncio.sleep(scenario.warm_up_s)
         self._zero_s = stage.now()
         if scenario.warm_up:
@@ -156,8 +190,11 @@ class _World:
         self._nemesis.heal_at = self._zero_s + scenario.duration_s
         stage.loop.create_task(self._clients.load(scenario.duration_s))
         stage.loop.create_task(self._sample_usage())
+        attending = stage.loop.create_task(self._attend())
         await self._follow(expand(scenario))
         await self._clients.wait_until_finished(self._live(), scenario.finish_within_s)
+        attending.cancel()
+        await within(scenario.finish_within_s, self._await_late_results())
         await asyncio.sleep(REPAIR_BEFORE_AUDIT_S)
         live = self._live()
         self._mark("audit")
@@ -166,6 +203,17 @@ class _World:
         await self._clients.audit_archive(live, AUDIT_WEIGHTS if stage.problem is None else 0)
         for peer in live:
             stage.history.add(read_holdings(self._machines[peer].medium.connection, stage.now(), peer))
+
+    async def _await_late_results(self) -> None:
+        """A peer that had not heard of the finish may have begun an evaluation, whose result would change the audit."""
+        processes = (process for machine in self._machines for process in machine.processes)
+        for peer in [process.peer for process in processes if process.peer]:
+            while peer.node.serving and peer.node.register.finished and peer.node.breeder.is_evaluating:
+                await asyncio.sleep(1.0)
+
+    async def _attend(self) -> None:
+        await asyncio.sleep(self._stage.scenario.duration_s + ATTEND_AFTER_HEAL_S)
+        await self._operator.attend()
 
     def _live(self) -> list[int]:
         return [machine.id for machine in self._machines if machine.processes]
@@ -180,7 +228,28 @@ class _World:
         for action in actions:
             if (wait_s := self._zero_s + action.at_s - self._stage.now()) > 0:
                 await asyncio.sleep(wait_s)
+            if action is actions[-1]:
+                await self._await_the_last_stop()
             self._nemesis.apply(action)
+
+    async def _await_the_last_stop(self) -> None:
+        """It must not overtake a `continue` or cut an import short, and a mended ring needs its time to repair."""
+        stage, deadline = self._stage, self._stage.now() + LAST_STOP_WITHIN_S
+        while stage.now() < deadline + self._scoring_s() and (
+            stage.now() < self._operator.acted_at + QUIET_S
+            or self._operator.is_changing_the_run
+            or (stage.old and unfinished_imports(stage.history, len(stage.old.images)))
+        ):
+            await asyncio.sleep(1.0)
+
+    def _scoring_s(self) -> float:
+        """Time to score every old result again, if a machine that is up has an import left and no stop puts it off."""
+        old, scenario = self._stage.old, self._stage.scenario
+        if old is None or any(isinstance(fault, Stop) for fault in scenario.faults):
+            return 0.0
+        places = unfinished_imports(self._stage.history, len(old.images)).values()
+        is_due = any(place is None or self._machines[place].processes for place in places)
+        return EVALUATIONS_PER_IMPORT * len(old.results) * scenario.workload.cost_s * is_due
 
     async def _sample_usage(self) -> None:
         stage = self._stage
@@ -204,6 +273,8 @@ class _World:
     def _close(self) -> None:
         """End every task, which also brings out the failures that nobody looked at, and free the disks."""
         self._stage.loop.kill()
+        for stranger in self._nemesis.strangers:
+            stranger.end()
         for machine in self._machines:
             for process in machine.processes:
                 process.end()

@@ -1,7 +1,6 @@
 """The dashboard: one page with its style and script inlined, so that it takes one request and no cookie."""
 
 import base64
-import functools
 import hashlib
 import html
 from importlib import resources
@@ -34,12 +33,12 @@ async def overview(api: "PeerApi", run: Run, read_best: bool = True) -> Overview
 
 
 def page() -> web.Response:
-    return _answer(*_inline("index.html", _SCRIPTS), 200)
+    return _answer(*_PAGE, 200)
 
 
 def refusal(error: Refused) -> web.Response:
     """For a person whose browser asked for the page. It says nothing of the run."""
-    markup, policy = _inline("refused.html", ())
+    markup, policy = _REFUSAL
     response = _answer(markup.replace(b"/* message */", html.escape(str(error)).encode()), policy, error.status)
     response.headers.update(error.headers)
     return response
@@ -51,7 +50,6 @@ def _answer(markup: bytes, policy: str, status: int) -> web.Response:
     return response
 
 
-@functools.cache
 def _inline(name: str, scripts: tuple[str, ...]) -> tuple[bytes, str]:
     """A page, and the content security policy that allows just what it holds."""
     style = _read("style.css")
@@ -69,3 +67,7 @@ def _read(name: str) -> str:
 
 def _digest(text: str) -> str:
     return f"'sha256-{base64.b64encode(hashlib.sha256(text.encode()).digest()).decode()}'"
+
+
+# Now, while this module is being imported on a thread, so that no request reads the disk on the peer's loop.
+_PAGE, _REFUSAL = _inline("index.html", _SCRIPTS), _inline("refused.html", ())

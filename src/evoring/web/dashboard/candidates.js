@@ -80,11 +80,19 @@ function showScatter({ value: top, error }, entries) {
   const now = peerNow();
   const valueOf = (entry) => (metric === FOUND_AT ? entry.origin && Math.min(0, entry.origin.time - now) : entry.metrics[metric]);
   const points = leaders.map((entry) => ({ ...entry, value: valueOf(entry) })).filter(({ value }) => Number.isFinite(value));
-  // They come best first, so one is on the front if none before it has as low a value.
-  const front = [];
-  if (metric !== FOUND_AT) for (const point of points) if (!(front.at(-1)?.value <= point.value)) front.push(point);
+  // A name does not say which way a metric is better, so there is no front until the reader has.
+  const better = metric === FOUND_AT ? "" : (sessionStorage.getItem(`better ${metric}`) ?? "");
+  byId("better").hidden = metric === FOUND_AT;
+  if (byId("better").value !== better) byId("better").value = better;
+  // They come best first, so one is on the front if none before it has as good a value, nor one as fit a better one.
+  const [front, sign] = [[], better === "lower" ? 1 : -1];
+  for (const point of better ? points : []) {
+    if (sign * front.at(-1)?.value <= sign * point.value) continue;
+    if (front.at(-1)?.fitness === point.fitness) front.pop();
+    front.push(point);
+  }
   const onFront = new Set(front.map(({ id }) => id));
-  const legend = front.length > 0 && " Those on the line are beaten by none with a lower value.";
+  const legend = front.length > 0 && ` Those on the line are beaten by none with a ${better} value.`;
   show("scatter-note", points.length > 0 && [error && "Not current. ", `${count(points.length)} of the top ${count(top.candidates.length)}.`, legend]);
   if (!points.length) return drawNothing("scatter");
   const values = points.map(({ value }) => value);
@@ -106,13 +114,14 @@ function showScatter({ value: top, error }, entries) {
 
 function showSearch(status, { value, time, error }) {
   const { since_improvement_s: stalledS, evaluations_since_improvement: stalled, success_share: share } = status;
+  const heads = status.state === "finished" ? "headed" : "heads";
   show("search", facts([
-    ["Since the best improved", stalledS === null ? "–" : `${duration(stalledS)}, ${counted(stalled, "evaluation")}`],
+    [status.state === "finished" ? "From the best to the finish" : "Since the best improved", stalledS === null ? "–" : `${duration(stalledS)}, ${counted(stalled, "evaluation")}`],
     ["Children that beat their parents", share === null ? "–" : percent(share)],
-    ["Lineages that head an island", count(status.lineages)],
+    [`Lineages that ${status.state === "finished" ? "headed" : "head"} an island`, count(status.lineages)],
   ]));
   const row = ({ id, fitness, lineage, alive }) =>
-    [lineage, html("code", {}, lineage.slice(0, 8)), candidateLink(id, significant(fitness)), alive ? "heads an island" : "heads none"];
+    [lineage, html("code", {}, lineage.slice(0, 8)), candidateLink(id, significant(fitness)), alive ? `${heads} an island` : `${heads} none`];
   show("lineages", table({ Lineage: "", "Its best": "strong", State: "quiet" }, value?.candidates.map(row) ?? []));
   show("lineages-note", value && error && `Not current: ${error.message}. This is the list of ${moment(time)}.`);
 }

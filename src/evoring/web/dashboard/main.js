@@ -23,13 +23,14 @@ let wake = () => {}; // ends the wait between two refreshes
 
 function render() {
   const status = overview.value?.status;
-  const members = status ? withStates(ring.value?.members ?? [], status) : [];
+  const members = status ? withStates(ring.value?.members ?? [], overview) : [];
   showVerdict(overview);
   showContact(overview, members);
   if (!status) return;
-  showObstacles(overview.value);
-  showFigures(status, best, members);
-  ringView.draw(members, status);
+  const isLive = !overview.error;
+  showObstacles(overview.value, isLive);
+  showFigures(status, best, members, isLive);
+  ringView.draw(members, status, isLive);
   membership.draw(status);
   progress.draw(ring.value?.history ?? [], status, best);
   showTop(leaders, entries, status);
@@ -162,6 +163,7 @@ byId("panel").addEventListener("close", () => {
   history.replaceState(null, "", location.pathname + location.search);
 });
 byId("metric").addEventListener("input", ({ target }) => sessionStorage.setItem("metric", target.value));
+byId("better").addEventListener("input", ({ target }) => sessionStorage.setItem(`better ${byId("metric").value}`, target.value));
 byId("depth").addEventListener("input", () => wake());
 for (const region of document.querySelectorAll(".scroll")) region.addEventListener("keydown", moveInTable);
 addEventListener("input", render);

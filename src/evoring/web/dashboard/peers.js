@@ -9,11 +9,13 @@ const STATES = {
   up: "up",
   done: "done",
   retired: "retired",
+  unknown: "not known",
   joining: "joining",
   draining: "draining",
   recovered: "just recovered",
   lost: "just lost its state",
   down: "down",
+  silent: "no contact",
 };
 const TROUBLE = Object.fromEntries(Object.keys(STATES).map((state, rank) => [state, rank]));
 
@@ -25,26 +27,33 @@ function peerLinks(ids) {
 }
 
 // The table of a large ring is read less often than the status, so the status says who is down.
-function withStates(members, status) {
+// Once the serving peer is silent, nothing is known of any peer but that it had finished or was retired.
+function withStates(members, { value: { status }, error }) {
   const [down, now] = [new Set(status.down), peerNow()];
   const stateOf = ({ id, retired, role, done, outcome, started }) => {
     if (retired) return "retired";
+    if (error && status.state !== "finished") return id === status.peer ? "silent" : "unknown";
     if (down.has(id)) return "down";
     if (role !== "active") return role;
     if (done || status.state === "finished") return "done";
     return outcome in STATES && now - started < RECENT_S ? outcome : "up";
   };
-  return members.map((member) => ({ ...member, state: stateOf(member) }));
+  const hasRate = ({ id }) => !error && status.state === "running" && !down.has(id);
+  return members.map((member) => ({ ...member, state: stateOf(member), per_minute: hasRate(member) ? member.per_minute : null }));
 }
 
 function showPeers(members) {
   const wanted = byId("filter").value.trim().toLowerCase();
-  const matches = ({ id, address, state }) =>
-    /^\d+$/.test(wanted) ? String(id).startsWith(wanted) : `${address} ${STATES[state]}`.toLowerCase().includes(wanted);
+  const matches = ({ id, address, http, host, state }) => {
+    const ports = [address, http].map((each) => each?.split(":").at(-1));
+    // One or two digits are an id, since they begin nearly every port.
+    if (/^\d+$/.test(wanted)) return [String(id), ...(wanted.length > 2 ? ports : [])].some((each) => each?.startsWith(wanted));
+    return [address, http, host, STATES[state]].some((each) => each?.toLowerCase().includes(wanted));
+  };
   const rank = (member) => (String(member.id) === wanted ? Infinity : TROUBLE[member.state]);
   const found = members.filter(matches).sort((a, b) => rank(b) - rank(a) || a.id - b.id);
   const row = ({ id, state, address, evaluations, per_minute: rate }) =>
-    [id, peerLink(id), badge(state, STATES[state]), address ?? "–", count(evaluations), state === "down" ? "–" : amount(rate)];
+    [id, peerLink(id), badge(state, STATES[state]), address ?? "–", count(evaluations), rate === null ? "–" : amount(rate)];
   const columns = { Peer: "", State: "", Address: "optional", Evaluations: "number optional", "A minute": "number" };
   show("peers", table(columns, found.slice(0, PEER_ROWS).map(row)));
   const more = found.length > PEER_ROWS && `The first ${PEER_ROWS} of ${count(found.length)}, those in trouble first. Search for any other.`;
@@ -105,7 +114,7 @@ function describePeer(id, members, status) {
       ["State", badge(member.state, STATES[member.state])],
       ["Address", member.address ?? "not known"],
       member.http && ["Its dashboard", dashboardLink(member)],
-      ["Evaluations", `${count(member.evaluations)}${member.state === "down" ? "" : `, ${amount(member.per_minute)} a minute`}`],
+      ["Evaluations", `${count(member.evaluations)}${member.per_minute === null ? "" : `, ${amount(member.per_minute)} a minute`}`],
       member.cost_s && ["An evaluation takes", `${significant(member.cost_s, 3)} s`],
       member.failures > 0 && ["Failed", `${count(member.failures)}, and ${percent(member.failing_share)} of the latest`],
       member.version && ["Version", member.version],

@@ -1,18 +1,36 @@
 // Asking the peer.
 
 const TIMEOUT_MS = 6000;
+const CHECK_HOLDS_MS = 1000;
 const viewingKey = new URLSearchParams(location.search).get("key");
+let check = { at: -Infinity };
 let clockOffsetS = 0; // the peer's clock less the browser's
 
 const peerNow = () => Date.now() / 1000 + clockOffsetS;
 const sleep = (ms) => new Promise((slept) => setTimeout(slept, ms));
 
-// What it throws has a `status` if the peer answered.
-async function ask(path, timeoutMs = TIMEOUT_MS) {
-  const options = { headers: { Authorization: `Bearer ${viewingKey}` }, signal: AbortSignal.timeout(timeoutMs) };
-  const response = await fetch(`v1/${path}`, options).catch((error) => {
+function send(path, headers, timeoutMs) {
+  return fetch(`v1/${path}`, { headers, signal: AbortSignal.timeout(timeoutMs) }).catch((error) => {
+    check.at = -Infinity;
     throw new Error(error.name === "TimeoutError" ? `no answer within ${timeoutMs / 1000} s` : "no connection");
   });
+}
+
+// Any process may take the port of a peer that has stopped, so the key goes only to one that has just shown to have it.
+async function checkThePeer() {
+  const [challenge, bytes] = [crypto.randomUUID(), (text) => new TextEncoder().encode(text)];
+  const key = await crypto.subtle.importKey("raw", bytes(viewingKey), { name: "HMAC", hash: "SHA-256" }, false, ["sign"]);
+  const digest = new Uint8Array(await crypto.subtle.sign("HMAC", key, bytes(`evoring proof ${challenge}`)));
+  const shown = await (await send(`proof?challenge=${challenge}`, {}, TIMEOUT_MS)).json().catch(() => null);
+  if (shown === Array.from(digest, (byte) => byte.toString(16).padStart(2, "0")).join("")) return;
+  throw Object.assign(new Error("it does not have this run's key"), { status: 401 });
+}
+
+// What it throws has a `status` if the peer answered.
+async function ask(path, timeoutMs = TIMEOUT_MS) {
+  if (performance.now() - check.at > CHECK_HOLDS_MS) check = { at: performance.now(), passed: checkThePeer() };
+  await check.passed;
+  const response = await send(path, { Authorization: `Bearer ${viewingKey}` }, timeoutMs);
   if (!response.ok) throw Object.assign(new Error((await response.json()).message), { status: response.status });
   clockOffsetS = (Date.parse(response.headers.get("Date")) + 500 - Date.now()) / 1000 || 0;
   return response;

@@ -2,12 +2,13 @@
 
 const RADIUS = 192;
 const DOTS_UP_TO = 48;
-const REACH = { joining: [-13, 0], draining: [0, 13], retired: [-4, 4], recovered: [-26, 13], lost: [-36, 13], down: [-13, 29] };
+const REACH = { joining: [-13, 0], draining: [0, 13], retired: [-4, 4], recovered: [-26, 13], lost: [-36, 13], down: [-13, 29], silent: [-13, 29] };
 const STEPS = { ArrowRight: 1, ArrowDown: 1, ArrowLeft: -1, ArrowUp: -1, PageDown: 50, PageUp: -50 };
 
 class RingView {
   #members = [];
   #status = null;
+  #isLive = true;
   #pointed = null; // an id
 
   constructor(node) {
@@ -28,8 +29,9 @@ class RingView {
     });
   }
 
-  draw(members = this.#members, status = this.#status) {
-    [this.#members, this.#status] = [members, status];
+  draw(members = this.#members, status = this.#status, isLive = this.#isLive) {
+    [this.#members, this.#status, this.#isLive] = [members, status, isLive];
+    const hasToken = isLive && status.state === "running";
     const indices = Map.groupBy(members.keys(), (index) => members[index].state);
     const states = Object.keys(STATES).filter((state) => indices.has(state));
     const [headline, ...lines] = this.#text();
@@ -38,13 +40,13 @@ class RingView {
       svg("circle", { class: "track", r: RADIUS }),
       // Later states are drawn on top, so one dead peer shows among thousands.
       svg("g", {}, states.map((state) => svg("g", { class: `peers ${state}` }, this.#marks(state, indices.get(state))))),
-      svg("g", {}, status.state === "running" && this.#arrow("token", status.token.last_holder, "M0-170l9 25l-9-7l-9 7z")),
+      svg("g", {}, hasToken && this.#arrow("token", status.token.last_holder, "M0-170l9 25l-9-7l-9 7z")),
       svg("g", {}, this.#arrow("cursor", this.#pointed, "M-18-210h36v36h-36zM0-210v-12")),
       svg("text", { class: "headline", y: -28 }, headline),
       lines.map((line, row) => svg("text", { y: 10 + 22 * row }, line)),
     );
     const entry = (state) => html("li", { class: state }, `${count(indices.get(state).length)} ${STATES[state]}`);
-    show("legend", states.map(entry), status.state === "running" && html("li", { class: "token" }, "token"));
+    show("legend", states.map(entry), hasToken && html("li", { class: "token" }, "token"));
   }
 
   #index(id) {
@@ -91,6 +93,8 @@ class RingView {
     if (member) return [`peer ${member.id}`, STATES[member.state], member.address ?? "", counted(member.evaluations, "evaluation")];
     if (!this.#status) return [];
     const { up, peers, token, state } = this.#status;
+    if (state === "finished") return [count(peers), peers === 1 ? "peer at the finish" : "peers at the finish"];
+    if (!this.#isLive) return [`${count(up)} of ${count(peers)}`, "peers were up at the last contact"];
     const seen = token.last_seen === null ? "no token seen yet" : `token at peer ${token.last_holder}, ${ago(token.last_seen)}`;
     return [`${count(up)} of ${count(peers)}`, "peers are up", state === "running" ? seen : ""];
   }

@@ -39,8 +39,11 @@ function describeRun({ run_id: id, problem, identity, status }) {
 }
 
 function showContact({ value, time, error }, members) {
-  byId("offline").hidden = !error;
+  byId("offline").hidden = byId("panel-stale").hidden = !error;
+  byId("panel-body").classList.toggle("outdated", Boolean(error) && value?.health.level !== "finished");
   if (!error) return;
+  const ended = value?.health.level === "finished" ? "The run has finished, and the" : "Not current: the";
+  show("panel-stale", `${ended} peer that served this page does not answer.`, value && ` This is from ${moment(time)}, ${ago(time)}.`);
   if (value?.health.level === "finished") {
     const again = "Its counts may lack the last seconds. `evoring export` writes the results, and " +
       "`evoring run --keep-serving` on the run's folder serves this page again.";
@@ -48,7 +51,7 @@ function showContact({ value, time, error }, members) {
     return show("offline", html("p", {}, "The run has finished, and this peer has exited."), quiet(withCode(again)));
   }
   const problem = error.status === 401
-    ? "The peer at this address refuses the link's key, so it belongs to another run. `evoring status` prints the link of each."
+    ? "What answers at this address lacks the link's key, so it belongs to another run or program. `evoring status` prints the link of each."
     : "No news from this peer, and the page keeps trying.";
   const others = otherPeers(members, value?.status);
   byId("offline").className = "notice attention";
@@ -74,13 +77,14 @@ function dashboardLink({ http }) {
   return html("a", { href: `${scheme}://${http}/?key=${encodeURIComponent(viewingKey)}` }, http);
 }
 
-function showObstacles({ status, health }) {
+// After the finish, they are about peers that have since exited too.
+function showObstacles({ status, health }, isLive) {
   const item = ({ kind, message, peers, remedy }) => {
     const attributes = { class: `notice ${health.pressing.includes(kind) ? "attention" : "degraded"}`, "data-key": kind };
     const who = peers.length > 0 && [" Peers: ", peerLinks(peers), "."];
     return html("li", attributes, html("p", {}, withCode(message), who), quiet(withCode(remedy)));
   };
-  show("obstacles", status.obstacles.map(item));
+  show("obstacles", (isLive || status.state !== "finished") && status.obstacles.map(item));
 }
 
 function bestFigure(status, { value, time, error }) {
@@ -90,20 +94,27 @@ function bestFigure(status, { value, time, error }) {
   return [candidateLink(value.id, significant(value.fitness)), aim];
 }
 
-function showFigures(status, best, members) {
+function showFigures(status, best, members, isLive) {
   const { peers, up, margin, remaining_s: remaining, evaluations_per_minute: rate } = status;
-  const failed = `${count(status.failures)} failed${status.infeasible ? `, ${count(status.infeasible)} infeasible` : ""}`;
+  const failed = `${count(status.failures)} failed${status.infeasible ? `, ${count(status.infeasible)} infeasible` : ""}${status.pruned ? `, ${count(status.pruned)} pruned` : ""}`;
   const majority = margin < 0 ? `${count(-margin)} short of a majority` : `a majority survives ${counted(margin, "more failure")}`;
   const fullest = Math.max(0, ...members.map((member) => member.archive_share));
   const copies = `${status.copies} copies of each, ${status.missing_copies ? count(status.missing_copies) : "none"} missing`;
   const left = remaining === null ? "no end foreseen" : `about ${duration(remaining)} left`;
+  const [isOver, then] = [status.state === "finished", "at the last contact"];
+  const throughput = isOver
+    ? [status.elapsed_s ? amount((60 * status.evaluations) / status.elapsed_s) : "–", "a minute, over the whole run"]
+    : [amount(rate), isLive ? `a minute, ${amount(rate / Math.max(1, up))} a peer` : `a minute, ${then}`];
+  const presence = isOver && !isLive
+    ? ["Peers", count(peers), "at the finish"]
+    : ["Peers up", `${count(up)} / ${count(peers)}`, !isLive ? then : status.members.length && !isOver ? majority : ""];
   const figures = [
     ["best", "Best fitness", ...bestFigure(status, best)],
     ["evaluations", "Evaluations", count(status.evaluations), failed],
-    ["rate", "Throughput", amount(rate), `a minute, ${amount(rate / Math.max(1, up))} a peer`],
-    ["up", "Peers up", `${count(up)} / ${count(peers)}`, status.members.length ? majority : ""],
+    ["rate", "Throughput", ...throughput],
+    ["up", ...presence],
     ["room", "Archive room used", percent(fullest), `where it is fullest; ${copies}`],
-    ["elapsed", "Run time", duration(status.elapsed_s), status.state === "running" ? left : status.state],
+    ["elapsed", "Run time", duration(status.elapsed_s), !isLive && !isOver ? then : status.state === "running" ? left : status.state],
   ];
   const tile = ([id, name, value, note]) => {
     const figure = html("b", { id, class: (value.textContent ?? value).length > 8 ? "long" : "" }, value);

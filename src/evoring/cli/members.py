@@ -1,0 +1,165 @@
+"""Commands that take members out of a ring. Each is durable once it has answered, and safe to repeat."""
+
+import socket
+import time
+from contextlib import suppress
+from typing import Annotated
+
+from cyclopts import Parameter
+
+from evoring.cli import words
+from evoring.cli.target import ANY, USUAL_WAIT_S, Json, RunFile, Target, with_operand
+from evoring.cli.terminal import print_json, say, warn
+from evoring.client import Client
+from evoring.host.network.addresses import parse_address
+from evoring.launch.share import parse_ids, spell_ids
+from evoring.model import limits
+from evoring.model.errors import InvalidInput, NotFound, Unsure
+from evoring.model.views import Member, Recovery, Status
+
+LOOK_S = 1.0
+RECOVER_WAIT_S = 60.0
+
+Hosts = Annotated[
+    tuple[str, ...], Parameter(help="Every peer of this host, as `status --peers` names it. It may be repeated.")
+]
+
+
+def retire(
+    run_file: RunFile = None, peer: str | None = None, /, *, host: Hosts = (), target: Target = ANY, json: Json = False
+) -> None:
+    """
+    Parameters
+    ----------
+    peer
+        The id of a peer that is down, or a list such as 8-15,40. They stop being members.
+    """
+    run_file, ids = _chosen(run_file, peer, host, target)
+    with target.connect(run_file) as client:
+        client.retire(*ids)
+    print_json({"retired": ids}) if json else say(f"Retired: {spell_ids(ids)}.")
+
+
+def drain(
+    run_file: RunFile = None,
+    peer: str | None = None,
+    /,
+    *,
+    host: Hosts = (),
+    until_left: bool = False,
+    target: Target = ANY,
+    json: Json = False,
+) -> None:
+    """
+    Parameters
+    ----------
+    peer
+        The id of a peer that is up, or a list such as 8-15,40.
+    until_left
+        Return only when they have left, and their machines can be switched off.
+    """
+    run_file, ids = _chosen(run_file, peer, host, target)
+
+    def drain_those_up(client: Client) -> list[int]:
+        """In a large ring some peer is nearly always down, and that should not hold up the others."""
+        down = set(client.status().down)
+        client.drain(*(up := [each for each in ids if each not in down] or ids))
+        return up
+
+    members = target.insist(run_file, lambda client: client.ring().members, USUAL_WAIT_S) if until_left else []
+    asked, ids = ids, target.insist(run_file, drain_those_up, USUAL_WAIT_S)
+    if until_left:
+        _await_leaving(run_file, target, ids)
+        with target.connect(run_file) as client:
+            while client.answering([each for each in members if each.id in ids]):  # its history goes last
+                time.sleep(LOOK_S / 4)
+    told = "Left: {}." if until_left else "Leaving: {}. They exit once they have handed everything over."
+    print_json({"left" if until_left else "leaving": ids}) if json else say(told.format(spell_ids(ids)))
+    if down := sorted(set(asked) - set(ids)):
+        raise Unsure(f"down, and not drained: {words.named(down)}. Repeat this once they are back, or `retire` them")
+
+
+def recover(run_file: RunFile = None, /, *, confirm: bool = False, target: Target = ANY, json: Json = False) -> None:
+    """Go on with the members that are left, when most are gone for good.
+
+    It names those that are out of reach, and what only they hold. If they may come back with their disks, wait instead.
+
+    Parameters
+    ----------
+    confirm
+        Give them up. Without it nothing changes.
+    """
+    with target.connect(run_file, RECOVER_WAIT_S) as client:
+        recovery = client.recover(confirm=confirm)
+        print_json(recovery) if json else say(_account(recovery))  # first, as the losses cannot be counted again
+        if confirm and recovery.given_up:
+            with suppress(NotFound):  # an empty archive is an answer too
+                client.best()
+            if not json:
+                say("The ring works again.")
+
+
+def _account(recovery: Recovery) -> str:
+    given_up, lost = recovery.given_up, recovery.lost
+    if not given_up:
+        return f"The ring works, with {len(recovery.members)} members. Nobody is given up; `retire` takes single peers."
+    counts = f"{len(given_up)} of {len(given_up) + len(recovery.members)} members"
+    lines = [
+        f"{'Gave' if recovery.confirmed else 'This would give'} up {counts}: {spell_ids(given_up)}.",
+        f"The ring {'goes on' if recovery.confirmed else 'would go on'} with {spell_ids(recovery.members)}.",
+        f"Lost with them: {lost.leaders:,} leaders' weights, and about {lost.acknowledged:,} acknowledged entries.",
+    ]
+    if lost.first_rank:
+        lines.append(
+            f"The best of those leaders has rank {lost.first_rank:,}, and `top` is exact only above a lost one."
+        )
+    if lost.uncounted:
+        lines.append(f"The acknowledged entries of {words.named(lost.uncounted)} could not be counted.")
+    lines.append(
+        "Not counted: what they found or archived in their last seconds, or while cut off, and islands that have no "
+        "copy here. Some leaders may yet come back from their finders' islands. A member that returns after all joins "
+        "as a new one, and brings what it has."
+    )
+    if not recovery.confirmed:
+        lines.append("Nothing has changed. If they are gone for good, repeat this with --confirm.")
+    return "\n".join(lines)
+
+
+def _chosen(
+    run_file: str | None, peer: str | None, hosts: tuple[str, ...], target: Target
+) -> tuple[str | None, list[int]]:
+    """The run file, and the ids that were given or that the hosts have."""
+    if not hosts:
+        run_file, peer = with_operand(run_file, peer, "the PEER's id, or --host NAME,")
+        return run_file, parse_ids(peer, limits.IDS, open_length=0)
+    if peer is not None or (run_file and target.dir and not run_file.endswith(".toml")):
+        raise InvalidInput("give the peers' ids or --host, not both")
+    with target.connect(run_file) as client:
+        members = client.ring().members
+    return run_file, sorted({id for host in hosts for id in _on_host(members, host)})
+
+
+def _on_host(members: list[Member], host: str) -> list[int]:
+    names = {host}
+    if not any(each.host == host for each in members):
+        with suppress(OSError, UnicodeError):
+            names.update(str(found[4][0]) for found in socket.getaddrinfo(host, None))
+    ids = [m.id for m in members if m.host in names or (m.address and parse_address(m.address).host in names)]
+    if not ids:
+        raise InvalidInput(f"no member is on the host {host!r}; `evoring status --peers` lists their hosts")
+    return ids
+
+
+def _await_leaving(run_file: str | None, target: Target, ids: list[int]) -> None:
+    def status_since(client: Client) -> Status:
+        client.drain(*ids)  # harmless by now, and it brings a peer that lags up to date
+        return client.status()
+
+    told: list[int] = []
+    while True:
+        status = target.insist(run_file, status_since, USUAL_WAIT_S)
+        if not set(ids) & set(status.members):
+            return
+        if (down := sorted(set(ids) & set(status.down))) and told != down:
+            warn(f"waiting for {words.named(told := down)}, now down; start them again, or `retire` them")
+        time.sleep(LOOK_S)

@@ -1,0 +1,121 @@
+"""The one way by which an old run's results enter a node. Nothing else in `fork` knows the node's parts.
+
+They take the paths of the peer's own results, so every promise covers them from then on.
+"""
+
+import asyncio
+from collections.abc import Awaitable, Callable, Iterable
+from typing import Literal
+
+from evoring.model.errors import NoRoom
+from evoring.model.record import Record
+from evoring.peer.node import Node
+from evoring.peer.ports import WITHDRAWN, Failed
+
+LOOK_S = 0.1
+RETRY_S = 2.0
+
+Outcome = Literal["known", "added", "failed", "no_room"]
+
+
+class Intake:
+    def __init__(self, node: Node) -> None:
+        self.run, self.log, self.spawn = node.ctx.run, node.ctx.log, node.ctx.spawn
+        self.peer = node.ctx.me
+        self.slots = node.breeder.slots
+        # By old folder: how many results are left, and a digest of their order. It is saved with the islands, so a
+        # restart from any disk or copy goes on from where that state was saved.
+        self.progress = node.state.imports
+        self._node = node
+        self._changed = asyncio.Event()
+        self._submitted: dict[bytes, None] = {}
+        node.register.listeners += [self._changed.set, self._heed_a_stop]
+
+    def begin(self, work: Callable[[], Awaitable[object]]) -> None:
+        """The peer is not done, and does not leave, until the work has ended."""
+
+        async def run() -> None:
+            await work()
+            self._node.state.seeks_imports = False
+            self._node.termination.look()
+
+        self._node.state.seeks_imports = True
+        self.spawn(run())
+
+    def note_known(self, ids: Iterable[bytes]) -> None:
+        """So that no peer is granted them by this one."""
+        for id in ids:
+            self._node.claims.known.add(id)
+
+    def reserve(self, evaluations: int) -> None:
+        """Keeps that much of the budget from the search, for calls of `evaluate` with `reserved`."""
+        self._node.state.reserved += evaluations
+
+    async def evaluate(
+        self, id: bytes, structure: bytes, old: tuple[Record, ...] = (), *, reserved: bool = False
+    ) -> Record | None:
+        """None if it fails. `old` is an earlier result to score again, and its parents."""
+        while True:
+            await self._await_a_turn()
+            self.reserve(-reserved)  # the submit counts in its place
+            self._submitted[id] = None
+            result = await self._node.breeder.submit(id, structure, old)
+            self._submitted.pop(id, None)
+            if not isinstance(result, Failed):
+                return result
+            if result.began and result.error != WITHDRAWN:
+                return None
+            self.reserve(reserved)
+            await asyncio.sleep(RETRY_S)
+
+    async def add(
+        self, old: Record, island: int | None, archived: bool, rescore: Callable[[], Awaitable[Record | None]] | None
+    ) -> Outcome:
+        """Without `rescore` it keeps its old score. A saved outbox forgets which results are for the archive, so such
+        a one is added only once it is there."""
+        node, record = self._node, old
+        await self._await_a_turn()
+        found = await node.lookup.find_nearby(old.id) if island is None or rescore else None
+        if found and island is None and (found.archived or not archived):
+            return "known"
+        if rescore:  # another peer may have scored it, or this one before a crash
+            scored = self._held(old.id) or (found and await node.lookup.fetch(old.id, found.holders)) or await rescore()
+            if scored is None:
+                return "failed"
+            record = scored
+        node.state.islands.inherit(island, record)
+        if archived and await self._archive(record):
+            return "added"
+        node.outbox.post(record, late=True)
+        while island is None and record.id in node.outbox.records:
+            await asyncio.sleep(LOOK_S)
+        return "no_room" if archived else "added"
+
+    async def save(self) -> None:
+        self._node.replicator.changed()
+        await self._node.replicator.flush()
+
+    def _held(self, id: bytes) -> Record | None:
+        state = self._node.state
+        members = state.islands.records.values() if id in state.islands else ()
+        return next((record for record in members if record.id == id), state.outbox.records.get(id))
+
+    async def _archive(self, record: Record) -> bool:
+        try:
+            await self._node.lookup.require_room(record.id)
+        except NoRoom:
+            return False
+        await asyncio.shield(self._node.migration.send_with_receipt(record))
+        return True
+
+    def _heed_a_stop(self) -> None:
+        for id in list(self._submitted) if self._node.register.run_state.stop_asked else ():
+            self._node.breeder.withdraw_submit(id)
+
+    async def _await_a_turn(self) -> None:
+        """An operator's stop puts the rest off until the run is continued."""
+        register, replicator = self._node.register, self._node.replicator
+        while register.run_state.stop_asked or register.finished or register.exiting:
+            self._changed.clear()
+            await self._changed.wait()
+        await replicator.until(lambda: replicator.keeps_up)

@@ -1,0 +1,363 @@
+"""Keeps a machine whose fitness function is not the run's from contributing. Real and simulated pools both use it.
+
+It tests workers, and needs no other peer's opinion:
+
+- A worker with new inputs takes no job until it has reproduced the run's reference. If the code or the data has
+  changed, it must reproduce one of the best results too. One worker passes for all that have the same inputs.
+- A result under which an input changed is still in flight until the worker has passed again.
+- Now and then, and after a record by a wide margin, a worker reproduces the reference between two jobs.
+- The best never falls (P4), so a *wild* record, as when a loss drops to 0, is handed over only after that and a repeat.
+  It is spooled at once, and the peer is told, as no list is exact without it.
+  If the process ends meanwhile, the next takes it up once it has reproduced the reference.
+
+An evaluation that fails shows no difference, and is tried again later. A run file without a reference leaves its part
+to the first results, which a newcomer fetches from the ring. These evaluations count towards nothing.
+"""
+
+import asyncio
+import enum
+import itertools
+import math
+from collections.abc import Callable, Sequence
+from typing import NoReturn, Protocol
+
+import msgspec
+
+from evoring.host.evaluator.inputs import Fingerprints, changed
+from evoring.host.evaluator.problem import is_close
+from evoring.host.evaluator.protocol import Hashed
+from evoring.host.evaluator.samples import Exchange, Sample, Samples
+from evoring.model.record import Record
+from evoring.model.search import SLOW_REFERENCE_S, Run
+from evoring.peer.ports import COMPLAINT, Evaluated, EventLog, Failed, Held, Network, PeerStopped
+
+TRIES = 3
+FINGERPRINTS = 64
+HASHES = 16
+LONGEST_PAUSE_S = 30.0
+WIDE_MARGIN = 3.0  # times the usual distance of a result from the best
+WILD_MARGIN = 30.0  # the same
+WILD_SHARE = 0.99  # and of the best itself
+USUAL_AFTER = 8  # results
+ANY_RECORD_AFTER = 4000  # results without one
+RECHECK_SHARE = 0.0005  # of the time spent on evaluations
+RECHECK_AFTER_S = 30.0  # of evaluations, at the least
+SAVE_EVERY_S = 10.0
+SURVEY_S = 0.25
+PATIENCE_S = 2.0
+FOUNDERS_PATIENCE_S = 30.0  # for a machine with the run's hashes to turn up
+LAST_WORDS_S = 2.0  # for the ring to hear why
+DIFFERS = "the peer's fitness function differs from the run's"
+ADVICE = (
+    "Restore the problem's code and data, or mend this machine. If the fitness is meant to vary, "
+    "set `noisy = true` under [problem]; if it only rounds differently, raise `tolerance` there"
+)
+
+
+class Standing(enum.IntEnum):
+    PASSED = 0
+    IN_DOUBT = 1  # a test was cut short
+    REFUSED = 2
+
+
+class Passes(msgspec.Struct, array_like=True, frozen=True):
+    """With what this data folder's machine has passed, oldest first."""
+
+    fingerprints: Fingerprints = ()
+    hashes: tuple[str, ...] = ()
+    standing: Standing = Standing.PASSED
+
+
+class Repeat(msgspec.Struct, frozen=True):
+    record: Record
+    inputs: Fingerprints
+    agrees: bool
+
+
+class Subject(Protocol):
+    """One worker. If it dies, its pool cancels whatever awaits it."""
+
+    async def hash(self, data_files: tuple[str, ...] | None) -> Hashed: ...
+
+    async def repeat(self, sample: Sample, scale: float) -> Repeat | Failed: ...
+
+
+class Check:
+    def __init__(
+        self,
+        run: Run,
+        network: Network,
+        seeds: Sequence[str],
+        log: EventLog,
+        kept: tuple[Passes, Samples],
+        keep: Callable[[Passes | Samples], None],
+        is_applicant: bool,
+    ) -> None:
+        """`kept` is what an earlier process gave to `keep`. The peer must use `self.network`."""
+        self.has_passed = asyncio.Event()
+        self.refusal: str | None = None
+        self.pass_on: Callable[[Failed | Held], None] = lambda output: None  # the pool's way to the peer
+        self._passes, self._samples = kept
+        self._began_as = self._passes.standing
+        self.network = Exchange(network, seeds, lambda: (self._passes.hashes, self._samples))
+        self._problem, self._sign, self._run = run.problem, run.problem.sign, run.reference
+        self._reference = run.reference.record()
+        self._log = log
+        self._keep = keep
+        self._is_applicant = is_applicant
+        self._now = asyncio.get_running_loop().time
+        self._turn = asyncio.Lock()
+        self._refused = asyncio.Event()
+        self._is_doubted = self._passes.standing != Standing.PASSED
+        self._best = -math.inf
+        self._usual_gap = 0.0
+        self._results = self._since_record = self._confirmed = 0
+        self._unchecked_s = 0.0
+        self._saved_at, self._is_saved = -math.inf, True
+
+    @property
+    def limit(self) -> float:
+        """A worker asks before it hands over a result with a higher score."""
+        return max(self._beyond(WILD_MARGIN), self._best + WILD_SHARE * abs(self._best))
+
+    def _beyond(self, margin: float) -> float:
+        return math.inf if self._results < USUAL_AFTER else self._best + margin * self._usual_gap
+
+    def trusts(self, inputs: Fingerprints) -> bool:
+        return not self._is_doubted and not changed(inputs, self._passes.fingerprints)
+
+    async def trusts_spool(self) -> bool:
+        """That of the last process. If this machine is refused meanwhile, it never returns."""
+        if self._began_as == Standing.IN_DOUBT:
+            await self.has_passed.wait()
+        return self._began_as != Standing.REFUSED
+
+    async def refused(self) -> NoReturn:
+        await self._refused.wait()
+        await asyncio.sleep(LAST_WORDS_S if not self._is_applicant or self.has_passed.is_set() else 0)
+        raise PeerStopped(self.refusal)
+
+    async def admit(self, worker: Subject, inputs: Fingerprints) -> None:
+        """Returns once a worker that has had these inputs may take jobs."""
+        if not self.trusts(inputs):
+            async with self._turn:
+                if not self.trusts(inputs):
+                    inputs = await self._examine(worker, inputs)
+        self._accept(inputs)
+        self.has_passed.set()
+
+    async def confirm(self, worker: Subject, sample: Sample, inputs: Fingerprints) -> Record | None:
+        """What to hand over for a result that a worker has kept back. None: the job must be done again."""
+        record, parents = sample[0], sample[1:]
+        await self.admit(worker, inputs)
+        if not self.trusts(inputs):  # they have changed once more
+            again = await self._repeat_in_turn(worker, sample)
+            if isinstance(again, Failed):
+                return None
+            record = again.record
+        self._note_best(parents)
+        if record.fitness * self._sign <= self.limit:
+            return record
+        confirmed = self._confirmed
+        self.pass_on(Held(COMPLAINT, record))
+        self._stand(max(self._passes.standing, Standing.IN_DOUBT))
+        async with self._turn:
+            if confirmed != self._confirmed:  # one record that passes releases all that have waited for it
+                return record
+            found = await self._repeats(worker, (record, *parents), insist=False)
+            await self._reproduce(worker, self._typical(), suspects_results=True)
+            self._stand(Standing.PASSED)
+            self._confirmed += 1
+        return found[-1].record if found and not found[-1].agrees else record
+
+    def note(self, result: Evaluated, parents: Sample) -> bool:
+        """For every result that is handed over. Whether it is time for `recheck`."""
+        if self._problem.noisy:
+            return False
+        record = result.record
+        self._note_best(parents[:1])
+        margin = WIDE_MARGIN if self._since_record < ANY_RECORD_AFTER else 0.0
+        if self._beyond(margin) < record.fitness * self._sign <= self.limit:
+            self._unchecked_s = math.inf
+        self._results += 1
+        self._since_record += 1
+        gap = abs(record.fitness * self._sign - self._best) if self._best > -math.inf else 0.0
+        self._note_best((record,))
+        self._usual_gap += (gap - self._usual_gap) / min(self._results, 16)
+        had_enough = self._samples.are_enough
+        self._is_saved &= result.is_loser or not self._samples.add((record, *parents), self._sign)
+        if not self._is_saved and (not had_enough or self._now() - self._saved_at > SAVE_EVERY_S):
+            self.save()
+        self._unchecked_s += result.seconds
+        if self._reference is None and not had_enough and self._results == 1 and result.seconds < SLOW_REFERENCE_S:
+            return True  # nobody has seen yet whether this fitness function repeats itself
+        cost_s = self._run.seconds if self._reference else result.seconds
+        if is_due := self._unchecked_s > max(RECHECK_AFTER_S, cost_s / RECHECK_SHARE):
+            self._unchecked_s = 0.0
+        return is_due
+
+    async def recheck(self, worker: Subject) -> None:
+        async with self._turn:
+            await self._reproduce(worker, self._typical(), insist=False, suspects_results=True)
+
+    async def works(self, worker: Subject) -> bool:
+        """Whether a structure that has been evaluated before still can be."""
+        typical = self._typical()
+        return not typical or isinstance(await self._repeat_in_turn(worker, typical[0]), Repeat)
+
+    def complain(self, failure: Failed) -> None:
+        if not self.has_passed.is_set():  # there may be no member yet
+            self._log("evaluation_failed", id=None, error=failure.error, traceback=failure.traceback)
+        if self.has_passed.is_set() or not self._is_applicant:
+            self.pass_on(msgspec.structs.replace(failure, job=COMPLAINT))
+
+    def save(self) -> None:
+        if not self._is_saved:
+            self._saved_at, self._is_saved = self._now(), True
+            self._keep(Samples(self._samples.first, self._samples.best))
+
+    async def _examine(self, worker: Subject, inputs: Fingerprints) -> Fingerprints:
+        hash, passes = await self._hash(worker), self._passes
+        is_same = bool(hash) and hash in (*self._run.hashes, *passes.hashes)
+        if self._problem.noisy:
+            if self._run.hashes and hash not in self._run.hashes:
+                await self._refuse(
+                    "its code or data has changed, and noisy scores cannot show whether that matters",
+                    f'Restore them, or `evoring fork` the run. If the fitness is as it was, add "{hash}" to '
+                    "`hashes` under [reference] in the run file",
+                )
+        else:
+            # The hash cannot cover a file that is first opened during an evaluation.
+            is_same &= not (changed(inputs[1:], passes.fingerprints) and inputs[0] in passes.fingerprints)
+            is_slow = self._run.seconds >= SLOW_REFERENCE_S
+            if self._is_doubted or not (is_same and is_slow):
+                self._log("fitness_checking")
+                if not self._samples.are_enough and not (self._reference and is_same):
+                    await self._fetch_samples(hash, is_same)
+                for samples in (self._typical(), [] if is_same else self._samples.best):
+                    inputs = await self._reproduce(worker, samples) or inputs
+        hashes = (*(each for each in passes.hashes if each != hash), hash)[-HASHES:]
+        self._passes, self._is_doubted = Passes(passes.fingerprints, hashes), False
+        self._accept(inputs)
+        self._keep(self._passes)
+        self._log("fitness_verified", id=next((each[0].id.hex() for each in self._typical()), ""), hash=hash)
+        return inputs
+
+    async def _hash(self, worker: Subject) -> str:
+        for failures in itertools.count(1):
+            found = await worker.hash(self._run.data_files if self._run.hashes else None)
+            if found.hash or not self._problem.noisy:
+                break
+            self.complain(Failed(COMPLAINT, f"cannot read all of {', '.join(found.data_files)}", "", 0.0))
+            await asyncio.sleep(min(failures**2 / 2, LONGEST_PAUSE_S))
+        return found.hash
+
+    async def _fetch_samples(self, hash: str, is_same: bool) -> None:
+        """Gives up only if the run seems to have no results yet.
+
+        A machine whose hash is not the run's, and that has no reference to try, waits for the results of one whose is.
+        """
+        exchange, began, has_told = self.network, self._now(), False
+        is_unproven = bool(self._run.hashes) and not (self._reference or is_same or self._passes.hashes)
+        while exchange.seeds:
+            asked_at, answers = self._now(), await exchange.survey(SURVEY_S + min(self._now() - began, 10) / 2)
+            holders = [answer.asked for answer in answers if answer.has_samples]
+            if holders and (samples := await exchange.fetch(holders[-1])):
+                self._samples, self._is_saved = samples, False
+                self.save()
+                return
+            waited_s, passed = self._now() - began, {each for answer in answers for each in answer.hashes}
+            all_answer = len(answers) == len(exchange.seeds)
+            if is_unproven:
+                is_futile = all_answer and waited_s > FOUNDERS_PATIENCE_S and passed.isdisjoint(self._run.hashes)
+                gives_up = is_futile or hash in passed
+            else:
+                is_futile = waited_s > PATIENCE_S and not (self._is_applicant and self._reference is None)
+                gives_up = is_futile or bool(passed) or all_answer
+            if gives_up and not holders:
+                return
+            if not has_told and waited_s > PATIENCE_S:
+                has_told = True
+                self._log("fitness_waits")
+            await asyncio.sleep(asked_at + SURVEY_S - self._now())
+
+    def _typical(self) -> list[Sample]:
+        return [(self._reference,)] if self._reference else self._samples.first
+
+    @property
+    def _scale(self) -> float:
+        """A loss that has converged to 0 has the rounding errors of a typical one."""
+        return min((abs(sample[0].fitness) for sample in self._typical()), default=0.0)
+
+    async def _reproduce(
+        self, worker: Subject, samples: list[Sample], insist: bool = True, suspects_results: bool = False
+    ) -> Fingerprints:
+        """One of them must come out again. Gives the inputs with which it did."""
+        misses: list[tuple[Record, str]] = []
+        for sample in samples:
+            found = await self._repeats(worker, sample, insist)
+            if not found and not insist:
+                return ()
+            if found and found[-1].agrees:
+                return found[-1].inputs
+            misses.append((sample[0], f"gives {found[-1].record.fitness!r}" if found else "finds it infeasible"))
+        if len(misses) > 1 or (misses and misses[0][0] is self._reference):  # one sample alone may be a fluke
+            if suspects_results:
+                self._keep(Samples(self._samples.first))
+            await self._refuse(_finding(*misses[0]))
+        return ()
+
+    async def _repeats(self, worker: Subject, sample: Sample, insist: bool) -> list[Repeat]:
+        """Until the last agrees with the sample or with an earlier one. Empty if it could not be evaluated."""
+        found: list[Repeat] = []
+        failures = itertools.count(1)
+        while True:
+            output = await worker.repeat(sample, self._scale)
+            if isinstance(output, Repeat):
+                scores = (each.record.fitness for each in found)
+                close = (is_close(each, output.record.fitness, self._problem.tolerance, self._scale) for each in scores)
+                if output.agrees or any(close):
+                    return [*found, output]
+                found.append(output)
+                if len(found) == TRIES:
+                    gives = ", ".join(repr(each.record.fitness) for each in found)
+                    await self._refuse(_finding(sample[0], f"gives {gives}"))
+            elif output.infeasible or not insist:
+                return []
+            else:
+                self.complain(output)
+                await asyncio.sleep(min(next(failures) ** 2 / 2, LONGEST_PAUSE_S))
+
+    async def _repeat_in_turn(self, worker: Subject, sample: Sample) -> Repeat | Failed:
+        async with self._turn:
+            return await worker.repeat(sample, self._scale)
+
+    async def _refuse(self, finding: str, advice: str = ADVICE) -> NoReturn:
+        """Never ends, and so keeps the turn from every other worker."""
+        self.refusal, self._is_doubted, self._is_saved = f"{DIFFERS}: {finding}. {advice}", True, True
+        self._stand(Standing.REFUSED)
+        self._log("fitness_differs", message=f"{DIFFERS}: {finding}")
+        self.pass_on(Failed(COMPLAINT, f"{DIFFERS}: {finding}", "", 0.0))
+        self._refused.set()
+        while True:
+            await asyncio.sleep(3600)
+
+    def _note_best(self, records: Sample) -> None:
+        for record in records:
+            if (score := record.fitness * self._sign) > self._best:
+                self._best, self._since_record = score, 0
+
+    def _accept(self, inputs: Fingerprints) -> None:
+        known = self._passes.fingerprints
+        if any(each not in known for each in inputs):
+            fingerprints = (*(each for each in known if each not in inputs), *inputs)[-FINGERPRINTS:]
+            self._passes = msgspec.structs.replace(self._passes, fingerprints=fingerprints)
+            self._keep(self._passes)
+
+    def _stand(self, standing: Standing) -> None:
+        self._passes = msgspec.structs.replace(self._passes, standing=standing)
+        self._keep(self._passes)
+
+
+def _finding(record: Record, outcome: str) -> str:
+    return f"{record.id.hex()} scored {record.fitness!r} in this run, but this machine {outcome}"

@@ -1,0 +1,104 @@
+"""The folders in which evaluations keep checkpoints. Any number of machines may share them.
+
+    ID/lock      locked by the evaluation that uses the folder; holds its highest step, and whether it has ended
+    ID/files/    the evaluation's own
+    removed-*    a folder that is being deleted
+
+A lock ends with its process, so a folder is either in use or free for the next evaluation of that structure.
+"""
+
+import fcntl
+import itertools
+import math
+import os
+import shutil
+import struct
+import time
+from contextlib import suppress
+from pathlib import Path
+
+ENDED_KEPT_S = 600.0  # if its peer went down before it could remove the folder
+UNUSED_KEPT_S = 7 * 24 * 3600.0
+_STATE = struct.Struct("<d?")
+
+
+class Checkpoints:
+    def __init__(self, folder: Path) -> None:
+        """If another evaluation of the structure has the folder, as in a partition, this one works on a copy."""
+        for number in itertools.count():
+            self._folder = folder.with_name(f"{folder.name}.{number}") if number else folder
+            (self._folder / "files").mkdir(parents=True, exist_ok=True)
+            if (lock := _lock(self._folder)) is not None:
+                break
+        assert lock is not None
+        self._lock, self.files = lock, self._folder / "files"
+        self.step, _ = _state(lock)
+        if number and not os.listdir(self.files):
+            with suppress(OSError):  # the other may replace a file meanwhile
+                shutil.copytree(folder / "files", self.files, dirs_exist_ok=True)
+        self.note(self.step)
+
+    def note(self, step: float, has_ended: bool = False) -> None:
+        self.step = step
+        with suppress(OSError):
+            os.pwrite(self._lock, _STATE.pack(step, has_ended), 0)
+
+    def size_bytes(self) -> int:
+        size = 0
+        for folder, _, names in os.walk(self.files):
+            for name in names:
+                with suppress(FileNotFoundError):
+                    size += os.lstat(os.path.join(folder, name)).st_size
+        return size
+
+    def close(self, keep: bool) -> None:
+        if not keep:
+            _delete(self._folder)
+        fcntl.flock(self._lock, fcntl.LOCK_UN)  # the user's forks have the descriptor too
+        os.close(self._lock)
+
+
+def remove(folder: Path, ended_s: float = 0.0, unused_s: float = 0.0) -> None:
+    """Unless it is in use, or has been more lately than that."""
+    with suppress(OSError):
+        if (lock := _lock(folder)) is not None:
+            try:
+                kept_s = ended_s if _state(lock)[1] else unused_s
+                if not kept_s or time.time() - os.fstat(lock).st_mtime > kept_s:
+                    _delete(folder)
+            finally:
+                os.close(lock)
+
+
+def sweep(root: Path, is_finished: bool) -> int:
+    """Removes the folders that were left behind. Gives how many there were to look at."""
+    for folder in root.glob("removed-*"):
+        shutil.rmtree(folder, ignore_errors=True)
+    folders = list(root.glob("[0-9a-f]*"))
+    for folder in folders:
+        remove(folder, 0.0 if is_finished else ENDED_KEPT_S, UNUSED_KEPT_S)
+    return len(folders)
+
+
+def _lock(folder: Path) -> int | None:
+    lock = os.open(folder / "lock", os.O_RDWR | os.O_CREAT, 0o600)
+    try:
+        fcntl.flock(lock, fcntl.LOCK_EX | fcntl.LOCK_NB)
+        if os.fstat(lock).st_nlink:  # or it was removed meanwhile
+            return lock
+    except BlockingIOError:
+        pass
+    os.close(lock)
+    return None
+
+
+def _state(lock: int) -> tuple[float, bool]:
+    content = os.pread(lock, _STATE.size, 0)
+    return _STATE.unpack(content) if len(content) == _STATE.size else (-math.inf, False)
+
+
+def _delete(folder: Path) -> None:
+    """It first loses its name, so that nobody resumes from a part of the files or makes a new lock among them."""
+    with suppress(OSError):
+        folder = folder.rename(folder.with_name(f"removed-{folder.name}-{time.time_ns()}"))
+    shutil.rmtree(folder, ignore_errors=True)

@@ -1,0 +1,57 @@
+"""The files in which a data folder remembers the checks of its evaluators. Losing one costs only another check."""
+
+import contextlib
+import os
+import queue
+import threading
+import zlib
+from pathlib import Path
+from typing import TypeVar
+
+import msgspec
+
+from evoring.host.evaluator.check import Passes
+from evoring.host.evaluator.samples import Samples
+
+T = TypeVar("T", Passes, Samples)
+CLOSE_S = 1.0
+_NAMES = {Passes: "check.passes", Samples: "check.samples"}
+
+
+class Memory:
+    """Writes on a thread of its own, as the disk may hang."""
+
+    def __init__(self, folder: Path) -> None:
+        self._folder = folder
+        self._latest: dict[str, Passes | Samples] = {}
+        self._wake: queue.SimpleQueue[bool] = queue.SimpleQueue()
+        self._thread = threading.Thread(target=self._write_all, daemon=True, name="checks")
+        self._thread.start()
+
+    def read(self) -> tuple[Passes, Samples]:
+        return self._read(Passes), self._read(Samples)
+
+    def keep(self, value: Passes | Samples) -> None:
+        self._latest[_NAMES[type(value)]] = value
+        self._wake.put(True)
+
+    def close(self) -> None:
+        self._wake.put(False)
+        self._thread.join(CLOSE_S)
+
+    def _read(self, kind: type[T]) -> T:
+        with contextlib.suppress(OSError, msgspec.DecodeError):
+            content = (self._folder / _NAMES[kind]).read_bytes()
+            if content[:4] == zlib.crc32(content[4:]).to_bytes(4):
+                return msgspec.msgpack.decode(content[4:], type=kind)
+        return kind()
+
+    def _write_all(self) -> None:
+        while self._wake.get():
+            while self._latest:
+                name, value = self._latest.popitem()
+                content, draft = msgspec.msgpack.encode(value), self._folder / f"{name}.draft"
+                with contextlib.suppress(OSError):
+                    draft.touch(0o600)
+                    draft.write_bytes(zlib.crc32(content).to_bytes(4) + content)
+                    os.replace(draft, self._folder / name)

@@ -1,0 +1,86 @@
+"""Asynchronous successive halving (Li et al. 2020), in the form that stops evaluations instead of pausing them.
+
+The *rungs* are at `prune_after` times 1, 3, 9 and so on steps. An evaluation goes on from a rung only if it is in the
+best third of those that have reached it lately. Nobody waits for anybody.
+
+Each rung is a file of JSON lines, which all evaluators that see the folder append to without a lock. A line that is
+torn or lost changes at most who is pruned.
+"""
+
+import bisect
+import math
+import os
+from contextlib import suppress
+from pathlib import Path
+
+import msgspec
+
+from evoring.model.candidate import Structure
+
+REDUCTION = 3
+NEARLY_DONE = 2 / 3  # of the steps of a whole evaluation; beyond that, pruning saves less than it throws away
+WINDOW = 256
+STRUCTURE_BYTES = 2000  # a larger one is left out
+ENDS = "ends"  # holds the last reports of whole evaluations
+
+
+class Entry(msgspec.Struct, array_like=True):
+    id: str
+    step: float
+    score: float
+    structure: msgspec.Raw
+
+
+class Rungs:
+    def __init__(self, folder: Path, first_step: float) -> None:
+        self._folder, self._first_step = folder, first_step
+
+    def rung_of(self, step: float) -> int:
+        """The highest that this step has reached, or -1."""
+        return -1 if step < self._first_step else int(math.log(step / self._first_step, REDUCTION) + 1e-9)
+
+    def passes(self, id: str, structure: bytes, step: float, score: float) -> bool:
+        name = str(self.rung_of(step))
+        rivals = [each.score for each in self.read(name) if each.id != id]
+        self._append(name, id, structure, step, score)
+        if sum(rival > score for rival in rivals) < max(1, (len(rivals) + 1) // REDUCTION):
+            return True
+        return step > NEARLY_DONE * max((each.step for each in self.read(ENDS)), default=math.inf)
+
+    def note_end(self, id: str, structure: bytes, step: float, score: float) -> None:
+        self._append(ENDS, id, structure, step, score)
+
+    def standings(self) -> list[tuple[int, Structure]]:
+        """Each structure with its place, by how far it has come and then by its last score. Equals share a place."""
+        furthest: dict[str, tuple[tuple[float, float], bytes]] = {}
+        with suppress(OSError):
+            levels = sorted(int(name) for name in os.listdir(self._folder) if name.isdecimal())
+            for level, name in enumerate([*map(str, levels), ENDS]):
+                furthest |= {each.id: ((-level, -each.score), bytes(each.structure)) for each in self.read(name)}
+        ranking = sorted(each for each in furthest.values() if each[1] != b"null")
+        keys = [key for key, _ in ranking]
+        return [(bisect.bisect_left(keys, key), msgspec.json.decode(structure)) for key, structure in ranking]
+
+    def read(self, name: str) -> list[Entry]:
+        """The latest entries, one for each structure."""
+        entries: dict[str, Entry] = {}
+        with suppress(OSError):
+            lines = (path := self._folder / name).read_bytes().splitlines(keepends=True)
+            if len(lines) > 2 * WINDOW:
+                (draft := path.with_suffix(f".{os.urandom(4).hex()}")).write_bytes(b"".join(lines[-WINDOW:]))
+                draft.replace(path)
+            for line in lines[-WINDOW:]:
+                with suppress(msgspec.DecodeError, UnicodeError):
+                    entry = _decode(line)
+                    entries[entry.id] = entry
+        return list(entries.values())
+
+    def _append(self, name: str, id: str, structure: bytes, step: float, score: float) -> None:
+        entry = Entry(id, step, score, msgspec.Raw(structure if len(structure) <= STRUCTURE_BYTES else b"null"))
+        with suppress(OSError):
+            self._folder.mkdir(parents=True, exist_ok=True)
+            with open(self._folder / name, "ab", buffering=0) as file:
+                file.write(msgspec.json.encode(entry) + b"\n")
+
+
+_decode = msgspec.json.Decoder(Entry).decode

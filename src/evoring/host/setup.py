@@ -1,0 +1,95 @@
+"""What a peer process takes before it has an event loop: its workers, its folder and its ports."""
+
+import os
+from contextlib import ExitStack
+from dataclasses import dataclass
+from pathlib import Path
+from socket import socket
+
+from evoring.host.evaluator import devices, protocol
+from evoring.host.evaluator.child import WorkerProcess
+from evoring.host.folder import LAUNCHER_LOCK, TRIALS, DataFolder
+from evoring.host.network.sockets import Endpoint, listen_on, open_endpoint
+from evoring.model import limits
+from evoring.model.errors import InvalidInput, Unsure
+from evoring.model.search import Run
+
+EVALUATORS = 1024
+LEAVING_SHARE = 0.7  # of the grace after SIGTERM; the rest is for saving, if the peer could not leave
+LINGER_S = 5.0  # after the finish, so that the others learn of it
+
+
+@dataclass(frozen=True, kw_only=True)
+class PeerOptions:
+    """The options of `evoring peer`."""
+
+    id: int | None = None
+    data: Path
+    listen: str
+    http: str
+    join: tuple[str, ...] = ()
+    last_seen: tuple[str, ...] = ()
+    advertise: str | None = None
+    events: Path | None = None
+    evaluators: int = 1
+    first_slot: int = 0
+    machine: str | None = None
+    exit_when_finished: bool = False
+    linger_s: float = LINGER_S
+    leave_within_s: float = 0.0  # after SIGTERM; 0: it stays a member
+    finish_within_s: float = 0.0  # after SIGTERM, for the evaluations that are running
+
+
+@dataclass(frozen=True)
+class Setup:
+    folder: DataFolder
+    endpoint: Endpoint
+    http: socket
+    workers: list[WorkerProcess]
+    trials: Path
+
+
+def set_up(run: Run, options: PeerOptions, held: ExitStack) -> Setup:
+    """Stores nothing. Raises InvalidInput. Everything is given back when `held` closes."""
+    _check(run, options)
+    folder = DataFolder(options.data, run.run_id, options.id)
+    held.callback(folder.close)
+    if folder.is_fresh and not (options.join or options.last_seen) and (options.id or 0) >= run.peers > 0:
+        raise InvalidInput(f"--id must be 0 to {run.peers - 1}, not {options.id}, unless --join leads to a larger ring")
+    endpoint = open_endpoint(options.listen, options.advertise, options.join)
+    held.callback(endpoint.close)
+    http = held.enter_context(listen_on(options.http, "--http"))
+    trials = _trials_folder(run, folder.path)
+    environment = {
+        "EVORING_PEER": str(-1 if folder.peer is None else folder.peer),
+        "EVORING_PEER_PID": str(os.getpid()),
+        protocol.TRIALS: str(trials),
+    }
+    workers = []
+    for slot in range(options.first_slot, options.first_slot + options.evaluators):
+        try:
+            workers.append(WorkerProcess(run.problem, environment | devices.environment_of(slot, run.problem.gpus)))
+        except OSError as error:
+            raise Unsure(f"cannot start an evaluator process: {error.strerror}") from None
+        held.callback(workers[-1].close)
+    return Setup(folder, endpoint, http, workers, trials)
+
+
+def _trials_folder(run: Run, data: Path) -> Path:
+    """The peers in one launchers' folder share it."""
+    if run.problem.trials_dir:
+        return Path(run.problem.directory, run.problem.trials_dir, run.run_id).absolute()
+    return data.parent / TRIALS / run.run_id if os.path.exists(data.parent / LAUNCHER_LOCK) else data / TRIALS
+
+
+def _check(run: Run, options: PeerOptions) -> None:
+    if not run.secret:
+        raise InvalidInput("this run file has no secret, so it is a client's copy; a peer needs the whole run file")
+    if options.id is not None and not 0 <= options.id < limits.IDS:
+        raise InvalidInput(f"--id must be 0 to {limits.IDS - 1}, not {options.id}")
+    if not 1 <= options.evaluators <= EVALUATORS:
+        raise InvalidInput(f"--evaluators must be 1 to {EVALUATORS}, not {options.evaluators}")
+    if options.first_slot < 0:
+        raise InvalidInput(f"--first-slot must be 0 or more, not {options.first_slot}")
+    if options.machine is not None and not (0 < len(options.machine) <= 64 and options.machine.isprintable()):
+        raise InvalidInput("--machine must be a name of 1 to 64 printable characters")

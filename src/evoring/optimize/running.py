@@ -1,0 +1,185 @@
+"""Sees a request through, in the caller. Its evaluators are forks, unless those prove unable to run the function."""
+
+import math
+import os
+import select
+import subprocess
+import sys
+import tempfile
+from collections.abc import Callable, Iterator, Mapping, Sequence
+from contextlib import contextmanager, suppress
+
+import msgspec
+from msgspec.structs import replace
+
+from evoring.model import errors
+from evoring.model.candidate import Candidate
+from evoring.model.errors import EvoringError, InvalidInput
+from evoring.optimize import forking, shipping
+from evoring.optimize.doubts import LOOK_S, Doubt, Doubts
+from evoring.optimize.encoding import Encoding
+from evoring.optimize.progress import ProgressBar
+from evoring.optimize.reports import Note, Opened, Progress, Refusal, Report, Request, Trial, Tried
+from evoring.optimize.task import Task
+
+TRIES = 4  # of a failure, which may be one that comes and goes
+NOISY_TRIES = 12
+_IN_A_FORK = "in a fork of this program, which lacks its threads and connections"
+_ADVICE = "Start threads and open connections inside the function, and set up the rest when its module is imported"
+
+
+class Running:
+    def __init__(self, task: Task, request: Request, settings: shipping.Settings, bar: ProgressBar) -> None:
+        self.opened: Opened | None = None
+        self._task, self._request, self._settings, self._bar = task, request, settings, bar
+        self._doubts = Doubts(task.scratch)
+        self._is_whole = True
+        self._plain: float | None = None  # what a plain call gave for the structure in doubt
+
+    def run(self) -> None:
+        with forking.server(self._task, self._request.search.problem.threads) as server:
+            self._is_whole = server.is_whole
+            if not server.is_whole:
+                self._doubts.open()
+
+            def watch() -> None:
+                server.check()
+                self._raise_doubt()
+
+            while True:
+                try:
+                    self._launch(self._request, server.environment, server.lifeline, watch)
+                    return
+                except Doubt as raised:
+                    doubt = raised
+                self._doubts.settle(doubt.kind)
+                if doubt.kind == "fails" and self._try(doubt, server.environment, server.lifeline).fitnesses:
+                    continue
+                if self._run_shipped(doubt):
+                    return
+
+    def check_flat(self, top: Sequence[Candidate]) -> None:
+        """A function that catches its errors and returns a penalty hides them from `doubts`, but then is constant."""
+        if self._is_whole or len(top) < 2 or top[0].fitness != top[-1].fitness:
+            return
+        plain = self._plain_call(top[0].structure)
+        if plain is not None and not math.isclose(
+            plain, top[0].fitness, rel_tol=self._request.search.problem.tolerance
+        ):
+            found = f"the function gives {plain:.6g} here, but always {top[0].fitness:.6g} {_IN_A_FORK}"
+            raise InvalidInput(f"{found}. If it catches an error, let it raise that")
+
+    def _raise_doubt(self) -> None:
+        """An exception is safe to try here at once. A crash or a deadlock is not."""
+        if doubt := self._doubts.look():
+            self._plain = self._call(doubt) if doubt.kind == "fails" else None
+            if doubt.kind != "fails" or self._plain is not None:
+                raise doubt
+            self._doubts.settle(doubt.kind)
+
+    def _run_shipped(self, doubt: Doubt) -> bool:
+        """False, with nothing done, if the fork was not to blame."""
+        from evoring.optimize.sameness import could_draw
+
+        trouble = f"the function {doubt.kind} {_IN_A_FORK}"
+        with tempfile.TemporaryFile() as file:
+            try:
+                shipping.pack(self._task, self._settings, file)
+            except Exception as error:  # any object may refuse, with any error
+                if doubt.kind == "crashes":
+                    return False
+                raise InvalidInput(f"{trouble}, and cannot be sent to a new process: {error}. {_ADVICE}") from None
+            way = {shipping.DESCRIPTOR: str(file.fileno())}, file.fileno()
+            tried = self._try(doubt, *way)
+            plain = self._call(doubt) if tried.fitnesses and self._plain is None else self._plain
+            if plain is None:
+                return False
+            if not (tried.fitnesses and could_draw(plain, tried.fitnesses, self._request.search.problem.tolerance)):
+                found = f"{tried.fitnesses[0]:.6g}" if tried.fitnesses else repr(tried.error)
+                raise InvalidInput(f"{trouble}. In a new process it gives {found}, and here {plain:.6g}. {_ADVICE}")
+            self._bar.note(f"{trouble}. It gives the right value in a new process, so the search goes on in those")
+            self._launch(self._request, *way)
+        return True
+
+    def _call(self, doubt: Doubt) -> float | None:
+        return self._plain_call(Encoding(self._task.space).value(doubt.structure))
+
+    def _plain_call(self, value: object) -> float | None:
+        from evoring.optimize.problem import result_of
+
+        with suppress(Exception):
+            fitness = float(result_of(self._task.function(value)).fitness)
+            return fitness if math.isfinite(fitness) else None
+        return None
+
+    def _try(self, doubt: Doubt, environment: Mapping[str, str], descriptor: int) -> Tried:
+        tries = NOISY_TRIES if self._task.noisy else TRIES if doubt.kind == "fails" else 1
+        tried = self._launch(replace(self._request, trial=Trial(doubt.structure, tries)), environment, descriptor)
+        assert tried
+        return tried
+
+    def _launch(
+        self,
+        request: Request,
+        environment: Mapping[str, str],
+        descriptor: int,
+        watch: Callable[[], None] = lambda: None,
+    ) -> Tried | None:
+        tried = None
+        with _launcher(environment, descriptor) as launcher:
+            assert launcher.stdin
+            launcher.stdin.write(msgspec.json.encode(request) + b"\n")
+            launcher.stdin.flush()
+
+            import evoring.optimize.outcome  # noqa: F401  (now, while the ring starts)
+
+            for report in _reports(launcher, watch):
+                match report:
+                    case Progress():
+                        self._bar.show(report)
+                    case Note(text):
+                        self._bar.note(text)
+                    case Opened():
+                        self.opened = self.opened or report
+                    case Tried():
+                        tried = report
+                    case Refusal(kind, message):
+                        raise getattr(errors, kind, EvoringError)(message)
+            if launcher.wait():
+                raise EvoringError(
+                    f"the ring's launcher ended with status {launcher.returncode}; the same call resumes"
+                )
+        return tried
+
+
+@contextmanager
+def _launcher(environment: Mapping[str, str], descriptor: int) -> Iterator["subprocess.Popen[bytes]"]:
+    """It has a session of its own, so Ctrl-C reaches it only through us. Leaving waits until the peers have saved."""
+    process = subprocess.Popen(
+        [sys.executable, "-P", "-m", "evoring.optimize.launcher"],
+        stdin=subprocess.PIPE,
+        stdout=subprocess.PIPE,
+        pass_fds=[descriptor],
+        start_new_session=True,
+        env={**os.environ, **environment},
+    )
+    with process:
+        try:
+            yield process
+        finally:
+            while process.returncode is None:
+                with suppress(KeyboardInterrupt):
+                    process.communicate()
+
+
+def _reports(launcher: "subprocess.Popen[bytes]", watch: Callable[[], None]) -> Iterator[Report]:
+    assert launcher.stdout
+    readable, unfinished = select.poll(), b""
+    readable.register(launcher.stdout, select.POLLIN)
+    while True:
+        watch()
+        if readable.poll(LOOK_S * 1000):
+            if not (more := os.read(launcher.stdout.fileno(), 65536)):
+                return
+            *lines, unfinished = (unfinished + more).split(b"\n")
+            yield from (msgspec.json.decode(line, type=Report) for line in lines)

@@ -1,0 +1,146 @@
+"""Checks a folder against the present function, before any of its results is used.
+
+Hashes see a change anywhere in the space, but only in what Python shows. Evaluating some results again sees a change
+of any cause, but only at those structures. So both are done.
+"""
+
+import itertools
+import random
+from collections.abc import Iterable, Sequence
+from contextlib import suppress
+
+from evoring.host.evaluator.problem import is_close
+from evoring.host.folder import TRIALS
+from evoring.launch.folder import RingFolder
+from evoring.model.candidate import Structure, structure_id
+from evoring.model.errors import EvaluationFailed, InvalidInput, NotFound
+from evoring.model.history import Evaluation
+from evoring.model.search import SLOW_REFERENCE_S, Run
+from evoring.optimize import outcome
+from evoring.optimize.reports import Request
+from evoring.peer.ports import Evaluated, Failed
+from evoring.results.history import history_of_disks
+from evoring.results.reevaluate import Evaluator, evaluators
+
+SAMPLES = 4
+NOISY_REPEATS = (3, 12)  # the second only for a sample that the first leaves in doubt
+ROWS_READ = 20_000
+NAMES_SHOWN = 5
+Sample = tuple[Structure, float]
+
+
+def difference(folder: RingFolder, run: Run, request: Request) -> str | None:
+    """In words. `run` has the request's settings."""
+    if changed := changed_inputs(folder, request):
+        return changed
+    if run.reference.seconds:
+        return None
+    rows = _rows(folder, run)
+    if not (samples := _samples(folder, run, rows)):
+        return _mended(run, rows[0]) if rows and _has_ended(folder, request) else None
+    return other_scores(run, request, samples)
+
+
+def training_s(folder: RingFolder, run: Run) -> float:
+    """The longest evaluation of a function that uses `trial`, if that is too long to repeat at every resume; or 0."""
+    rows = _rows(folder, run) if (folder.path / TRIALS).exists() else []
+    longest_s = max((row.cost_s for row in rows), default=0.0)
+    return longest_s if longest_s >= SLOW_REFERENCE_S else 0.0
+
+
+def changed_inputs(folder: RingFolder, request: Request, code_too: bool = True) -> str | None:
+    """The modules and files whose hashes differ, in words."""
+    if "version" in request.identity:
+        return None
+    known = outcome.saved_function(folder)
+    changed = [name for name, hash in known.imported.items() if code_too and request.imported.get(name, hash) != hash]
+    changed += [f"the file {path}" for path, seen in known.files.items() if not seen.holds_for(path)]
+    more = f" and {len(changed) - NAMES_SHOWN} more" if len(changed) > NAMES_SHOWN else ""
+    return f"{', '.join(changed[:NAMES_SHOWN])}{more} changed" if changed else None
+
+
+def other_scores(run: Run, request: Request, samples: list[Sample]) -> str | None:
+    with evaluators(run, min(request.workers, len(samples) * (NOISY_REPEATS[0] if run.problem.noisy else 1))) as again:
+        if not run.problem.noisy:
+            return _exact_difference(again, samples, run.problem.tolerance)
+        return _noisy_difference(again, samples, run.problem.tolerance)
+
+
+def could_draw(fitness: float, draws: Sequence[float], tolerance: float) -> bool:
+    """Whether it lies within the draws' range, widened by as much again on each side."""
+    low, high = min(draws), max(draws)
+    return 2 * low - high <= fitness <= 2 * high - low or is_close(fitness, low, tolerance)
+
+
+def _rows(folder: RingFolder, run: Run) -> list[Evaluation]:
+    with suppress(InvalidInput):  # no peer has run
+        return list(itertools.islice(history_of_disks(run, folder.all_data()), ROWS_READ))
+    return []
+
+
+def _samples(folder: RingFolder, run: Run, rows: list[Evaluation]) -> list[Sample]:
+    """The best and random others. A noisy best is a lucky draw, which would not be repeated."""
+    scored = [(row, row.fitness) for row in rows if row.fitness is not None]
+    samples = [(row.structure, fitness) for row, fitness in random.sample(scored, min(SAMPLES, len(scored)))]
+    if not run.problem.noisy:
+        with suppress(InvalidInput, NotFound):  # no peer has run, or nothing has succeeded
+            best = outcome.stored(folder).best
+            samples[:1] = [(best.structure, best.fitness)]
+    return samples
+
+
+def _has_ended(folder: RingFolder, request: Request) -> bool:
+    """With no success, `FinishedRing` cannot tell."""
+    return outcome.counts(folder.all_data())[0] >= (request.search.stop.evaluations or 0)
+
+
+def _mended(run: Run, failed: Evaluation) -> str | None:
+    """For a search that ended with nothing but failures, which are an old answer too."""
+    with evaluators(run, 1) as again:
+        (output,) = again([(bytes.fromhex(failed.id), failed.structure)])
+    return "it now gives a fitness where it gave none" if isinstance(output, Evaluated) else None
+
+
+def _exact_difference(again: Evaluator, samples: list[Sample], tolerance: float) -> str | None:
+    for (structure, fitness), draws in zip(samples, _draws(again, samples, 1), strict=True):
+        if not draws:
+            return f"it now finds a structure infeasible that scored {fitness:.6g}"
+        if not is_close(fitness, draws[0], tolerance):
+            if not all(is_close(draws[0], each, tolerance) for each in _draws(again, [(structure, fitness)], 2)[0]):
+                raise InvalidInput("the function scores one structure differently each time; pass `noisy=True`")
+            return f"it now gives {draws[0]:.6g} where it gave {fitness:.6g}"
+    return None
+
+
+def _noisy_difference(again: Evaluator, samples: list[Sample], tolerance: float) -> str | None:
+    """One outlier is no evidence; it takes half of the samples."""
+    doubted: list[tuple[Sample, list[float]]] = [(sample, []) for sample in samples]
+    for repeats in NOISY_REPEATS:
+        further = _draws(again, [sample for sample, _ in doubted], repeats)
+        doubted = [(sample, old + new) for (sample, old), new in zip(doubted, further, strict=True)]
+        doubted = [
+            (sample, draws) for sample, draws in doubted if not (draws and could_draw(sample[1], draws, tolerance))
+        ]
+        if 2 * len(doubted) < len(samples):
+            return None
+    (_, fitness), draws = doubted[0]
+    now = f"{min(draws):.6g} to {max(draws):.6g}" if draws else "no fitness"
+    return f"it now gives {now} where it gave {fitness:.6g}"
+
+
+def _draws(again: Evaluator, samples: Iterable[Sample], repeats: int) -> list[list[float]]:
+    """Of each sample; none if it is infeasible. A failure is tried once more, and then nothing can be told."""
+    structures = [(structure_id(structure), structure) for structure, _ in samples for _ in range(repeats)]
+    outputs = again(structures)
+    for at, output in enumerate(outputs):
+        if _is_failure(output):
+            outputs[at] = again([structures[at]])[0]
+    groups = [outputs[at : at + repeats] for at in range(0, len(outputs), repeats)]
+    for group in groups:
+        if isinstance(last := group[-1], Failed) and all(map(_is_failure, group)):
+            raise EvaluationFailed(f"the function now fails on a structure that the folder has scored: {last.error}")
+    return [[each.record.fitness for each in group if isinstance(each, Evaluated)] for group in groups]
+
+
+def _is_failure(output: object) -> bool:
+    return isinstance(output, Failed) and not output.infeasible

@@ -1,0 +1,65 @@
+"""Turns `points` and `start_from` into structures of the present space, in the caller, which has the objects."""
+
+import random
+from collections.abc import Iterable, Mapping
+from contextlib import suppress
+from pathlib import Path
+from typing import Any
+
+from evoring.launch.folder import RingFolder
+from evoring.model.candidate import Structure, structure_id
+from evoring.model.errors import InvalidInput
+from evoring.model.search import Search
+from evoring.optimize import outcome
+from evoring.optimize.encoding import Encoding, space_of
+from evoring.optimize.reports import Earlier
+from evoring.results.history import history_of_disks
+
+
+def points_in(encoding: Encoding, points: Iterable[Any], budget: int | None) -> list[Structure]:
+    if isinstance(points, str | Mapping) or not isinstance(points, Iterable):
+        raise InvalidInput("points is a list of values of the space, even if there is only one")
+    structures = []
+    for number, point in enumerate(points):
+        try:
+            structures.append(encoding.structure(point))
+        except InvalidInput as error:
+            raise InvalidInput(f"points[{number}] is not in the space: {error}") from None
+    if len(structures) > (budget or len(structures)):
+        raise InvalidInput(f"there are {len(structures):,} points, and only {budget:,} evaluations")
+    return structures
+
+
+def earlier_search(
+    dir: str, encoding: Encoding, identity: dict[str, str], search: Search, defaults: Mapping[Any, Any] | None
+) -> Earlier:
+    folder = RingFolder(Path(dir))
+    if not (outline := outcome.saved_function(folder).outline):
+        raise InvalidInput(f"start_from: {dir} holds no search by minimize or maximize of this version; resume it once")
+    run, old_encoding = folder.load_run(), Encoding(space_of(outline))
+    results = {each.id: (each.fitness, each.structure, each.metrics) for each in outcome.stored(folder).top}
+    for row in history_of_disks(run, folder.all_data()):
+        if row.fitness is not None and row.id not in results:
+            results[row.id] = row.fitness, row.structure, row.metrics
+    ranked = sorted(results.values(), key=lambda result: -result[0] * search.problem.sign)
+
+    carried, guessed = dict[bytes, Any](), dict[bytes, Structure]()
+    for fitness, structure, metrics in ranked:
+        with suppress(InvalidInput):  # a client may have submitted anything, and a range may be narrower now
+            value = _with_defaults(old_encoding.value(structure), defaults)
+            if len(guessed) < search.islands.founders:
+                guess = encoding.structure(value, spare=[random.random() for _ in encoding.axes])
+                guessed[structure_id(guess)] = guess
+            same = encoding.structure(value)
+            carried.setdefault(structure_id(same), (same, fitness, metrics))
+    of_the_function = identity.keys() - {"seed"} - {k for k, v in encoding.description.items() if identity[k] == v}
+    is_same_code = all(
+        run.identity.get(key, key in encoding.objects and identity[key]) == identity[key] for key in of_the_function
+    )
+    return Earlier(dir, run.run_id, list(carried.values()), list(guessed.values()), is_same_code, defaults is not None)
+
+
+def _with_defaults(value: Any, defaults: Any) -> Any:
+    if isinstance(value, Mapping) and isinstance(defaults, Mapping):
+        return {**defaults, **{key: _with_defaults(each, defaults.get(key)) for key, each in value.items()}}
+    return value

@@ -1,0 +1,23 @@
+"""What the caller hands to its evaluators, by either way."""
+
+from collections.abc import Callable
+from dataclasses import dataclass, field
+from pathlib import Path
+from typing import Any
+
+from evoring.optimize.space import Space
+
+
+@dataclass
+class Task:
+    function: Callable[[Any], Any]
+    space: Space
+    identity: dict[str, str]
+    noisy: bool
+    began_ns: int
+    scratch: Path  # private, and gone after the call
+    flush: Callable[[], None] = field(default=lambda: None)  # after each evaluation
+    generators: list[Any] = field(default_factory=list)
+
+
+inherited: Task | None = None  # set in a fork

@@ -1,0 +1,164 @@
+"""Which results are the leaders (P8). Every peer keeps the whole list, without the weights.
+
+It holds each result at or above the floor that has had all its copies. Like the floor it merges in any order, so it is
+forgotten only if a majority forget it. It says nothing of where the weights are, or whether they still exist.
+"""
+
+import bisect
+import math
+from collections.abc import Iterable
+
+from evoring.peer.archive.store import Label, Rank, Segment, bucket_of
+from evoring.peer.context import Context
+from evoring.peer.quorum.register import Register
+from evoring.peer.quorum.run_state import Best, Floor, RunState
+from evoring.peer.rpc.calls import Request, transfer_timeout_s
+from evoring.peer.storage import leaders
+from evoring.peer.storage.archive import Retention
+from evoring.peer.storage.leaders import Coverage
+from evoring.peer.waiting import now
+
+LABEL_BYTES = 40
+PEERS_TOLD = 2
+PARTS = 100  # on disk, before they are written again as one
+COMMIT_DELAY_S = 0.5
+
+
+class Leaders(Request[None], frozen=True):
+    """A part of an index. The floor comes with it, since the sender has dropped what is below."""
+
+    floor: Floor
+    coverage: Coverage
+    labels: list[Label]
+    best: Best | None  # with any labels, so that none is above the receiver's best
+
+
+class Delivered(Request[None], frozen=True):
+    """For the receiver to report, in case the finder and all the holders fail before the next poll."""
+
+    label: Label
+
+
+class PullLeaders(Request[tuple[Leaders, float]], frozen=True):
+    """Answered with the buckets that differ, and for how long that peer has been running."""
+
+    digests: list[int]
+
+
+class Index:
+    def __init__(self, ctx: Context, register: Register) -> None:
+        self.ranking: list[Label] = []  # worst first; replaced, never changed
+        self.coverage = Coverage()
+        self.saved_digest: int | None = None
+        self._ctx = ctx
+        self._register = register
+        self._all = Segment()
+        self._unsaved: list[Label] = []
+        self._told: list[Label] = []
+        self._saved_coverage = self.coverage
+        self._parts = 0
+        self._began = math.inf
+        self._is_saving = False
+        register.listeners.append(self._follow_the_floor)
+        ctx.rpc.serve(Leaders, self._on_leaders)
+        ctx.rpc.serve(Delivered, lambda delivered, _: self._told.append(delivered.label))
+        ctx.rpc.serve(PullLeaders, self._on_pull)
+
+    @property
+    def digest(self) -> int:
+        return sum(self._all.digests) % 2**61
+
+    def get(self, id: bytes) -> Label | None:
+        return self._all.entries.get(id)
+
+    def has(self, rank: Rank) -> bool:
+        """This evaluation, or a better one."""
+        known = self._all.entries.get(rank[1])
+        return known is not None and known.score >= rank[0]
+
+    def is_news(self, label: Label) -> bool:
+        known = self._all.entries.get(label.id)
+        return known is None or known.score < label.score or label.is_archived > known.is_archived
+
+    def part(self, labels: list[Label]) -> Leaders:
+        run_state = self._register.run_state
+        return Leaders(run_state.floor, self.coverage, labels, run_state.best if labels else None)
+
+    def merge(self, part: Leaders) -> list[Label]:
+        """Gives what was new."""
+        self._register.merge(RunState(best=part.best, floor=part.floor))
+        self.coverage = self.coverage.merge(part.coverage)
+        return self.add(part.labels)
+
+    def add(self, labels: Iterable[Label]) -> list[Label]:
+        floor, added = self._register.run_state.floor.rank, dict[bytes, Label]()
+        ranking = self.ranking
+        for label in labels:
+            if label >= floor and self.is_news(label):
+                ranking = ranking if added else list(ranking)
+                if known := self.get(label.id):
+                    self._all.remove(known)
+                    del ranking[bisect.bisect_left(ranking, known)]
+                is_archived = label.is_archived or (known and known.is_archived)
+                retention = Retention.ARCHIVED if is_archived else Retention.LEADER
+                added[label.id] = max(label, known or label)._replace(retention=retention)
+                self._all.add(added[label.id])
+                bisect.insort(ranking, added[label.id])
+        self.ranking = ranking
+        self._unsaved += added.values()
+        return list(added.values())
+
+    def announce(self, label: Label) -> None:
+        """One that has all its copies. A submit goes to all at once, for its client's next `top`."""
+        members = self._ctx.members
+        if not label.is_archived:
+            self._ctx.rpc.tell(members.others(PEERS_TOLD), Delivered(label))
+        elif self.add([label]):
+            self._ctx.rpc.tell(members.alive(), self.part([label]))
+
+    def announced(self) -> list[Label]:
+        """Those that this index still lacks."""
+        floor = self._register.run_state.floor.rank
+        self._told = [label for label in self._told if label >= floor and self.is_news(label)]
+        return self._told
+
+    async def pull(self, peer: int, as_of: float = math.inf) -> list[Label] | None:
+        """What was new. Unless that is None, this index now has all that the peer's had at that time."""
+        timeout_s = transfer_timeout_s(LABEL_BYTES * self._ctx.run.archive.size) / 4
+        reply = await self._ctx.rpc.call(peer, PullLeaders(list(self._all.digests)), timeout_s, tries=2)
+        return self.merge(reply[0]) if reply and now() - reply[1] <= as_of else None
+
+    async def load(self) -> None:
+        self._began = now()
+        run, best = self._ctx.run_file, self._register.run_state.best_rank
+        if saved := await self._ctx.store.read(lambda connection: leaders.read(connection, run, best)):
+            self.coverage = self.coverage.merge(saved[0])
+            self.add(map(Label._make, saved[1]))
+
+    def save_soon(self) -> None:
+        if not self._is_saving and (self.saved_digest, self._saved_coverage) != (self.digest, self.coverage):
+            self._is_saving = True
+            self._ctx.spawn(self._save())
+
+    async def _save(self) -> None:
+        number, digest, coverage = self._parts % PARTS, self.digest, self.coverage
+        part, self._unsaved = (coverage, list[leaders.Leader](self._unsaved if number else self.ranking)), []
+        is_saved = await self._ctx.store.write(
+            lambda connection: leaders.write(connection, number, part), COMMIT_DELAY_S
+        )
+        self._parts, self._is_saving = number + 1 if is_saved else 0, False
+        if is_saved:
+            self.saved_digest, self._saved_coverage = digest, coverage
+
+    def _follow_the_floor(self) -> None:
+        if below := bisect.bisect_left(self.ranking, self._register.run_state.floor.rank):
+            for label in self.ranking[:below]:
+                self._all.remove(label)
+            self.ranking = self.ranking[below:]
+
+    def _on_leaders(self, part: Leaders, sender: int) -> None:
+        self.merge(part)
+
+    def _on_pull(self, request: PullLeaders, sender: int) -> tuple[Leaders, float]:
+        differs = [mine != theirs for mine, theirs in zip(self._all.digests, request.digests, strict=True)]
+        return self.part([label for label in self.ranking if differs[bucket_of(label.id)]]), now() - self._began

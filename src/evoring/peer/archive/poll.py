@@ -1,0 +1,334 @@
+"""The poll that brings every peer's index up to date, and finds out how far it is exact (P8).
+
+The token's holder polls at each heartbeat, and holds a quorum round only if some peer's run state differs.
+Every peer reports the leaders that the poller lacks, the best result that
+is stuck in its outbox, and which leaders' weights it holds. The outcome is broadcast with what was new. If that is
+much, or peers were behind, a second round comes first. Any peer may poll at any time, and none needs an earlier poll.
+
+A result stays in its finder's saved outbox until a majority has saved an index with it. Every later majority then has
+a peer that knows of it, so an index on which a majority agrees lacks no leader.
+
+While the floor is absent or far too low, all that the disks hold is news. So every peer and every relay passes on only
+the best of it, twice as many as can rank: enough to raise the floor over the rest.
+"""
+
+import asyncio
+import bisect
+import heapq
+import itertools
+import math
+from collections.abc import Callable, Iterable, Sequence
+from typing import TypeVar
+
+from msgspec.structs import replace
+
+from evoring.model.record import Record
+from evoring.peer.archive.budget import budget_of, floor_for
+from evoring.peer.archive.index import Index, Leaders
+from evoring.peer.archive.listing import Entry, merged
+from evoring.peer.archive.outbox import Outbox
+from evoring.peer.archive.store import ArchiveStore, Label, Rank
+from evoring.peer.context import Context
+from evoring.peer.membership import peerset, placement
+from evoring.peer.membership.peerset import PeerSet
+from evoring.peer.quorum.register import Register
+from evoring.peer.quorum.run_state import Best, Floor, RunState
+from evoring.peer.rpc.calls import Message, Request
+from evoring.peer.rpc.heartbeat import Heartbeat
+from evoring.peer.rpc.hubs import Hub, ask_hub
+from evoring.peer.rpc.scatter_gather import Query, Replies, ScatterGather
+from evoring.peer.storage.leaders import LOWEST, Coverage
+from evoring.peer.waiting import Batcher, now, within
+
+T = TypeVar("T")
+Ranked = TypeVar("Ranked", Label, Entry)
+
+HIGHEST: Rank = (math.inf, b"")
+RAISE_BY = 1 / 8  # of the leaders; every rise of the floor is synced on every disk
+SPACING_S = 0.02
+PULL_S = 0.3
+SILENT_S = 4.0  # a dead peer is found out sooner. One that is up and silent for longer may hold any result
+SOURCES = 8
+MISSING_NAMED = 16  # this and the next keep an outcome within a datagram
+NEWS_LABELS = 18
+
+
+class Findings(Message, frozen=True):
+    agreed: bytes  # the peers that have the poller's index
+    saved: bytes  # and have it on their disks
+    held: bytes  # a bit for each leader in that index: some peer has its weights
+    copied: list[Label]  # results that have had all their copies
+    entries: list[Entry]  # on some disk, and perhaps not in that index
+    overdue: Rank  # the best result that is stuck in an outbox
+    floor: Floor
+    coverage: Coverage
+    best: Best | None  # if above the poller's
+    wants_a_round: bool
+    lowest_best: Rank
+
+
+class PollLeaders(Query[Findings], frozen=True):
+    news: Leaders
+    digest: int  # of the poller's index, which has the news
+    best: Rank
+    heartbeat: Heartbeat | None
+    most: int  # ids in each list of an answer
+
+    def combine(self, answers: list[Findings]) -> Findings:
+        held, coverage = 0, self.news.coverage
+        for answer in answers:
+            held, coverage = held | int.from_bytes(answer.held), coverage.merge(answer.coverage)
+        return Findings(
+            peerset.union(answer.agreed for answer in answers),
+            peerset.union(answer.saved for answer in answers),
+            _bytes_of(held),
+            _best(list(dict.fromkeys(itertools.chain.from_iterable(answer.copied for answer in answers))), self.most),
+            _best(list(merged(entry for answer in answers for entry in answer.entries).values()), self.most),
+            max((answer.overdue for answer in answers), default=LOWEST),
+            max((answer.floor for answer in answers), default=self.news.floor),
+            coverage,
+            max((answer.best for answer in answers if answer.best), default=None),
+            any(answer.wants_a_round for answer in answers),
+            min((answer.lowest_best for answer in answers), default=HIGHEST),
+        )
+
+
+class Outcome(Request[None], frozen=True):
+    """It holds for the poller's index, and for any that has all of that."""
+
+    news: Leaders = Leaders(Floor(), Coverage(), [], None)
+    digest: int = 0
+    sources: tuple[int, ...] = ()  # some peers that have it
+    unsure: Rank = HIGHEST  # no list is exact from this rank down
+    silent: int = 0  # how many members
+    missing: tuple[bytes, ...] = ()  # some leaders whose weights nobody has
+    unarchived: bool = True  # whether any of the others is
+    is_complete: bool = False  # every peer that is believed to be up has answered
+    committed: int | None = None  # the digest of an index that a majority has saved
+    epoch: int = 0
+    age_s: float = 0.0
+    began: float = 0.0  # by the poller's wall clock; by this peer's own loop once it is taken in
+
+
+class AskToPoll(Request[Outcome], frozen=True):
+    is_ending: bool
+
+
+class LeaderPoll:
+    def __init__(
+        self,
+        ctx: Context,
+        register: Register,
+        scatter: ScatterGather,
+        index: Index,
+        archive: ArchiveStore,
+        outbox: Outbox,
+        in_islands: Callable[[], Iterable[Record]],
+        hear: Callable[[Heartbeat], bool],
+    ) -> None:
+        self.outcome = Outcome(began=-math.inf)  # the latest that holds for this peer's index
+        self.ranking: list[Label] = []  # that index, when it was taken in
+        self.missing: list[Label] = []  # at this peer's own last poll, best first
+        self.is_clock_ahead = False  # of the last poller's, so that broadcast outcomes seem old
+        self._complete = self.outcome  # the latest outcome that every live peer answered for
+        self._ctx = ctx
+        self._register = register
+        self._scatter = scatter
+        self._index = index
+        self._archive = archive
+        self._outbox = outbox
+        self._in_islands = in_islands
+        self._hear = hear
+        self._indexed: dict[int, list[bytes]] = {}  # by the digest of a recent poll: what that index had of the outbox
+        self._is_pulling = False
+        self._polls = Batcher(
+            ctx.spawn,
+            self._poll,
+            lambda: SPACING_S + ctx.members.size / 3000 + ctx.health.slack_s + 2 * ctx.health.loss_s,
+        )
+        self._refreshes = Batcher(ctx.spawn, self._refresh, lambda: SPACING_S)
+        ctx.rpc.serve(PollLeaders, self._on_poll)
+        ctx.rpc.serve(Outcome, self._on_outcome)
+        ctx.rpc.serve(AskToPoll, lambda request, _: self._polls.join(request.is_ending))
+
+    async def poll(self, heartbeat: Heartbeat | None = None) -> None:
+        """A heartbeat waits for no other poll."""
+        await (self._poll([], heartbeat) if heartbeat else self._polls.join(False))
+
+    async def refresh(self) -> None:
+        """Has a hub poll, once for all who cannot wait for the next heartbeat."""
+        await self._refreshes.join(None)
+
+    async def _refresh(self, wishes: list[None]) -> None:
+        asked, epoch, request = now(), self._ctx.config.epoch, AskToPoll(not self._register.awaited)
+        if outcome := await ask_hub(self._ctx, Hub.TOP, request, hedge_s=0.5, timeout_s=4.0):
+            self._index.merge(outcome.news)
+            await self._take_in(replace(outcome, began=asked, epoch=epoch))
+
+    async def _poll(self, endings: list[bool], heartbeat: Heartbeat | None = None) -> Outcome:
+        ctx, index, members = self._ctx, self._index, self._ctx.members
+        began, wall_s, epoch = now(), ctx.wall_clock(), ctx.config.epoch
+        ranking, digest, replies = await self._round([], self._ctx.members.counted, heartbeat)
+        answered = replies.answered
+        if (first := replies.answer).wants_a_round:
+            ctx.spawn(self._register.read_with_writeback(thorough=True))
+        committed = digest if members.is_majority(peerset.unpack(first.saved)) else None
+        news = await self._learn_from(replies)
+        self._raise_floor(replies.answered, by=0 if any(endings) or not self._register.awaited else RAISE_BY)
+        run_state = self._register.run_state
+        news = [label for label in news if label >= run_state.floor.rank]
+        is_behind = replies.answered != peerset.unpack(first.agreed) or first.lowest_best < run_state.best_rank
+        if len(news) > NEWS_LABELS or (is_behind and index.digest != digest):
+            ranking, _, replies = await self._round(news, awaited=replies.answered)
+            news = []
+        self.missing = missing = [each for each in _not_held(ranking, replies.answer) if index.get(each.id)]
+        agreed = peerset.unpack(replies.answer.agreed)
+        under_way = (entry[:2] for entry in first.entries if not index.has(entry[:2]))
+        unsure = max(first.overdue, index.coverage.gap, *under_way, *(label[:2] for label in missing[:1]))
+        if not (is_complete := not members.up & ctx.config.everyone - answered):
+            unsure = max(unsure, self._complete.unsure if began - self._complete.began < SILENT_S else HIGHEST)
+        is_short = len(index.ranking) < run_state.floor.indexed  # the floor has come first, or disks were lost
+        is_sure = members.is_majority(agreed) and index.coverage.is_built and not is_short
+        lost = {label.id for label in missing}
+        outcome = Outcome(
+            replace(index.part(news), best=None),
+            index.digest,
+            tuple(self._some(list(agreed), SOURCES)),
+            unsure if is_sure else HIGHEST,
+            len(ctx.config.everyone - replies.answered),
+            tuple(label.id for label in self._some(missing, MISSING_NAMED if self._register.awaited else len(missing))),
+            any(not label.is_archived and label.id not in lost for label in index.ranking),
+            is_complete,
+            committed,
+            epoch,
+            now() - began,
+            wall_s,
+        )
+        ctx.rpc.tell(members.alive(), outcome)
+        self._accept(replace(outcome, began=began))
+        return outcome
+
+    async def _round(
+        self, news: list[Label], awaited: PeerSet, heartbeat: Heartbeat | None = None
+    ) -> tuple[list[Label], int, Replies[Findings]]:
+        ranking, digest, most = self._index.ranking, self._index.digest, 2 * budget_of(self._ctx).leaders
+        query = PollLeaders(self._index.part(news), digest, self._register.run_state.best_rank, heartbeat, most)
+        return ranking, digest, await self._scatter.poll(query, lambda replies: not awaited - replies.answered)
+
+    async def _learn_from(self, replies: Replies[Findings]) -> list[Label]:
+        """Gives what was new."""
+        ctx, found, copies = self._ctx, replies.answer, self._register.copies
+        copied = [entry.label for entry in found.entries if entry.archived or len(entry.holders) >= copies]
+        reached = Coverage(self._reaches_every_segment(replies.answered), most_segments=len(ctx.config.spans))
+        news = self._index.merge(Leaders(found.floor, found.coverage.merge(reached), found.copied + copied, found.best))
+        for peer in self._some(list(replies.answered - peerset.unpack(found.agreed)), 1):
+            pulled = await within(PULL_S + ctx.health.slack_s, asyncio.shield(ctx.spawn(self._index.pull(peer))))
+            news += pulled or ()
+        return news
+
+    def _reaches_every_segment(self, answered: PeerSet) -> bool:
+        """Whether no silent peers are so close together that they may hold all the copies of an entry."""
+        members, copies = self._ctx.members, self._register.copies
+        places = sorted(members.positions[peer] for peer in self._register.unretired - answered)
+        onwards = (places + [place + members.size for place in places])[copies - 1 :]
+        spans = (last - first for first, last in zip(places, onwards, strict=False))
+        return len(places) < copies or min(spans) >= copies + placement.LOOK_AHEAD
+
+    def _raise_floor(self, answered: PeerSet, by: float) -> None:
+        run_state = self._register.run_state
+        shown = self._index.ranking[
+            : bisect.bisect(self._index.ranking, run_state.best_rank, key=lambda each: each[:2])
+        ]
+        floor = floor_for(self._ctx, shown[::-1], run_state.floor, self._index.coverage.most_segments)
+        if floor and len(shown) > floor.leaders * (1 + by):
+            self._register.merge(RunState(floor=replace(floor, by_a_majority=self._ctx.members.is_majority(answered))))
+
+    def _on_poll(self, query: PollLeaders, sender: int) -> Findings:
+        index, archive, me = self._index, self._archive, self._ctx.me
+        index.merge(query.news)
+        run_state, agrees = self._register.run_state, index.digest == query.digest
+        here = archive.settled_from(run_state.floor.rank)
+        copied = self._outbox.delivered_labels()
+        if agrees:
+            indexed = [label.id for label in copied if not index.is_news(label)]
+            self._indexed = dict([*self._indexed.items(), (query.digest, indexed)][-4:])
+            here, copied = list(filter(index.is_news, here)), list(filter(index.is_news, copied))
+        else:
+            copied += [label for each in here if (label := index.get(each.id))]
+        only_me = peerset.pack(peerset.of([me]))
+        return Findings(
+            only_me if agrees else b"",
+            only_me if agrees and index.saved_digest == query.digest else b"",
+            _bytes_of(self._held() if agrees else 0),
+            _best(copied + index.announced(), query.most),
+            [Entry.of(label, me) for label in here[-query.most :]],
+            self._outbox.best_overdue(),
+            run_state.floor,
+            index.coverage,
+            run_state.best if run_state.best_rank > query.best else None,
+            query.heartbeat is not None and self._hear(query.heartbeat),
+            run_state.best_rank,
+        )
+
+    def _held(self) -> int:
+        """A peer has few of the leaders, so only those are looked at one by one."""
+        ranking, own = self._index.ranking, self._archive.ranking
+        held = own[bisect.bisect_left(own, ranking[0][:2]) :] if ranking else ()
+        listed = (known for label in held if (known := self._index.get(label.id)) and known.score <= label.score)
+        return sum(1 << len(ranking) - 1 - bisect.bisect_left(ranking, label) for label in listed)
+
+    def _on_outcome(self, outcome: Outcome, sender: int) -> None:
+        """The wall clocks can only make it older, as they do if it has waited for a paused peer."""
+        age_s = max(outcome.age_s, self._ctx.wall_clock() - outcome.began)
+        self.is_clock_ahead = age_s > outcome.age_s + 1 + self._ctx.health.slack_s
+        outcome = replace(outcome, began=now() - age_s)
+        self._index.merge(outcome.news)
+        if outcome.digest == self._index.digest:
+            self._accept(outcome)
+        elif not self._is_pulling:
+            self._ctx.spawn(self._take_in(outcome))
+
+    async def _take_in(self, outcome: Outcome) -> None:
+        self._is_pulling = True
+        for peer in self._some(outcome.sources, 2):
+            if outcome.digest == self._index.digest or await self._index.pull(peer, outcome.began) is not None:
+                self._accept(outcome)
+                break
+        self._is_pulling = False
+
+    def _accept(self, outcome: Outcome) -> None:
+        self._index.save_soon()
+        if outcome.began > self.outcome.began and outcome.unsure < HIGHEST:
+            self.outcome, self.ranking = outcome, self._index.ranking
+            self._complete = outcome if outcome.is_complete else self._complete
+        elif outcome.began > self.outcome.began and outcome.committed == outcome.digest:
+            # No list is exact, but the finish must not wait for leaders that are archived already.
+            self.outcome = replace(self.outcome, unarchived=outcome.unarchived)
+        if missing := set(outcome.missing):
+            for record in (*self._outbox.delivered.values(), *self._in_islands()):
+                if record.id in missing:
+                    self._outbox.post_again(record)
+        if outcome.committed is not None:
+            self._outbox.release(self._indexed.pop(outcome.committed, ()))
+
+    def _some(self, among: Sequence[T], count: int) -> list[T]:
+        return self._ctx.rng.sample(among, min(count, len(among)))
+
+
+def _best(labels: list[Ranked], ids: int) -> list[Ranked]:
+    if len(labels) <= ids:
+        return labels
+    least = heapq.nlargest(ids, {each.id: each[:2] for each in sorted(labels)}.values())[-1]
+    return [each for each in labels if each[:2] >= least]
+
+
+def _not_held(ranking: list[Label], found: Findings) -> list[Label]:
+    """Best first."""
+    elsewhere = {entry[:2] for entry in found.entries}
+    bits = f"{int.from_bytes(found.held):0{len(ranking)}b}"
+    lacking = (label for label, bit in zip(ranking, bits, strict=False) if bit == "0")
+    return [label for label in lacking if label[:2] not in elsewhere][::-1]
+
+
+def _bytes_of(bits: int) -> bytes:
+    return bits.to_bytes((bits.bit_length() + 7) // 8)

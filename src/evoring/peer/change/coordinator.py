@@ -1,0 +1,107 @@
+"""Has the ring agree on `next_config`. Whoever waits for a change keeps asking a hub, which does so once for all.
+
+The token's holder does it too when nobody else has for a while, so a change outlives those who asked for it.
+"""
+
+import asyncio
+from collections.abc import Callable, Mapping
+
+from evoring.model.errors import Unsure
+from evoring.peer.change.next_config import Application, Seen, next_config
+from evoring.peer.context import Context
+from evoring.peer.membership import peerset
+from evoring.peer.membership.config import Config, Version
+from evoring.peer.membership.members import MemberState, Wish
+from evoring.peer.membership.totals import Totals
+from evoring.peer.quorum.reconfigure import ABANDONED_S, Reconfigurer
+from evoring.peer.quorum.register import Committed, Register
+from evoring.peer.quorum.run_state import RunState
+from evoring.peer.rpc.calls import Message, Request
+from evoring.peer.rpc.hubs import Hub, ask_hub
+from evoring.peer.waiting import Batcher, now
+
+SPACING_S = 0.05
+SPACING_PER_PEER_S = 0.001
+
+
+class Settled(Message, frozen=True):
+    """The agreed state, which the previous voters are not needed for any more."""
+
+    run_state: RunState
+    config: Config | None  # if later than the asker's
+
+
+class Settle(Request[Settled], frozen=True):
+    mine: MemberState
+    version: Version
+    application: Application | None
+
+
+class Coordinator:
+    def __init__(
+        self, ctx: Context, register: Register, reconfigurer: Reconfigurer, totals: Callable[[], Mapping[int, Totals]]
+    ) -> None:
+        self._ctx = ctx
+        self._register = register
+        self._reconfigurer = reconfigurer
+        self.totals = totals
+        self._applications: list[Application] = []  # whose askers are waiting
+        self._batcher = Batcher(ctx.spawn, self._settle, lambda: SPACING_S)
+        self._turn = asyncio.Lock()
+        ctx.rpc.serve(Settle, self._on_request)
+
+    async def ask(self, application: Application | None = None) -> bool:
+        """Whether the ring answered. The config then shows what came of it."""
+        request = Settle(self._ctx.members.mine, self._ctx.config.version, application)
+        if settled := await ask_hub(self._ctx, Hub.MEMBERS, request, hedge_s=4.0, timeout_s=8.0):
+            self._register.merge(settled.run_state, settled.config)
+        return settled is not None
+
+    async def on_heartbeat(self) -> None:
+        is_quiet = now() - self._register.agreement_changed_at > ABANDONED_S
+        if is_quiet and not self._reconfigurer.is_under_way and self._seems_due():
+            await self._batcher.join(None)
+
+    async def _on_request(self, request: Settle, sender: int) -> Settled | None:
+        self._ctx.members.merge([request.mine])
+        applications = [request.application] if request.application else []
+        self._applications += applications
+        is_settled = await self._batcher.join(None)
+        for application in applications:
+            self._applications.remove(application)
+        config = self._ctx.config
+        return (
+            Settled(self._register.run_state, config if config.version > request.version else None)
+            if is_settled
+            else None
+        )
+
+    async def _settle(self, askers: list[None]) -> bool:
+        """Every epoch costs each member time that grows with the ring, so a large ring lets wishes gather."""
+        register, size = self._register, self._ctx.members.size
+        async with self._turn:
+            committed = register.last_committed.agreement
+            if not (committed.transferred and committed.version == self._ctx.config.version) or self._seems_due():
+                await asyncio.sleep(register.agreement_changed_at + SPACING_S + size * SPACING_PER_PEER_S - now())
+                try:
+                    await self._reconfigurer.change(self._propose)
+                except Unsure:
+                    return False
+        return True
+
+    def _seems_due(self) -> bool:
+        """By gossip alone, which costs no round."""
+        config, run_state, up, wishes = self._ctx.config, self._register.run_state, self._ctx.members.up, self._wishes()
+        exiting = up & peerset.of(peer for peer, wish in wishes.items() if wish >= Wish.LEAVE)
+        is_due = next_config(config, run_state, Seen(wishes, up, up, up, exiting, self._applications)) is not config
+        return is_due or not run_state.agreement.is_at_rest
+
+    def _propose(self, committed: Committed) -> Config:
+        votes = committed.votes
+        of_the_round = map(peerset.unpack, (votes.agreed, votes.caught_up, votes.exiting))
+        agreed, caught_up, exiting = of_the_round
+        seen = Seen(self._wishes(), self._ctx.members.up, agreed, caught_up, exiting, self._applications, self.totals())
+        return next_config(committed.config, committed.run_state, seen)
+
+    def _wishes(self) -> dict[int, Wish]:
+        return {row.peer: row.wish for row in self._ctx.members.table() if row.wish}

@@ -1,0 +1,191 @@
+"""How a process that is no member gets an id. Until it has one it is an *applicant*, and answers nothing else.
+
+It asks at its join addresses. A member answers with the config and the applicant's id: a new one, or the one that its
+machine and folder had before a wipe. Where nobody knows of a ring, the applicants can found one (`founding`).
+
+An applicant passes on the rows of the members that answer it, since it may be the only join address that they share.
+"""
+
+import hashlib
+from collections import deque
+from collections.abc import Sequence
+from dataclasses import dataclass
+
+from msgspec.structs import replace
+
+from evoring.peer.change.coordinator import Coordinator
+from evoring.peer.change.founding import ASK_S, Applicant, AskFounder, Election, Founding, KeepTicket
+from evoring.peer.change.next_config import Application
+from evoring.peer.context import Context
+from evoring.peer.membership.config import Config
+from evoring.peer.membership.members import MemberState
+from evoring.peer.ports import PeerStopped
+from evoring.peer.quorum.agreement import Agreement
+from evoring.peer.quorum.register import Register
+from evoring.peer.quorum.run_state import RunState
+from evoring.peer.rpc.calls import ANYONE, Message, Request
+from evoring.peer.waiting import AutoResetEvent, now, until, within
+
+SEEDS_AT_ONCE = 3
+ROWS_PASSED_ON = 4
+GRANT_S = 3.0
+FIRST_ROUND_S = 0.05
+
+
+class Welcome(Request[bool], frozen=True):
+    """What a member knows of the ring."""
+
+    run_state: RunState
+    config: Config
+    rows: list[MemberState]
+    is_latest: bool = False  # a majority has just confirmed the config
+
+
+class ApplyReply(Message, frozen=True):
+    welcome: Welcome | None = None
+    election: Election | None = None  # from one that knows of no ring
+    mine: MemberState | None = None  # from a member
+
+
+class Apply(Request[ApplyReply], frozen=True):
+    election: Election
+    application: Application | None  # once it has a config, so that it knows when it may have been granted an id
+    heard: list[MemberState]
+
+
+APPLICANTS_ANSWER = (Apply, AskFounder, KeepTicket, Welcome)
+
+
+@dataclass(frozen=True)
+class Admitted:
+    """What the next node of this process starts from."""
+
+    id: int
+    granted: int  # the nonce with which that id was
+    run_state: RunState
+    config: Config
+    rows: Sequence[MemberState] = ()
+    is_new: bool = False  # it was granted to this very process
+
+
+def id_of(applicant: Applicant, config: Config) -> int | None:
+    """The one that was granted to it, or else the one that it came with, or else that of its machine and folder."""
+    granted = next((member for member in config.members if member.nonce == applicant.nonce), None)
+    named = next(
+        (each for each in config.members if each.id == applicant.id and applicant.granted in (0, each.nonce)), None
+    )
+    member = granted or named or config.by_seat.get(applicant.seat)
+    return member.id if member else None
+
+
+class Joining:
+    def __init__(
+        self, ctx: Context, register: Register, coordinator: Coordinator, seeds: Sequence[str], seat: str
+    ) -> None:
+        self._ctx = ctx
+        self._register = register
+        self._coordinator = coordinator
+        address, host = ctx.members.mine.address, ctx.members.mine.host
+        seat_hash = int.from_bytes(hashlib.blake2b((seat or address).encode(), digest_size=7).digest())
+        self._seeds = [seed for seed in seeds if seed != address]
+        self._me = Applicant(True, ctx.session, address, host, None if ctx.me == ANYONE else ctx.me, seat_hash)
+        self._is_applying = False
+        self._rows: list[MemberState] = []
+        self._heard: deque[MemberState] = deque(maxlen=ROWS_PASSED_ON)
+        self._asking: set[str] = set()
+        self._informants: list[str] = []  # the last member to answer, or the last to show a later config
+        self._wake = AutoResetEvent()
+        self.founding = Founding(ctx, self._me, seeds, self._wake, self._announce)
+        register.listeners.append(self._on_run_state)
+        ctx.rpc.serve(Apply, self._on_apply)
+        ctx.rpc.serve(Welcome, lambda welcome, _: self._on_welcome(welcome))
+
+    async def apply(self, has_islands: bool = False) -> Admitted:
+        """Until this process has an id in a started ring, which may be the one that it came with."""
+        ctx, began, self._is_applying = self._ctx, now(), True
+        me = self._me = replace(self._me, has_islands=has_islands, granted=ctx.members.mine.granted)
+        self.founding.view = Election(me, me)
+        while (id := self.id) is None:
+            rows = self._rows or ctx.members.table()  # the join addresses may all leave before it is let in
+            known = [*self._seeds, *(row.address for row in rows if row.peer != ctx.me)]
+            asked = ctx.rng.sample(known, min(len(known), 1 if ctx.config.is_started else SEEDS_AT_ONCE))
+            caller = [ctx.rpc.last_caller] if ctx.rpc.last_caller else []  # the join addresses may all have moved
+            informants, self._informants = self._informants, []  # most of the other addresses may be dead
+            for address in dict.fromkeys([*self.founding.candidates(), *asked, *caller, *informants]):
+                if address != me.address and address not in self._asking:
+                    self._asking.add(address)
+                    ctx.spawn(self._ask(address))
+            round_s = ASK_S if ctx.config.is_started else FIRST_ROUND_S + (now() - began) / 4
+            await self._wake.wait(min(self.founding.round_s, round_s + ctx.health.slack_s))
+        self._is_applying, granted = False, ctx.config.by_id[id].nonce
+        return Admitted(id, granted, self._register.run_state, ctx.config, self._rows, is_new=granted == me.nonce)
+
+    @property
+    def id(self) -> int | None:
+        return id_of(self._me, self._ctx.config)
+
+    def _on_run_state(self) -> None:
+        if self._is_applying and self.id is not None:
+            self._wake.set()
+
+    async def _ask(self, address: str) -> None:
+        config, me, application = self._ctx.config, self._me, None
+        if config.is_started and not _is_unknown(me, config):
+            id = None if me.id is None or config.is_former(me.id) or me.id in config.by_id else me.id
+            application = Application(id, me.seat, me.nonce, config.next_id)
+        request = Apply(self.founding.view, application, list(self._heard))
+        answer = await self._ctx.rpc.call(ANYONE, request, ASK_S, 8 if application else 2, address) or ApplyReply()
+        self._asking.discard(address)
+        self.founding.on_answer(address, answer.election)
+        if answer.mine and answer.mine not in self._heard:
+            self._heard.append(answer.mine)
+        if welcome := answer.welcome:
+            self._on_welcome(welcome)
+            if welcome.is_latest and _is_unknown(me, self._ctx.config):
+                raise PeerStopped(f"this ring has never had a peer {me.id}; leave out --id to join as a new one")
+            if answer.mine or self._ctx.config is not config:
+                self._informants = [address]
+            if self._ctx.config is not config:
+                self._wake.set()
+
+    def _on_welcome(self, welcome: Welcome) -> bool:
+        if self._ctx.config.ring in (0, welcome.config.ring):  # two rings may have answered at once
+            self._rows = welcome.rows or self._rows
+            self._register.merge(welcome.run_state, welcome.config)
+        return True
+
+    def _announce(self, config: Config, founders: list[Applicant]) -> None:
+        """Each founder gets the whole table, so that none has to look for the others."""
+        self._ctx.log("decided", config=config)
+        by_nonce = {each.nonce: each for each in founders}
+        rows = [
+            MemberState.first(each, by_nonce[each.nonce].address, by_nonce[each.nonce].host) for each in config.members
+        ]
+        self._on_welcome(welcome := Welcome(RunState(Agreement.on(config)), config, rows))
+        for founder in [each for each in founders if each.nonce != self._me.nonce]:
+            self._ctx.rpc.call(ANYONE, welcome, 2 * ASK_S, 2, founder.address)
+
+    async def _on_apply(self, request: Apply, sender: int) -> ApplyReply:
+        ctx, applicant = self._ctx, request.election.applicant
+        if not ctx.config.is_started:
+            if request.application:  # so that no ring is founded beside one that a live process knows of
+                self._informants = [applicant.address]
+                return ApplyReply()
+            return ApplyReply(election=self.founding.on_report(request.election))
+        is_latest = False
+        ctx.members.merge(() if ctx.is_applicant else request.heard)
+        if not ctx.is_applicant and id_of(applicant, ctx.config) is None:
+            if request.application:
+                ctx.spawn(self._coordinator.ask(request.application))
+                await within(GRANT_S, until(self._register.listeners, lambda: applicant.seat in ctx.config.by_seat))
+            elif _is_unknown(applicant, ctx.config):
+                is_latest = await self._register.read_with_writeback(caught_up=True) is not None
+        rows = max(ctx.members.table(), self._rows, key=len)
+        return ApplyReply(
+            Welcome(self._register.run_state, ctx.config, rows, is_latest),
+            mine=None if ctx.is_applicant else ctx.members.mine,
+        )
+
+
+def _is_unknown(applicant: Applicant, config: Config) -> bool:
+    return applicant.id is not None and applicant.id >= config.next_id and not applicant.granted

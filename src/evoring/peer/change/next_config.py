@@ -1,0 +1,108 @@
+"""Who is a member next, as a pure function of the agreed state and of what can be seen of the peers.
+
+A wish stays in its peer's row until it is met, and an applicant keeps applying. So it does not matter which peer calls
+this, or how often, and one call grants all that can be granted.
+"""
+
+from collections.abc import Iterable, Mapping, Sequence
+from dataclasses import dataclass, field
+
+from msgspec.structs import replace
+
+from evoring.model import limits
+from evoring.peer.membership import peerset
+from evoring.peer.membership.config import Config, Leaving, Member
+from evoring.peer.membership.members import Wish
+from evoring.peer.membership.peerset import NOBODY, PeerSet
+from evoring.peer.membership.totals import Totals
+from evoring.peer.quorum.run_state import RunState
+from evoring.peer.rpc.calls import Message
+
+LEAST_VOTERS = 3
+RETIRED_KEPT = 64
+
+
+class Application(Message, frozen=True):
+    id: int | None  # one of the roster's that is reserved, or one from a history that was given up
+    seat: int
+    nonce: int
+    next_id: int  # of a config in which the applicant was no member
+
+
+@dataclass(frozen=True)
+class Seen:
+    wishes: Mapping[int, Wish]
+    up: PeerSet  # as gossip has it
+    agreed: PeerSet  # these three are of the quorum round that read the config
+    caught_up: PeerSet
+    exiting: PeerSet
+    applications: Sequence[Application] = ()
+    totals: Mapping[int, Totals] = field(default_factory=dict)
+
+    def wishing(self, *wishes: Wish) -> PeerSet:
+        return peerset.of(peer for peer, wish in self.wishes.items() if wish in wishes)
+
+
+def next_config(config: Config, run_state: RunState, seen: Seen) -> Config:
+    """Most of its voters have caught up, and somebody stays. It is `config` itself if nothing can be granted."""
+    retired = peerset.unpack(run_state.retired) & config.everyone
+    drained = peerset.of(member.id for member in config.members if member.leaving == Leaving.DRAINED)
+    noticed = seen.wishing(Wish.LEAVE, Wish.RESIGN, Wish.GO)
+    heirs = config.everyone - (retired | drained | noticed | seen.exiting)
+
+    # A member leaves for as long as its process has notice and somebody is there to take over.
+    restarted = seen.agreed - seen.exiting
+    leaving = config.everyone - config.staying - restarted if heirs & seen.up else NOBODY
+    leaving |= noticed & seen.exiting & config.everyone if heirs & seen.agreed else NOBODY
+    leaving |= drained
+    if not config.everyone - leaving - retired:
+        leaving = NOBODY
+
+    ready = seen.caught_up & config.everyone - leaving - retired
+    voters = config.voters | ready & seen.wishing(Wish.VOTE)
+    staying = config.everyone - leaving - retired
+    if leaving and len(voters & staying) < max(LEAST_VOTERS, len(staying) // 2 + 1):
+        voters |= ready  # they cannot wait until they have copied their part of the archive
+
+    removed = retired | leaving - config.staying & seen.wishing(Wish.GO)
+    remaining = voters - removed - (leaving & seen.wishing(Wish.RESIGN))
+    if remaining != voters and not peerset.is_majority(seen.caught_up, (remaining,)):
+        remaining &= seen.caught_up  # the absent stay members, and vote again when they are back
+    if remaining and config.everyone - removed - leaving:
+        voters = remaining
+    else:
+        removed = NOBODY
+
+    def changed(member: Member) -> Member:
+        how = member.leaving or Leaving.ON_EXIT if member.id in leaving else Leaving.NO
+        return replace(member, voter=member.id in voters, leaving=how)
+
+    following = config
+    if (voters, leaving) != (config.voters, config.everyone - config.staying):
+        following = config.with_members([changed(member) for member in config.members])
+    if removed:
+        following = removing(following, list(removed), list(removed & retired), seen.totals)
+    return _joined(following, [each for each in seen.applications if _is_fresh(each, following)])
+
+
+def removing(config: Config, peers: Sequence[int], retired: Iterable[int], totals: Mapping[int, Totals]) -> Config:
+    retired = (*config.retired, *retired)[-RETIRED_KEPT:]
+    return replace(config.without(set(peers)), retired=retired, former=config.former.credited(totals, peers))
+
+
+def _is_fresh(application: Application, config: Config) -> bool:
+    """A late copy of one that was granted must not bring back a process that has been removed since."""
+    given_since = range(application.next_id, config.next_id)
+    is_given = (
+        application.id is not None and application.id < application.next_id and not config.is_reserved(application.id)
+    )
+    return not is_given and all(id in config.by_id for id in given_since)
+
+
+def _joined(config: Config, applications: list[Application]) -> Config:
+    newcomers = list({each.seat: each for each in applications if each.seat not in config.by_seat}.values())
+    if not (newcomers := newcomers[: limits.PEERS - len(config.members)]):
+        return config
+    # Islands are stored by id, and adopted once their id is a former one. So an id of another history is passed over.
+    next_id = max([config.next_id, *(each.id + 1 for each in newcomers if each.id is not None)])
+    return replace(config, next_id=next_id).joined((each.id, each.seat, each.nonce) for each in newcomers)

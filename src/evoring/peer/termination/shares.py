@@ -1,0 +1,225 @@
+"""Shares out `stop.evaluations`, so that the ring makes that many and no more.
+
+A peer that has used up its share asks a hub. The hub polls the peers in its reach, each of which *freezes*: it begins
+nothing more until it has fetched its part of that sharing or of a later one. So the counts that are shared from are
+upper bounds, and in a connected ring the shares never add up to more than the budget. No majority is needed, and so
+each side of a partition may spend what is left (P7). The token carries the highest number of a sharing, so after the
+heal that one voids the others.
+"""
+
+import asyncio
+import heapq
+import math
+from collections.abc import Callable, Mapping
+
+from evoring.peer.context import Context
+from evoring.peer.rpc.calls import Message, Request
+from evoring.peer.rpc.hubs import Hub, ask_hub
+from evoring.peer.rpc.scatter_gather import Query, ScatterGather
+from evoring.peer.search.breeder import Breeder
+from evoring.peer.search.claims import Claims
+from evoring.peer.search.state import State
+from evoring.peer.termination.progress import ProgressTable
+from evoring.peer.waiting import AutoResetEvent, now, within
+
+ASK_AGAIN_S = 1.0
+WAIT_S = 6.0  # for a share. Claims may then take seconds more
+UNUSED_S = 0.5
+WITHDRAWAL_S = 0.02
+RIVAL_S = 0.05
+MEETING_S = 3.0
+FAR_S = 60.0  # from the end. Absent peers then get a share too, so that their return needs no new sharing
+
+
+class Use(Message, frozen=True):
+    made: int
+    begun: int
+    per_second: float  # 0 if it has no use for a share
+    submitted: int = 0  # of those begun
+    sharing: int = 0  # the highest that it knows of
+
+
+class Freeze(Query[dict[int, Use]], frozen=True):
+    number: int
+    withdraws: bool  # what is queued and has not begun
+
+    def combine(self, answers: list[dict[int, Use]]) -> dict[int, Use]:
+        return {peer: use for answer in answers for peer, use in answer.items()}
+
+
+class Share(Message, frozen=True):
+    number: int = 0
+    budget: int = 0
+    limit: int = 0  # the count that the peer may reach
+    is_spent: bool = False  # the whole budget
+
+
+class AskShare(Request[Share], frozen=True):
+    least_number: int
+
+
+class Shares:
+    def __init__(
+        self,
+        ctx: Context,
+        scatter: ScatterGather,
+        progress: ProgressTable,
+        claims: Claims,
+        state: State,
+        breeder: Breeder,
+        may_work: Callable[[], bool],
+    ) -> None:
+        self._ctx = ctx
+        self._scatter = scatter
+        self._progress = progress
+        self._claims = claims
+        self._state = state
+        self._breeder = breeder
+        self._may_work = may_work
+        self._share, self._shared_with = Share(), ctx.members.mine
+        self._used_at, self._knows_all_at = now(), math.inf
+        self._refused: object = None  # how things stood when the hub last had nothing for this peer
+        self._sharing = asyncio.Lock()
+        self._shared: tuple[Share, dict[int, int]] = (Share(), {})  # as a hub: the latest sharing, and its limits
+        self._wake = AutoResetEvent()
+        ctx.rpc.serve(Freeze, self._on_freeze)
+        ctx.rpc.serve(AskShare, self._on_ask)
+
+    @property
+    def spent(self) -> int:
+        return self._share.budget * self._share.is_spent
+
+    def allowance(self) -> int:
+        """How many evaluations may end from now on, those that are begun included."""
+        state = self._state
+        return self._share.limit - state.evaluations - state.reserved if self._is_valid else self._breeder.begun
+
+    def look(self) -> None:
+        if self._breeder.begun:
+            self._used_at = now()
+        if self._has_run_out and self._standing != self._refused:
+            self._wake.set()
+
+    async def run(self, on_share: Callable[[], None]) -> None:
+        ctx, breeder = self._ctx, self._breeder
+        while True:
+            if self._has_run_out:
+                if self._share.limit <= self._state.evaluations:
+                    self._used_at = now() + ASK_AGAIN_S
+                mine, share = ctx.members.mine, await within(3600 if ctx.health.is_overloaded else WAIT_S, self._ask())
+                self._share, self._shared_with = share or self._even_share(), mine
+                self._used_at = min(self._used_at, now())
+                self._refused = self._standing if self._has_run_out and self._is_valid else None
+                self._wake = AutoResetEvent()
+                breeder.feed()
+                on_share()
+            await self._wake.wait(ctx.tick_in(ASK_AGAIN_S) if ctx.run.stop.evaluations else 3600)
+
+    async def _ask(self) -> Share | None:
+        """While the peers disagree on who is up, several hubs share out, and each may void the shares of the last."""
+        while True:
+            ask = AskShare(max(self._progress.sharing, self._share.number + self._is_valid))
+            share = await ask_hub(self._ctx, Hub.SHARES, ask, hedge_s=2.0, timeout_s=4.0)
+            if share is None or share.number >= self._progress.sharing:
+                return share
+
+    @property
+    def _is_valid(self) -> bool:
+        """A peer that was taken for dead has missed the sharings since."""
+        share, ctx = self._share, self._ctx
+        is_current = share.number >= self._progress.sharing and self._shared_with == ctx.members.mine
+        return is_current and share.budget == ctx.run.stop.evaluations
+
+    @property
+    def _has_run_out(self) -> bool:
+        return bool(self._ctx.run.stop.evaluations) and self.allowance() <= self._breeder.begun and self._may_work()
+
+    @property
+    def _standing(self) -> tuple[bool, bool]:
+        return self._is_valid, self._breeder.begun == 0
+
+    def _even_share(self) -> Share:
+        """For a peer that no hub answers in time."""
+        budget, made = self._ctx.run.stop.evaluations or 0, self._state.evaluations
+        left = budget - made - self._progress.others_evaluations
+        return Share(self._progress.sharing, budget, made - -left // self._ctx.members.size)
+
+    async def _on_freeze(self, request: Freeze, sender: int) -> dict[int, Use]:
+        breeder, state = self._breeder, self._state
+        self._progress.sharing = max(self._progress.sharing, request.number)
+        if request.withdraws and breeder.begun > breeder.slots:
+            breeder.withdraw()
+            await asyncio.sleep(WITHDRAWAL_S)
+        self.look()
+        is_unused = self._share.limit > state.evaluations and now() - self._used_at > UNUSED_S
+        rate = breeder.rate if self._may_work() and not is_unused else 0.0
+        begun = max(breeder.begun, breeder.advanced if self._may_work() else 0)
+        use = Use(
+            state.evaluations, begun + state.reserved, rate, breeder.submitted + state.reserved, self._progress.sharing
+        )
+        return {self._ctx.me: use} if state.is_restored else {}
+
+    async def _freeze(self, request: Freeze) -> dict[int, Use]:
+        """When peers start together, one that is a moment behind may have reserved a part of the budget."""
+        members, self._knows_all_at = self._ctx.members, min(self._knows_all_at, now() + MEETING_S)
+        while True:
+            uses = (await self._scatter.poll(request)).answer
+            missing = self._ctx.config.by_id.keys() - uses.keys()
+            if now() > self._knows_all_at or all(peer in members.rows and peer not in members.up for peer in missing):
+                return uses
+            await asyncio.sleep(WITHDRAWAL_S)
+
+    async def _count(self, budget: int, request: Freeze) -> tuple[int, dict[int, Use], dict[int, int]]:
+        """The arguments of `share_out`."""
+        heard, members = await self._freeze(request), self._ctx.config.by_id
+        uses = {peer: use for peer, use in heard.items() if peer in members}  # not the credited
+        absent = {peer: self._made_by(peer) for peer in members if peer not in uses}
+        made = self._progress.former_total.evaluations + sum(absent.values()) + sum(use.made for use in uses.values())
+        rows = (row for peer, row in self._progress.rows.items() if peer in absent and row.advanced)
+        return budget - made, uses | {row.peer: Use(absent[row.peer], row.advanced, 0.0) for row in rows}, absent
+
+    async def _on_ask(self, ask: AskShare, sender: int) -> Share:
+        async with self._sharing:
+            if self._shared[1] and self._shared[0].number < self._progress.sharing:  # two hubs may void each other
+                await asyncio.sleep(RIVAL_S * (1 + self._ctx.rng.random()))
+            least, budget = max(ask.least_number, self._progress.sharing), self._ctx.run.stop.evaluations or 0
+            if self._shared[0].number < least or self._shared[0].budget != budget:
+                number = (least >> 16) + 1 << 16 | self._ctx.rng.getrandbits(16)  # so that two hubs differ
+                left, uses, absent = await self._count(budget, Freeze(number, False))
+                if 0 < left <= sum(use.begun for use in uses.values()):  # it may be queued while others idle
+                    left, uses, absent = await self._count(budget, Freeze(number, True))
+                # A new hub's number may be too low to freeze anybody, and then it has nothing to give.
+                self._progress.sharing = max([self._progress.sharing, *(use.sharing for use in uses.values())])
+                limits = share_out(left, uses, absent) if self._progress.sharing <= number else {}
+                self._shared = Share(number, budget, 0, left <= 0), limits
+        share, limits = self._shared
+        return Share(share.number, share.budget, limits.get(sender, 0), share.is_spent)
+
+    def _made_by(self, peer: int) -> int:
+        """A peer's last claim is often newer than its row."""
+        row, claim = self._progress.rows.get(peer), self._claims.last_claims.get(peer)
+        claimed = claim.evaluations if claim and (row is None or claim.incarnation >= row.incarnation) else 0
+        return max(row.evaluations if row else 0, claimed)
+
+
+def share_out(left: int, uses: Mapping[int, Use], absent: Mapping[int, int]) -> dict[int, int]:
+    """Each peer's limit, such that all end together. `left` includes what is begun, and `absent` has counts."""
+    rates = {peer: use.per_second for peer, use in uses.items() if use.per_second}
+    limits = {**absent, **{peer: use.made + use.begun for peer, use in uses.items()}}
+    if (free := left - sum(use.begun for use in uses.values())) < 0:
+        # Submits are never refused. One beyond the budget must leave no room for a child if it is dropped.
+        return limits | {peer: limits[peer] - use.submitted for peer, use in uses.items()}
+    if free > FAR_S * sum(rates.values()):
+        usual = sum(rates.values()) / len(rates) if rates else 1.0
+        weights = {peer: rates.get(peer, usual) for peer in limits}
+    else:
+        weights = rates
+    all_weights = sum(weights.values())
+    extra = {peer: int(free * weight / all_weights) for peer, weight in weights.items()}
+    ends = [((uses[peer].begun + extra[peer] + 1) / rate, peer) for peer, rate in rates.items()]
+    heapq.heapify(ends)
+    for _ in range(free - sum(extra.values()) if ends else 0):
+        end, peer = ends[0]
+        heapq.heapreplace(ends, (end + 1 / rates[peer], peer))
+        extra[peer] += 1
+    return {peer: limit + extra.get(peer, 0) for peer, limit in limits.items()}

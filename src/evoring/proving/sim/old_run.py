@@ -1,0 +1,94 @@
+"""The run that a simulated fork imports from: its disks after a power cut, and which place imports which."""
+
+import asyncio
+from collections.abc import Callable, Iterator, Sequence
+from contextlib import closing, contextmanager
+from typing import TypeVar
+
+from msgspec.structs import replace
+
+from evoring.fork.results import OldResults
+from evoring.model.search import ArchiveSettings, Fork, IslandSettings, Search
+from evoring.peer.ports import EventLog
+from evoring.proving.check.leaders import BEHIND_S
+from evoring.proving.history import Evaluation, Event, History, Inherited
+from evoring.proving.scenario import Load, RingSettings, Scenario
+from evoring.proving.sim.disk import Medium
+
+T = TypeVar("T")
+
+LEADERS = 10
+POPULATION = 4
+OLD_BONUS = 100.0  # of every old score if the fitness has changed, so that one which is kept would top the new run
+READ_S = 0.002
+
+
+def old_scenario(new: Scenario) -> Scenario:
+    search = Search(
+        problem=new.search.problem,
+        islands=IslandSettings(count=1, population=POPULATION),
+        archive=ArchiveSettings(size=LEADERS),
+    )
+    bonus = 0.0 if new.fork.fitness == "same" else OLD_BONUS
+    trend = new.workload.trend * POPULATION / new.shape.members  # the drift of the scores depends on both
+    workload = replace(new.workload, cost_s=0.3, fill_cost_s=0.0005, trend=trend, bonus=new.workload.bonus + bonus)
+    ring = RingSettings(peers=new.fork.peers)
+    return Scenario(seed=new.seed + 1, duration_s=12.0, ring=ring, search=search, workload=workload, clients=Load())
+
+
+def fork_of(new: Scenario) -> Fork:
+    if not new.fork.peers:
+        return Fork()
+    return Fork("old", new.fork.peers, POPULATION, new.search.problem.sign, new.fork.fitness == "declared")
+
+
+class OldRun:
+    def __init__(self, new: Scenario, history: History, ended_s: float, images: Sequence[bytes]) -> None:
+        self.images = images
+        self.importers: dict[int, int] = {}  # a place, by old folder
+        sign, fork = new.search.problem.sign, new.fork
+        bonus = 0.0 if fork.fitness == "same" else OLD_BONUS * sign
+        archived = {event.fields["id"] for event in history.all(Event) if event.event == "archived"}
+        results = {e.id: (e.fitness, e.end) for e in reversed(history.all(Evaluation)) if e.fitness is not None}
+        floor = sorted((fitness * sign for fitness, _ in results.values()), reverse=True)[:LEADERS][-1]
+        self.results = {
+            id: Inherited(id, fitness - bonus, not bonus, id in archived, fitness * sign > floor and is_old)
+            for id, (fitness, end) in results.items()
+            for is_old in [end < ended_s - BEHIND_S]
+        }
+
+
+class OldFolders:
+    """The source of one place. Like a launcher's peer, it claims the folder of its own number at its launch."""
+
+    def __init__(self, old: OldRun, fork: Fork, place: int, log: EventLog) -> None:
+        self._old = old
+        self._fork = fork
+        self._place = place
+        self._log = log
+        if place < len(old.images) and place not in old.importers:
+            self._claim(place)
+
+    def call(self, work: Callable[[], T]) -> asyncio.Future[T]:
+        loop = asyncio.get_running_loop()
+        future, result = loop.create_future(), work()
+        loop.call_later(READ_S, lambda: None if future.done() else future.set_result(result))
+        return future
+
+    def claimed(self) -> dict[str, str]:
+        return {str(folder): str(folder) for folder, place in self._old.importers.items() if place == self._place}
+
+    def claim(self) -> bool:
+        unclaimed = [folder for folder in range(len(self._old.images)) if folder not in self._old.importers]
+        if unclaimed:
+            self._claim(unclaimed[0])
+        return bool(unclaimed)
+
+    def _claim(self, folder: int) -> None:
+        self._old.importers[folder] = self._place
+        self._log("folder_claimed", folder=folder)
+
+    @contextmanager
+    def open(self, folder: str) -> Iterator[OldResults]:
+        with closing(Medium(self._old.images[int(folder)]).connection) as connection:
+            yield OldResults(connection, self._fork, int(folder), range(len(self._old.images)))

@@ -1,0 +1,84 @@
+"""Gives a random scenario another kind of work: wide peers, long evaluations, or a finite space across a `continue`.
+
+The draws have a stream of their own, so the ring and the faults of a seed stay as they are.
+"""
+
+from random import Random
+
+from msgspec.structs import replace
+
+from evoring.model.search import StopRules
+from evoring.proving import faults
+from evoring.proving.scenario import Scenario
+
+WIDE_SHARE = 0.25
+LONG_SHARE = 0.25  # of the rings of up to LONG_RING peers; an idle ring costs as much to simulate as a busy one
+LONG_RING = 10
+CONTINUED_SHARE = 0.2
+MOST_EVALUATORS = 512
+MOST_EVALUATIONS_PER_S = 120.0
+
+
+def with_other_work(scenario: Scenario) -> Scenario:
+    rng = Random(f"work/{scenario.seed}")
+    scenario = replace(scenario, workload=replace(scenario.workload, cost_spread=rng.choice((0.0, 0.2, 0.9))))
+    if scenario.machines.burnt:
+        return scenario  # its cost is fitted to its cores
+    if rng.random() < WIDE_SHARE:
+        scenario = _wide(scenario, rng)
+    if rng.random() < LONG_SHARE and scenario.ring.peers <= LONG_RING:
+        scenario = _costing(scenario, rng.choice((10.0, 30.0, 30.0, 120.0)), rng)
+    return _continued(scenario, rng) if rng.random() < CONTINUED_SHARE else scenario
+
+
+def _wide(scenario: Scenario, rng: Random) -> Scenario:
+    evaluators = min(rng.choice((2, 4, 8, 8, 16, 64, 64)), MOST_EVALUATORS // scenario.ring.peers)
+    ring = replace(scenario.ring, evaluators=evaluators)
+    least_s = round(ring.peers * ring.evaluators / MOST_EVALUATIONS_PER_S, 2)
+    return _costing(replace(scenario, ring=ring), max(scenario.workload.cost_s, least_s), rng)
+
+
+def _costing(scenario: Scenario, cost_s: float, rng: Random) -> Scenario:
+    """The first children end while the faults rage. Sometimes the islands fill as slowly."""
+    longest_s = cost_s * (1 + scenario.workload.cost_spread)
+    workload = replace(scenario.workload, cost_s=cost_s)
+    warm_up_s = max(scenario.warm_up_s, longest_s - scenario.duration_s * rng.uniform(0.2, 1.0))
+    if rng.random() < 0.3:
+        workload, warm_up_s = replace(workload, fill_cost_s=cost_s), scenario.warm_up_s + longest_s
+    finish_within_s = scenario.finish_within_s + 3 * longest_s
+    return replace(scenario, workload=workload, warm_up=round(warm_up_s, 1), finish_within_s=finish_within_s)
+
+
+def _continued(scenario: Scenario, rng: Random) -> Scenario:
+    """The run is stopped or spends a budget, and is continued. A `continue` that comes before the finish is refused."""
+    ring, workload, duration_s = scenario.ring, scenario.workload, scenario.duration_s
+    per_s = ring.peers * ring.evaluators / workload.cost_s
+    first_s = duration_s * rng.uniform(0, 0.3)
+    budget = max(int(per_s * (scenario.warm_up_s + first_s)), 1)
+    if rng.random() < 0.6:
+        space = min(budget + rng.choice((1, 10, 60)), 150)
+        budget = min(budget, space * 2 // 3 + 1)
+        cost_s = round(ring.peers * ring.evaluators * (scenario.warm_up_s + first_s) / budget, 2)
+        workload = replace(workload, space=space, cost_s=min(cost_s, 3 * workload.cost_s))
+    more = budget + rng.choice((1, 10, 10, 100_000))
+    stop, trouble = StopRules(evaluations=budget), list[faults.Fault]()
+    if rng.random() < 0.4:
+        stop, trouble, more = StopRules(), [faults.Stop(at_s=round(first_s, 3))], 100_000
+    for share in sorted(rng.uniform(0.3, 0.98) for _ in range(rng.randint(1, 3))):
+        trouble.append(faults.Continue(at_s=round(duration_s * share, 3), to={"evaluations": more}))
+        more += 10
+    kept = [
+        fault for fault in scenario.faults[: rng.choice((0, 2, 100))] if not (workload.space and _needs_a_best(fault))
+    ]
+    return replace(
+        scenario,
+        search=replace(scenario.search, stop=stop),
+        workload=workload,
+        faults=(*kept, *trouble),
+        finish_within_s=scenario.finish_within_s + 6 * workload.cost_s,
+    )
+
+
+def _needs_a_best(fault: faults.Fault) -> bool:
+    """A finite space has no cheap first results."""
+    return isinstance(fault, faults.Aimed) and fault.victims == "best_holders"

@@ -1,0 +1,81 @@
+"""What `init` learns by evaluating a problem: its identity, the size of a candidate, and the run's reference."""
+
+import asyncio
+import time
+from contextlib import suppress
+
+from msgspec.structs import replace
+
+from evoring.host.evaluator.check import TRIES
+from evoring.host.evaluator.pool import WorkerPool
+from evoring.host.resources import peak_memory
+from evoring.model.errors import InvalidInput
+from evoring.model.search import SLOW_REFERENCE_S, ProblemSettings, Reference, Run
+from evoring.peer.ports import Bred, Breed, Evaluate, Evaluated, Failed
+from evoring.results.trial import do, one_evaluator
+
+STRUCTURES = 5
+QUICK_S = 0.5  # after which one result will do
+WEIGHTS_BYTES = 256_000
+
+
+def with_reference(run: Run) -> Run:
+    """Raises InvalidInput if the problem cannot be loaded, or is noisy and does not say so."""
+    return asyncio.run(_with_reference(run))
+
+
+async def _with_reference(run: Run) -> Run:
+    async with one_evaluator(run.problem) as (pool, process):
+        run = replace(run, identity=process.loaded.identity)
+        hashed = await pool.first_worker.hash(None)  # now, as the worker may be busy for hours
+        results, is_slow = await _some_results(pool)
+        if not results:  # a problem that only fails has yet to be mended, so its hash is not the run's
+            slow = Reference((hashed.hash,), hashed.data_files, SLOW_REFERENCE_S)
+            return replace(run, reference=slow) if is_slow else run
+        # The median, since the reference also gives the tolerance its scale.
+        result = sorted(results, key=lambda each: abs(each.record.fitness))[len(results) // 2]
+        run = replace(run, candidate_bytes=len(result.record.body), evaluator_bytes=peak_memory(process.pid))
+        hashed = hashed if is_slow else await pool.first_worker.hash(None)
+    reference, body = Reference((hashed.hash,), hashed.data_files, result.seconds), result.record.open()
+    weights = body.weights if process.loaded.rescores else b""
+    if not run.problem.noisy and await _repeats(run.problem, result) and len(weights) <= WEIGHTS_BYTES:
+        structure = body.structure.decode()
+        reference = replace(reference, structure=structure, fitness=result.record.fitness, weights=weights)
+    return replace(run, reference=reference)
+
+
+async def _some_results(pool: WorkerPool) -> tuple[list[Evaluated], bool]:
+    """Of random structures, and whether the time ran out."""
+    results: list[Evaluated] = []
+    began = time.monotonic()
+    with suppress(TimeoutError):
+        async with asyncio.timeout(SLOW_REFERENCE_S):
+            for seed in range(STRUCTURES):
+                if results and time.monotonic() - began > QUICK_S:
+                    break
+                if isinstance(child := await do(pool, Breed(2 * seed, seed, ())), Bred):
+                    output = await do(pool, Evaluate(2 * seed + 1, child.id, child.structure, (), urgent=True))
+                    results += [output] if isinstance(output, Evaluated) else []
+        return results, False
+    return results, True
+
+
+async def _repeats(settings: ProblemSettings, result: Evaluated) -> bool:
+    """In another process, as every peer will. False if there is no telling."""
+    record, scores = result.record, []
+    async with one_evaluator(settings) as (pool, _):
+        for _attempt in range(TRIES - 1):
+            try:
+                async with asyncio.timeout(1 + 3 * result.seconds + QUICK_S * STRUCTURES):
+                    again = await pool.first_worker.repeat((record,), abs(record.fitness))
+            except TimeoutError:
+                return False
+            if isinstance(again, Failed) or again.agrees:
+                return not isinstance(again, Failed)
+            scores.append(again.record.fitness)
+    if scores[0] == scores[1]:  # the first was a fluke
+        return False
+    raise InvalidInput(
+        f"one structure scored {record.fitness!r}, then {scores[0]!r} and {scores[1]!r}. If the fitness is meant to "
+        "vary, set `noisy = true` under [problem]; if it only rounds differently, raise `tolerance` there"
+    )

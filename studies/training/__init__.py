@@ -1,0 +1,1 @@
+"""Long evaluations: `requeue` for checkpoints and notice, `against_optuna` for pruning and small budgets."""

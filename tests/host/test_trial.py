@@ -1,0 +1,210 @@
+"""`evoring.trial()` in real workers. No test here has a GPU: they see only which devices are named."""
+
+import contextlib
+import os
+import time
+
+import msgspec
+import pytest
+
+import evoring
+from evoring.host.evaluator import checkpoints, devices
+from evoring.host.evaluator.checkpoints import Checkpoints
+from evoring.host.evaluator.child import WorkerProcess
+from evoring.host.evaluator.pool import WorkerPool
+from evoring.host.evaluator.rungs import WINDOW, Rungs
+from evoring.model.candidate import structure_id
+from evoring.model.errors import InvalidInput
+from evoring.model.search import ProblemSettings
+from evoring.peer.ports import WITHDRAWN, Evaluate, Evaluated
+from tests.host.support import on_uvloop, until
+from tests.host.test_evaluator import collect
+
+PROBLEM = """
+import os, time
+import evoring
+
+class Steps:
+    random = breed = print
+
+    def evaluate(self, job, parents):
+        trial, began = evoring.trial(), 0
+        if job.get("saves") and (trial.dir / "step").exists():
+            began = int((trial.dir / "step").read_text())
+        try:
+            for step in range(began + 1, job["steps"] + 1):
+                time.sleep(job.get("step_s", 0) + 60 * (step == job.get("hangs_at")))
+                if job.get("saves"):
+                    (trial.dir / "step").write_text(str(step))
+                if job.get("raises") and trial.stopping:
+                    raise RuntimeError("a loader has died")
+                trial.report(step, float(job.get("value", 0)))
+        except evoring.Pruned:
+            if not job.get("catches"):
+                raise
+        gpus = os.getenv("CUDA_VISIBLE_DEVICES")
+        return evoring.Result(1.0, metrics={"began": began, "slot": trial.slot, "gpus": gpus})
+"""
+
+
+@contextlib.contextmanager
+def a_pool(tmp_path, slot=0, **given):
+    (tmp_path / "steps.py").write_text(PROBLEM)
+    settings = ProblemSettings(factory="steps:Steps", directory=str(tmp_path), **given)
+    environment = {"EVORING_TRIALS": str(tmp_path / "trials"), **devices.environment_of(slot, settings.gpus)}
+    process = WorkerProcess(settings, environment)
+    with contextlib.closing(WorkerPool([process], process.wait_until_loaded(), tmp_path / "spool")) as pool:
+        yield pool
+
+
+def job(number=1, urgent=False, **structure):
+    return Evaluate(number, structure_id(structure), msgspec.json.encode(structure), (), urgent)
+
+
+async def outcome(pool, **given):
+    pool.submit([job(**given)])
+    return (await collect(pool, 1))[0]
+
+
+@on_uvloop
+async def test_a_killed_evaluation_resumes_and_shows_only_new_progress(tmp_path):
+    work = job(steps=30, step_s=0.02, saves=True)
+    with a_pool(tmp_path) as pool:
+        pool.submit([work])
+        await until(lambda: pool.in_flight() and pool.in_flight()[0].step >= 5)
+        assert pool.in_flight()[0].id == work.id.hex()
+    with a_pool(tmp_path) as pool:
+        pool.submit([work])
+        (result,) = await collect(pool, 1)
+        assert (pool.in_flight(), pool.ended_trials) == ([], [work.id])
+    assert result.record.candidate().metrics["began"] >= 5
+    assert (tmp_path / "trials" / work.id.hex() / "files" / "step").exists(), "the result is not yet safe"
+
+    doomed = job(steps=9, hangs_at=4)  # without checkpoints, it gets no further the second time
+    for shown in (True, False):
+        with a_pool(tmp_path, timeout_s=1.0) as pool:
+            pool.submit([doomed])
+            await until(lambda: pool._slots[0]._process.trial.reports == 3)
+            assert bool(pool.in_flight()) == shown
+
+
+@on_uvloop
+@pytest.mark.parametrize(
+    ("notice_s", "is_hurried", "how", "ends"),
+    [
+        (30, False, {"saves": True}, True),
+        (0.3, False, {"saves": True}, False),
+        (30, True, {"saves": True}, False),
+        (30, True, {"saves": True, "catches": True}, False),
+        (30, False, {"raises": True}, False),
+        (0.1, False, {}, True),
+    ],
+)
+async def test_notice_lets_it_finish_or_puts_it_off(tmp_path, notice_s, is_hurried, how, ends):
+    with a_pool(tmp_path) as pool:
+        pool.submit([job(steps=50, step_s=0.02, **how)])
+        await until(pool.in_flight)
+        pool.give_notice(time.monotonic() + notice_s, is_hurried)
+        (output,) = await collect(pool, 1)
+        assert isinstance(output, Evaluated) if ends else (output.error, pool.ended_trials) == (WITHDRAWN, [])
+    with a_pool(tmp_path) as pool:
+        assert len(await pool.salvage()) == ends
+
+
+@on_uvloop
+async def test_pruning(tmp_path):
+    with a_pool(tmp_path, prune=True, prune_after=1, direction="minimize") as pool:
+        assert isinstance(await outcome(pool, steps=20, value=1), Evaluated)
+        assert isinstance(await outcome(pool, steps=20, value=0.5), Evaluated)
+        for how in ({"value": 2}, {"value": 3, "catches": True}):
+            worse = await outcome(pool, steps=20, **how)
+            assert worse.infeasible
+            assert worse.pruned == {"step": 1, "value": how["value"]}
+            assert worse.error == f"pruned at step 1, with {how['value']}"
+        assert (await outcome(pool, steps=20, value="nan")).pruned == {"step": 1, "value": None}
+        assert isinstance(await outcome(pool, steps=20, value=9, urgent=True), Evaluated)
+    with a_pool(tmp_path, direction="minimize") as pool:
+        assert isinstance(await outcome(pool, steps=20, value=8), Evaluated)
+
+
+def test_a_third_goes_on_from_each_rung(tmp_path):
+    rungs = Rungs(tmp_path, 2.0)
+    assert [rungs.rung_of(step) for step in (0, 1.9, 2, 5, 6, 486)] == [-1, -1, 0, 0, 1, 5]
+    (tmp_path / "0").write_bytes(b'["torn\xff\n')
+    passed = [rungs.passes(str(at), b"{}", 2, at * 0.618 % 1) for at in range(900)]
+    assert 280 < sum(passed) < 320
+    assert len((tmp_path / "0").read_bytes().splitlines()) <= 2 * WINDOW + 1
+    rungs.note_end("1", b"{}", 2.5, 0.0)
+    assert rungs.passes("nearly done", b"{}", 2, -1.0)
+
+
+@on_uvloop
+async def test_the_timeout_counts_from_the_last_report(tmp_path):
+    with a_pool(tmp_path, timeout_s=0.8) as pool:
+        assert isinstance(await outcome(pool, steps=25, step_s=0.1), Evaluated)
+        assert (await outcome(pool, steps=9, hangs_at=3)).error == "timed out after 0.8 s"
+
+
+def test_folders_are_not_shared_or_removed_while_in_use(tmp_path):
+    first = Checkpoints(tmp_path / "ab")
+    (first.files / "model").write_text("1")
+    second = Checkpoints(tmp_path / "ab")
+    assert second.files != first.files
+    assert (second.files / "model").read_text() == "1"
+    checkpoints.remove(tmp_path / "ab")
+    first.close(keep=True)
+    second.note(3, has_ended=True)
+    second.close(keep=True)
+    for is_finished, left in ((False, ["ab", "ab.1"]), (True, ["ab"])):
+        checkpoints.sweep(tmp_path, is_finished)
+        assert sorted(os.listdir(tmp_path)) == left
+    assert first.size_bytes() == 1
+    os.utime(tmp_path / "ab" / "lock", (0, time.time() - checkpoints.UNUSED_KEPT_S - 1))
+    checkpoints.sweep(tmp_path, False)
+    assert os.listdir(tmp_path) == []
+
+
+@pytest.mark.parametrize("is_killed", [False, True])
+def test_a_sweep_in_the_middle_of_a_removal_leaves_nothing(tmp_path, monkeypatch, is_killed):
+    folder, unlink = Checkpoints(tmp_path / "ab"), os.unlink
+    folder.note(3, has_ended=True)
+    folder.close(keep=True)
+
+    def unlink_the_lock(*arguments, **options):
+        monkeypatch.undo()
+        unlink(*arguments, **options)
+        if is_killed:
+            raise SystemExit
+        checkpoints.sweep(tmp_path, True)
+
+    monkeypatch.setattr(os, "unlink", unlink_the_lock)
+    with contextlib.suppress(SystemExit):
+        checkpoints.sweep(tmp_path, True)
+    assert os.unlink is unlink
+    checkpoints.sweep(tmp_path, True)
+    assert os.listdir(tmp_path) == []
+
+
+@on_uvloop
+async def test_devices(tmp_path, monkeypatch):
+    for name in ("nvidia0", "nvidia3", "nvidiactl"):
+        (tmp_path / name).touch()
+    assert devices.visible_gpus({}, tmp_path) == ["0", "1"]
+    assert devices.visible_gpus({"SLURM_JOB_ID": "1"}, tmp_path) == []
+    monkeypatch.setenv(devices.VISIBLE, "2,5,GPU-a, 7")
+    for gpus, shares in ((1, "2 5 GPU-a 7"), (2, "2,5 GPU-a,7"), (3, "2,5,GPU-a"), (0.5, "2 5 GPU-a 7 2 5 GPU-a 7")):
+        count = devices.within_gpus(99, gpus)
+        assert [devices.environment_of(slot, gpus)[devices.VISIBLE] for slot in range(count)] == shares.split()
+        with pytest.raises(InvalidInput, match=f"enough for {count} evaluators"):
+            devices.environment_of(count, gpus)
+    with a_pool(tmp_path, slot=1, gpus=1, timeout_s=0.3) as pool:
+        await outcome(pool, steps=1, hangs_at=1)  # so the worker is replaced
+        assert (await outcome(pool, steps=0)).record.candidate().metrics == {"began": 0, "slot": 1, "gpus": "5"}
+
+
+def test_a_plain_call_has_a_trial_of_its_own():
+    trial = evoring.trial()
+    trial.report(1, 0.5)
+    assert trial.dir.is_dir()
+    assert trial.dir == trial.dir != evoring.trial().dir
+    assert (trial.slot, trial.stopping) == (0, False)

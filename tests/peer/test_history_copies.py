@@ -1,0 +1,132 @@
+"""The history's copies and the totals, in simulated rings whose peers keep their rows in memory."""
+
+import asyncio
+from collections import Counter
+
+import pytest
+from msgspec.structs import replace
+
+from evoring.model.search import IslandSettings
+from evoring.peer.membership.totals import LISTED, FormerTotals, Totals
+from evoring.peer.ports import History
+from evoring.peer.waiting import now
+from evoring.proving.faults import Drain, PowerLoss
+from evoring.proving.history import Evaluation, Exit
+from evoring.proving.scenario import load
+from evoring.proving.workload import Shape
+from tests.peer.watched import calm, events, evolving, watch
+
+SMALL = IslandSettings(count=1, population=5)
+ROWS_A_FILE = 10
+
+
+@pytest.fixture
+def disks(monkeypatch):
+    """A file is a byte for each row."""
+    files = {}
+
+    def add(history, job, output, number):
+        own, name = files.setdefault(history, {}), f"{job.peer}-{(number - 1) // ROWS_A_FILE}.jsonl.gz"
+        own[name] = own.get(name, b"") + b"x"
+
+    async def sizes(history):
+        return {name: len(rows) for name, rows in files.setdefault(history, {}).items()}
+
+    async def find(history, name, offset=0):
+        return {name: files[history][name][offset:]} if name in files[history] else {}
+
+    async def keep(history, name, offset, content):
+        held = files.setdefault(history, {}).get(name, b"")
+        if offset <= len(held) < offset + len(content):
+            held = files[history][name] = held[:offset] + content
+        return len(held)
+
+    async def discard(history, name, size):
+        del files[history][name]
+
+    for method in (add, sizes, find, keep, discard):
+        monkeypatch.setattr(History, method.__name__, method)
+    return files
+
+
+def last_nodes(scenario):
+    nodes = {}
+
+    def look(stage, machines):
+        if up := evolving(machines):
+            nodes.clear()
+            nodes.update(up)
+
+    return watch(scenario, look), nodes
+
+
+def rows_by_peer(disks, nodes):
+    largest = Counter()
+    for node in nodes.values():
+        largest |= Counter({name: len(rows) for name, rows in disks[node.ctx.history].items()})
+    rows = Counter()
+    for name, size in largest.items():
+        rows[int(name.partition("-")[0])] += size
+    return rows
+
+
+@pytest.mark.parametrize("seed", range(3))
+def test_a_machine_that_vanishes_costs_at_most_its_last_15_seconds(disks, seed):
+    faults = (PowerLoss(at_s=20 + seed, victims=(2, 3), for_s=200),)  # the two peers of one machine
+    scenario = calm(12, SMALL, workload=Shape(cost_s=0.5, weights_bytes=100), duration_s=60, seed=seed, faults=faults)
+    nodes = {}
+
+    def look(stage, machines):
+        if stage.now() < 60:
+            nodes.clear()
+            nodes.update(evolving(machines))
+            look.rows = rows_by_peer(disks, nodes) if all(n.ctx.history in disks for n in nodes.values()) else None
+
+    run = watch(replace(scenario, ring=replace(scenario.ring, hosts=6)), look)
+    assert not nodes.keys() & {2, 3}
+    for peer in (2, 3):
+        made = [each.end for each in run.history.all(Evaluation) if each.peer == peer and each.end < 60]
+        assert look.rows[peer] >= sum(end < max(made) - 15 for end in made) > 10
+
+
+def test_leavers_rows_are_spread_in_two_copies_and_their_counts_stay(disks):
+    faults = Drain(at_s=30, victims=(0, 1, 2, 3)), Drain(at_s=45, victims=(4, 5))
+    shape = Shape(cost_s=0.3, weights_bytes=100, failure_share=0.1)
+    run, nodes = last_nodes(calm(12, SMALL, workload=shape, duration_s=100, faults=faults))
+    made = run.history.all(Evaluation)
+    assert len(events(run, "left")) == 6 and rows_by_peer(disks, nodes) == Counter(each.peer for each in made)
+    of_leavers = [
+        [name for name in disks[node.ctx.history] if int(name.partition("-")[0]) < 6] for node in nodes.values()
+    ]
+    assert set(Counter(name for names in of_leavers for name in names).values()) == {2}
+    assert max(map(len, of_leavers)) < 0.4 * sum(map(len, of_leavers))
+    failures = sum(each.fitness is None for each in made)
+    assert {node.progress.total for node in nodes.values()} == {Totals(len(made), failures)} and failures > 50
+
+
+def test_a_drained_peer_hands_all_its_rows_over_however_long_that_takes(disks, monkeypatch):
+    keep = History.keep
+
+    async def keep_slowly(history, name, offset, content):
+        await asyncio.sleep(2.0 * bool(content and now() > 80))
+        return await keep(history, name, offset, content)
+
+    monkeypatch.setattr(History, "keep", keep_slowly)
+    shape, faults = Shape(cost_s=0.3, weights_bytes=100), (Drain(at_s=80, victims=(0, 1, 2)),)
+    run, nodes = last_nodes(calm(6, SMALL, workload=shape, duration_s=260, faults=faults))
+    assert max(each.time for each in run.history.all(Exit) if each.peer < 3) > events(run, "left")[-1].time + 70
+    made = Counter(each.peer for each in run.history.all(Evaluation) if each.peer < 3)
+    assert {peer: rows_by_peer(disks, nodes)[peer] for peer in made} == made
+
+
+def test_what_a_retired_peer_made_while_it_was_cut_off_counts_once_it_is_back():
+    run, nodes = last_nodes(load("retired-peer-returns"))
+    assert events(run, "removed")
+    assert {node.progress.total.evaluations for node in nodes.values()} == {len(run.history.all(Evaluation))}
+
+
+def test_credits_only_grow_and_the_list_does_not():
+    former = FormerTotals()
+    for id in range(2 * LISTED):
+        former = former.credited({id: Totals(2, 1), id - 1: Totals(3, 0, 1)}, [id]).credited({id: Totals(1)})
+    assert len(former.listed) == LISTED and former.total == Totals(6 * LISTED - 1, 2 * LISTED, 2 * LISTED - 1)

@@ -1,0 +1,39 @@
+"""What an outbox sends while there is no floor, and what its saved cut tells a ring that has lost its floor."""
+
+import asyncio
+from types import SimpleNamespace
+
+from evoring import Result
+from evoring.model.record import seal
+from evoring.model.search import ArchiveSettings, Search
+from evoring.peer.archive.outbox import Outbox
+from evoring.peer.quorum.run_state import Floor, RunState
+
+
+def outbox(floor):
+    return Outbox(None, SimpleNamespace(run_state=RunState(floor=floor)), SimpleNamespace(has=lambda rank: False))
+
+
+def test_no_list_is_exact_below_a_floor_that_a_restored_state_was_cut_by():
+    async def overdue_after_a_rollback():
+        after = outbox(Floor(21.0, b"old", 5))
+        after.note_cut(outbox(Floor(25.0, b"new", 5)).cut)
+        return after.best_overdue()
+
+    assert asyncio.run(overdue_after_a_rollback()) == (25.0, b"new")
+
+
+def test_without_a_floor_more_is_sent_as_soon_as_the_index_has_the_first():
+    async def sent_in_turn():
+        ctx = SimpleNamespace(run=Search(archive=ArchiveSettings(size=5)), sign=1, members=SimpleNamespace(size=10))
+        ctx.config, indexed = SimpleNamespace(spans=range(10)), []
+        box = Outbox(ctx, SimpleNamespace(run_state=RunState()), SimpleNamespace(has=indexed.__contains__))
+        for number in range(8):
+            box.post(seal(number.to_bytes(16), b"1", (), Result(number)))
+        for record in (first := list(box.to_send())):
+            box.note_delivered(record)
+        before = list(box.to_send())
+        indexed += map(box.rank, first)
+        return [[each.fitness for each in sent] for sent in (first, before, box.to_send())]
+
+    assert asyncio.run(sent_in_turn()) == [[5, 6, 7], [], [2, 3, 4]]

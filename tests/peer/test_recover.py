@@ -1,0 +1,104 @@
+"""`recover` in virtual time: for any number of survivors, interrupted, at two peers at once, and by mistake."""
+
+import asyncio
+
+import pytest
+
+from evoring.model.errors import EvoringError
+from evoring.model.search import ArchiveSettings, IslandSettings
+from evoring.peer.membership.placement import ring_order
+from evoring.proving.faults import Kill, Partition
+from evoring.proving.history import Evaluation
+from tests.peer.test_configure import follow
+from tests.peer.watched import calm, events
+
+PEERS = 8
+SIDE = tuple(ring_order(PEERS)[4:])  # neighbours, so that some leaders are only there
+
+
+def ring(*faults):
+    islands, archive = IslandSettings(count=1, population=5), ArchiveSettings(size=60)
+    return calm(PEERS, islands, archive, warm_up=0, duration_s=70, settle_s=1, finish_within_s=1, faults=faults)
+
+
+async def insist(machine, operation, argument=None):
+    for _ in range(30):
+        try:
+            return await machine.request(operation, argument)
+        except (EvoringError, OSError) as error:
+            refusal = error
+        await asyncio.sleep(0.5)
+    raise refusal
+
+
+async def held(machine):
+    return {each.id for each in (await insist(machine, "page", (None, True))).candidates}
+
+
+@pytest.mark.parametrize("left", [1, 2, 4])
+def test_the_rest_work_again_and_the_losses_are_counted(left):
+    async def script(stage, machines):
+        await asyncio.sleep(18)
+        best = await insist(machines[0], "best")
+        await asyncio.sleep(12)
+        before = await held(machines[0]), await insist(machines[0], "top", (60, True))
+        answers = await asyncio.gather(*(insist(machine, "recover", True) for machine in machines[:left]))
+        told = [each for each in answers if each.given_up]  # one that comes second finds a ring that works
+        assert (await insist(machines[left - 1], "best")).fitness >= best.fitness
+        assert (await insist(machines[0], "status")).members == tuple(range(left))
+        return told, *before, await insist(machines[0], "top", 60)
+
+    run, (told, kept, partial, top) = follow(ring(Kill(at_s=20, for_s=100, victims=tuple(range(left, PEERS)))), script)
+    lost = {event.fields["id"]: event.time - run.zero_s for event in events(run, "archived")[::-1]}
+    lost = [time for id, time in lost.items() if id not in kept and time < 20.1]
+    bare = [rank for rank, each in enumerate(partial.candidates, 1) if each.id not in kept]
+    assert told
+    for recovery in told:
+        assert (recovery.given_up, recovery.members) == (list(range(left, PEERS)), list(range(left)))
+        assert sum(time < 16 for time in lost) <= recovery.lost.acknowledged <= len(lost)
+        assert recovery.lost.leaders == pytest.approx(len(bare), abs=2)  # the search goes on meanwhile
+    assert left > 2 or (lost and partial.exact_to == 0 and top.exact_to < 60)
+
+
+@pytest.mark.parametrize("steps", range(1, 5))
+def test_another_peer_completes_it_wherever_the_first_is_killed(steps):
+    async def script(stage, machines):
+        await asyncio.sleep(15)
+        register, seen = machines[0].processes[0].peer.node.register, set()
+        asking = asyncio.ensure_future(machines[0].request("recover", True))
+        while len(seen) <= steps:
+            seen.add(repr(register.run_state.agreement))
+            await asyncio.sleep(0.0002)
+        machines[0].take_down("kill")
+        await asyncio.gather(asking, return_exceptions=True)
+        await asyncio.sleep(5)
+        await insist(machines[1], "recover", True)
+        await insist(machines[2], "stop")
+        await insist(machines[2], "best")
+
+    follow(ring(Kill(at_s=5, for_s=100, victims=(4, 5, 6, 7))), script)
+
+
+@pytest.mark.parametrize("asked", [(0,), (0, SIDE[0])])
+def test_a_side_that_was_given_up_by_mistake_brings_its_results_at_the_heal(asked):
+    async def script(stage, machines):
+        await asyncio.sleep(15)
+        await asyncio.sleep(5)
+        for peer in asked:
+            assert len((await insist(machines[peer], "recover", True)).given_up) == 4
+        await asyncio.sleep(3)
+        assert "lost_leaders" in [each.kind for each in (await insist(machines[0], "status")).obstacles]
+        await asyncio.sleep(42)
+        results = sorted(
+            (each.fitness, each.id) for each in stage.history.all(Evaluation) if each.end < stage.now() - 5
+        )
+        statuses = [await insist(machine, "status") for machine in machines]
+        assert len({each.members for each in statuses}) == 1 and len(statuses[0].members) == PEERS
+        top = await insist(machines[0], "top", 60)
+        listed = {each.id for each in top.candidates}
+        assert top.exact_to == 60 and "lost_leaders" not in [each.kind for each in statuses[0].obstacles]
+        assert (
+            {id for fitness, id in results if fitness > top.candidates[-1].fitness} <= listed <= await held(machines[0])
+        )
+
+    follow(ring(Partition(at_s=12, for_s=20, victims=SIDE)), script)

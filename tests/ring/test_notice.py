@@ -1,0 +1,118 @@
+"""How a machine's notice reaches the launcher. The clouds are played by a server on this machine."""
+
+import json
+import os
+import re
+import signal
+import subprocess
+import threading
+from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
+from pathlib import Path
+
+import pytest
+
+from evoring.cli.exiting import USUAL_EXIT
+from evoring.launch.folder import RingFolder
+from evoring.launch.supervisor import KILLED_WITHIN_S
+from tests.ring.harness import Launcher, argv, ask, evoring, until, write_search
+from tests.ring.test_changes import ANYWHERE
+
+DEPLOY = Path(__file__).parents[2] / "deploy"
+NOTICE_S = {"aws": 120, "azure": 30, "gcp": 30}
+KILL_WAIT_S = 30  # Slurm's default
+POLL_S = 1 + 2 * 2  # the script's pause, and two slow requests
+PRINTS_ITS_OPTIONS = ("sh", "-c", 'trap "exit 7" TERM; echo "$@"; while :; do sleep 0.05; done', "sh")
+
+
+class Metadata(BaseHTTPRequestHandler):
+    def do_PUT(self):
+        is_right = self.path == "/latest/api/token" and self.headers["X-aws-ec2-metadata-token-ttl-seconds"]
+        self._answer(*((200, "t0ken") if is_right else (400, "")))
+
+    def do_GET(self):
+        path, notice = self.path.partition("?")[0], self.server.notice
+        events = [{"EventType": "Preempt", "Resources": ["vm_10"]}, {"EventType": "Freeze", "Resources": ["vm_1"]}]
+        events += [{"EventType": "Preempt", "Resources": ["vm_1"]}] * notice
+        header, value, code, body = {
+            "/latest/meta-data/spot/instance-action": ("X-aws-ec2-metadata-token", "t0ken", 200 if notice else 404, ""),
+            "/computeMetadata/v1/instance/preempted": ("Metadata-Flavor", "Google", 200, str(notice).upper()),
+            "/metadata/instance/compute/name": ("Metadata", "true", 200, "vm_1"),
+            "/metadata/scheduledevents": ("Metadata", "true", 200, json.dumps({"Events": events}, indent=1)),
+        }[path]
+        self._answer(*((code, body) if self.headers[header] == value else (401, "")))
+        self.server.polls += not path.endswith("/name")
+
+    def _answer(self, code, body):
+        self.send_response(503 if self.server.is_away else code)
+        self.end_headers()
+        self.wfile.write(body.encode())
+
+    def log_message(self, *_):
+        pass
+
+
+@pytest.fixture
+def cloud():
+    with ThreadingHTTPServer(("127.0.0.1", 0), Metadata) as server:
+        server.notice, server.is_away, server.polls = False, False, 0
+        server.url = f"http://127.0.0.1:{server.server_port}"
+        threading.Thread(target=server.serve_forever, args=(0.05,), daemon=True).start()
+        yield server
+        server.shutdown()
+
+
+@pytest.mark.parametrize("name", NOTICE_S)
+def test_a_cloud_s_notice_becomes_sigterm_with_a_grace_that_fits(tmp_path, cloud, name):
+    cloud.is_away = True
+    task = Launcher([DEPLOY / "spot.sh", name, cloud.url, *PRINTS_ITS_OPTIONS], RingFolder(tmp_path), tmp_path / "out")
+    try:
+        until(lambda: "a notice would be missed" in task.output, "the warning")
+        cloud.is_away, cloud.polls = False, 0
+        until(lambda: cloud.polls >= 2, "polls")
+        assert task.process.poll() is None
+        cloud.notice = True
+        grace_s = float(re.search(r"--leave-on-exit --grace-s (\d+)", task.wait(code=7))[1])
+    finally:
+        task.kill()
+    assert POLL_S + grace_s + KILLED_WITHIN_S <= NOTICE_S[name]
+    assert grace_s + KILLED_WITHIN_S < number("evoring.service", r"TimeoutStopSec=(\d+)")
+
+
+def number(file, pattern):
+    return float(re.search(pattern, (DEPLOY / file).read_text())[1])
+
+
+def test_the_graces_fit_the_files():
+    usual_s = USUAL_EXIT.grace_s + KILLED_WITHIN_S
+    assert usual_s < min(KILL_WAIT_S, number("evoring.sbatch", r"--signal=B:USR1@(\d+)"))
+    pod_s = number("kubernetes.yaml", r"--grace-s=(\d+)") + KILLED_WITHIN_S
+    assert pod_s < number("kubernetes.yaml", r"terminationGracePeriodSeconds: (\d+)")
+
+
+def test_the_script_asks_no_address_that_it_is_not_given():
+    done = subprocess.run([DEPLOY / "spot.sh", "aws"], capture_output=True, text=True)
+    assert done.returncode and "usage" in done.stderr
+
+
+def test_a_launcher_leaves_on_notice_or_says_that_it_could_not(tmp_path, launch, cloud):
+    run_file, folder = tmp_path / "run.toml", tmp_path / "ring"
+    evoring("init", write_search(tmp_path), "--out", run_file)
+    leaving = (*ANYWHERE, "--leave-on-exit", "--grace-s", 6)
+    others = [launch("launch", run_file, *leaving, "--machine", machine, dir=folder) for machine in range(3)]
+    command = argv("launch", run_file, *ANYWHERE, "--machine", 3, "--dir", folder)
+    spot = Launcher([DEPLOY / "spot.sh", "gcp", cloud.url, *command], RingFolder(folder), tmp_path / "out-spot")
+    try:
+        evoring("start", "--dir", folder, "--min-peers", 4, "--wait", 60)
+        spot.await_evaluations("m3", 5)
+        cloud.notice = True
+        assert "left the ring" in spot.wait()
+    finally:
+        spot.kill()
+    until(lambda: len(ask("status", "--dir", folder)["members"]) == 3, "the others to know")
+
+    for machine in (0, 1):
+        others[machine].kill()
+        os.kill(spot.pids()[f"m{machine}"], signal.SIGKILL)
+    others[2].process.terminate()  # there is no majority to leave
+    said = others[2].wait(code=3)
+    assert "did not leave the ring" in said and "`evoring retire`" in said

@@ -1,0 +1,19 @@
+import shutil
+import tarfile
+from pathlib import Path
+
+import pytest
+
+
+@pytest.fixture
+def sample(tmp_path):
+    """Gives a copy of what a release has stored. If a test of it fails, mend the code and leave the sample alone."""
+
+    def copy(format):
+        folder = shutil.copytree(Path(__file__).parent / f"format-{format}", tmp_path / f"format-{format}")
+        for packed in folder.glob("*.tar.xz"):
+            with tarfile.open(packed) as peers:
+                peers.extractall(folder, filter="data")
+        return folder
+
+    return copy

@@ -1,0 +1,48 @@
+"""The types that a database holds. Messages are left out: peers of different releases refuse each other."""
+
+import msgspec
+
+from evoring.model.record import Body, Record
+from evoring.peer.membership.config import Config
+from evoring.peer.membership.members import MemberState
+from evoring.peer.quorum.run_state import RunState
+from evoring.peer.quorum.stored import RunState1
+from evoring.peer.snapshots.manifest import Head, Waiting
+from evoring.peer.storage.leaders import Part
+from evoring.peer.termination.progress import ProgressSnapshot
+
+META_TYPES = {
+    "best": Record,
+    "bar": list[tuple[float, bytes]],
+    "claims": dict[int, bytes],
+    "config": Config,
+    "facts": RunState1,
+    "failed": dict[bytes, tuple[Waiting, int]],
+    "grant": int,
+    "head/": Head,
+    "identity": int,
+    "index/": Part,
+    "known": tuple[dict[int, int], dict[int, bytes], bool],
+    "known/": bytes,
+    "leaders": list[tuple[float, bytes]],
+    "ledger": ProgressSnapshot,
+    "members": list[MemberState],
+    "register": RunState,
+    "slots/": bytes,
+}
+
+
+def layouts():
+    """The fields of every struct that is stored as an array, where only its place names a field."""
+    structs = (each for kind in [*META_TYPES.values(), Body] for each in _structs_in(msgspec.inspect.type_info(kind)))
+    return {each.cls.__name__: [field.name for field in each.fields] for each in structs}
+
+
+def _structs_in(info):
+    is_array = isinstance(info, msgspec.inspect.StructType) and info.array_like
+    if is_array or isinstance(info, msgspec.inspect.NamedTupleType):
+        yield info
+    parts = info if isinstance(info, tuple) else msgspec.structs.astuple(info)
+    for part in parts:
+        if isinstance(part, tuple | msgspec.inspect.Type | msgspec.inspect.Field):
+            yield from _structs_in(part)

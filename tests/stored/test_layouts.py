@@ -1,0 +1,50 @@
+"""A stored struct is an array, so a field may be appended with a default. Any other change needs a migration."""
+
+import json
+import re
+import sqlite3
+from contextlib import closing
+
+import pytest
+
+from evoring.host.folder import DATABASE
+from evoring.model.search import RUN_FORMAT
+from evoring.peer.storage import meta, schema
+from tests.stored.layouts import META_TYPES, layouts
+
+RENAMED = {
+    "Champion": "Best", "Horizon": "Watermark", "Life": "Session", "Lineage": "VersionVector",
+    "Presence": "MemberState", "term": "rules_version", "period": "continuation",
+    "Sheet": "ProgressSnapshot", "boot": "incarnation", "horizon": "watermark", "life": "session", "lineage": "vector",
+    "Course": "IslandStats", "courses": "island_stats", "carried": "transferred", "outsiders": "other_refs",
+}  # fmt: skip
+MIGRATED_AWAY = {("ProgressSnapshot", "bar_sample"), ("Row", "fill_percent")}  # each by a migration with a test
+NO_LONGER_READ = set()  # keys in `meta`, and structs that only they held
+STORED_IN_FORMAT_1 = {
+    "Best", "Body", "Head", "MemberState", "ProgressSnapshot", "Record", "Row", "Sample", "Session", "Stamp",
+    "VersionVector", "Waiting", "Watermark",
+}  # fmt: skip
+
+
+@pytest.mark.parametrize("format", range(1, RUN_FORMAT + 1))
+def test_every_named_value_still_decodes(sample, format):
+    """A peer takes a value that it cannot verify for an absent one, and would not complain."""
+    databases = list(sample(format).glob(f"*/{DATABASE}"))
+    assert databases
+    for database in databases:
+        with closing(sqlite3.connect(database)) as connection:
+            schema.create(connection)
+            kinds = {key: re.sub("/.*", "/", key) for key in meta.keys(connection, "")}
+            assert {"ledger", "members", "head/", "slots/"} <= set(kinds.values())
+            read = {key: META_TYPES[kind] for key, kind in kinds.items() if kind not in NO_LONGER_READ}
+            assert [key for key, kind in read.items() if meta.get(connection, key, kind) is None] == []
+
+
+@pytest.mark.parametrize("format", range(1, RUN_FORMAT + 1))
+def test_no_stored_field_has_moved_or_gone(sample, format):
+    written = json.loads((sample(format) / "layouts.json").read_bytes())
+    then = {RENAMED.get(name, name): [RENAMED.get(each, each) for each in fields] for name, fields in written.items()}
+    names = (STORED_IN_FORMAT_1 if format == 1 else then.keys()) - NO_LONGER_READ
+    then = {name: [field for field in then[name] if (name, field) not in MIGRATED_AWAY] for name in names}
+    now = layouts()
+    assert {name: now[name][: len(fields)] for name, fields in then.items()} == then

@@ -1,0 +1,70 @@
+"""In each format since 2: a ring that had grown and been configured, with three peers killed and one cut off."""
+
+import json
+import shutil
+import sqlite3
+from contextlib import closing
+
+import pytest
+
+from evoring.model.errors import Conflict
+from evoring.model.export import read_candidate, read_manifest
+from evoring.model.files import load_run
+from evoring.model.search import RUN_FORMAT
+from evoring.results.collect import from_disks
+from tests.ring.harness import contents, events, until
+from tests.stored.write import answers, await_rest, data_folders, serving
+
+
+@pytest.fixture(params=range(2, RUN_FORMAT + 1))
+def folder(sample, request):
+    return sample(request.param)
+
+
+def test_the_ring_resumes_with_everything_that_was_stored_and_goes_on(folder, tmp_path):
+    then = json.loads((folder / "answers.json").read_bytes())
+    archived = archived_in(shutil.copytree(folder, tmp_path / "copy"))
+    assert len(archived) > 20
+    with serving(folder, data_folders()) as (_, clients):
+        await_rest(clients)
+        reports = [until(lambda each=each: each.this_peer().restart, "the restart report") for each in clients]
+        assert {(report.outcome, report.unreadable) for report in reports} == {("resumed", 0)}
+        until(lambda: clients[0].top(12).exact_to == then["exact_to"], "an exact list", 30)
+        now = until(lambda: answers(clients), "the answers")
+        for islands in (*now["islands"], *then["islands"]):
+            islands[0] = len(islands[0])  # the first takes migrants even at rest, the other does not
+        assert now == then
+        assert {each.id for each in clients[0].archive() if each.archived} >= archived
+        (folder / "go").touch()
+        until(lambda: clients[3].best().fitness < then["top"][0][1], "a better result")
+    assert [events(folder / name / "events.jsonl", "disk_error") for name in data_folders()] == [[]] * 4
+
+
+def test_its_disks_give_the_same_leaders_and_stay_as_they_are(folder):
+    before, top = contents(folder), json.loads((folder / "answers.json").read_bytes())["top"]
+    collected = from_disks(load_run(folder / "run.toml"), [folder / name for name in data_folders()], len(top))
+    assert [[each.id, each.fitness] for each in collected.candidates[: len(top)]] == [each[:2] for each in top]
+    assert contents(folder) == before
+
+
+def test_its_export_is_read_whole(folder):
+    export = folder / "export"
+    manifest, written = read_manifest(export), json.loads((export / "export.json").read_bytes())
+    candidates = [read_candidate(export, entry) for entry in manifest.candidates]
+    assert [each.id for each in candidates] == [each["id"] for each in written["candidates"]]
+    assert [each.weights for each in candidates] == [repr(each.structure["x"]).encode() for each in candidates]
+    assert (len(candidates), manifest.exact_to, manifest.problem.direction) == (3, written["exact_to"], "minimize")
+
+
+def test_its_ticket_keeps_the_run_from_beginning_again_on_empty_disks(sample):
+    folder = sample(3)
+    with serving(folder, ["empty-0", "empty-1", "empty-2"]) as (_, clients), pytest.raises(Conflict, match="before"):
+        until(lambda: clients[0].start() or True, "an answer")
+
+
+def archived_in(folder):
+    ids = set()
+    for database in folder.glob("*/peer.db"):
+        with closing(sqlite3.connect(database)) as connection:
+            ids |= {id.hex() for (id,) in connection.execute("SELECT id FROM archive WHERE retention = 68")}
+    return ids
