@@ -7,7 +7,7 @@ import shutil
 import sqlite3
 import tempfile
 import time
-from collections.abc import Callable, Iterator, Sequence
+from collections.abc import Callable, Iterable, Iterator, Mapping, Sequence
 from contextlib import closing, contextmanager, suppress
 from pathlib import Path
 from typing import Literal, NamedTuple
@@ -16,14 +16,16 @@ from msgspec.structs import replace
 
 from evoring.client import Client
 from evoring.host.folder import DATABASE, id_in, refuse_later_format
-from evoring.model.candidate import Candidate
+from evoring.model import limits
+from evoring.model.candidate import ID_BYTES, Candidate
 from evoring.model.causes import latest
 from evoring.model.errors import InvalidInput, NotFound, Unsure
 from evoring.model.record import Record
 from evoring.model.search import Run, configured
 from evoring.model.views import Cause, Described, Listed, Sample, Top
+from evoring.peer.archive import best_copy
 from evoring.peer.archive.leaderboard import exact_ranks
-from evoring.peer.archive.store import Label
+from evoring.peer.archive.store import Label, Rank
 from evoring.peer.membership.config import Config
 from evoring.peer.quorum import stored
 from evoring.peer.quorum.run_state import Floor, RunState
@@ -35,6 +37,7 @@ from evoring.peer.storage.salvage import salvage
 from evoring.peer.termination import progress
 
 _REPORT_EVERY_S = 5.0
+_DAMAGE = (OSError, sqlite3.Error, UnicodeDecodeError)
 LINEAGES = 32  # that an export of pitch may average
 
 
@@ -62,21 +65,38 @@ def from_ring(client: Client, top: int, report: Callable[[str], None], partial: 
     ids, exact_to = [each.id for each in leaders.candidates], leaders.exact_to
     if not exact_to:  # some may be out of reach, and the next best then take their places
         ids = list(dict.fromkeys([*ids[:1], *(each.id for each in _ranked(list(found.values()), client.run)[:top])]))
-    best: list[Candidate] = []
-    for id in ids:
-        try:
-            candidate = found.pop(id) if id in found else _candidate(client.get(id))
-            best.append(replace(candidate, weights=client.weights(id)))
-        except NotFound:  # displaced meanwhile, or its weights are lost
-            exact_to = min(exact_to, len(best))
-        except Unsure:
-            if leaders.exact_to:
-                raise
+    best, read_to, notes = _with_weights(client, ids, found)
     ranked = _ranked([*best, *found.values()], client.run)
     rest = [each for each in ranked[ranked.index(best[-1]) :] if each.id in found] if best else []
     lineages = list(_lineages_of_ring(client)) if client.run.problem.is_pitch else []
-    missing = f"incomplete: {unreachable} of the peers did not answer; entries that only they hold are missing"
-    return Collected(_ranked(best, client.run) + rest, [missing] if unreachable else [], exact_to, len(best), lineages)
+    if unreachable:
+        notes.insert(
+            0, f"incomplete: {unreachable} of the peers did not answer; entries that only they hold are missing"
+        )
+    return Collected(best + rest, notes, min(exact_to, read_to), len(best), lineages)
+
+
+def _with_weights(
+    client: Client, ids: list[str], found: dict[str, Candidate]
+) -> tuple[list[Candidate], int, list[str]]:
+    """Takes them out of `found`, and the next best for those that cannot be read. Also gives the first such place."""
+    best: list[Candidate] = []
+    run, read_to, away, listed = client.run, limits.TOP_K, 0, set(ids)
+    others = [each.id for each in _ranked(list(found.values()), run) if each.id not in listed]
+    with Client(run, client.address) as hasty:  # holders that are down are waited for once
+        for id in (*ids, *others):
+            if len(best) == len(ids):
+                break
+            asked = hasty if away else client
+            try:
+                candidate = found.pop(id) if id in found else _candidate(asked.get(id))
+                best.append(replace(candidate, weights=asked.weights(id)))
+            except (NotFound, Unsure) as error:  # displaced meanwhile, lost, or out of reach
+                read_to = min(read_to, len(best))
+                if isinstance(error, Unsure):
+                    client.top(1, partial=True)  # raises if it is the whole ring that has gone
+                    away += 1
+    return _ranked(best, run), read_to, [f"incomplete: the holders of {away} of the best are out of reach"] * bool(away)
 
 
 def from_disks(run: Run, folders: Sequence[Path], top: int) -> Collected:
@@ -84,25 +104,51 @@ def from_disks(run: Run, folders: Sequence[Path], top: int) -> Collected:
     found: dict[bytes, Candidate] = {}
     best: dict[bytes, Record] = {}
     notes: list[str] = []
-    databases = _databases(run, folders)
-    listed = top_of_disks(run, databases, notes)
-    kept = {bytes.fromhex(each.id) for each in listed.candidates}
-    floor, config = _agreed(run, databases)
-    for database in databases:
-        for record in itertools.chain(_records(database, notes), saved_records(database, "outbox")):
-            known, score = found.get(record.id), record.fitness * run.problem.sign
-            is_kept = record.id in kept or (score, record.id) >= floor.rank
-            if is_kept and (known is None or score > known.fitness * run.problem.sign):
+    databases, sign = _databases(run, folders), run.problem.sign
+    board = _board(run, databases, notes)
+    listed = {label.id: label.score for label in board.ranking}
+
+    def take(records: Iterable[Record]) -> None:
+        nonlocal best
+        for record in records:
+            known, score = found.get(record.id), record.fitness * sign
+            is_kept = record.id in listed or (score, record.id) >= board.floor.rank
+            if is_kept and (known is None or score > known.fitness * sign):
                 found[record.id] = replace(record.candidate(), weights=b"")
                 best[record.id] = record
                 if len(best) > 2 * top:
                     best = _best(best, top, run)
-    if (read := _of_members(databases, config)) < (peers := len(config.members)):
-        notes.append(f"the disks of {read} of {peers} peers were read; what only others hold is missing")
+
+    def lacking() -> dict[bytes, float]:
+        return {id: score for id, score in listed.items() if id not in found or found[id].fitness * sign < score}
+
+    for database in databases:
+        take(itertools.chain(_records(database, notes), saved_records(database, "outbox")))
+    for database in databases if lacking() else ():
+        take(_spare_copies(database, lacking(), sign))
+    if board.read < board.peers:
+        notes.append(f"the disks of {board.read} of {board.peers} peers were read; what only others hold is missing")
+    if lost := lacking():
+        notes.append(
+            f"incomplete: these disks list {len(lost):,} entries of which they hold no intact copy; "
+            f"the best has the fitness {max(lost.values()) * sign + 0.0!r}"
+        )
+    exact_to = board.exact_to({id: each.fitness * sign for id, each in found.items()})
     found |= {id: each.candidate() for id, each in _best(best, top, run).items()}
     ranked = _ranked(list(found.values()), run)
     lineages = [each.candidate() for each in lineages_of_disks(run, databases, LINEAGES if run.problem.is_pitch else 0)]
-    return Collected(ranked, list(dict.fromkeys(notes)), listed.exact_to, min(top, len(ranked)), lineages)
+    return Collected(ranked, list(dict.fromkeys(notes)), exact_to, min(top, len(ranked)), lineages)
+
+
+def _spare_copies(database: Path, wanted: Mapping[bytes, float], sign: float) -> Iterator[Record]:
+    """Every peer keeps the best beside its entries, and a leader may still be a member of an island."""
+    with suppress(*_DAMAGE), untouched(database) as connection:
+        with suppress(*_DAMAGE):
+            if (kept := meta.get(connection, best_copy.KEY, Record)) and kept.is_intact():
+                yield kept
+        for owner, refs in blobs.inventory(connection).items():
+            records = (blobs.get(connection, owner, ref) for ref in refs if ref[:ID_BYTES] in wanted)
+            yield from (each for each in records if each and each.fitness * sign >= wanted[each.id])
 
 
 def _lineages_of_ring(client: Client) -> Iterator[Candidate]:
@@ -123,8 +169,36 @@ def lineages_of_disks(run: Run, databases: Sequence[Path], count: int) -> list[R
     return list(bests.values())
 
 
+class _Board(NamedTuple):
+    """What the disks say of the leaders and the archive, whether or not they hold them."""
+
+    ranking: list[Label]  # worst first, without the displaced
+    held: dict[bytes, float]  # the score that some disk's entry has, by its label
+    floor: Floor
+    gap: Rank
+    size: int  # of the leaderboard
+    read: int  # how many members' disks
+    peers: int
+    unread: int  # or damaged
+    copies: int
+
+    def exact_to(self, held: Mapping[bytes, float]) -> int:
+        """By the rule of a live ring (peer/archive/poll.py), for a reader who has these scores."""
+        above = [each for each in self.ranking if each >= self.floor.rank]
+        if self.unread >= min(self.copies, self.peers) or len(above) < self.floor.indexed:
+            return 0
+        unsure = max([self.gap, *(each[:2] for each in above if held.get(each.id, -math.inf) < each.score)])
+        return exact_ranks(above, above[-1][:2], self.floor.rank, unsure, self.size) if above else self.size
+
+
 def top_of_disks(run: Run, databases: Sequence[Path], notes: list[str]) -> Top:
     """All entries but the displaced. Unless a disk is damaged, no weights are read."""
+    board, sign = _board(run, databases, notes), run.problem.sign
+    listed = [Listed(each.id.hex(), each.score * sign + 0.0, each.is_archived) for each in reversed(board.ranking)]
+    return Top(listed, board.unread, board.exact_to(board.held))
+
+
+def _board(run: Run, databases: Sequence[Path], notes: list[str]) -> _Board:
     floor, config = _agreed(run, databases)
     run, sign, peers = configured(run, config.settings), run.problem.sign, len(config.members)
     scores: dict[bytes, float] = {}
@@ -133,33 +207,39 @@ def top_of_disks(run: Run, databases: Sequence[Path], notes: list[str]) -> Top:
         for id, fitness, _, retention in labels(database, notes):
             scores[id] = max(fitness * sign, scores.get(id, -math.inf))
             retentions[id] = max(retention, retentions.get(id, retention))
-    held, (coverage, index) = dict(scores), _index(run, databases)
+    held, (coverage, index) = dict(scores), _index(run, databases, notes)
     for score, id, _, retention in index:
         scores[id] = max(score, scores.get(id, -math.inf))
         retentions[id] = max(retention, retentions.get(id, retention))
     ranking = sorted(Label(score, id, 0, retentions[id]) for id, score in scores.items())
     ranking = [each for each in ranking if each >= floor.rank or each.retention > Retention.LEADER]
-    listed = [Listed(each.id.hex(), each.score * sign + 0.0, each.is_archived) for each in reversed(ranking)]
-    above = [each for each in ranking if each >= floor.rank]
-    unsure = max([coverage.gap, *(each[:2] for each in above if held.get(each.id) != each.score)])
-    exact_to = exact_ranks(above, above[-1][:2], floor.rank, unsure, run.archive.size) if above else run.archive.size
-    unread = max(0, peers - _of_members(databases, config)) + len(set(notes))
-    return Top(listed, unread, exact_to if unread < min(run.archive.copies, peers) else 0)
+    # A peer that was started on an empty disk, and never heard from the ring, makes up for nothing.
+    blank = [each for each in databases if not agreed_on(run, each)[1] and not _is_noted(each, notes)]
+    has_begun = any(agreed_on(run, each)[1] for each in databases)
+    read = _of_members([each for each in databases if not (has_begun and each in blank)], config)
+    unread = max(0, peers - read) + len(set(notes))
+    return _Board(ranking, held, floor, coverage.gap, run.archive.size, read, peers, unread, run.archive.copies)
 
 
-def _index(run: Run, databases: Sequence[Path]) -> tuple[leaders.Coverage, set[leaders.Leader]]:
-    """It also lists the leaders whose weights are lost."""
+def _index(run: Run, databases: Sequence[Path], notes: list[str]) -> tuple[leaders.Coverage, set[leaders.Leader]]:
+    """It also lists the leaders whose weights are lost, and the best."""
     coverage, index = leaders.Coverage(), set[leaders.Leader]()
     for database in databases:
-        with suppress(OSError, sqlite3.Error, UnicodeDecodeError), untouched(database) as connection:
-            part = leaders.read(connection, run, stored.read(connection, run.peers)[0].best_rank)
+        try:
+            with untouched(database) as connection:
+                run_state = stored.read(connection, run.peers)[0]
+                index.update([(*run_state.best_rank, 0, Retention.LEADER)] if run_state.best else [])
+                part = leaders.read(connection, run, run_state.best_rank)
+        except _DAMAGE:
+            _note_damage(database, notes)
+        else:
             coverage = coverage.merge(part[0])
             index.update(part[1])
     return coverage, index
 
 
 def agreed_on(run: Run, database: Path) -> tuple[RunState, Config | None]:
-    with suppress(OSError, sqlite3.Error), untouched(database) as connection:
+    with suppress(*_DAMAGE), untouched(database) as connection:
         return stored.read(connection, run.peers)
     return RunState(), None
 
@@ -168,7 +248,7 @@ def history_from_disks(run: Run, folders: Sequence[Path]) -> list[Sample]:
     """Every peer keeps the run's progress; the one that saw the most has the best account."""
     histories: list[list[progress.Sample]] = [[]]
     for database in _databases(run, folders):
-        with suppress(OSError, sqlite3.Error), untouched(database) as connection:
+        with suppress(*_DAMAGE), untouched(database) as connection:
             if sheet := meta.get(connection, progress.KEY, progress.ProgressSnapshot):
                 histories.append(sheet.history)
     longest = max(histories, key=lambda history: (history[-1].evaluations if history else -1, len(history)))
@@ -191,7 +271,7 @@ def progress_from_disks(run: Run, folders: Sequence[Path]) -> tuple[dict[int, in
 
 def _progress_tables(databases: Sequence[Path]) -> Iterator[progress.ProgressSnapshot]:
     for database in databases:
-        with suppress(OSError, sqlite3.Error), untouched(database) as connection:
+        with suppress(*_DAMAGE), untouched(database) as connection:
             yield from filter(None, [meta.get(connection, progress.KEY, progress.ProgressSnapshot)])
 
 
@@ -212,14 +292,16 @@ def _of_members(databases: Sequence[Path], config: Config) -> int:
 
 
 def labels(database: Path, notes: list[str]) -> list[archive.LabelRow]:
-    with suppress(OSError, sqlite3.Error, UnicodeDecodeError), untouched(database) as connection:
+    with suppress(*_DAMAGE), untouched(database) as connection:
         return archive.labels(connection)
-    return [(record.id, record.fitness, len(record.body), Retention.PINNED) for record in _records(database, notes)]
+    found = [(record.id, record.fitness, len(record.body), Retention.PINNED) for record in _records(database, notes)]
+    _note_damage(database, notes)
+    return found
 
 
 def saved_records(database: Path, part: Literal["outbox", "lineage_bests"]) -> Iterator[Record]:
     """From the island states on a disk. A peer that was killed has results in its outbox that it had not sent yet."""
-    with suppress(OSError, sqlite3.Error, UnicodeDecodeError), untouched(database) as connection:
+    with suppress(*_DAMAGE), untouched(database) as connection:
         for key in meta.keys(connection, "head/"):
             head, owner = meta.get(connection, key, Head), int(key.split("/")[1])
             yield from filter(None, (blobs.get(connection, owner, ref) for ref in getattr(head, part, ())))
@@ -259,12 +341,21 @@ def _records(database: Path, notes: list[str]) -> Iterator[Record]:
             try:
                 yield from archive.read_all(connection)
             except (sqlite3.Error, UnicodeDecodeError):
-                notes.append(f"{database} is damaged; only its intact entries were read")
+                _note_damage(database, notes)
                 with closing(sqlite3.connect("")) as rescued:
                     salvage(connection, rescued)
                     yield from archive.read_all(rescued)
     except (OSError, sqlite3.Error) as error:
         notes.append(f"{database} cannot be read: {error}")
+
+
+def _note_damage(database: Path, notes: list[str]) -> None:
+    if not _is_noted(database, notes):
+        notes.append(f"{database} is damaged; only its intact entries were read")
+
+
+def _is_noted(database: Path, notes: list[str]) -> bool:
+    return any(note.startswith(f"{database} ") for note in notes)
 
 
 def _best(records: dict[bytes, Record], count: int, run: Run) -> dict[bytes, Record]:
