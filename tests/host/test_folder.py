@@ -1,3 +1,4 @@
+import os
 import subprocess
 import sys
 from contextlib import closing
@@ -29,10 +30,10 @@ def test_nothing_is_made_before_the_claim(tmp_path):
 def test_the_whole_path_of_a_folder_that_a_launcher_made_is_synced(tmp_path, monkeypatch):
     (path := tmp_path / "ring" / "peer-3").mkdir(parents=True)
     synced = []
-    monkeypatch.setattr("evoring.host.folder.sync_folder", synced.append)
+    monkeypatch.setattr("os.fsync", lambda descriptor: synced.append(os.readlink(f"/proc/self/fd/{descriptor}")))
     with closing(DataFolder(path, "run", 3)) as folder:
         folder.claim()
-    assert {path, path.parent, tmp_path} <= set(synced)
+    assert set(map(str, (path, path.parent, tmp_path))) <= set(synced)
 
 
 @pytest.mark.parametrize(("run", "peer", "message"), [("other", 3, "another run"), ("run", 4, "peer 3, not peer 4")])

@@ -71,7 +71,7 @@ def test_a_holder_that_writes_is_waited_for(folder):
 def test_a_copy_during_which_the_holder_wrote_is_thrown_away(folder, monkeypatch):
     database = folder.data(3) / "peer.db"
     monkeypatch.setattr(
-        takeover, "sync_folder", lambda _: database.read_text() == "later!" or database.write_text("later!")
+        takeover, "sync_content", lambda _: database.read_text() == "later!" or database.write_text("later!")
     )
     with takeover.life_lock(folder.data(3)):
         await_vacancy(folder)

@@ -15,6 +15,7 @@ from evoring.cli.words import candidate
 from evoring.model.candidate import Structure
 from evoring.model.errors import InvalidInput
 from evoring.model.files import FILE_BYTES, read_text
+from evoring.model.syncing import sync_written
 from evoring.model.views import Lineages
 
 
@@ -81,6 +82,7 @@ def get(
             content = ring.weights(id, local)
             try:
                 weights.write_bytes(content)
+                sync_written(weights)
             except OSError as error:
                 raise InvalidInput(f"cannot write {weights}: {error.strerror}") from None
     print_json(entry) if json else say(candidate(entry))

@@ -13,6 +13,7 @@ from evoring.launch.folder import RingFolder
 from evoring.model.errors import InvalidInput
 from evoring.model.export import AVERAGE, MANIFEST, Manifest, read_candidate, read_manifest, read_weights
 from evoring.model.extras import require_pitch_extra
+from evoring.model.syncing import sync_written
 from evoring.results import figures
 
 if TYPE_CHECKING:
@@ -70,6 +71,8 @@ def predict(
     try:
         with out.open("w", newline="", encoding="utf-8") if out else nullcontext(sys.stdout) as file:
             _write(file, forecast, flight)
+        if out:
+            sync_written(out)
     except BrokenPipeError:
         raise
     except OSError as error:

@@ -11,11 +11,12 @@ from collections.abc import Iterator
 from contextlib import contextmanager, suppress
 from pathlib import Path
 
-from evoring.host.folder import DATABASE, id_in, run_in, sync_folder
+from evoring.host.folder import DATABASE, id_in, run_in
 from evoring.launch.folder import RingFolder
 from evoring.model.errors import InvalidInput
 from evoring.model.files import write_private
 from evoring.model.search import Run
+from evoring.model.syncing import sync
 
 CLAIMS = "imports"
 REMEMBERED = "from"
@@ -92,7 +93,7 @@ class Share:
             self._claims.mkdir(parents=True, exist_ok=True)
             with suppress(FileExistsError):
                 (self._claims / _name(folder)).symlink_to(self._name)
-                sync_folder(self._claims)
+                sync(self._claims)
                 return True
         return False
 

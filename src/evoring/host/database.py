@@ -8,7 +8,8 @@ from collections.abc import Callable, Sequence
 from pathlib import Path
 from typing import NamedTuple
 
-from evoring.host.folder import OUT_OF_SPACE, sync_folder
+from evoring.host.folder import OUT_OF_SPACE
+from evoring.model.syncing import sync
 from evoring.peer.ports import DiskDamaged, DiskError
 from evoring.peer.storage.errors import translate
 
@@ -98,7 +99,7 @@ class Database:
                 new.commit()
             self._require_sound_disk()
             self._draft.rename(self._rebuilt)
-            sync_folder(self._path.parent)
+            sync(self._path.parent)
             self._connect()
         except Exception as error:
             with contextlib.suppress(OSError):
@@ -197,9 +198,9 @@ class Database:
         if self._rebuilt.exists():
             for suffix in ("-wal", "-shm", "-journal"):  # they would be applied to the new file
                 Path(f"{self._path}{suffix}").unlink(missing_ok=True)
-            sync_folder(self._path.parent)
+            sync(self._path.parent)
             self._rebuilt.replace(self._path)
-            sync_folder(self._path.parent)
+            sync(self._path.parent)
 
     def _require_sound_disk(self) -> None:
         """Raises unless all can be read but for bad sectors: a small share, which has been the same for a minute.

@@ -12,7 +12,7 @@ from pathlib import Path
 
 import msgspec
 
-from evoring.host.folder import sync_folder
+from evoring.model.syncing import sync
 
 ROTATE_BYTES = 16 * 1024 * 1024
 OLD_FILES = 3
@@ -151,7 +151,7 @@ class EventFile:
             os.fsync(self._descriptor)
             if self._is_new:
                 self._is_new = False
-                sync_folder(self._path.parent)
+                sync(self._path.parent)
 
     def _close_file(self) -> None:
         descriptor, self._descriptor = self._descriptor, None

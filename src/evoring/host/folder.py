@@ -15,6 +15,7 @@ from pathlib import Path
 from urllib.parse import quote, unquote
 
 from evoring.model.errors import InvalidInput
+from evoring.model.syncing import sync, sync_name
 
 FORMAT_VERSION = 3
 DATABASE = "peer.db"
@@ -59,17 +60,15 @@ class DataFolder:
         with contextlib.suppress(PermissionError):  # another user's folder, or a file system without modes
             self.path.chmod(self.path.stat().st_mode & ~0o077)
         if not self._label(self.peer).exists():
-            for parent in self.path.parents:  # any of them may be new, whoever made it
-                with contextlib.suppress(OSError):  # such as one that this user may enter but not read
-                    sync_folder(parent)
+            sync_name(self.path)
             self._label(self.peer).touch(0o600)
-            sync_folder(self.path)
+            sync(self.path)
 
     def note_id(self, peer: int) -> None:
         """For an id that the ring has given. The database has it too, so a failure does no harm."""
         with contextlib.suppress(OSError):
             self._label(peer).touch(0o600)
-            sync_folder(self.path)
+            sync(self.path)
 
     def close(self) -> None:
         if self._lock is not None:
@@ -140,11 +139,3 @@ def _labels(path: Path) -> list[re.Match[str]]:
 
 def _ids(labels: list[re.Match[str]]) -> list[int]:
     return sorted(int(label["peer"]) for label in labels if label["peer"] not in (None, "new"))
-
-
-def sync_folder(path: Path) -> None:
-    descriptor = os.open(path, os.O_RDONLY | os.O_DIRECTORY)
-    try:
-        os.fsync(descriptor)
-    finally:
-        os.close(descriptor)

@@ -5,7 +5,7 @@
     launched             `evoring launch` works here, so the ring may have peers elsewhere
     from, imports/       for a fork: the old run's folder, and which peer imports each folder in that
     launcher.lock        has a byte for each machine and peer, locked by the launcher that looks after that peer there
-    peer-I/              the peer's own data; peer-I.N/ once it has been taken over N times (see takeover.py)
+    peer-I/              the peer's own data; peer-I.N/ once it has been taken over (see takeover.py), if marked so
     peer-I.lock          locked for as long as the process in peer-I/ lives; likewise peer-I.N.lock
     peer-I.json          where it was last started
     peer-I.log           what it printed
@@ -81,21 +81,18 @@ class RingFolder:
 
     def data(self, peer: PeerName) -> Path:
         """The peer's present folder."""
-        takeovers = self._takeovers(peer)
-        return self.path / (f"peer-{peer}.{takeovers}" if takeovers else f"peer-{peer}")
-
-    def _takeovers(self, peer: PeerName) -> int:
+        numbered = []
         with suppress(FileNotFoundError, NotADirectoryError):
-            matches = map(re.compile(rf"peer-{peer}\.([1-9][0-9]*)").fullmatch, os.listdir(self.path))
-            return max((int(match[1]) for match in matches if match), default=0)
-        return 0
+            names = filter(re.compile(rf"peer-{peer}\.[1-9][0-9]*").fullmatch, os.listdir(self.path))
+            numbered = [self.path / name for name in names]
+        return max(filter(_is_a_takeover, numbered), key=_takeovers, default=self.path / f"peer-{peer}")
 
     def all_data(self) -> list[Path]:
         """Of every peer that has been started here, a member or not."""
         with suppress(FileNotFoundError, NotADirectoryError):
             matches = map(re.compile(r"peer-(m?[0-9]+)(\.[0-9]+)?").fullmatch, os.listdir(self.path))
             names = {_name(match[1]) for match in matches if match}
-            return [self.data(name) for name in sorted(names, key=_number)]
+            return list(filter(Path.exists, map(self.data, sorted(names, key=_number))))
         return []
 
     def remaining(self, run: Run) -> list[PeerName]:
@@ -227,4 +224,20 @@ def lock_file(data: Path) -> Path:
 
 
 def next_data(data: Path) -> Path:
-    return data.with_suffix(f".{int(data.suffix[1:] or 0) + 1}")
+    """It passes over backups. Launchers that race get the same name."""
+    later = (data.with_suffix(f".{number}") for number in itertools.count(_takeovers(data) + 1))
+    return next(each for each in later if not os.path.lexists(each) or _is_a_takeover(each))
+
+
+def takeover_mark(data: Path) -> Path:
+    """It holds the folder's name, so it means nothing in a copy of that folder."""
+    return data / f"taken-over-as-{data.name}"
+
+
+def _is_a_takeover(data: Path) -> bool:
+    """Or else a backup, such as peer-0.20270106. Earlier releases made no mark, and a wiped folder has lost it."""
+    return takeover_mark(data).exists() or lock_file(data).exists()
+
+
+def _takeovers(data: Path) -> int:
+    return int(data.suffix[1:] or 0)

@@ -18,9 +18,10 @@ from threading import Event
 from typing import BinaryIO
 
 from evoring.client import Client
-from evoring.host.folder import DATABASE, id_in, sync_folder
-from evoring.launch.folder import PeerName, RingFolder, lock_file, next_data
+from evoring.host.folder import DATABASE, id_in
+from evoring.launch.folder import PeerName, RingFolder, lock_file, next_data, takeover_mark
 from evoring.model.errors import EvoringError
+from evoring.model.syncing import sync, sync_content
 
 SILENT_S = 15.0
 POLL_S = 2.5
@@ -86,17 +87,18 @@ def _answers(folder: RingFolder, peer: PeerName) -> bool:
 
 def _copy(data: Path, versions: dict[Path, tuple[int, int]]) -> bool:
     """False if a file changed meanwhile. The rename is the commit point, and only one launcher's can succeed."""
+    successor = next_data(data)
     with tempfile.TemporaryDirectory(dir=data.parent, prefix=".evoring-") as scratch:
         draft = Path(scratch, data.name)
         draft.mkdir(0o700)
         for path in versions:
             copy = draft / path.relative_to(data)
             copy.parent.mkdir(parents=True, exist_ok=True)
-            with open(shutil.copy(path, copy), "rb") as file:
-                os.fsync(file.fileno())
-        sync_folder(draft)
+            shutil.copy(path, copy)
+        (draft / takeover_mark(successor).name).touch(0o600)
+        sync_content(draft)
         if _versions(data) != versions:
             return False
-        draft.rename(next_data(data))
-    sync_folder(data.parent)
+        draft.rename(successor)
+    sync(data.parent)
     return True

@@ -15,6 +15,7 @@ from msgspec.structs import replace
 from evoring.model.checks import convert
 from evoring.model.errors import InvalidInput
 from evoring.model.search import RUN_FORMAT, IslandSettings, Run, Search
+from evoring.model.syncing import sync_name
 
 T = TypeVar("T")
 S = TypeVar("S", bound=Search)
@@ -115,11 +116,7 @@ def write_private(path: Path, content: bytes, *, overwrite: bool) -> None:
             file.flush()
             os.fsync(file.fileno())
         (os.replace if overwrite else os.link)(draft, path)
-    folder = os.open(path.parent, os.O_RDONLY)
-    try:
-        os.fsync(folder)
-    finally:
-        os.close(folder)
+    sync_name(path)
 
 
 def with_directory(search: S, directory: str) -> S:

@@ -27,6 +27,7 @@ from evoring.model.export import (
     write_manifest,
 )
 from evoring.model.search import Run
+from evoring.model.syncing import put_in_place
 from evoring.results.collect import Collected
 from evoring.results.history import inert
 
@@ -75,7 +76,7 @@ def write_export(run: Run, collected: Collected, top: int, out: Path, ranking: S
                 write_files(draft / REEVALUATED, weighted[place])
             write_manifest(draft, manifest)
             manifest = _inspect(draft, to_average, LOAD_TIMEOUT_S + len(best) * run.problem.timeout_s)
-            draft.rename(out)
+            put_in_place(draft, out)
     except OSError as error:
         raise InvalidInput(f"cannot write {out}: {error.strerror}") from None
     return manifest

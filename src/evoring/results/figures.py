@@ -6,6 +6,7 @@ from typing import TYPE_CHECKING, TypeAlias
 
 from evoring.model.errors import InvalidInput
 from evoring.model.extras import require_pitch_extra
+from evoring.model.syncing import sync_written
 from evoring.model.views import Sample
 
 if TYPE_CHECKING:
@@ -25,6 +26,7 @@ def save(panels: Sequence[Panel], path: Path) -> None:
             panel(figure.add_subplot(len(panels), 1, row))
         try:
             figure.savefig(path, dpi=120, format=path.suffix[1:] or "png")
+            sync_written(path)
         except (OSError, ValueError) as error:
             raise InvalidInput(f"cannot write {path}: {getattr(error, 'strerror', error)}") from None
 

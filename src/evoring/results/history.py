@@ -14,6 +14,7 @@ from evoring.model.errors import InvalidInput, NotFound, Unsure
 from evoring.model.extras import require_pitch_extra
 from evoring.model.history import FAILURES, Evaluation, History, Store, fullest_tables, order_of
 from evoring.model.search import Run
+from evoring.model.syncing import put_in_place
 from evoring.model.views import Failures
 from evoring.results.collect import progress_from_disks
 
@@ -67,7 +68,7 @@ def write_history(history: History, write: Writer, out: Path) -> None:
         out.parent.mkdir(parents=True, exist_ok=True)
         with tempfile.TemporaryDirectory(dir=out.parent, prefix=".evoring-") as scratch:
             write(history, Path(scratch, out.name))
-            Path(scratch, out.name).rename(out)
+            put_in_place(Path(scratch, out.name), out)
     except OSError as error:
         raise InvalidInput(f"cannot write {out}: {error.strerror or error}") from None
 

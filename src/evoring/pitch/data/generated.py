@@ -10,6 +10,7 @@ from pathlib import Path
 
 import numpy as np
 
+from evoring.model.syncing import sync, sync_name
 from evoring.pitch.arrays import Floats
 
 VERSION = 1
@@ -32,8 +33,11 @@ def write_logs(folder: Path, seed: int, flights: int) -> None:
     folder.mkdir(parents=True, exist_ok=True)
     for flight in range(flights):
         table = np.column_stack([np.arange(ROWS), *(values[flight] for values in sensors.values())])
-        with (folder / f"flight-{flight + 1:03}.csv").open("x") as file:
+        with (path := folder / f"flight-{flight + 1:03}.csv").open("x") as file:
             np.savetxt(file, table, "%.6g", ",", header=",".join(["Time", *sensors]), comments="")
+        sync(path)
+    sync(folder)
+    sync_name(folder)
 
 
 def _motion(rng: np.random.Generator, flights: int) -> dict[str, Floats]:
