@@ -6,8 +6,8 @@ from pathlib import Path
 
 import msgspec
 
-from evoring.host.folder import sync_folder
 from evoring.model.candidate import Candidate
+from evoring.model.syncing import sync
 
 _LENGTH_BYTES = 4
 
@@ -45,4 +45,4 @@ class Log:
         self._file, self.size_bytes = self._path.with_suffix(".new").open("wb"), 0
         self.append(whole)
         self._path.with_suffix(".new").replace(self._path)
-        sync_folder(self._path.parent)
+        sync(self._path.parent)
