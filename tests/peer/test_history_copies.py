@@ -11,7 +11,7 @@ from evoring.peer.membership.totals import LISTED, FormerTotals, Totals
 from evoring.peer.ports import History
 from evoring.peer.waiting import now
 from evoring.proving.faults import Drain, PowerLoss
-from evoring.proving.history import Evaluation, Exit
+from evoring.proving.history import Evaluation
 from evoring.proving.scenario import load
 from evoring.proving.workload import Shape
 from tests.peer.watched import calm, events, evolving, watch
@@ -114,7 +114,7 @@ def test_a_drained_peer_hands_all_its_rows_over_however_long_that_takes(disks, m
     monkeypatch.setattr(History, "keep", keep_slowly)
     shape, faults = Shape(cost_s=0.3, weights_bytes=100), (Drain(at_s=80, victims=(0, 1, 2)),)
     run, nodes = last_nodes(calm(6, SMALL, workload=shape, duration_s=260, faults=faults))
-    assert max(each.time for each in run.history.all(Exit) if each.peer < 3) > events(run, "left")[-1].time + 70
+    assert events(run, "left")[-1].time > run.zero_s + 80 + 70
     made = Counter(each.peer for each in run.history.all(Evaluation) if each.peer < 3)
     assert {peer: rows_by_peer(disks, nodes)[peer] for peer in made} == made
 

@@ -19,6 +19,7 @@ from evoring.model.views import Member, Recovery, Status
 
 LOOK_S = 1.0
 RECOVER_WAIT_S = 60.0
+KEEP = "Keep their folders: a peer that is started on one joins anew, and brings what it has"
 
 Hosts = Annotated[
     tuple[str, ...], Parameter(help="Every peer of this host, as `status --peers` names it. It may be repeated.")
@@ -71,7 +72,7 @@ def drain(
     if until_left:
         _await_leaving(run_file, target, ids)
         with target.connect(run_file) as client:
-            while client.answering([each for each in members if each.id in ids]):  # its history goes last
+            while client.answering([each for each in members if each.id in ids]):  # until they have exited
                 time.sleep(LOOK_S / 4)
     told = "Left: {}." if until_left else "Leaving: {}. They exit once they have handed everything over."
     print_json({"left" if until_left else "leaving": ids}) if json else say(told.format(spell_ids(ids)))
@@ -159,6 +160,8 @@ def _await_leaving(run_file: str | None, target: Target, ids: list[int]) -> None
     while True:
         status = target.insist(run_file, status_since, USUAL_WAIT_S)
         if not set(ids) & set(status.members):
+            if retired := sorted(set(ids) & set(status.retired)):
+                raise Unsure(f"retired, and may not have handed everything over: {words.named(retired)}. {KEEP}")
             return
         if (down := sorted(set(ids) & set(status.down))) and told != down:
             warn(f"waiting for {words.named(told := down)}, now down; start them again, or `retire` them")

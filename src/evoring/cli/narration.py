@@ -32,6 +32,10 @@ _LINES = {
     "finished": "The run has finished.",
     "continued": "The run goes on.",
 }
+_LEFT_BEHIND = (
+    "this peer has left the ring, but its disk would not yield some of its history ({files}), and rows that have no "
+    "other copy are only in its folder. A peer that is started on that folder joins anew, and brings what it can read"
+)
 _RECURRING = {
     "evaluation_failed": "Warning: an evaluation failed (the event log has each failure): {error}",
     "disk_error": "Warning: the disk fails: {error}",
@@ -44,6 +48,7 @@ _RECURRING = {
 class Narrator:
     def __init__(self, peer: int | None, clock: Callable[[], float] = time.monotonic) -> None:
         self.not_left: str | None = None  # why, if the peer was to leave on its exit and the run needs it
+        self.left_behind: str | None = None  # what a peer that has left could not hand over
         self._is_finished = False
         self._peer: object = peer
         self._clock = clock
@@ -56,7 +61,9 @@ class Narrator:
             self._peer = fields["peer"]
         elif event == "not_left" and not self._is_finished:
             self.not_left = str(fields["message"])
-        elif event in _LINES:
+        elif event == "left_behind":
+            self.left_behind = _LEFT_BEHIND.format_map(fields)
+        elif event in _LINES and not (event == "left" and self.left_behind):
             self._tell(_LINES[event].format_map(fields))
         elif event in _RECURRING and (now := self._clock()) >= self._quiet_until.get(event, now):
             self._quiet_until[event] = now + REPEAT_AFTER_S

@@ -1,8 +1,9 @@
 """The History port over a folder; `model.history` has the format.
 
-Rows gather in memory, and one thread does all that touches the disk. So a disk that is slow or full costs rows of the
-history, whose numbers then show the gap, and never time or a result. A peer does not sync its own latest segment.
-It does sync its copies of others' files.
+Rows gather in memory, and one thread does all that touches the disk. So a disk that hangs or is full costs rows of the
+history, whose numbers then show the gap, and never time or a result. A healthy disk costs none: many rows wake the
+thread, and it stops compressing if it falls behind. A peer syncs a segment of its own when it closes it, and its copies
+of others' files at once.
 """
 
 import asyncio
@@ -36,7 +37,9 @@ T = TypeVar("T")
 
 HISTORY = "history"  # in the data folder
 SEGMENT_BYTES = 2_000_000  # before it is compressed
-BACKLOG_BYTES = 4_000_000
+BACKLOG_BYTES = 32_000_000
+WRITE_AT = 1 / 32  # of that
+BEHIND_AT = 1 / 8
 WRITE_AFTER_S = 2.0
 CLOSE_S = 3.0
 IDLE_S = 15.0  # a copy that has not grown for so long is compressed
@@ -102,12 +105,35 @@ def _rows_in(content: bytes) -> bytes:
     return b""
 
 
+class Backlog:
+    """Lines that wait, each with its peer. One thread adds them and another takes them, and each has its own count."""
+
+    def __init__(self) -> None:
+        self.lines: deque[tuple[int, bytes]] = deque()
+        self._added_bytes = self._taken_bytes = 0
+
+    @property
+    def fullness(self) -> float:
+        return (self._added_bytes - self._taken_bytes) / BACKLOG_BYTES
+
+    def add(self, peer: int, line: bytes) -> None:
+        if self.fullness < 1:
+            self._added_bytes += len(line)
+            self.lines.append((peer, line))
+
+    def take(self) -> bytes:
+        self._taken_bytes += len(line := self.lines.popleft()[1])
+        return line
+
+
 class Files:
     """Its methods block, and raise OSError."""
 
-    def __init__(self, folder: Path, limit_bytes: float) -> None:
+    def __init__(self, folder: Path, limit_bytes: float, backlog: Backlog) -> None:
         self._folder = folder
         self._limit_bytes = limit_bytes
+        self._backlog = backlog
+        self._aside: dict[str, bytes] = {}  # files that are only in memory
         self._segment_bytes = min(SEGMENT_BYTES, limit_bytes / 4)
         self._segment: int | None = None  # a descriptor
         self._segment_name = ""
@@ -119,22 +145,41 @@ class Files:
     def sizes(self) -> dict[str, int]:
         return sizes(self._folder)
 
-    def append(self, lines: deque[tuple[int, bytes]]) -> None:
-        """Takes lines, each with its peer, as they are written. What a full disk refuses is left for the next try."""
-        while lines:
+    def append(self) -> None:
+        """Takes the backlog's lines as they are written. What a full disk refuses is left for the next try."""
+        while lines := self._backlog.lines:
             peer, is_full = lines[0][0], self.sizes.get(self._segment_name, 0) >= self._segment_bytes
             if self._segment is None or self._writes_for != peer or is_full:
                 self.close()
                 self._make_room(compress_all=True)
+                self._folder.mkdir(0o700, exist_ok=True)
                 name = self._new_name(peer, SEGMENT)
                 self._segment = os.open(self._open_path(name), os.O_WRONLY | os.O_APPEND | os.O_CREAT, 0o600)
                 self._writes_for, self._segment_name, self.sizes[name] = peer, name, 0
-            self._write(self._segment, lines)
+            self._write(self._segment)
 
     def close(self) -> None:
         descriptor, self._segment = self._segment, None
         if descriptor is not None:
-            os.close(descriptor)
+            try:
+                os.fsync(descriptor)
+            finally:
+                os.close(descriptor)
+
+    def set_aside(self, peer: int, failures: list[Failure]) -> None:
+        """Makes files in memory of these and of the backlog."""
+        if rows := b"".join([self._backlog.take() for _ in range(len(self._backlog.lines))]):
+            self._aside[name := self._new_name(peer, SEGMENT)], self.sizes[name] = rows, len(rows)
+        if failures:
+            table = msgspec.json.encode(_bounded(failures))
+            self._aside[name := self._new_name(peer, FAILURES)], self.sizes[name] = table, table_size(table)
+
+    def find(self, pattern: str, offset: int) -> dict[str, bytes]:
+        return find(self._folder, pattern, offset) | {
+            name: gzip.compress(content[offset:], 1) if name.endswith(SEGMENT) else content
+            for name, content in self._aside.items()
+            if fnmatchcase(name, pattern)
+        }
 
     def count(self, peer: int, failures: list[Failure]) -> None:
         """Counts either all of them or, if it raises, none."""
@@ -144,7 +189,7 @@ class Files:
             self._tables[peer] = name, causes.decode_table(earlier.get(name, b""))
         name, table = self._tables[peer]
         table = _bounded(table + failures)
-        self._put(name, msgspec.json.encode(table), sync=False)
+        self._put(name, msgspec.json.encode(table))
         self._tables[peer], self.sizes[name] = (name, table), sum(each.count for each in table)
 
     def keep(self, name: str, offset: int, content: bytes) -> int:
@@ -158,7 +203,7 @@ class Files:
         if is_segment and offset:
             self._extend(name, offset, rows)
         else:
-            self._put(name, content, sync=True)
+            self._put(name, content)
             if is_segment:
                 self._open_path(name).unlink(missing_ok=True)
             self._tables.pop(order_of(name)[1], None)
@@ -172,10 +217,11 @@ class Files:
             for path in (self._folder / name, self._open_path(name)):
                 path.unlink(missing_ok=True)
             del self.sizes[name]
+            self._aside.pop(name, None)
 
     def _extend(self, name: str, offset: int, rows: bytes) -> None:
         if not (path := self._open_path(name)).exists():
-            self._put(path.name, earlier := _rows_in((self._folder / name).read_bytes()), sync=True)
+            self._put(path.name, earlier := _rows_in((self._folder / name).read_bytes()))
             (self._folder / name).unlink()
             if len(earlier) < offset:
                 self.sizes[name] = len(earlier)
@@ -189,7 +235,8 @@ class Files:
     def _open_path(self, name: str) -> Path:
         return self._folder / name.removesuffix(".gz")
 
-    def _write(self, descriptor: int, lines: deque[tuple[int, bytes]]) -> None:
+    def _write(self, descriptor: int) -> None:
+        lines = self._backlog.lines
         first = [lines[index] for index in range(min(len(lines), 256))]
         batch = [line for _, line in itertools.takewhile(lambda each: each[0] == self._writes_for, first)]
         newline, self._is_torn = b"\n" * self._is_torn, True
@@ -198,12 +245,11 @@ class Files:
         for line in batch:
             if written < len(line) - 1:  # all but the newline is a whole row, which must not be repeated
                 raise OSError("short write")
-            written -= len(lines.popleft()[1])
+            written -= len(self._backlog.take())
         self._is_torn = written < 0
 
     def _new_name(self, peer: int, suffix: str) -> str:
         """Later than any that is here, whatever the clock says, as the order of names is the order of rotation."""
-        self._folder.mkdir(0o700, exist_ok=True)
         times = [time for time, writer in map(order_of, self.sizes) if writer == peer]
         return f"{peer}-{max([int(time.time() * 1000), *(each + 1 for each in times)])}{suffix}"
 
@@ -212,7 +258,8 @@ class Files:
         for path in self._folder.glob(f"*{_OPEN}"):
             is_idle = path != self._open_path(self._segment_name) and time.time() - path.stat().st_mtime > IDLE_S
             if compress_all or is_idle:
-                self._put(f"{path.name}.gz", gzip.compress(path.read_bytes(), 6), sync=True)
+                level = 6 if self._backlog.fullness < BEHIND_AT else 0
+                self._put(f"{path.name}.gz", gzip.compress(path.read_bytes(), level))
                 path.unlink()
         room = self._limit_bytes - self._segment_bytes
         for name in sorted((name for name in self.sizes if name.endswith(SEGMENT)), key=order_of, reverse=True):
@@ -222,15 +269,14 @@ class Files:
                 path.unlink()
                 del self.sizes[name]
 
-    def _put(self, name: str, content: bytes, sync: bool) -> None:
+    def _put(self, name: str, content: bytes) -> None:
         self._folder.mkdir(0o700, exist_ok=True)
         draft = self._folder / "draft"
         try:
             with open(draft, "wb", opener=functools.partial(os.open, mode=0o600)) as file:
                 file.write(content)
                 file.flush()
-                if sync:
-                    os.fsync(file.fileno())
+                os.fsync(file.fileno())
             draft.replace(self._folder / name)
         finally:
             draft.unlink(missing_ok=True)
@@ -239,14 +285,12 @@ class Files:
 class HistoryLog(History):
     def __init__(self, folder: Path, limit_bytes: float) -> None:
         self._loop = asyncio.get_running_loop()
-        self._folder = folder
-        self._files = Files(folder, limit_bytes)
+        self._backlog = Backlog()
+        self._files = Files(folder, limit_bytes, self._backlog)
         self._gauge = Gauge()
         self._version: str | None = None
         self._code: str | None = None
         self._peer = 0
-        self._lines: deque[tuple[int, bytes]] = deque()
-        self._backlog_bytes = 0  # at most
         self._failures: list[Failure] = []
         self._failures_lock = threading.Lock()  # never held across a call to the disk
         self._timer: asyncio.TimerHandle | None = None
@@ -277,12 +321,11 @@ class HistoryLog(History):
             row = Evaluation(*head, metrics=output.pruned or {}, outcome=outcome, error=output.error, purpose=purpose)
         if purpose == "search" and row.outcome in ("ok", "failed"):
             self._gauge.note(row.outcome == "failed", cost_s)
-        if not self._lines:
-            self._backlog_bytes = 0
-        if self._backlog_bytes < BACKLOG_BYTES:
-            self._lines.append((job.peer, line := _encode(row) + b"\n"))
-            self._backlog_bytes += len(line)
+        before = self._backlog.fullness
+        self._backlog.add(job.peer, _encode(row) + b"\n")
         self._write_soon(job.peer)
+        if before < WRITE_AT <= self._backlog.fullness:
+            self._chores.put(self._flush)
 
     def add_failure(self, peer: int, id: bytes | None, structure: bytes | None, failure: Failed) -> None:
         example = msgspec.json.decode(structure) if structure and len(structure) <= EXAMPLE_BYTES else None
@@ -298,7 +341,10 @@ class HistoryLog(History):
         return await self._on_the_thread(lambda: dict(self._files.sizes))
 
     async def find(self, pattern: str, offset: int = 0) -> dict[str, bytes]:
-        return await self._on_the_thread(lambda: find(self._folder, pattern, offset))
+        return await self._on_the_thread(lambda: self._files.find(pattern, offset))
+
+    async def set_aside(self) -> None:
+        await self._on_the_thread(lambda: self._files.set_aside(self._peer, self._take_failures()))
 
     async def keep(self, name: str, offset: int, content: bytes) -> int:
         if not NAME.fullmatch(name):
@@ -357,15 +403,19 @@ class HistoryLog(History):
 
     def _flush(self) -> None:
         with suppress(OSError):
-            self._files.append(self._lines)
-        with self._failures_lock:
-            failures, self._failures = self._failures, []
+            self._files.append()
+        failures = self._take_failures()
         try:
             if failures:
                 self._files.count(self._peer, failures)
         except OSError:
             with self._failures_lock:
                 self._failures += failures
+
+    def _take_failures(self) -> list[Failure]:
+        with self._failures_lock:
+            failures, self._failures = self._failures, []
+        return failures
 
 
 def _bounded(failures: list[Failure]) -> list[Failure]:

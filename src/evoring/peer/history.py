@@ -3,28 +3,36 @@
 Files only grow, so of two copies the larger has everything, and a peer sends only what the other lacks. Whoever has a
 file sees to its copies, and drops its own once two peers that come before it have confirmed theirs. A peer that is
 down keeps its place for a while, since it usually returns with its disk. New rows do not wait for it.
+
+A peer goes only once peers that stay have confirmed every file. It gives up none for a fault of theirs or of the
+network, and only such as its own disk will not yield. It takes no files meanwhile.
 """
 
 import asyncio
 import contextlib
 import hashlib
 import itertools
-from collections.abc import Iterator
+import math
+from collections.abc import Callable, Iterator
+from typing import NamedTuple
 
 from evoring.model.errors import Unsure
 from evoring.model.history import order_of
 from evoring.peer.context import Context
 from evoring.peer.rpc.calls import Reply, Request, transfer_timeout_s
-from evoring.peer.waiting import now
+from evoring.peer.waiting import AutoResetEvent, now
 
 COPIES = 2
 EVERY_S = 8.0
 ROUNDS_PER_AUDIT = 4
 AWAITED_S = 300.0
 CALL_S = 4.0
-STALLED_S = 60.0  # on one file, after which a leaver gives up
+RETRY_S = 0.5
+UNREADABLE_S = 20.0  # after which a leaver does without what its own disk will not yield
 INTAKE_BYTES_PER_S = 8_000_000  # before compression; all its partners refill a wiped peer at once
 REFUSED = -1
+DAMAGED = -2
+FOLDER = "history/"  # stands for all its files, if they cannot be listed
 
 
 class ListHistory(Request[dict[str, int]], frozen=True):
@@ -37,7 +45,7 @@ class FindHistory(Request[dict[str, bytes]], frozen=True):
 
 
 class KeepHistory(Request[int], frozen=True):
-    """Answered with the size of the receiver's copy, or REFUSED. Without content it only asks for that."""
+    """Answered with the size of the receiver's copy, REFUSED or DAMAGED. Without content it only asks for that."""
 
     traffic = "repair"
     name: str
@@ -46,9 +54,19 @@ class KeepHistory(Request[int], frozen=True):
     content: bytes
 
 
+class _Listed(NamedTuple):
+    sizes: dict[str, int]
+    rows: int  # that this peer had made by then
+    time: float
+
+
 class HistoryCopies:
-    def __init__(self, ctx: Context) -> None:
+    def __init__(self, ctx: Context, rows: Callable[[], int]) -> None:
+        self.hurry = AutoResetEvent()
         self._ctx = ctx
+        self._rows = rows
+        self._to_hand_over: _Listed | None = None
+        self._unreadable_since: dict[str, float] = {}
         self._confirmed: dict[str, dict[int, int]] = {}  # by file and peer: the size of its copy
         self._placed: dict[str, int] = {}  # the size with which each file last had its copies
         self._failing_since: dict[int, float] = ctx.members.by_peer()
@@ -65,11 +83,14 @@ class HistoryCopies:
         return found
 
     async def run(self) -> None:
+        self._ctx.spawn(self._hand_over_when_asked())
         with contextlib.suppress(Unsure):
             self._placed = await self._ctx.history.sizes()
         due: set[str] = set()
         for turn in itertools.count():
             await asyncio.sleep(self._ctx.tick_in(EVERY_S))
+            if not self._ctx.members.stays(self._ctx.me) and self._to_hand_over:
+                continue
             with contextlib.suppress(Unsure):
                 sizes, ends, failed = await self._ctx.history.sizes(), now() + EVERY_S, set[int]()
                 is_audit = turn % ROUNDS_PER_AUDIT == 0 or not self._ctx.members.stays(self._ctx.me)
@@ -80,37 +101,74 @@ class HistoryCopies:
                     if now() < ends and await self._place(name, sizes[name], failed):
                         due.remove(name)
 
-    async def hand_over(self) -> None:
-        """For a peer that has left. In case time runs out, the files that no member is known to have go first."""
+    @property
+    def left_behind(self) -> list[str]:
+        """The files that lack copies, and that this disk has not yielded for long."""
+        sizes = self._to_hand_over.sizes if self._to_hand_over else {}
+        return list(
+            filter(self._is_given_up, [FOLDER, *(name for name in sizes if not self._copies(name, sizes[name]))])
+        )
 
-        def urgency(name: str) -> tuple[bool, object]:
-            return not any(map(self._ctx.members.stays, self._confirmed.get(name, ()))), order_of(name)
+    def has_handed_over(self, until: float = math.inf) -> bool:
+        """Whether enough peers that stay have every row. After that time one will do, with those made by then."""
+        listed = self._to_hand_over
+        if self._is_given_up(FOLDER):
+            return True
+        if listed is None or (listed.rows != self._rows() and listed.time <= until):
+            return False
+        enough = 1 if now() > until else min(COPIES, len(self._ctx.config.staying))
+        return all(self._copies(name, size) >= enough or self._is_given_up(name) for name, size in listed.sizes.items())
 
-        with contextlib.suppress(Unsure, TimeoutError):
-            for name in sorted(sizes := await self._ctx.history.sizes(), key=urgency, reverse=True):
-                async with asyncio.timeout(STALLED_S):
-                    while not await self._place(name, sizes[name], set()):
-                        await asyncio.sleep(EVERY_S / 10)
+    def _is_given_up(self, name: str) -> bool:
+        return now() - self._unreadable_since.get(name, math.inf) >= UNREADABLE_S
 
-    async def _place(self, name: str, size: int, failed: set[int]) -> bool:
+    def _copies(self, name: str, size: int) -> int:
+        holders = (peer for peer, held in self._confirmed.get(name, {}).items() if held >= size)
+        return sum(map(self._ctx.members.stays, holders)) if size else COPIES
+
+    async def _hand_over_when_asked(self) -> None:
+        """In case time runs out, every file gets one copy before any gets a second, and the latest go first."""
+        ctx = self._ctx
+        while True:
+            if not await self.hurry.wait(3600):
+                continue
+            rows, began, failed = self._rows(), now(), set[int]()
+            self._unreadable_since.setdefault(FOLDER, began)
+            with contextlib.suppress(Unsure):
+                await ctx.history.set_aside()
+                sizes = await ctx.history.sizes()
+                self._to_hand_over = _Listed(sizes, rows, began)
+                self._unreadable_since = {n: since for n, since in self._unreadable_since.items() if n in sizes}
+                for copies, name in itertools.product((1, COPIES), sorted(sizes, key=order_of, reverse=True)):
+                    if self._copies(name, sizes[name]) < copies and (copies == 1 or rows == self._rows()):
+                        await self._place(name, sizes[name], failed, copies)
+            if failed or self._unreadable_since:
+                await asyncio.sleep(RETRY_S)
+
+    async def _place(self, name: str, size: int, failed: set[int], copies: int = COPIES) -> bool:
         """Whether the file has as many copies as the live members can keep. Peers in `failed` are not asked again."""
         ctx, members, writer = self._ctx, self._ctx.members, order_of(name)[1]
         can_wait = size == self._placed.get(name) and members.stays(ctx.me)
         holders: list[int] = []
         awaited = 0
         for peer in self._candidates(name, writer, holders):
-            if peer == ctx.me or (peer not in failed and await self._supply(peer, name, size)):
+            held = size if peer == ctx.me else REFUSED if peer in failed else await self._supply(peer, name, size)
+            if held == DAMAGED:  # no fault of that peer's
+                self._unreadable_since.setdefault(name, now())
+                return False
+            if held >= size:
                 holders.append(peer)
                 self._failing_since.pop(peer, None)
             else:
                 failed.add(peer)
                 awaited += now() - self._failing_since.setdefault(peer, now()) < AWAITED_S and can_wait
-            if len(holders) + awaited == COPIES:
+            if len(holders) + awaited == copies:
                 break
         self._confirmed[name] = dict.fromkeys(holders, size)
-        if len(holders) == COPIES and ctx.me not in holders and members.stays(ctx.me):
+        # In a later config the holders may be leaving, and count on this peer.
+        if len(holders) == COPIES and ctx.me not in holders and members.stays(ctx.me) and not ctx.rpc.is_behind:
             await ctx.history.discard(name, size)
-        if len(holders) + awaited < COPIES and any(map(members.is_alive, failed)):
+        if len(holders) + awaited < copies and any(map(members.is_alive, failed)):
             return False
         self._placed[name] = size
         return True
@@ -129,24 +187,42 @@ class HistoryCopies:
                 yield peer
         yield from near
 
-    async def _supply(self, peer: int, name: str, size: int) -> bool:
+    async def _supply(self, peer: int, name: str, size: int) -> int:
+        """As the answer to `KeepHistory`."""
         held = self._confirmed.get(name, {}).get(peer)
         for _ in range(3):  # to ask, to send, and to send again from where the copy really ends
-            if (held or 0) >= size or held == REFUSED or not self._ctx.members.is_alive(peer):
+            if not 0 <= (held or 0) < size or not self._ctx.members.is_alive(peer):
                 break
-            content = b"" if held is None else (await self._ctx.history.find(name, held)).get(name, b"")
-            request = KeepHistory(name, size, held or 0, content)
-            timeout_s, tries = (transfer_timeout_s(len(content)) / 2, 1) if content else (0.5, 4)
-            if (held := await self._ctx.rpc.call(peer, request, timeout_s, tries)) is None:
-                return False
-        return (held or 0) >= size
+            if (content := b"" if held is None else await self._read(name, held)) is None:
+                return DAMAGED
+            timeout_s, tries = (transfer_timeout_s(len(content)), 1) if content else (0.5, 4)
+            held = await self._ctx.rpc.call(peer, KeepHistory(name, size, held or 0, content), timeout_s, tries)
+            if content and held != DAMAGED:
+                self._unreadable_since.pop(name, None)
+            if held is None:
+                return REFUSED
+        return held or 0
+
+    async def _read(self, name: str, offset: int) -> bytes | None:
+        self._unreadable_since.setdefault(FOLDER, now())  # in case it hangs
+        try:
+            return (await self._ctx.history.find(name, offset)).get(name)
+        except Unsure:
+            return None
+        finally:
+            self._unreadable_since.pop(FOLDER, None)
 
     async def _on_keep(self, request: KeepHistory, sender: int) -> int:
+        if not self._ctx.members.stays(self._ctx.me):
+            return REFUSED
+        self._to_hand_over = None  # a drain may have been called off
         self._confirmed.setdefault(request.name, {})[sender] = request.size
         with contextlib.suppress(Unsure):
             held = await self._ctx.history.keep(request.name, request.offset, request.content)
             if held >= request.size:
                 return held
+            if request.content and held >= request.offset:
+                return DAMAGED
             if self._intake_free_at < now() + 1:
                 self._intake_free_at = max(self._intake_free_at, now()) + (request.size - held) / INTAKE_BYTES_PER_S
                 return held

@@ -25,6 +25,7 @@ FLUSH_S = 3.0
 EVALUATING_SHARE = 1 / 3  # of the time to leave
 LEAVE_FINISHED_S = 1.5  # a finished ring does not wait for newcomers
 TOLD_THE_COUNTS = 3
+FILES_NAMED = 8
 
 
 class Lifecycle:
@@ -94,7 +95,10 @@ class Lifecycle:
             return "it has had no answer to its application, which may have been granted"
         if members.margin < 0 or not self._node.register.caught_up:
             return "it reached no majority"
-        return "no other member stays" if members.stays(members.me) else "it had too little time to hand over its work"
+        if members.stays(members.me):
+            return "no other member stays"
+        work = "work" if self._node.history.has_handed_over(self._node.evaluates_until) else "work and its history"
+        return f"it had too little time to hand over its {work}; the rest is in its folder"
 
     async def wind_down(self) -> None:
         """Save everything, here and on the holders. An evaluation that takes long is left to the next node."""
@@ -164,15 +168,23 @@ class Lifecycle:
         # The config credits it only with the counts that were known when it was removed.
         told = ctx.spawn(node.token.exchange(itertools.islice(ctx.members.staying(ctx.me), TOLD_THE_COUNTS)))
         if has_left:
+            if files := node.history.left_behind:
+                ctx.log("left_behind", files=", ".join(files[:FILES_NAMED]))
             ctx.log("left", epoch=ctx.config.epoch)
             try:
-                await asyncio.gather(node.wishes.note_left(), told)
-                return await node.history.hand_over()
+                await asyncio.gather(node.wishes.note_left(), told, within(FLUSH_S, self._hand_late_rows_over()))
+                return None
             finally:  # it has left, even if it is told to exit meanwhile
                 self.is_over.set()
         ctx.log("removed", epoch=ctx.config.epoch)
         await ctx.has_passed.wait()
         return self._go_on_as(await node.joining.apply())
+
+    async def _hand_late_rows_over(self) -> None:
+        """With notice, a peer does not wait for every evaluation before it goes."""
+        while not self._node.history.has_handed_over():
+            self._node.history.hurry.set()
+            await asyncio.sleep(ANSWERS_S)
 
     async def _give_up_a_foreign_id(self) -> None:
         ctx = self._ctx

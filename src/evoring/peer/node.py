@@ -90,7 +90,7 @@ class Node:
         self._wire_the_search(scatter, ports.evaluator)
         self.losses = LossCounter(ctx, self.archive, self.index, self.leader_poll, scatter, self.progress.tally_of)
         self._wire_the_changes(seeds, ports.seat)
-        self.history = HistoryCopies(ctx)
+        self.history = HistoryCopies(ctx, lambda: self.state.evaluations)
         self.progress_reporter = ProgressReporter(
             ctx,
             self.progress,
@@ -205,6 +205,8 @@ class Node:
         self.breeder.pause()
         is_working = bool(self.outbox) or (self.breeder.is_evaluating and now() < self.evaluates_until)
         behind = [part.hurry for part in (self.replica, self.repair) if not part.has_handed_over()]
+        if not self.history.has_handed_over(self.evaluates_until):
+            behind.append(self.history.hurry)
         if not self.replicator.has_handed_over(self.evaluates_until):
             behind.append(self.replicator.hurry)
             if self.replicator.has_unsaved_results and not is_working:

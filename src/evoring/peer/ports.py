@@ -209,6 +209,9 @@ class History:
     async def discard(self, name: str, size: int) -> None:
         """Unless it has grown beyond this size."""
 
+    async def set_aside(self) -> None:
+        """What the disk has not taken so far becomes files in memory, so that it can be handed over."""
+
 
 class PeerStopped(EvoringError):
     """The peer cannot go on: a duplicate outranks it, every evaluation fails, or its fitness is not the run's."""

@@ -1,0 +1,50 @@
+"""Rows that wait in memory for the disk."""
+
+import asyncio
+import errno
+import gzip
+import os
+
+from evoring.host import history as log_module
+from evoring.model.history import FAILURES, SEGMENT, table_size
+from evoring.peer.ports import Failed
+from tests.host.test_history import add, read, session
+
+
+def test_a_healthy_disk_takes_every_row_however_many_come_between_two_timed_writes(tmp_path, monkeypatch):
+    monkeypatch.setattr(log_module, "BACKLOG_BYTES", 100_000)
+    monkeypatch.setattr(log_module, "WRITE_AFTER_S", 3600.0)
+
+    async def work(log):
+        for first in range(1, 2001, 200):  # about 50 KB at a time
+            add(log, range(first, first + 200))
+            async with asyncio.timeout(20):
+                while len(log._backlog.lines) > 20:
+                    await asyncio.sleep(0.01)
+
+    session(tmp_path, work)
+    assert [row.number for row in read([tmp_path], {0: 2000})[0]] == list(range(1, 2001))
+
+
+def test_what_a_full_disk_has_refused_can_be_handed_over_and_is_not_written_later(tmp_path, monkeypatch):
+    def full(*arguments):
+        raise OSError(errno.ENOSPC, "No space left on device")
+
+    async def work(log):
+        with monkeypatch.context() as patch:
+            patch.setattr(os, "write", full)
+            patch.setattr(log_module.Files, "_put", full)
+            add(log, range(1, 51))
+            log.add_failure(0, None, None, Failed(1, "ValueError: bad", "", 0.0))
+            await log.set_aside()
+            sizes = {name: size for name, size in (await log.sizes()).items() if size}
+        (segment,), (table,) = ([name for name in sizes if name.endswith(end)] for end in (SEGMENT, FAILURES))
+        rows = gzip.decompress((await log.find(segment))[segment])
+        assert (len(rows.splitlines()), len(rows)) == (50, sizes[segment])
+        assert gzip.decompress((await log.find(segment, 100))[segment]) == rows[100:]
+        assert table_size((await log.find(f"*{FAILURES}"))[table]) == sizes[table] == 1
+        add(log, [51])
+        assert (await log.sizes())[segment] == sizes[segment]
+
+    session(tmp_path, work)
+    assert [row.number for row in read([tmp_path], {0: 51})[0]] == [51]
