@@ -70,11 +70,11 @@ def test_a_process_whose_id_is_alive_refuses_to_start_and_disturbs_nobody(seed):
     assert len(events(run, "boot", 1)) == 1 and not events(run, "renumbered")
 
 
-def test_of_two_that_meet_after_a_pause_the_older_exits_and_says_to_keep_its_folder():
+def test_of_two_that_meet_after_a_pause_the_older_hands_its_work_over_and_exits():
     faults = Pause(at_s=3, for_s=10, victims=(1,)), Twin(at_s=8, victims=(1,))
     run = watch(calm(peers=4, islands=SMALL, duration_s=30, faults=faults))
     (loser,) = run.history.all(Exit)
-    assert "a newer process runs as peer 1" in loser.error and "Keep its folder" in loser.error
+    assert "a newer process runs as peer 1" in loser.error and "has handed over" in loser.error
     assert loser.pid == events(run, "boot", 1)[0].pid
 
 

@@ -20,6 +20,7 @@ _LINES = {
     "joined": "Joined the ring.",
     "removed": "This id is a member no longer. Joining as a new peer.",
     "left": "Has handed everything over and left the ring.",
+    "replaced": "The process at {by} has this id. Handing over what is here.",
     "voting": "Caught up with the ring.",
     "restart": "{message}",
     "started": "The run has been started.",
@@ -49,12 +50,15 @@ class Narrator:
     def __init__(self, peer: int | None, clock: Callable[[], float] = time.monotonic) -> None:
         self.not_left: str | None = None  # why, if the peer was to leave on its exit and the run needs it
         self.left_behind: str | None = None  # what a peer that has left could not hand over
+        self.has_begun = self.is_replaced = False
         self._is_finished = False
         self._peer: object = peer
         self._clock = clock
         self._quiet_until: dict[str, float] = {}
 
     def __call__(self, event: str, fields: Mapping[str, object]) -> None:
+        self.has_begun |= event == "listening"
+        self.is_replaced |= event == "replaced"
         if event in ("finished", "continued"):
             self._is_finished = event == "finished"
         if event == "boot":

@@ -1,6 +1,7 @@
 """`evoring peer`."""
 
 import sys
+from contextlib import suppress
 from pathlib import Path
 from typing import Annotated
 
@@ -8,9 +9,10 @@ from cyclopts import Parameter
 
 from evoring.cli.exiting import STILL_A_MEMBER, USUAL_EXIT, Exiting
 from evoring.cli.narration import Narrator
-from evoring.host.folder import GIVEN
+from evoring.cli.terminal import warn
+from evoring.host.folder import GIVEN, id_in
 from evoring.host.process import PeerOptions, run_peer
-from evoring.model.errors import NotLeft
+from evoring.model.errors import EvoringError, NotLeft, Unsure
 from evoring.model.files import load_run
 from evoring.model.search import Run
 
@@ -85,8 +87,24 @@ def peer(
 
 
 def _run_and_exit(run: Run, options: PeerOptions, old: Path | None, left_status: int) -> None:
-    if _run(run, options, old, narrator := Narrator(options.id)):
+    """A launcher, which is what sets `left_status`, must not start a peer again that has left or was replaced."""
+    narrator, has_left = Narrator(options.id), False
+    try:
+        with suppress(SystemExit):  # a signal, before there is anything to save
+            has_left = _run(run, options, old, narrator)
+    except EvoringError as error:
+        if not (left_status and narrator.is_replaced):
+            raise
+        warn(str(error))
+        sys.exit(left_status + 1)
+    if has_left and narrator.left_behind and not left_status:
+        raise Unsure(narrator.left_behind)
+    if has_left:
+        if narrator.left_behind:
+            warn(narrator.left_behind)
         sys.exit(left_status)
+    if options.leave_within_s and not narrator.has_begun and id_in(options.data) is not None:
+        narrator.not_left = "this peer could not leave the ring, since it was still starting"
     if narrator.not_left:  # a launcher adds the advice
         raise NotLeft(narrator.not_left if left_status else f"{narrator.not_left}. {STILL_A_MEMBER}")
 

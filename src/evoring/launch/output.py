@@ -23,6 +23,7 @@ class Output:
         self._log, self._events = log, events
         self._log_start, self._events_read = _size(log), _size(events)
         self._events_start = self._events_read
+        self._trimmed = ""  # the end of what was cut from the log
         self._began = time.monotonic()
         self._next_look = self._began + SOONEST_LOOK_S
 
@@ -38,16 +39,16 @@ class Output:
 
     def last_words(self) -> str:
         """The message with which the process exited."""
-        return _tail(self._log, self._log_start).rpartition("evoring: ")[2].strip()[-4000:]
+        return (self._trimmed + _tail(self._log, self._log_start)).rpartition("evoring: ")[2].strip()[-4000:]
 
     def saw_finish(self) -> bool:
         """A peer exits with 0 after the finish, but also after a SIGTERM. A finish may have been continued since."""
         tail = _tail(self._events, 0)
         return max(("started", "continued", "finished"), key=lambda name: tail.rfind(f'"event":"{name}"')) == "finished"
 
-    def saw_leaving(self) -> bool:
+    def saw(self, event: str) -> bool:
         start = self._events_start if _size(self._events) >= self._events_start else 0  # or it was rotated
-        return '"event":"left"' in _tail(self._events, start)
+        return f'"event":"{event}"' in _tail(self._events, start)
 
     def _restart_reports(self) -> list[str]:
         """A first start is no news."""
@@ -70,7 +71,9 @@ class Output:
         """A problem that prints would fill the disk in three weeks. The peer appends, so it survives the cut."""
         with suppress(OSError):
             if self._log.stat().st_size > LOG_BYTES:
-                shutil.copyfile(self._log, self._log.with_suffix(".log.1"))
+                with suppress(OSError):  # a full disk needs the cut all the more
+                    shutil.copyfile(self._log, self._log.with_suffix(".log.1"))
+                self._trimmed = _tail(self._log, self._log_start)
                 os.truncate(self._log, 0)
                 self._log_start = 0
 

@@ -79,9 +79,9 @@ class Slot:
         self.child = spawn(command, log, keep_fds=[lock.fileno()])
         folder.record(self.peer, replace(self.where, pid=self.child.pid))
 
-    def has_left_unseen(self) -> bool:
+    def has_ended_unseen(self, event: str) -> bool:
         """For a process that was adopted, whose exit status nobody gets."""
-        return self._adopted is not None and not self.pid() and self.output.saw_leaving()
+        return self._adopted is not None and not self.pid() and self.output.saw(event)
 
     def note_leaving(self) -> None:
         self.ended = True

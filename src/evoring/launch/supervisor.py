@@ -22,7 +22,7 @@ from evoring.model.errors import EvoringError
 
 EXIT_REFUSED = 2
 EXIT_LEFT = 4
-REPLACED = ("a newer process runs as peer", "another process runs as peer")  # how the message of that refusal begins
+EXIT_REPLACED = EXIT_LEFT + 1
 PATIENCE_S = 10.0
 KILLED_WITHIN_S = 5.0
 TICK_S = 0.1
@@ -120,8 +120,10 @@ class Supervisor:
                     self._relay(slot)
                 if code is not None:
                     self._on_exit(slot, code)
-                elif slot.is_due() and slot.has_left_unseen():
+                elif slot.is_due() and slot.has_ended_unseen("left"):
                     self._on_exit(slot, EXIT_LEFT)
+                elif slot.is_due() and slot.has_ended_unseen("replaced"):
+                    self._on_exit(slot, EXIT_REPLACED)
             self.refusals = {slot.peer: slot.refusals.message for slot in self._slots if _stays_down(slot)}
             if all(slot.ended or slot.peer in self.refusals for slot in slots):
                 return
@@ -135,13 +137,17 @@ class Supervisor:
 
     def _on_exit(self, slot: Slot, code: int) -> None:
         slot.child = None
-        if code == EXIT_REFUSED:
-            self._on_refusal(slot, slot.output.last_words())
+        if code in (EXIT_REFUSED, EXIT_REPLACED):
+            slot.ended = code == EXIT_REPLACED  # starting it again could oust the newer process in turn
+            self._on_refusal(slot, slot.output.last_words() or "it could not log why it stopped")
             return
         slot.refusals.clear()
         if code == EXIT_LEFT:
             slot.note_leaving()
-            self._report(f"peer {slot.peer} has handed everything over and left the ring")
+            if slot.output.saw("left_behind"):
+                self._report(f"peer {slot.peer}: {slot.output.last_words()}")
+            else:
+                self._report(f"peer {slot.peer} has handed everything over and left the ring")
             return
         slot.ended = code == 0 and self._plan.exit_when_finished and slot.output.saw_finish()
         if not slot.ended:
@@ -150,7 +156,6 @@ class Supervisor:
             self._report(f"peer {slot.peer} {how}{log}; starting it again in {slot.pause():g} s")
 
     def _on_refusal(self, slot: Slot, message: str) -> None:
-        slot.ended = message.startswith(REPLACED)  # starting it again would oust the newer process in turn
         if message != slot.refusals.message:
             with suppress(OSError):
                 self._say(f"peer {slot.peer} {'stays down' if slot.ended else 'will be tried again'}: {message}")
@@ -220,7 +225,7 @@ class Supervisor:
         self._survivors(KILLED_WITHIN_S)
         for slot in self._slots:
             self._relay(slot)
-            if (slot.child and slot.child.poll() == EXIT_LEFT) or (not slot.ended and slot.has_left_unseen()):
+            if (slot.child and slot.child.poll() == EXIT_LEFT) or (not slot.ended and slot.has_ended_unseen("left")):
                 self._on_exit(slot, EXIT_LEFT)
             slot.release()
         if any(slot.output.saw_finish() for slot in self._slots):

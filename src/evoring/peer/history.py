@@ -87,6 +87,7 @@ class HistoryCopies:
         with contextlib.suppress(Unsure):
             self._placed = await self._ctx.history.sizes()
         due: set[str] = set()
+        audited = self._ctx.config
         for turn in itertools.count():
             await asyncio.sleep(self._ctx.tick_in(EVERY_S))
             if not self._ctx.members.stays(self._ctx.me) and self._to_hand_over:
@@ -94,6 +95,8 @@ class HistoryCopies:
             with contextlib.suppress(Unsure):
                 sizes, ends, failed = await self._ctx.history.sizes(), now() + EVERY_S, set[int]()
                 is_audit = turn % ROUNDS_PER_AUDIT == 0 or not self._ctx.members.stays(self._ctx.me)
+                if is_audit and audited is not self._ctx.config:  # a holder that lost its place has dropped its copy
+                    self._confirmed, audited = {}, self._ctx.config
                 due = {name for name in sizes if is_audit or name in due or sizes[name] != self._placed.get(name)}
                 self._confirmed = {name: peers for name, peers in self._confirmed.items() if name in sizes}
                 self._placed = {name: size for name, size in self._placed.items() if name in sizes}
@@ -108,6 +111,12 @@ class HistoryCopies:
         return list(
             filter(self._is_given_up, [FOLDER, *(name for name in sizes if not self._copies(name, sizes[name]))])
         )
+
+    @property
+    def lacking(self) -> int:
+        """How many copies are still to be made in a hand-over."""
+        sizes = self._to_hand_over.sizes if self._to_hand_over else {}
+        return sum(max(0, COPIES - self._copies(name, size)) for name, size in sizes.items())
 
     def has_handed_over(self, until: float = math.inf) -> bool:
         """Whether enough peers that stay have every row. After that time one will do, with those made by then."""
@@ -133,6 +142,8 @@ class HistoryCopies:
             if not await self.hurry.wait(3600):
                 continue
             rows, began, failed = self._rows(), now(), set[int]()
+            if self._to_hand_over is None:
+                self._confirmed = {}  # as above
             self._unreadable_since.setdefault(FOLDER, began)
             with contextlib.suppress(Unsure):
                 await ctx.history.set_aside()
@@ -165,13 +176,20 @@ class HistoryCopies:
             if len(holders) + awaited == copies:
                 break
         self._confirmed[name] = dict.fromkeys(holders, size)
-        # In a later config the holders may be leaving, and count on this peer.
-        if len(holders) == COPIES and ctx.me not in holders and members.stays(ctx.me) and not ctx.rpc.is_behind:
-            await ctx.history.discard(name, size)
+        if len(holders) == COPIES and ctx.me not in holders and members.stays(ctx.me):
+            await self._discard(name, size, holders)
         if len(holders) + awaited < copies and any(map(members.is_alive, failed)):
             return False
         self._placed[name] = size
         return True
+
+    async def _discard(self, name: str, size: int, holders: list[int]) -> None:
+        """Only on the holders' word of now, and in this config. In another they may count on this peer."""
+        ctx, config = self._ctx, self._ctx.config
+        del self._confirmed[name]
+        held = [await self._supply(peer, name, size) for peer in holders]
+        if min(held) >= size and config is ctx.config and not ctx.rpc.is_behind:
+            await ctx.history.discard(name, size)
 
     def _candidates(self, name: str, writer: int, holders: list[int]) -> Iterator[int]:
         """Those on a holder's machine come last."""

@@ -32,6 +32,7 @@ class Lifecycle:
     def __init__(self, node: Node, admitted: Admitted | None, disk_was_damaged: bool) -> None:
         self.is_over = asyncio.Event()  # it has left the ring, or has another id
         self.next: Admitted | None = None
+        self.stays_a_member = False  # it had notice, and has given up leaving or had no ring to leave
         self._node = node
         self._ctx = node.ctx
         self._admitted = admitted
@@ -84,8 +85,12 @@ class Lifecycle:
             await within(min(ends - now(), JOIN_S), self.is_over.wait())
             if node.register.finished and ctx.members.stays(ctx.me) and now() > began + LEAVE_FINISHED_S:
                 break
-        if may_be_a_member() and not self.is_over.is_set() and not ctx.config.is_former(ctx.me):
-            ctx.log("not_left", message=f"this peer could not leave the ring, since {self._why_not_left()}")
+        self.stays_a_member = not self.is_over.is_set()
+        if may_be_a_member() and self.stays_a_member and not ctx.config.is_former(ctx.me):
+            self.note_not_left(self._why_not_left())
+
+    def note_not_left(self, why: str) -> None:
+        self._ctx.log("not_left", message=f"this peer could not leave the ring, since {why}")
 
     def _why_not_left(self) -> str:
         members = self._ctx.members
@@ -107,7 +112,8 @@ class Lifecycle:
         has_left = self.is_over.is_set() and self.next is None  # then nobody takes a copy from it
         if node.evolving and not has_left:
             await within(DRAIN_S, self._finish_evaluating())
-            await within(FLUSH_S, node.replicator.flush())
+            if not node.detector.duplicate:  # the holders would fetch from the other process
+                await within(FLUSH_S, node.replicator.flush())
         if node.serving and not self._ctx.is_applicant:
             saves = node.register.sync(), node.progress_reporter.close(), node.claims.save(), node.failures.save()
             await within(DRAIN_S, asyncio.gather(*saves, node.gossip.save(with_downtimes=True)))

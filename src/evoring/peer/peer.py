@@ -5,15 +5,17 @@ from collections.abc import Sequence
 
 from evoring.model.errors import Unsure
 from evoring.model.search import Run
+from evoring.peer.courier import Courier
 from evoring.peer.lifecycle import Lifecycle
 from evoring.peer.node import Node
-from evoring.peer.ports import DiskDamaged, DiskError, PeerStopped, Ports
+from evoring.peer.ports import DiskDamaged, DiskError, PeerStopped, Ports, Replaced
 from evoring.peer.rpc.calls import ANYONE
 from evoring.peer.storage.salvage import salvage
 from evoring.peer.storage.store import Unreadable
 from evoring.peer.waiting import now, within
 
 REBUILD_RETRY_S = 5.0
+HURRIED_RETRY_S = 0.5  # with notice
 LAST_TRY_S = 3.0
 
 
@@ -47,9 +49,33 @@ class Peer:
 
     async def run(self) -> None:
         """Returns after `shut_down`, or when it has left the ring. Raises PeerStopped."""
+        try:
+            await self._run_nodes()
+        except Replaced as replaced:
+            raise Replaced(f"{replaced}. {await self._hand_over_to(replaced.successor)}", replaced.successor) from None
+
+    @property
+    def _has_time(self) -> bool:
+        return not self._shut_down.is_set() or now() < self._leave_until
+
+    async def _hand_over_to(self, successor: str) -> str:
+        """Says how that went."""
+        node = self.node
+        node.ctx.log("replaced", by=successor)
+        courier = Courier(node, successor, self._ports)
+        self._ports.evaluator.withdraw()
+        node.loaded = node.evolving = False
+        if not (left := await courier.hand_over(self._shut_down)):
+            return "This one has handed over its saved work."
+        return (
+            f"This one could not hand over {', or '.join(left)}. Keep its folder, which may have the only copy: a peer "
+            "that is started on it, while the ring and the other process are up, hands over the rest and exits."
+        )
+
+    async def _run_nodes(self) -> None:
         rebuilt = has_lost_results = False
         admitted = None
-        goes_on = not self._shut_down.is_set()
+        goes_on = self._has_time
         while goes_on:
             lifecycle = Lifecycle(self.node, admitted, rebuilt)
             await self._run_node(lifecycle)
@@ -57,8 +83,8 @@ class Peer:
             has_reported = self.node.restart.reporter.latest is not None
             has_lost_results = self.node.replicator.has_unsaved_results or (has_lost_results and not has_reported)
             self.has_left = lifecycle.is_over.is_set() and admitted is None
-            must_leave = admitted is not None and now() < self._leave_until
-            if not (self._shut_down.is_set() or self.has_left) or must_leave:
+            may_go_on = not self.has_left and not lifecycle.stays_a_member
+            if may_go_on and self._has_time:
                 addresses = [row.address for row in ctx.members.table()]
                 id = admitted.id if admitted else ctx.me
                 self._ports.evaluator.withdraw(self.node.state.submitted)  # nobody would take their results
@@ -68,7 +94,9 @@ class Peer:
                 if ctx.store.damaged.is_set():
                     await self._rebuild()
                 rebuilt = ctx.store.damaged.is_set() or (rebuilt and admitted is not None and not admitted.is_new)
-            goes_on = not (self._shut_down.is_set() or self.has_left) or must_leave
+            goes_on = may_go_on and self._has_time
+            if may_go_on and not goes_on and self._leave_until and (admitted or not ctx.config.is_former(ctx.me)):
+                lifecycle.note_not_left("it was given a new id too late" if admitted else "it could not read its disk")
             if self._shut_down.is_set() and not goes_on and has_lost_results:
                 message = (
                     f"peer {ctx.me} could not save its latest results, on its own disk or on another peer's, and they "
@@ -102,7 +130,7 @@ class Peer:
         await asyncio.wait([ctx.spawn(event.wait()) for event in endings], return_when=asyncio.FIRST_COMPLETED)
         if ctx.store.damaged.is_set():
             return
-        if self._leave_until and not lifecycle.is_over.is_set():
+        if self._leave_until and not lifecycle.is_over.is_set() and not node.detector.duplicate:
             await lifecycle.leave(self._leave_until)
         await lifecycle.wind_down()
         replicator = node.replicator
@@ -110,14 +138,13 @@ class Peer:
         replicator.commit()
         await within(LAST_TRY_S, replicator.until(lambda: not replicator.has_unsaved_results))
         if (duplicate := node.detector.duplicate) is not None:
-            raise PeerStopped(
-                f"a newer process runs as peer {ctx.me} at {duplicate.address}, so this one exits. Keep its folder."
-            )
+            message = f"a newer process runs as peer {ctx.me} at {duplicate.address}, so this one exits"
+            raise Replaced(message, duplicate.address)
 
     async def _rebuild(self) -> None:
         store = self.node.ctx.store
         store.trouble = "the database is damaged, and is being rebuilt"
-        while not self._shut_down.is_set():
+        while self._has_time:
             try:
                 await self._ports.disk.rebuild(salvage)
             except (DiskError, DiskDamaged) as error:
@@ -125,6 +152,7 @@ class Peer:
                     self._ports.log("disk_error", error=trouble)
                 store.trouble = trouble
                 await within(REBUILD_RETRY_S, self._shut_down.wait())
+                await asyncio.sleep(max(0.0, min(self._leave_until - now(), HURRIED_RETRY_S)))
             else:
                 self._ports.log("disk_rebuilt")
                 store.trouble = None

@@ -217,6 +217,14 @@ class PeerStopped(EvoringError):
     """The peer cannot go on: a duplicate outranks it, every evaluation fails, or its fitness is not the run's."""
 
 
+class Replaced(PeerStopped):
+    """Another process, at this address, has the peer's id. Starting this one again could take it back."""
+
+    def __init__(self, message: str, successor: str) -> None:
+        super().__init__(message)
+        self.successor = successor
+
+
 @dataclass(frozen=True)
 class Ports:
     network: Network

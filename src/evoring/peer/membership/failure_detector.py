@@ -8,7 +8,7 @@ nobody down, and since a peer falls silent only once, verdicts and refutations c
 An overloaded peer checks few others at a time.
 
 A process that finds its id alive elsewhere refuses to start. If it could not see the other, both run until they meet.
-The one with the lower incarnation then saves its state and exits, which for the ring is an ordinary crash.
+The one with the lower incarnation then stops, and hands over what it holds (`peer/courier.py`).
 """
 
 import asyncio
@@ -19,7 +19,7 @@ from evoring.peer.context import Context
 from evoring.peer.membership import peerset
 from evoring.peer.membership.gossip import Gossip, News
 from evoring.peer.membership.members import MemberState
-from evoring.peer.ports import PeerStopped
+from evoring.peer.ports import Replaced
 from evoring.peer.rpc.calls import ANYONE, Message, Request
 from evoring.peer.waiting import first_successes, now
 
@@ -83,7 +83,7 @@ class FailureDetector:
     async def load(self, is_newcomer: bool) -> None:
         self._incarnation_on_disk = await self._gossip.load()
         if not is_newcomer and (address := await self._incumbent()):
-            raise PeerStopped(f"another process runs as peer {self._ctx.me} at {address}, and must exit first")
+            raise Replaced(f"another process runs as peer {self._ctx.me} at {address}, and must exit first", address)
         self._renumber(-1 if is_newcomer else self._incarnation_on_disk)
         await self._gossip.save()
 

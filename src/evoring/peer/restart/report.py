@@ -175,7 +175,8 @@ class Reporter:
         merged = f" {forks} other version(s) of its history were merged in." if forks else ""
         if newest.source == "copy":
             disk = "damaged" if evidence.disk_was_damaged else "old" if evidence.on_disk else "empty"
-            origin = f"This peer's disk was {disk}. Its islands come from a copy on peer {newest.holder}"
+            source = "the process that it replaced" if newest.holder == ANYONE else f"a copy on peer {newest.holder}"
+            origin = f"This peer's disk was {disk}. Its islands come from {source}"
         elif evidence.disk_was_damaged or self.unreadable:
             origin = "This peer's disk was damaged. Its islands come from what could be read, and from copies"
         elif evidence.disk_is_behind or evidence.lacks_results or self._missing():

@@ -33,6 +33,17 @@ HANDLER_BYTES = 8192  # a larger request counts as several, which bounds their m
 ANYONE = -1
 
 
+class Stranger(int):
+    """A sender without an id. It equals ANYONE, and a handler can call it back like any other."""
+
+    address: str
+
+    def __new__(cls, address: str) -> "Stranger":
+        stranger = super().__new__(cls, ANYONE)
+        stranger.address = address
+        return stranger
+
+
 class Message(msgspec.Struct, array_like=True, frozen=True):
     pass
 
@@ -163,6 +174,8 @@ class Rpc:
         that everyone has timed out.
         """
         future: asyncio.Future[Reply | None] = asyncio.get_running_loop().create_future()
+        if isinstance(peer, Stranger):
+            address, peer = peer.address, ANYONE
         if address is None:
             if peer == self._members.me:
                 self._handle(request, peer, 0, 1, functools.partial(resolve, future))
@@ -267,7 +280,8 @@ class Rpc:
         elif (kind := self._answered.get(envelope.kind)) is not None and envelope.call not in self._in_hand:
             reply = functools.partial(self._reply, envelope, now(), kind.traffic)
             places = 1 + len(payload) // HANDLER_BYTES
-            self._handle(request_decoder(kind)(envelope.body), envelope.sender, envelope.call, places, reply)
+            sender = Stranger(envelope.reply_to) if envelope.sender == ANYONE else envelope.sender
+            self._handle(request_decoder(kind)(envelope.body), sender, envelope.call, places, reply)
         if self._watcher and not self._members.is_alive(envelope.sender):
             self._watcher.probe(envelope.sender)
 

@@ -30,6 +30,7 @@ from evoring.peer.snapshots.transfer import (
     Holding,
     Stored,
     Whole,
+    first_that_fit,
     pull_records,
 )
 from evoring.peer.storage.store import Unreadable
@@ -213,10 +214,4 @@ class SnapshotReplica:
     async def _on_get_records(self, request: GetRecords, sender: int) -> list[Record]:
         if request.owner != self._ctx.me:
             return await self._snapshots.read(request.owner, request.refs, PULL_BYTES)
-        available = self._replicator.records_for(sender)
-        records, room = [], PULL_BYTES
-        for ref in request.refs:
-            if room > 0 and ref in available:
-                records.append(available[ref])
-                room -= len(available[ref].body)
-        return records
+        return first_that_fit(request.refs, self._replicator.records_for(sender))

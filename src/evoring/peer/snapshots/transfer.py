@@ -1,7 +1,7 @@
 """The messages that move island state, and the one way in which candidates are fetched for a manifest."""
 
 import enum
-from collections.abc import Awaitable, Callable, Sequence
+from collections.abc import Awaitable, Callable, Mapping, Sequence
 
 from evoring.model.record import Record
 from evoring.peer.context import Context
@@ -55,6 +55,16 @@ class Holding(Request[bool], frozen=True):
     """From a holder to the peer whose state it is. Answered once the peer's saved state covers it."""
 
     version: Session
+
+
+def first_that_fit(refs: Sequence[bytes], available: Mapping[bytes, Record]) -> list[Record]:
+    """The answer to `GetRecords`."""
+    records, room = [], PULL_BYTES
+    for ref in refs:
+        if room > 0 and ref in available:
+            records.append(available[ref])
+            room -= len(available[ref].body)
+    return records
 
 
 async def pull_records(

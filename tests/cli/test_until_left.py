@@ -1,0 +1,16 @@
+"""`drain --until-left` says that a peer has left only if it has."""
+
+from types import SimpleNamespace
+
+import pytest
+
+from evoring.cli.members import _await_leaving
+from evoring.model.errors import Unsure
+
+
+def test_a_peer_that_was_retired_in_mid_drain_has_not_left():
+    status = SimpleNamespace(members=(0, 1, 2), down=[], retired=[4])
+    target = SimpleNamespace(insist=lambda *_: status)
+    _await_leaving(None, target, [3])
+    with pytest.raises(Unsure, match=r"peer 4\. Keep their folders"):
+        _await_leaving(None, target, [3, 4])
