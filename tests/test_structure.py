@@ -25,7 +25,8 @@ PACKAGES = [
 PEER_PARTS = [
     "ports", "waiting", "storage", "membership.peerset", "membership.placement", "membership.totals",
     "membership.config", "membership.members", "rpc.health", "rpc.calls", "context", "history", "rpc", "membership",
-    "quorum", "archive", "snapshots", "search", "restart", "termination", "change", "node", "courier", "lifecycle", "status",
+    "quorum", "archive", "snapshots", "search", "restart", "termination", "change", "node", "courier", "lifecycle",
+    "status",
     "peer", "api",
 ]  # fmt: skip
 
