@@ -14,6 +14,7 @@ from collections.abc import Callable, Coroutine
 from random import Random
 from typing import Any
 
+from evoring.host.background import watch_threads
 from evoring.host.disk import ThreadedDisk
 from evoring.host.evaluator.check import Check
 from evoring.host.evaluator.memory import Memory
@@ -79,6 +80,7 @@ class Lifetime:
             held.callback(self._log.close)
             self._claim_storage()
             loop.set_exception_handler(self._on_bug)
+            held.enter_context(watch_threads())
             folder = self._setup.folder
             disk = ThreadedDisk(
                 folder.path / DATABASE, folder.claim, self._log.wait_for_milestones, self._run.candidate_bytes

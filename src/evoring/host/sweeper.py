@@ -1,9 +1,9 @@
 """Removes an evaluation's checkpoints once its outcome is saved, and now and then those that were left behind."""
 
 import asyncio
-import os
 import threading
 import time
+from contextlib import suppress
 from pathlib import Path
 
 from evoring.host.evaluator import checkpoints
@@ -53,5 +53,7 @@ class Sweeper:
         for id in ids:
             checkpoints.remove(self._root / id.hex())
         if sweeps:
-            folders = checkpoints.sweep(self._root, self._peer.finished.is_set()) if os.path.isdir(self._root) else 0
+            folders = 0
+            with suppress(OSError):  # its file server may be back for the next sweep
+                folders = checkpoints.sweep(self._root, self._peer.finished.is_set())
             self._sweep_at = time.monotonic() + SWEEP_EVERY_S + folders

@@ -11,6 +11,7 @@ from dataclasses import dataclass
 from pathlib import Path
 from typing import Any, TypeVar
 
+from evoring.host.background import spawn
 from evoring.host.evaluator import protocol
 from evoring.host.evaluator.check import Check, Repeat
 from evoring.host.evaluator.child import WorkerProcess, cannot_load
@@ -135,7 +136,7 @@ class Slot:
 
     def _spawn(self, check: Coroutine[Any, Any, T]) -> asyncio.Task[T]:
         """It ends with this worker."""
-        self._checks.add(task := self._loop.create_task(check))
+        self._checks.add(task := spawn(check))
         task.add_done_callback(self._checks.discard)
         return task
 
@@ -239,7 +240,7 @@ class Slot:
     def _replace(self, overdue: Failed | None = None) -> None:
         self._stop_watching()
         self._process.kill()
-        self._replacing = self._loop.create_task(self._bury_and_restart(overdue))
+        self._replacing = spawn(self._bury_and_restart(overdue))
 
     async def _bury_and_restart(self, overdue: Failed | None) -> None:
         while (ending := self._process.reap()) is None:

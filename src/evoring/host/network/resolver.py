@@ -11,6 +11,7 @@ from collections import deque
 from collections.abc import Callable
 from dataclasses import dataclass, field
 
+from evoring.host.background import spawn
 from evoring.host.network.addresses import parse_address
 from evoring.model import limits
 from evoring.model.errors import InvalidInput
@@ -83,7 +84,7 @@ class Resolver:
                 host.refresh_at = now + REPLY_S
             else:
                 host.refresh_at = math.inf
-                lookup = self._loop.create_task(self._look_up(host))
+                lookup = spawn(self._look_up(host))
                 self._lookups.add(lookup)
                 lookup.add_done_callback(self._lookups.discard)
             host.is_still_there = False

@@ -15,6 +15,7 @@ from collections import OrderedDict
 from collections.abc import Callable
 from typing import cast
 
+from evoring.host.background import spawn
 from evoring.host.framing import LENGTH, Deframer, FrameTooLong
 from evoring.host.network.envelope import OVERHEAD_BYTES, TAG_BYTES, Postmaster, StreamCipher
 from evoring.host.network.resolver import Target
@@ -88,7 +89,7 @@ class _Link(asyncio.Protocol):
         self._transport: asyncio.Transport | None = None
         self._early = bytearray()
         self._is_dialing = True
-        self._connecting = asyncio.get_running_loop().create_task(self._connect(target))
+        self._connecting = spawn(self._connect(target))
 
     @property
     def queued_bytes(self) -> int:
