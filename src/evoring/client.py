@@ -1,6 +1,7 @@
 """A synchronous client of a ring's HTTP API. Every call is safe to repeat, so a failed one moves to the next peer."""
 
 import itertools
+import numbers
 import os
 import time
 from collections.abc import Iterator, Mapping, Sequence
@@ -12,20 +13,34 @@ import msgspec
 
 from evoring.model import views
 from evoring.model.candidate import Structure, canonical, parse_id
-from evoring.model.errors import Conflict, EvaluationFailed, EvoringError, InvalidInput, NoRoom, NotFound, Unsure
+from evoring.model.errors import (
+    Conflict,
+    Deadly,
+    EvaluationFailed,
+    EvoringError,
+    InvalidInput,
+    NoRoom,
+    NotFound,
+    Outdated,
+    Unsure,
+)
 from evoring.model.files import load_run
 from evoring.model.history import History, Store
 from evoring.model.search import Run, StopRules
 from evoring.model.tickets import Tickets
 from evoring.web.access import viewing_key
-from evoring.web.link import Endpoint, Link, Request
+from evoring.web.link import Dropped, Endpoint, Link, Request
 
 T = TypeVar("T")
 AnyPage = TypeVar("AnyPage", views.Page, views.FullPage)
 
 _RETRY_PAUSE_S = 0.25
 _REASONS_SHOWN = 5
+_STOP = Request("POST", "/v1/stop", commands=True)
 _PARTIAL = "&partial=true"
+_MOST_DROPS = 3
+_MOST_DROPS_OF_A_COMMAND = 2  # it takes seconds, so two are no chance
+_LONGEST_TIMEOUT_S = 1e6
 _PROBES = 64
 _PROBE_S = 2.0
 _FINAL_ERRORS: dict[int, type[EvoringError]] = {
@@ -47,7 +62,7 @@ class Client:
     """Talks to whichever of `addresses` (each an HTTP HOST:PORT) answers, and stays with it. Threads may share one.
 
     A peer gets `timeout_s` to answer. When every peer has failed or is unsure, the call raises `Unsure`, at once or
-    after trying them again for `patience_s`.
+    after trying them again for `patience_s`. So does one that several peers went down over.
     """
 
     def __init__(
@@ -63,8 +78,12 @@ class Client:
         listed = [addresses] if isinstance(addresses, str) else addresses
         if not listed:
             raise InvalidInput("give the HTTP address of at least one peer, as HOST:PORT")
+        if not timeout_s > 0:
+            raise InvalidInput(f"timeout_s must be above 0, not {timeout_s}")
+        timeout_s = min(timeout_s, _LONGEST_TIMEOUT_S)
         self._links = [Link(self.run, Endpoint.parse(address), timeout_s) for address in listed]
         self._current = 0
+        self._revision = 0  # any that the run has had is safe to name
         self._patience_s = patience_s
 
     @property
@@ -74,7 +93,9 @@ class Client:
 
     def ticket(self, min_peers: int | None = None) -> str:
         """Names the one process that may found the ring. Keep the first, and give it to every `start`."""
-        return _decode(self._call(_change("POST", "/v1/ticket", {"min_peers": min_peers})), views.Ticket).ticket
+        return _decode(
+            self._call(Request("POST", "/v1/ticket", _encode({"min_peers": min_peers}))), views.Ticket
+        ).ticket
 
     def start(self, min_peers: int | None = None, ticket: str | None = None, *, anew: bool = False) -> None:
         """With `min_peers`, the run begins with the peers that are there, once there are that many.
@@ -83,7 +104,7 @@ class Client:
         peers know nothing of that; with `anew`, it then begins again.
         """
         if ticket or not self.folder:
-            self._call(_change("POST", "/v1/start", {"min_peers": min_peers, "ticket": ticket, "anew": anew}))
+            self._call(Request("POST", "/v1/start", _encode({"min_peers": min_peers, "ticket": ticket, "anew": anew})))
             return
         tickets = Tickets(self.folder, self.run.run_id)
         if count := tickets.count():
@@ -97,7 +118,7 @@ class Client:
         self.start(min_peers, tickets.keep(count, self.ticket(min_peers)))
 
     def stop(self) -> None:
-        self._call(Request("POST", "/v1/stop"))
+        self._call(_STOP)
 
     def retire(self, peer: int, *others: int) -> None:
         """Give up on peers that are down."""
@@ -121,17 +142,19 @@ class Client:
             )
         if not confirm:
             return plan
-        done = _decode(self._call(Request("POST", "/v1/recover?confirm=1")), views.Recovery)
+        done = _decode(self._call(Request("POST", "/v1/recover?confirm=1", commands=True)), views.Recovery)
         # A try whose answer was lost may have done it, and the counts went with the members.
         return done if done.given_up else msgspec.structs.replace(plan, members=done.members, confirmed=True)
 
     def set_stop_rules(self, rules: StopRules, *, confirm: bool = False) -> None:
         """Replace all the stop rules. Rules that would end the run at once need `confirm`."""
-        self._call(_change("PUT", f"/v1/stop-rules?confirm={confirm:d}", rules))
+        self._call(_change("PUT", f"/v1/stop-rules?confirm={bool(confirm):d}", msgspec.structs.asdict(rules)))
 
     def change_stop_rules(self, changes: Mapping[str, float | None], *, confirm: bool = False) -> StopRules:
         """Change only the rules that are named; None removes one. Gives all the rules that then apply."""
-        return _decode(self._call(_change("PATCH", f"/v1/stop-rules?confirm={confirm:d}", dict(changes))), StopRules)
+        return _decode(
+            self._call(_change("PATCH", f"/v1/stop-rules?confirm={bool(confirm):d}", dict(changes))), StopRules
+        )
 
     def continue_run(self, changes: Mapping[str, float | None] | None = None) -> StopRules:
         """Take up a finished run again, with its stop rules changed as by `change_stop_rules`."""
@@ -146,11 +169,11 @@ class Client:
 
     def top(self, k: int = 10, *, partial: bool = False) -> views.Top:
         """With `partial`, a peer without a majority answers too, and calls no rank exact."""
-        return self._read(f"/v1/top?k={k:d}{_PARTIAL * partial}", views.Top)
+        return self._read(f"/v1/top?k={_count(k)}{_PARTIAL * partial}", views.Top)
 
     def lineages(self, k: int = 10) -> views.Lineages:
         """The best of each of the k leading lineages."""
-        return self._read(f"/v1/lineages?k={k:d}", views.Lineages)
+        return self._read(f"/v1/lineages?k={_count(k)}", views.Lineages)
 
     def page(self, after: str | None = None) -> views.Page:
         return self._read(_page_path(after), views.Page)
@@ -180,7 +203,7 @@ class Client:
     def submit(self, structure: Structure) -> views.Acknowledged:
         """Waits for the evaluation, however long, while the peer shows that it is alive."""
         canonical(structure)  # refuses what JSON would silently change, such as NaN
-        body = msgspec.json.encode({"structure": structure})
+        body = msgspec.json.encode({"structure": structure}, enc_hook=_built_in)
         return _decode(self._call(Request("POST", "/v1/candidates", body, evaluates=True)), views.Acknowledged)
 
     def status(self) -> views.Status:
@@ -253,31 +276,48 @@ class Client:
                 return
 
     def _call(self, request: Request) -> bytes:
-        deadline = time.monotonic() + self._patience_s
+        deadline, dropped_by = time.monotonic() + self._patience_s, list[str]()
         while True:
             try:
-                return self._ask_each(request)
-            except Unsure:
-                if time.monotonic() >= deadline:
+                return self._ask_each(request, dropped_by)
+            except Unsure as error:
+                if time.monotonic() >= deadline or isinstance(error, Deadly):
                     raise
             time.sleep(_RETRY_PAUSE_S)
 
-    def _ask_each(self, request: Request) -> bytes:
+    def _exchange(self, link: Link, request: Request) -> tuple[int, bytes]:
+        """A command names the revision that this client knows, so one that it gives up on is void after a later one."""
+        if not request.commands:
+            return link.exchange(request)
+        while True:
+            path = f"{request.path}{'&' if '?' in request.path else '?'}revision={(named := self._revision)}"
+            status, body = link.exchange(request._replace(path=path))
+            if status != 412 or not isinstance(refusal := _refusal(status, body), Outdated):
+                return status, body
+            if refusal.revision == named:
+                raise Unsure(str(refusal))
+            self._revision = refusal.revision
+
+    def _ask_each(self, request: Request, dropped_by: list[str]) -> bytes:
         failures: list[tuple[str, EvoringError]] = []
         first = self._current
         for index in (*range(first, len(self._links)), *range(first)):
             link: Link = self._links[index]
             try:
-                status, body = link.exchange(request)
+                status, body = self._exchange(link, request)
             except (Unsure, InvalidInput) as error:
                 failures.append((link.endpoint.address, error))
+                if isinstance(error, Dropped):
+                    dropped_by.append(link.endpoint.address)
+                    _refuse_if_deadly(request, dropped_by)
                 continue
             if status == 200:
                 self._current = index
                 return body
             refusal = _refusal(status, body)
-            # A peer that is done refuses submits, but another may still be at work.
-            if not isinstance(refusal, Unsure) and not (request.evaluates and isinstance(refusal, Conflict)):
+            # A peer that is done refuses submits, and one that knows of no start refuses to stop. Another may not.
+            is_local = isinstance(refusal, Conflict) and (request.evaluates or request is _STOP)
+            if not isinstance(refusal, Unsure) and not is_local:
                 self._current = index
                 raise refusal
             failures.append((link.endpoint.address, refusal))
@@ -287,11 +327,44 @@ class Client:
 class _Refusal(msgspec.Struct):
     message: str
     unreachable: tuple[int, ...] = ()
+    revision: int = 0
 
 
 def _change(method: str, path: str, body: object) -> Request:
-    canonical(msgspec.to_builtins(body))  # JSON would turn an infinite limit into null, which removes the rule
-    return Request(method, path, msgspec.json.encode(body))
+    return Request(method, path, _encode(body), commands=True)
+
+
+def _encode(body: object) -> bytes:
+    try:
+        plain = msgspec.to_builtins(body, enc_hook=_built_in)
+    except TypeError as error:
+        raise InvalidInput(f"a request is JSON: {error}") from None
+    canonical(plain)  # JSON would turn an infinite limit into null, which removes the rule
+    return msgspec.json.encode(plain)
+
+
+def _built_in(value: object) -> object:
+    """For numbers and strings of other types, such as numpy's."""
+    if isinstance(value, numbers.Real):
+        return int(value) if isinstance(value, numbers.Integral) else float(value)
+    if isinstance(value, str):
+        return "".join(value)
+    raise InvalidInput(f"a request is JSON, which has no {type(value).__name__}")
+
+
+def _count(k: object) -> int:
+    if not isinstance(k, numbers.Integral) or abs(count := int(k)) > 2**53:
+        raise InvalidInput("k is a whole number of candidates")
+    return count
+
+
+def _refuse_if_deadly(request: Request, dropped_by: list[str]) -> None:
+    if len(dropped_by) >= (_MOST_DROPS_OF_A_COMMAND if request.commands else _MOST_DROPS):
+        cause = "its evaluation may kill them, as by using up their memory" if request.evaluates else "it may be why"
+        raise Deadly(
+            f"the peers at {', '.join(dropped_by)} went down while they served this request, and {cause}. "
+            "It is sent to no more of them; see their logs before you repeat it"
+        )
 
 
 def _page_path(after: str | None) -> str:
@@ -316,6 +389,8 @@ def _refusal(status: int, body: bytes) -> EvoringError:
         return Unsure(f"it answered {status}, and not as an evoring peer does")
     if status == 404:
         return NotFound(refusal.message, refusal.unreachable)
+    if status == 412:
+        return Outdated(refusal.revision)
     return _FINAL_ERRORS.get(status, Unsure)(refusal.message)
 
 

@@ -90,29 +90,29 @@ class FakeApi:
     async def start(self, min_peers=None, ticket=None):
         await self._note("start", min_peers)
 
-    async def stop(self):
+    async def stop(self, revision=None):
         await self._note("stop")
 
-    async def retire(self, *peers):
+    async def retire(self, *peers, revision=None):
         await self._note("retire", *peers)
 
-    async def drain(self, *peers):
+    async def drain(self, *peers, revision=None):
         await self._note("drain", *peers)
 
-    async def recover(self, confirmed=False):
+    async def recover(self, confirmed=False, revision=None):
         await self._note("recover", confirmed)
         return views.Recovery([], list(range(self.peers)), confirmed)
 
-    async def set_stop_rules(self, rules, confirmed=False):
+    async def set_stop_rules(self, rules, confirmed=False, revision=None):
         await self._note("set_stop_rules", rules, confirmed)
 
-    async def change_stop_rules(self, patch, confirmed=False):
+    async def change_stop_rules(self, patch, confirmed=False, revision=None):
         await self._note("change_stop_rules", patch, confirmed)
 
-    async def resume(self, patch):
+    async def resume(self, patch, revision=None):
         await self._note("resume", patch)
 
-    async def configure(self, settings):
+    async def configure(self, settings, revision=None):
         await self._note("configure", settings)
 
     async def best(self):

@@ -8,7 +8,7 @@ from tests.web.fakes import FakeApi, serving
 
 
 class CutOff(FakeApi):
-    async def recover(self, confirmed=False):
+    async def recover(self, confirmed=False, revision=None):
         await self._note("recover", confirmed)
         return views.Recovery([0], [1], confirmed)
 

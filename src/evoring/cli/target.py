@@ -16,7 +16,7 @@ from evoring.cli.terminal import warn
 from evoring.cli.words import UNSURE
 from evoring.client import Client
 from evoring.launch.folder import RingFolder
-from evoring.model.errors import InvalidInput, Unsure
+from evoring.model.errors import Deadly, InvalidInput, Unsure
 from evoring.model.files import load_run
 from evoring.model.search import Run
 
@@ -68,7 +68,7 @@ class Target:
             try:
                 yield client
             except Unsure as error:
-                if folder := self.stopped_folder():
+                if not isinstance(error, Deadly) and (folder := self.stopped_folder()):
                     raise _stopped(folder) from error
                 raise
 
@@ -82,7 +82,7 @@ class Target:
                 with replace(self, wait=0.0).connect(run_file) as client:
                     return action(client)
             except Unsure as error:
-                if time.monotonic() >= deadline:
+                if time.monotonic() >= deadline or isinstance(error, Deadly):
                     raise
                 if time.monotonic() >= tell_at and str(error) != told:
                     tell_at, told = time.monotonic() + TELL_EVERY_S, str(error)

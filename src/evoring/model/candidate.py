@@ -93,10 +93,10 @@ def structure_id(structure: Structure) -> bytes:
 def parse_id(text: str) -> bytes:
     try:
         parsed = bytes.fromhex(text)
-    except ValueError:
+    except (ValueError, TypeError):
         parsed = b""
     if len(parsed) != ID_BYTES:
-        raise InvalidInput(f"a candidate's id is {2 * ID_BYTES} hex digits, not {text[:80]!r}")
+        raise InvalidInput(f"a candidate's id is {2 * ID_BYTES} hex digits, not {str(text)[:80]!r}")
     return parsed
 
 

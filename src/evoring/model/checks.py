@@ -5,6 +5,7 @@ from typing import Any, TypeVar
 
 import msgspec
 
+from evoring.model import limits
 from evoring.model.errors import InvalidInput
 from evoring.model.search import CONFIGURABLE, Search
 
@@ -20,6 +21,12 @@ def convert(document: dict[str, Any], schema: type[T], source: str) -> T:
         is_option = re.fullmatch(r"Object contains unknown field .* - at `\$\.problem`", str(error))
         advice = ". The problem's own options go under [problem.options]" if is_option else ""
         raise InvalidInput(f"{source}: {explain(error, document, schema)}{advice}") from None
+
+
+def check_k(k: int, search: Search) -> None:
+    most = min(max(search.archive.size, limits.USUAL_TOP_K), limits.TOP_K)
+    if not 1 <= k <= most:
+        raise InvalidInput(f"k must be from 1 to {most}")
 
 
 def check_settings(search: Search, settings: dict[str, Any]) -> None:

@@ -21,6 +21,14 @@ class Conflict(EvoringError):
     """The request does not fit the state of the run (HTTP 409)."""
 
 
+class Outdated(EvoringError):
+    """A command names another revision than the ring's (HTTP 412). The client repeats it with this one."""
+
+    def __init__(self, revision: int) -> None:
+        super().__init__(f"the run is at revision {revision}; if the command is still wanted, repeat it with that")
+        self.revision = revision
+
+
 class EvaluationFailed(EvoringError):
     """A submitted structure could not be evaluated (HTTP 422)."""
 
@@ -35,3 +43,7 @@ class NotLeft(EvoringError):
 
 class Unsure(EvoringError):
     """This peer cannot be sure of the answer now; another peer, or a later try, may be (HTTP 503)."""
+
+
+class Deadly(Unsure):
+    """Several peers went down while they served this request. It may be the cause, so it is not repeated unasked."""

@@ -9,4 +9,5 @@ PEERS = 4096
 IDS = 1_000_000  # none is used twice, so they outgrow the count of peers
 MEMBERS_PER_PEER = 200_000
 TOP_K = 100_000
+USUAL_TOP_K = 10_000  # a run with more leaders gives them all
 SUBMITS_IN_FLIGHT = 64

@@ -13,6 +13,7 @@ RUN_FORMAT = 3
 SLOW_REFERENCE_S = 10.0  # `init` waits no longer for an evaluation, and nor does a machine with the run's hashes
 
 Count = Annotated[int, Meta(ge=1, le=2**53)]
+Whole = Annotated[int, Meta(ge=0, le=2**63 - 1)]  # as far as TOML's integers go
 Seconds = Annotated[float, Meta(gt=0, le=1e12)]
 
 
@@ -54,10 +55,10 @@ class IslandSettings(Section, frozen=True):
     population: Count = 200
     tournament: Annotated[int, Meta(ge=1, le=1000)] = 8
     founders: Count = 8  # random structures that an island starts from; it grows towards `population` when it stalls
-    exchange_every: Annotated[int, Meta(ge=0)] = 50  # has no effect, but every run file of 0.2.0 names it
-    draw_every: Annotated[int, Meta(ge=0)] = 50  # the most evaluations between draws from the leaderboard; 0: never
+    exchange_every: Whole = 50  # has no effect, but every run file of 0.2.0 names it
+    draw_every: Whole = 50  # the most evaluations between draws from the leaderboard; 0: never
     parents: Annotated[int, Meta(ge=2, le=1000)] = 2  # `breed` gets two tournament winners, then the island's best
-    lookahead: Annotated[int, Meta(ge=0)] = 0  # the most children under way for each evaluator; 0: no limit of its own
+    lookahead: Whole = 0  # the most children under way for each evaluator; 0: no limit of its own
 
     @property
     def refusal(self) -> str | None:

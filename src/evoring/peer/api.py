@@ -11,13 +11,16 @@ import msgspec
 
 from evoring.model import limits, views
 from evoring.model.candidate import Metrics, Origin, Structure, parse_id, structure_id
+from evoring.model.checks import check_k
 from evoring.model.errors import Conflict, EvaluationFailed, EvoringError, InvalidInput, NotFound, Unsure
 from evoring.model.record import Record
 from evoring.model.search import StopRules
 from evoring.peer import history, status
 from evoring.peer.archive.listing import Entry
 from evoring.peer.archive.lookup import Found, Summary
-from evoring.peer.change.operator import RulesPatch
+from evoring.peer.change.command import Command
+from evoring.peer.change.founding import USED_UP
+from evoring.peer.change.operator import Operator, RulesPatch
 from evoring.peer.node import Node
 from evoring.peer.peer import Peer
 from evoring.peer.ports import WITHDRAWN, Failed
@@ -114,40 +117,53 @@ class PeerApi:
             await asyncio.sleep(0.02)  # an applicant that is given an id goes on as another node
         await self._confirm_the_start()
 
-    @_in_the_node
-    async def stop(self) -> None:
-        await self.member.operator.stop()
+    async def stop(self, revision: int | None = None) -> None:
+        if not self.node.ctx.config.is_started and (await self.ticket(1)).ticket != USED_UP:
+            raise Conflict("the run has not been started; `evoring start` begins it")
+        await self._command(revision, Operator.stop)
 
-    @_in_the_node
-    async def retire(self, *peers: int) -> None:
-        await self.member.operator.retire(list(peers))
+    async def retire(self, *peers: int, revision: int | None = None) -> None:
+        await self._command(revision, Operator.retire, list(peers))
 
-    @_in_the_node
-    async def drain(self, *peers: int) -> None:
+    async def drain(self, *peers: int, revision: int | None = None) -> None:
         """Answered once they have begun to leave."""
-        await self.member.operator.drain(list(peers))
+        await self._command(revision, Operator.drain, list(peers))
 
-    @_in_the_node
-    async def recover(self, confirmed: bool = False) -> views.Recovery:
+    async def recover(self, confirmed: bool = False, revision: int | None = None) -> views.Recovery:
         """Changes nothing unless it is `confirmed`."""
         if self.member.ctx.me not in self.node.ctx.config.by_id:
             raise Unsure(f"this peer has been removed, and waits to be let in again. {status.LET_IN}")
-        return await self.member.operator.recover(confirmed)
+        return await self._command(revision, Operator.recover, confirmed)
 
-    async def set_stop_rules(self, rules: StopRules, confirmed: bool = False) -> None:
-        await self.change_stop_rules(msgspec.structs.asdict(rules), confirmed)
+    async def set_stop_rules(self, rules: StopRules, confirmed: bool = False, revision: int | None = None) -> None:
+        await self.change_stop_rules(msgspec.structs.asdict(rules), confirmed, revision)
 
-    @_in_the_node
-    async def change_stop_rules(self, patch: RulesPatch, confirmed: bool = False) -> None:
-        await self.member.operator.change_rules(patch, confirmed)
+    async def change_stop_rules(self, patch: RulesPatch, confirmed: bool = False, revision: int | None = None) -> None:
+        await self._command(revision, Operator.change_rules, patch, confirmed)
 
-    @_in_the_node
-    async def resume(self, patch: RulesPatch) -> None:
-        await self.member.operator.resume(patch)
+    async def resume(self, patch: RulesPatch, revision: int | None = None) -> None:
+        await self._command(revision, Operator.resume, patch)
 
-    @_in_the_node
-    async def configure(self, settings: dict[str, Any]) -> None:
-        await self.member.operator.configure(settings)
+    async def configure(self, settings: dict[str, Any], revision: int | None = None) -> None:
+        await self._command(revision, Operator.configure, settings)
+
+    async def _command(
+        self,
+        revision: int | None,
+        action: Callable[Concatenate[Operator, Command, P], Awaitable[T]],
+        *args: P.args,
+        **kwargs: P.kwargs,
+    ) -> T:
+        command = Command(revision)
+
+        async def carry_out(api: PeerApi) -> T:
+            command.refuse_if_behind(api.member.ctx.config)
+            return await action(api.member.operator, command, *args, **kwargs)
+
+        try:
+            return await _in_the_node(carry_out)(self)
+        finally:
+            command.is_abandoned = True
 
     @_in_the_node
     async def best(self) -> views.Best:
@@ -158,8 +174,7 @@ class PeerApi:
 
     @_in_the_node
     async def top(self, k: int, partial: bool = False) -> views.Top:
-        if not 1 <= k <= limits.TOP_K:
-            raise InvalidInput(f"k must be from 1 to {limits.TOP_K}")
+        check_k(k, self.node.ctx.run)
         top = await self.member.leaderboard.top(k, partial)
         listed = [views.Listed(each.id.hex(), self._fitness(each.score), each.is_archived) for each in top.labels]
         return views.Top(listed, top.unreachable, top.exact_to)
@@ -167,8 +182,7 @@ class PeerApi:
     @_sheddable
     @_in_the_node
     async def lineages(self, k: int) -> views.Lineages:
-        if not 1 <= k <= limits.TOP_K:
-            raise InvalidInput(f"k must be from 1 to {limits.TOP_K}")
+        check_k(k, self.node.ctx.run)
         if (best := await self.member.best.best()) is None:
             return views.Lineages([], 0)
         try:

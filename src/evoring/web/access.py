@@ -20,6 +20,12 @@ def proof(viewing_key: bytes, challenge: str) -> str:
     return hmac.digest(viewing_key, f"evoring proof {challenge}".encode(errors="replace"), "sha256").hex()
 
 
+def proof_at(api_token: str, challenge: str, host: str, port: int) -> str:
+    """For a client that has no certificate. It names the peer's own address, so that no other process can relay it."""
+    place = f"{ipaddress.ip_address(host.removeprefix('::ffff:'))} {port}"
+    return proof(api_token.encode(), f"{place} {challenge}")
+
+
 def viewing_key(api_token: str) -> str:
     """A token that only reads. Links end up in terminals and browser histories, so they carry this one."""
     return hmac.digest(api_token.encode(), b"evoring viewing key 1", "sha256")[:16].hex()

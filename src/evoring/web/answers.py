@@ -5,10 +5,10 @@ from collections.abc import Mapping
 import msgspec
 from aiohttp import web
 
-from evoring.model.errors import Conflict, EvaluationFailed, EvoringError, InvalidInput, NoRoom, NotFound, Unsure
+from evoring.model.errors import Conflict, EvaluationFailed, EvoringError, InvalidInput, NoRoom, NotFound, Outdated
 
 _HEADERS = {"Cache-Control": "no-store", "X-Content-Type-Options": "nosniff"}
-_STATUS_OF = {InvalidInput: 400, NotFound: 404, Conflict: 409, EvaluationFailed: 422, Unsure: 503, NoRoom: 507}
+_STATUS_OF = {InvalidInput: 400, NotFound: 404, Conflict: 409, Outdated: 412, EvaluationFailed: 422, NoRoom: 507}
 
 
 class Refused(EvoringError):
@@ -37,6 +37,8 @@ def refusal(error: EvoringError) -> web.Response:
     fields: dict[str, object] = {"message": str(error).encode(errors="replace").decode()}
     if isinstance(error, NotFound):
         fields["unreachable"] = error.unreachable
+    if isinstance(error, Outdated):
+        fields["revision"] = error.revision
     if isinstance(error, Refused):
         response = as_json(fields, error.status)
         response.headers.update(error.headers)

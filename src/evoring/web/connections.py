@@ -11,6 +11,7 @@ connections that have waited too long before anything is spent on them.
 import asyncio
 import contextlib
 import functools
+import logging
 import socket
 import ssl
 import struct
@@ -23,6 +24,8 @@ from evoring.web.access import is_loopback
 from evoring.web.answers import overloaded
 from evoring.web.budget import Budget
 from evoring.web.session import Session
+
+_log = logging.getLogger(__name__)
 
 _TLS_HANDSHAKE = b"\x16"
 _READ_BYTES = 16 * 1024  # bounds what one connection can have parsed before it waits for a turn
@@ -249,6 +252,9 @@ class Door:
                 handed = sock.dup()
             await asyncio.get_running_loop().connect_accepted_socket(lambda: connection, handed)
         except OSError:
+            connection.connection_lost(None)
+        except ImportError as error:  # the installation may be back for the next client
+            _log.error("cannot serve TLS: %s", error)
             connection.connection_lost(None)
         except asyncio.CancelledError:  # uvloop then closes a transport that it has made, and tells nobody
             connection.connection_lost(None)

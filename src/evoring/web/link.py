@@ -2,24 +2,28 @@
 
 Every connection is TLS, on loopback too: any process may have taken the port of a peer that has stopped, and only the
 certificate shows that this is a peer of the run before the token is sent. A client that has only the token can reach
-loopback alone, and has the server prove there that it knows the token.
+loopback alone, and has the server prove that it knows the token, and that it listens at that very address.
 """
 
+import errno
 import functools
 import http.client
+import math
 import secrets
 import select
 import socket
 import ssl
 from collections import deque
+from contextlib import suppress
 from typing import NamedTuple, Self
 from urllib.parse import urlsplit
 
 from evoring.model.errors import InvalidInput, Unsure
 from evoring.model.search import Run
-from evoring.web.access import PEER_NAME, is_loopback, proof, viewing_key
+from evoring.web.access import PEER_NAME, is_loopback, proof_at
 
 _CONNECT_TIMEOUT_S = 3.0
+_LONGEST_QUIET_S = 30
 
 
 class Request(NamedTuple):
@@ -27,6 +31,11 @@ class Request(NamedTuple):
     path: str
     body: bytes | None = None
     evaluates: bool = False
+    commands: bool = False  # it is sent with the run's revision
+
+
+class Dropped(Unsure):
+    """The peer had the request, and went down before it answered."""
 
 
 class Endpoint(NamedTuple):
@@ -72,21 +81,20 @@ class Link:
 
     def exchange(self, request: Request) -> tuple[int, bytes]:
         """Raises Unsure if the peer fails, and InvalidInput if it is not of this run."""
+        was_sent = False
         try:
+            connection, was_sent = self._take_idle() or self._connect(), True
             try:
-                status, body = self._send(self._idle.pop(), request)
-            except (IndexError, ConnectionError, ssl.SSLEOFError):  # none was idle, or the peer had closed it
+                status, body = self._send(connection, request)
+            except OSError as error:
+                if not _has_broken(error):
+                    was_sent = request.evaluates  # any other may just be slow
+                    raise
                 status, body = self._send(self._connect(), request)
         except ssl.SSLCertVerificationError:
             raise InvalidInput("its certificate is not of this run, so the token was not sent") from None
-        except ssl.SSLError as error:
-            raise Unsure(f"it does not speak TLS as a peer does ({error.reason})") from None
-        except TimeoutError:
-            raise Unsure("no answer in time") from None
-        except OSError as error:
-            raise Unsure(error.strerror or str(error)) from None
-        except http.client.HTTPException:
-            raise Unsure("its answer was cut short or is not HTTP") from None
+        except (OSError, http.client.HTTPException) as error:
+            raise (Dropped if was_sent and isinstance(error, OSError) else Unsure)(_reason(error)) from None
         if status == 401:
             raise InvalidInput("it refuses this api_token; is it a peer of another run?")
         return status, body
@@ -95,6 +103,14 @@ class Link:
         while self._idle:
             self._idle.pop().close()
 
+    def _take_idle(self) -> http.client.HTTPConnection | None:
+        """One that can be read has been closed by its peer."""
+        with suppress(IndexError):
+            while _can_be_read((connection := self._idle.pop()).sock, 0):
+                connection.close()
+            return connection
+        return None
+
     def _connect(self) -> http.client.HTTPConnection:
         host, port, needs_tls = self.endpoint
         certificate = self._run.certificate or _derived(self._run)
@@ -102,16 +118,27 @@ class Link:
         sock = socket.create_connection((host, port), min(self._timeout_s, _CONNECT_TIMEOUT_S))
         sock.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
         sock.settimeout(self._timeout_s)
+        _keep_alive(sock, self._timeout_s)
         connection = http.client.HTTPConnection(host, port)
         connection.auto_open = 0  # it would open the new one without TLS
         connection.sock = trust.wrap_socket(sock, server_hostname=PEER_NAME) if trust else sock
         if not trust:
-            connection.request("GET", f"/v1/proof?challenge={(challenge := secrets.token_hex())}")
-            expected = f'"{proof(viewing_key(self._run.api_token).encode(), challenge)}"'.encode()
-            if connection.getresponse().read(len(expected)) != expected:
+            try:
+                self._demand_proof(connection)
+            except BaseException:
                 connection.close()
-                raise InvalidInput("it does not know this api_token, so the token was not sent")
+                raise
         return connection
+
+    def _demand_proof(self, connection: http.client.HTTPConnection) -> None:
+        challenge = secrets.token_hex()
+        expected = f'"{proof_at(self._run.api_token, challenge, self.endpoint.host, self.endpoint.port)}"'.encode()
+        connection.request("GET", f"/v1/proof?here&challenge={challenge}")
+        if connection.getresponse().read(len(expected)) != expected:
+            raise InvalidInput(
+                "it does not know this api_token, so the token was not sent. Through a tunnel, "
+                "use the file that `evoring client-file` writes"
+            )
 
     def _send(self, connection: http.client.HTTPConnection, request: Request) -> tuple[int, bytes]:
         try:
@@ -129,10 +156,38 @@ class Link:
 
     def _wait_while_alive(self, sock: socket.socket) -> None:
         """An evaluation may take minutes. Asking on the side tells that from a frozen peer."""
-        answer = select.poll()
-        answer.register(sock, select.POLLIN)
-        while not answer.poll(self._timeout_s * 1000):
-            self.exchange(Request("GET", "/v1/peer"))
+        while not _can_be_read(sock, self._timeout_s):
+            try:
+                self.exchange(Request("GET", "/v1/peer"))
+            except Unsure as error:
+                raise Dropped(str(error)) from None
+
+
+def _keep_alive(sock: socket.socket, timeout_s: float) -> None:
+    """A peer that answers on the side may have lost this connection, by a reboot or at a firewall."""
+    every_s = math.ceil(min(timeout_s / 3, _LONGEST_QUIET_S))
+    sock.setsockopt(socket.SOL_SOCKET, socket.SO_KEEPALIVE, 1)
+    sock.setsockopt(socket.IPPROTO_TCP, socket.TCP_KEEPIDLE, every_s)
+    sock.setsockopt(socket.IPPROTO_TCP, socket.TCP_KEEPINTVL, every_s)
+    sock.setsockopt(socket.IPPROTO_TCP, socket.TCP_USER_TIMEOUT, 4000 * every_s)
+
+
+def _can_be_read(sock: socket.socket, within_s: float) -> bool:
+    readable = select.poll()
+    readable.register(sock, select.POLLIN)
+    return bool(readable.poll(within_s * 1000))
+
+
+def _has_broken(error: OSError) -> bool:
+    return isinstance(error, ConnectionError | ssl.SSLEOFError) or error.errno == errno.ETIMEDOUT
+
+
+def _reason(error: OSError | http.client.HTTPException) -> str:
+    if isinstance(error, ssl.SSLError):
+        return f"it does not speak TLS as a peer does ({error.reason})"
+    if isinstance(error, TimeoutError):
+        return "no answer in time"
+    return error.strerror or str(error) if isinstance(error, OSError) else "its answer was cut short or is not HTTP"
 
 
 def _derived(run: Run) -> str:

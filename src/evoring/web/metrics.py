@@ -28,7 +28,6 @@ class Readings(NamedTuple):
 def render(readings: Readings, run_id: str, now: float) -> bytes:
     registry = CollectorRegistry()
     registry.register(_Families(readings, run_id, now))
-    ProcessCollector(registry=registry)
     return generate_latest(registry)
 
 
@@ -41,6 +40,9 @@ class _Families(Collector):
     def collect(self) -> Iterator[Metric]:
         yield from self._of_peer()
         yield from self._of_ring()
+        for family in ProcessCollector(registry=None).collect():
+            family.samples = [each._replace(labels={"run": self._run_id}) for each in family.samples]
+            yield family
 
     def _of_peer(self) -> Iterator[Metric]:
         peer = self._peer

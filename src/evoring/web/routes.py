@@ -77,7 +77,7 @@ class Routes:
             "/v1/peer/islands": {"GET": _plain(api.islands)},
             "/v1/ticket": {"POST": self._ticket},
             "/v1/start": {"POST": self._start},
-            "/v1/stop": {"POST": _plain(api.stop)},
+            "/v1/stop": {"POST": self._stop},
             "/v1/stop-rules": {"PUT": self._set_stop_rules, "PATCH": self._change_stop_rules},
             "/v1/continue": {"POST": self._continue},
             "/v1/settings": {"PATCH": self._configure},
@@ -179,22 +179,28 @@ class Routes:
 
     async def _recover(self, request: web.BaseRequest) -> web.StreamResponse:
         self._budget.charge(self._poll_price_s)
-        return as_json(await self._api.recover(_flag(request, "confirm")))
+        return as_json(await self._api.recover(_flag(request, "confirm"), _revision(request)))
+
+    async def _stop(self, request: web.BaseRequest) -> web.StreamResponse:
+        await self._api.stop(_revision(request))
+        return as_json({})
 
     async def _set_stop_rules(self, request: web.BaseRequest) -> web.StreamResponse:
-        await self._api.set_stop_rules(await _read_json(request, StopRules), _flag(request, "confirm"))
+        rules = await _read_json(request, StopRules)
+        await self._api.set_stop_rules(rules, _flag(request, "confirm"), _revision(request))
         return as_json({})
 
     async def _change_stop_rules(self, request: web.BaseRequest) -> web.StreamResponse:
-        await self._api.change_stop_rules(await _read_json(request, dict[str, Any]), _flag(request, "confirm"))
+        patch = await _read_json(request, dict[str, Any])
+        await self._api.change_stop_rules(patch, _flag(request, "confirm"), _revision(request))
         return as_json((await self._api.status(read_best=False)).stop)
 
     async def _continue(self, request: web.BaseRequest) -> web.StreamResponse:
-        await self._api.resume(await _read_json(request, dict[str, Any], default=b"{}"))
+        await self._api.resume(await _read_json(request, dict[str, Any], default=b"{}"), _revision(request))
         return as_json((await self._api.status(read_best=False)).stop)
 
     async def _configure(self, request: web.BaseRequest) -> web.StreamResponse:
-        await self._api.configure(await _read_json(request, dict[str, Any]))
+        await self._api.configure(await _read_json(request, dict[str, Any]), _revision(request))
         return as_json((await self._api.status(read_best=False)).settings)
 
     async def _listing(
@@ -243,15 +249,15 @@ def _plain(call: Callable[[], Awaitable[object]]) -> Handler:
 
 def _of_peers(call: Callable[..., Awaitable[None]]) -> Handler:
     async def handle(request: web.BaseRequest) -> web.StreamResponse:
-        await call(*(await _read_json(request, _Peers)).peers)
+        await call(*(await _read_json(request, _Peers)).peers, revision=_revision(request))
         return as_json({})
 
     return handle
 
 
-def _of_one_peer(call: Callable[[int], Awaitable[None]]) -> Handler:
+def _of_one_peer(call: Callable[..., Awaitable[None]]) -> Handler:
     async def handle(request: web.BaseRequest) -> web.StreamResponse:
-        await call(_number("a peer's id", _subject(request), 0, model_limits.IDS - 1))
+        await call(_number("a peer's id", _subject(request), 0, model_limits.IDS - 1), revision=_revision(request))
         return as_json({})
 
     return handle
@@ -265,6 +271,11 @@ def _number(name: str, text: str, least: int, most: int) -> int:
     if not (text.isascii() and text.isdigit() and len(text) < 20 and least <= int(text) <= most):
         raise InvalidInput(f"{name} is a whole number from {least} to {most}, not {text[:40]!r}")
     return int(text)
+
+
+def _revision(request: web.BaseRequest) -> int | None:
+    text = request.query.get("revision")
+    return None if text is None else _number("revision", text, 0, 2**53)
 
 
 def _flag(request: web.BaseRequest, name: str) -> bool:

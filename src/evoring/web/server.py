@@ -16,7 +16,7 @@ from aiohttp import web
 from evoring.model.errors import EvoringError
 from evoring.model.search import Run
 from evoring.web import dashboard, limits, scrapes
-from evoring.web.access import proof, viewing_key
+from evoring.web.access import proof, proof_at, viewing_key
 from evoring.web.answers import Refused, as_json, overloaded, refusal
 from evoring.web.budget import Budget
 from evoring.web.connections import Connection, Door
@@ -53,17 +53,15 @@ async def serve(
     with sock:
         sock.setblocking(False)
         sock.listen(limits.BACKLOG)
-        admitting = asyncio.create_task(door.admit(sock, lambda: _Parser(server)))
         try:
-            yield
+            async with asyncio.TaskGroup() as tasks:  # if the door fails, so does the block
+                admitting = tasks.create_task(door.admit(sock, lambda: _Parser(server)))
+                yield
+                admitting.cancel()
         finally:
-            admitting.cancel()
-            await asyncio.wait([admitting])
             server.pre_shutdown()
             await server.shutdown(_SHUTDOWN_S)
             door.abort_all()
-    if not admitting.cancelled():
-        admitting.result()
 
 
 class _Parser(web.RequestHandler):
@@ -143,7 +141,7 @@ class _Gate:
         refuse = dashboard.refusal if is_browser and refused and refused.status == 401 else refusal
         began = time.monotonic()
         if is_proof := request.path == "/v1/proof":  # the one request that needs no credential
-            response: web.StreamResponse = as_json(proof(self._viewing_key, request.query.get("challenge", "")))
+            response: web.StreamResponse = as_json(self._prove(request))
         elif refused:
             response = refuse(refused)
         elif (response := await self._call(request)).status == 200 and scrapes.HEADER in request.headers:
@@ -151,6 +149,12 @@ class _Gate:
         if (not is_proof and self._door.takes_a_place_back()) or not request.content.is_eof():
             response.force_close()
         return await send(request, response)
+
+    def _prove(self, request: web.BaseRequest) -> str:
+        challenge = request.query.get("challenge", "")
+        if "here" in request.query and (address := request.get_extra_info("sockname")):
+            return proof_at(self._token.decode(), challenge, *address[:2])
+        return proof(self._viewing_key, challenge)
 
     async def _call(self, request: web.BaseRequest) -> web.StreamResponse:
         self._in_flight += 1

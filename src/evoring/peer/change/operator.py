@@ -15,6 +15,7 @@ from evoring.model.checks import check_settings, convert
 from evoring.model.errors import Conflict, InvalidInput, Unsure
 from evoring.model.search import StopRules
 from evoring.peer.archive.losses import LossCounter
+from evoring.peer.change.command import Command
 from evoring.peer.change.coordinator import Coordinator
 from evoring.peer.change.next_config import LEAST_VOTERS, removing
 from evoring.peer.context import Context
@@ -22,7 +23,7 @@ from evoring.peer.membership import peerset
 from evoring.peer.membership.config import Config, Leaving, Phase
 from evoring.peer.membership.failure_detector import FailureDetector
 from evoring.peer.membership.peerset import PeerSet
-from evoring.peer.quorum.reconfigure import Reconfigurer
+from evoring.peer.quorum.reconfigure import Propose, Reconfigurer
 from evoring.peer.quorum.register import BRING_BACK, Committed, Register
 from evoring.peer.quorum.run_state import RunState
 from evoring.peer.waiting import within
@@ -52,12 +53,16 @@ class Operator:
         self._losses = losses
         self._rule_met = rule_met
 
-    async def stop(self) -> None:
+    async def stop(self, command: Command) -> None:
         register = self._register
         await register.decide()
+        if register.finished:  # a `continue` may still be on its way
+            await self._revise(command, lambda committed: committed.config)
+        else:
+            command.check(self._ctx.config)
         await register.decide(RunState(continuation=register.run_state.continuation, stop_asked=True))
 
-    async def change_rules(self, patch: RulesPatch, confirmed: bool) -> None:
+    async def change_rules(self, command: Command, patch: RulesPatch, confirmed: bool) -> None:
         """Peers that are done by now stay done."""
 
         def propose(committed: Committed) -> Config:
@@ -72,9 +77,9 @@ class Operator:
             return replace(config, stop=rules, rules_version=run_state.rules_version + 1, done=run_state.done)
 
         self._patched(self._ctx.config, patch)
-        await self._reconfigurer.change(propose)
+        await self._revise(command, propose)
 
-    async def resume(self, patch: RulesPatch) -> None:
+    async def resume(self, command: Command, patch: RulesPatch) -> None:
         def propose(committed: Committed) -> Config:
             config, run_state = committed.config, committed.run_state
             rules = self._patched(config, patch)
@@ -87,20 +92,20 @@ class Operator:
             going_on = replace(config, phase=Phase.RUNNING, stop=rules, done=b"")
             return replace(going_on, rules_version=run_state.rules_version + 1, continuation=run_state.continuation + 1)
 
-        await self._reconfigurer.change(propose)
+        await self._revise(command, propose)
 
-    async def configure(self, settings: dict[str, Any]) -> None:
+    async def configure(self, command: Command, settings: dict[str, Any]) -> None:
         def propose(committed: Committed) -> Config:
             check_settings(self._ctx.run_file, merged := committed.config.settings | settings)
             return replace(committed.config, settings=merged)
 
-        await self._reconfigurer.change(propose)
+        await self._revise(command, propose)
 
-    async def drain(self, peers: list[int]) -> None:
+    async def drain(self, command: Command, peers: list[int]) -> None:
         """Those that stay need not vote yet, since nobody is removed before they do."""
 
         def propose(committed: Committed) -> Config:
-            config = committed.config
+            command.check(config := committed.config)
             leaving = [peer for peer in self._members_among(peers) if config.by_id[peer].leaving != Leaving.DRAINED]
             if down := [peer for peer in leaving if not self._ctx.members.is_alive(peer)]:
                 raise Conflict(f"peers {_listed(down)} are down; start them, or give them up with `retire`")
@@ -113,7 +118,7 @@ class Operator:
 
         await self._reconfigurer.change(propose)
 
-    async def retire(self, peers: list[int]) -> None:
+    async def retire(self, command: Command, peers: list[int]) -> None:
         """The ring may be waiting to hear from these very peers, so this goes into the run state before any config."""
         ctx, register = self._ctx, self._register
         await register.decide()
@@ -129,12 +134,13 @@ class Operator:
             raise Unsure(f"this peer reaches {count} members, and a smaller side can retire nobody. {BRING_BACK}")
         if not ctx.members.is_majority(register.required_voters - peerset.of(peers)):
             raise Conflict(f"with those that were retired before, no majority would be left. {BRING_BACK}")
+        command.check(ctx.config)
         for peer in peers:
             ctx.log("retired", peer=peer)
         await register.decide(RunState(retired=peerset.pack(peerset.of(peers))))
         await within(CATCH_UP_S, self._remove_the_retired())
 
-    async def recover(self, confirmed: bool) -> views.Recovery:
+    async def recover(self, command: Command, confirmed: bool) -> views.Recovery:
         """Gives up the members that are out of reach, in a ring that cannot agree on anything without them.
 
         An empty disk under an absent id would agree to every round and add nothing to it. So its vote is taken as
@@ -151,9 +157,19 @@ class Operator:
             raise Unsure("some members are up that did not answer this peer; try again, or ask another peer")
         lost = await self._losses.without(present, config)
         if confirmed:
+            command.check(ctx.config)
             await self._reconfigurer.change(lambda committed: self._only(present, config, committed), present)
             ctx.log("recovered", given_up=absent, epoch=ctx.config.epoch)
         return views.Recovery(absent, list(config.everyone & present), confirmed, lost)
+
+    async def _revise(self, command: Command, propose: Propose) -> None:
+        """For a change that another can undo. A member that leaves never comes back, so that is none."""
+
+        def revised(committed: Committed) -> Config:
+            command.check(committed.config)
+            return replace(propose(committed), commands=committed.config.commands + 1)
+
+        await self._reconfigurer.change(revised)
 
     def _only(self, present: PeerSet, planned: Config, committed: Committed) -> Config:
         """All that remain have just synced the run state, so all can vote. Somebody must stay."""

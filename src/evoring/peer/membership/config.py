@@ -71,6 +71,7 @@ class Config(msgspec.Struct, array_like=True, frozen=True, dict=True):
     removed_in: int = 0  # no longer used
     founded_on_islands: bool = False  # some founders had those of an earlier ring, so all look for their own
     former: FormerTotals = FormerTotals()
+    commands: int = 0  # of operators, so far; see `change.command`
 
     @classmethod
     def unstarted(cls, roster: int) -> "Config":
