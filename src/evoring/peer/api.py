@@ -118,7 +118,7 @@ class PeerApi:
         await self._confirm_the_start()
 
     async def stop(self, revision: int | None = None) -> None:
-        if not self.node.ctx.config.is_started and (await self.ticket(1)).ticket != USED_UP:
+        if not self.node.ctx.config.is_started and (await self.ticket()).ticket != USED_UP:
             raise Conflict("the run has not been started; `evoring start` begins it")
         await self._command(revision, Operator.stop)
 
