@@ -38,6 +38,8 @@ spares those three, and `--rescore` is for that.
 
 ## Which folder
 
+This and "The rules as built" describe the first design. [The ring now knows what it owes](what-a-fork-owes.md), and claims are gone.
+
 A rule such as "old id modulo the new count" fails for peers without ids, and a launcher cannot tell whether its folder is shared with other
 machines. Claims, as links in the new folder, serve every case with one mechanism. A peer claims its own when its process starts, and
 others only once the run has. At first a peer without one took any at once, and in a ring that had grown it took a slower peer's.

@@ -16,7 +16,7 @@ def test_a_reservation_is_released_once_and_only_by_its_own_evaluation(reserved,
     monkeypatch.setattr(intake, "RETRY_S", 0)
     node, record = MagicMock(), seal(bytes(16), b"1", (), Result(1.0))
     node.state.reserved = 3
-    node.register.run_state.stop_asked = node.register.finished = node.register.exiting = False
+    node.register.puts_imports_off = False
     node.replicator.until = AsyncMock()
     node.breeder.submit = AsyncMock(side_effect=[Failed(0, WITHDRAWN, "", 0.0), record])
     assert asyncio.run(intake.Intake(node).evaluate(record.id, b"1", reserved=reserved)) is record

@@ -26,7 +26,7 @@ def watch(scenario, look=None, every_s=1.0, problem=None, must_pass=True):
         stage.loop.call_later(every_s, look_again, stage)
 
     def make_machine(stage, id):
-        if look and not machines:
+        if look and not id:
             stage.loop.call_later(every_s, look_again, stage)
         machines.append(Machine(stage, id))
         return machines[-1]

@@ -10,7 +10,6 @@ import pytest
 from msgspec.structs import replace
 
 from evoring.client import Client
-from evoring.fork.folders import Share
 from evoring.fork.results import opened
 from evoring.host.folder import DATABASE, DataFolder
 from evoring.launch.folder import RingFolder
@@ -180,7 +179,7 @@ def test_what_one_peer_or_one_version_of_the_code_made_can_be_dropped(old, tmp_p
     assert dropped and not dropped & everything(new, 3).keys()
     assert entries(old).keys() - dropped <= entries(new).keys()
     (code,) = {each.origin.code for each in entries(old).values()}
-    with opened(old.data(0), replace(load_run(out).fork, drop_peers=(), drop_code=(code,)), None) as results:
+    with opened(old.data(0), replace(load_run(out).fork, drop_peers=(), drop_code=(code,))) as results:
         assert all(results.is_dropped(results.read(item.id)) for item in results.items) and not results.probes()
 
 
@@ -213,11 +212,13 @@ def test_a_peer_imports_a_folder_that_0_2_0_wrote(tmp_path):
 
 
 def test_a_lost_folder_is_made_up_for_by_its_copies_and_a_damaged_one_gives_what_it_can(old, tmp_path):
-    ring, fork = RingFolder(shutil.copytree(old.path, tmp_path / "old")), Fork("old", 3, 40)
+    ring, fork = RingFolder(shutil.copytree(old.path, tmp_path / "old")), Fork(old.load_run().run_id, 3, 40)
     lost = {each.id for each in members(ring, 2)}
     shutil.rmtree(ring.data(2))
-    with opened(ring.data(0), fork, Share(ring.path, tmp_path / "peer-0").peers_with_a_folder()) as results:
+    with opened(ring.data(0), fork) as results:
         whole = {item.id for item in results.items}
+        assert 2 in results.copies
+    with opened(ring.data(0), fork, copy_of=2) as results:
         assert len(lost - {item.id.hex() for item in results.items if item.island is not None}) <= 3  # late migrants
     with untouched(ring.data(0) / DATABASE) as connection:
         ((page,), (size,)) = (
@@ -227,16 +228,8 @@ def test_a_lost_folder_is_made_up_for_by_its_copies_and_a_damaged_one_gives_what
     with (ring.data(0) / DATABASE).open("r+b") as file:
         file.seek((page - 1) * size)
         file.write(b"\xff" * size)
-    with opened(ring.data(0), fork, {0, 1}) as results:
+    with opened(ring.data(0), fork) as results:
         assert {item.id for item in results.items if results.read(item.id)} == whole
-
-
-def test_the_old_folders_are_shared_out_once_whoever_comes(old, tmp_path):
-    shares = {name: Share(old.path, tmp_path / f"peer-{name}") for name in ("2", "m0", "2.1")}
-    assert not shares["m0"].claim(only_its_own=True)
-    assert [shares[name].claim() for name in ("2", "m0", "m0", "2")] == [True, True, True, False]
-    assert shares["2"].claimed() == shares["2.1"].claimed() == [old.data(2)]
-    assert shares["m0"].claimed() == [old.data(0), old.data(1)]
 
 
 def test_a_wrong_folder_is_refused_before_anything_is_made(old, tmp_path):

@@ -156,7 +156,7 @@ def configure(*arguments: str, target: Target = ANY, json: Json = False) -> None
     ----------
     arguments
         The run file, unless --dir is given, and any number of KEY=VALUE, such as islands.population=400. The keys
-        are islands.*, archive.size, archive.disk_mb, problem.timeout_s and members.retire_after_s.
+        are islands.*, archive.size, archive.disk_mb, problem.timeout_s, members.retire_after_s and fork.without.
     """
     files = [each for each in arguments if each.endswith(".toml") or "=" not in each]
     if len(files) > 1 or (files and target.dir and not files[0].endswith(".toml")):

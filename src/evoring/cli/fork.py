@@ -108,14 +108,15 @@ def describe(run: Run, old: Path | None) -> str:
 def _count_results(run: Run, old: Path) -> int:
     ids: set[bytes] = set()
     for folder in folders.data_folders(old):
-        with opened(folder, run.fork, None) as results:
+        with opened(folder, run.fork) as results:
             ids.update(item.id for item in results.items)
     return len(ids)
 
 
 def _forked(old: Run, search: Search, peers: int | None) -> Run:
     run = new_run(search, peers)
-    rescore = _fitness_of(run) != _fitness_of(old)
+    hashes = set(run.reference.hashes), set(old.reference.hashes)  # of the code and the data
+    rescore = _fitness_of(run) != _fitness_of(old) or (all(hashes) and not set.intersection(*hashes))
     return replace(run, fork=Fork(old.run_id, old.peers, old.islands.population, old.problem.sign, rescore))
 
 

@@ -14,7 +14,7 @@ from evoring.cli.exiting import STILL_A_MEMBER, USUAL_EXIT, Exiting, Seconds
 from evoring.cli.fork import Old
 from evoring.cli.terminal import say, warn
 from evoring.cli.words import named
-from evoring.fork.folders import peer_options, remember
+from evoring.fork.folders import remember
 from evoring.host.resources import allowed_cores
 from evoring.launch import resume
 from evoring.launch.addresses import address as spell_address
@@ -94,7 +94,7 @@ def launch(
         _install(run, folder, old)
         share = share or [_pick(folder, spell_address(address, port), held)]
         each = evaluators or max(1, most // len(share))
-        options = (*exiting.passed_on(), *peer_options(folder), "--machine", host[:MACHINE_CHARACTERS])
+        options = (*exiting.passed_on(), "--machine", host[:MACHINE_CHARACTERS])
         ending = exiting.exit_when_finished, exiting.grace_s, patience, options
         plan = Plan(folder, run.run_id, share, address, port, http_port, join, each, *ending)
         held.enter_context(folder.claim(share))

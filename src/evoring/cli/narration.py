@@ -25,8 +25,9 @@ _LINES = {
     "restart": "{message}",
     "started": "The run has been started.",
     "importing": "Importing {results:,} results from {folder}.",
-    "imported": "Has imported {folder}: {kept:,} kept, {rescored:,} scored again, {failed:,} failed, {dropped:,} "
-    "dropped, {unreadable:,} unreadable, {no_room:,} without room in the archive.",
+    "import_read": "Has read {folder}: {kept:,} kept, {rescored:,} scored again, {failed:,} failed, {dropped:,} "
+    "dropped, {unreadable:,} unreadable.",
+    "imported": "Has imported all that falls to it. Once every peer says so, the old folders may go.",
     "disk_rebuilt": "Warning: the database has been made anew, with what could be saved of it.",
     "stopping": "Finishing up: {reason}.",
     "done": "Done. The run ends when every peer is.",

@@ -13,7 +13,7 @@ from evoring.cli.init import new_run
 from evoring.cli.reading import repeat_assumptions
 from evoring.cli.terminal import say, warn
 from evoring.client import Client, dashboard_link
-from evoring.fork.folders import peer_options, remember, remembered
+from evoring.fork.folders import remember, remembered
 from evoring.host.footprint import describe
 from evoring.launch import resume
 from evoring.launch.folder import RingFolder
@@ -106,7 +106,7 @@ def go_on(folder: RingFolder, changes: Mapping[str, float | None], evaluators: i
 def _plan(folder: RingFolder, run: Run, evaluators: int) -> Plan:
     if run.fork.run_id and not remembered(folder):
         raise InvalidInput(f"the run in {folder.path} is a fork; give --from, with the old run's folder")
-    return Plan(folder, run.run_id, folder.remaining(run), evaluators=evaluators, options=peer_options(folder))
+    return Plan(folder, run.run_id, folder.remaining(run), evaluators=evaluators)
 
 
 def _create(folder: RingFolder, search: Search | None, peers: int | None, evaluators: int) -> Run:
@@ -170,6 +170,8 @@ def _conclude(client: Client, status: Status, folder: RingFolder) -> None:
     say(f"{health(status).headline} {words.progress(status)}.")
     if causes := words.failures(status):
         say(f"Failures   {causes}\n{'':<11}`evoring failures --dir {folder.path}` has the tracebacks.")
+    for each in (each for each in status.obstacles if each.kind == "not_imported"):
+        warn(f"{each.message} {each.remedy}")
     if losses := words.losses(client.ring().members):
         warn(f"during the run, {losses}")
     try:

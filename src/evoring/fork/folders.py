@@ -1,9 +1,4 @@
-"""Which of the old run's folders a new peer imports.
-
-`--from` names one peer's folder, or a launcher's folder with many. Those are shared out by claims, which are links in
-the new launcher's folder. A peer claims that of its own name when it starts, and another whenever it has none left
-to import. So the rings may differ in size, and machines may or may not share their folders.
-"""
+"""The old run's folders that `--from` leads to: one peer's folder, or a launcher's folder with many."""
 
 import fcntl
 import os
@@ -16,9 +11,7 @@ from evoring.launch.folder import RingFolder
 from evoring.model.errors import InvalidInput
 from evoring.model.files import write_private
 from evoring.model.search import Run
-from evoring.model.syncing import sync
 
-CLAIMS = "imports"
 REMEMBERED = "from"
 
 
@@ -57,7 +50,7 @@ def at_rest(folder: Path) -> Iterator[None]:
 
 
 def remember(run: Run, old: Path | None, folder: RingFolder) -> None:
-    """For a launcher. Raises InvalidInput."""
+    """For a launcher, whose peers read it. Raises InvalidInput."""
     if old is not None and old.absolute() != remembered(folder):
         check(run, old, folder.path)
         folder.create()
@@ -70,42 +63,16 @@ def remembered(folder: RingFolder) -> Path | None:
     return None
 
 
-def peer_options(folder: RingFolder) -> tuple[str, ...]:
-    """The old folder may be deleted once it has been imported."""
-    return ("--from", str(old)) if (old := remembered(folder)) and old.exists() else ()
+def of_the_old_run(run: Run, old: Path) -> dict[int, Path]:
+    """By id. Raises InvalidInput if there is none: the path may be away, or have gone to another run."""
+    ours = [folder for folder in data_folders(old) if run_in(folder) == run.fork.run_id]
+    if not ours:
+        raise InvalidInput(f"{old} holds no folder of run {run.fork.run_id}")
+    return {id: folder for folder in ours if (id := id_in(folder)) is not None}
 
 
-class Share:
-    """Of the peer whose data folder is `new`. Its methods raise OSError."""
-
-    def __init__(self, old: Path | None, new: Path) -> None:
-        self._old = old
-        self._claims = new.absolute().parent / CLAIMS
-        self._name = _name(new)
-
-    def claimed(self) -> list[Path]:
-        folders = data_folders(self._old)
-        return folders if folders == [self._old] else [each for each in folders if self._claimant(each) == self._name]
-
-    def claim(self, only_its_own: bool = False) -> bool:
-        unclaimed = [each for each in data_folders(self._old) if each != self._old and not self._claimant(each)]
-        for folder in [each for each in unclaimed if _name(each) == self._name] or unclaimed * (not only_its_own):
-            self._claims.mkdir(parents=True, exist_ok=True)
-            with suppress(FileExistsError):
-                (self._claims / _name(folder)).symlink_to(self._name)
-                sync(self._claims)
-                return True
-        return False
-
-    def peers_with_a_folder(self) -> set[int | None] | None:
-        """None unless the whole of the old ring ran in this one folder."""
-        is_whole = self._old and (ring := RingFolder(self._old)).memory.exists() and not ring.launched.exists()
-        return set(map(id_in, data_folders(self._old))) if is_whole else None
-
-    def _claimant(self, folder: Path) -> str | None:
-        with suppress(FileNotFoundError):
-            return os.readlink(self._claims / _name(folder))
-        return None
+def is_namesake(old: Path, new: Path) -> bool:
+    return _name(old) == _name(new)
 
 
 def _name(data: Path) -> str:

@@ -14,7 +14,7 @@ from evoring.fork.intake import Intake
 from evoring.host.folder import GIVEN
 from evoring.model.candidate import Metrics, Result, Structure, structure_id
 from evoring.model.files import write_private
-from evoring.model.record import seal
+from evoring.model.record import Record, seal
 from evoring.peer.node import Node
 from evoring.peer.ports import Ports
 
@@ -66,7 +66,7 @@ async def _take(intake: Intake, name: str, share: list[Given], known: list[bytes
         intake.note_known([id])
         if given.fitness is not None:
             await intake.add(seal(id, structure, (), Result(given.fitness, metrics=given.metrics)), 0, False, None)
-        elif record := await intake.evaluate(id, structure, reserved=True):
+        elif isinstance(record := await intake.evaluate(id, structure, reserved=True), Record):
             await intake.add(record, 0, False, None)
 
     if left := len(share):

@@ -1,136 +1,179 @@
-"""Decides which results of an old run a peer of the new one takes in, in what order, and with which score.
+"""Decides which old folders a peer imports, and when they may be deleted.
 
-An old score is kept only if nothing shows a change: not the problem's settings or identity, not the hash of its code
-in the result's origin, and not a few results that are evaluated again first. Otherwise the result is scored again, and
-its old score goes nowhere.
+The ring knows which folders it owes (`peer/quorum/imports.py`), and shares them out (`peer/termination/importers.py`).
+A peer begins with its own, so that it keeps its islands. A folder also holds copies of other old peers' islands. Such a
+copy is imported once no member can read that peer's own folder.
 """
 
 import asyncio
-import sqlite3
-from collections import Counter, deque
-from collections.abc import Callable
-from contextlib import AbstractContextManager, ExitStack
-from typing import Protocol, TypeVar
+from collections.abc import Awaitable, Callable
+from typing import NamedTuple
 
 from evoring.fork.intake import Intake
-from evoring.fork.results import Item, OldResults
-from evoring.host.evaluator.problem import is_close
-from evoring.model.errors import InvalidInput
-from evoring.model.record import Record
+from evoring.fork.reading import COUNTED, MAY_PASS, Reader, Source
+from evoring.peer.membership import peerset
+from evoring.peer.membership.peerset import NOBODY, PeerSet
 from evoring.peer.node import Node
+from evoring.peer.quorum.imports import Imports, Reach
+from evoring.peer.waiting import now
 
-T = TypeVar("T")
-
-UNDER_WAY = 32
-RETRY_S = 10.0
-COUNTED = ("kept", "rescored", "failed", "dropped", "unreadable", "no_room")
-
-
-class Source(Protocol):
-    """The old run's folders, by the ids of their peers. The simulator has its own.
-
-    Only `call` is used on the event loop. The rest may raise OSError, sqlite3.Error or InvalidInput.
-    """
-
-    def call(self, work: Callable[[], T]) -> asyncio.Future[T]:
-        """Work runs in the order of the calls, whether or not the future is awaited."""
-
-    def claimed(self) -> dict[str, str]:
-        """The folders that this peer imports, with where each is."""
-
-    def claim(self) -> bool:
-        """Takes one more that nobody imports, if there is one."""
-
-    def open(self, folder: str) -> AbstractContextManager[OldResults]: ...
+IDLE_S = 0.5
+LOOK_AGAIN_S = (1.0, 30.0)  # at first, and at the most
+UNBEGUN = (1, b"")
+NONE = dict.fromkeys(COUNTED, 0)
 
 
-def begin_importing(source: Source, node: Node) -> None:
+class Part(NamedTuple):
+    """An old folder, or the copy in it of another peer's islands."""
+
+    folder: int
+    copy_of: int | None = None
+
+    @classmethod
+    def named(cls, name: str) -> "Part":
+        return cls(*map(int, name.split("/")))
+
+    @property
+    def name(self) -> str:
+        return str(self.folder) if self.copy_of is None else f"{self.folder}/{self.copy_of}"
+
+
+def begin_importing(source: Source, evaluation_works: Callable[[], Awaitable[bool]], node: Node) -> None:
     """For `Ports.on_evolving`."""
     intake = Intake(node)
-    intake.begin(_Importer(source, intake).run)
+    intake.begin(_Importer(source, intake, Reader(source, intake, evaluation_works)).run)
 
 
 class _Importer:
-    def __init__(self, source: Source, intake: Intake) -> None:
+    def __init__(self, source: Source, intake: Intake, reader: Reader) -> None:
         self._source = source
         self._intake = intake
-        self._evaluators = asyncio.Semaphore(2 * intake.slots)
-        self._counts = Counter[str]()
-        self._same_code: str | None = None  # the hash of the problem's code, if scores that it gave are kept
+        self._reader = reader
+        self._folders: dict[int, str] = {}  # that it can read, with where each is
+        self._own: int | None = None
+        self._seen = NOBODY  # by this process
+        self._look_at, self._look_every_s = 0.0, LOOK_AGAIN_S[0]
+        self._counts: dict[str, dict[str, int]] = {}  # by where the folder is
+        self._has_said_imported = False
 
     async def run(self) -> None:
-        progress = self._intake.progress
-        complete = {name for name, (left, _) in progress.items() if not left}  # perhaps without having said so
+        """Once the import has ended, no later start touches the old folders."""
+        intake = self._intake
+        if intake.is_open or not self._parts(done=True) or self._unfinished():
+            await self._look()
         while True:
-            for name, folder in (await self._insist(self._source.claimed)).items():
-                if name not in progress or progress[name][0]:
-                    await self._import(name, folder)
-                elif name in complete:
-                    complete.remove(name)
-                    self._intake.log("imported", folder=folder, **dict.fromkeys(COUNTED, 0))
-            if await self._insist(self._source.claim):
+            await self._report()
+            if part := self._next_folder() or await self._next_copy():
+                intake.set_importing(True)
+                await self._import(part)
                 continue
-            if not (unfinished := [name for name, (left, _) in progress.items() if left]):
-                return
-            self._intake.log("import_waits", error=f"--from does not lead to old peer {unfinished[0]}'s folder")
-            await asyncio.sleep(RETRY_S)
+            is_undecided = self._is_undecided()
+            intake.set_importing(is_undecided)
+            self._say_if_imported(is_undecided)
+            await (asyncio.sleep(IDLE_S) if intake.is_open or is_undecided else intake.until_open())
+            if now() >= self._look_at and intake.is_open and not (self._folders and intake.owed == self._unread()):
+                await self._look()
 
-    async def _import(self, name: str, folder: str) -> None:
-        intake, held = self._intake, ExitStack()
+    async def _look(self) -> None:
         try:
-            old = await self._insist(lambda: held.enter_context(self._source.open(folder)))
-            left, digest = intake.progress.get(name, (0, b""))
-            left = left if digest == old.digest else len(old.items)  # the old run may have gone on since
-            intake.progress[name], self._counts = (left, old.digest), Counter()
-            self._same_code = None if intake.run.fork.rescore else await self._probe(old)
-            intake.log("importing", folder=folder, results=left, rescoring=self._same_code is None)
-            under_way: deque[asyncio.Task[None]] = deque()
-            waiting = deque(old.items[len(old.items) - left :])
-            while waiting or under_way:
-                while waiting and len(under_way) < UNDER_WAY + 2 * intake.slots:
-                    under_way.append(intake.spawn(self._take(old, waiting.popleft())))
-                await under_way.popleft()
-                intake.progress[name] = len(waiting) + len(under_way), old.digest
-        finally:
-            self._source.call(held.close)
-        await intake.save()
-        intake.log("imported", folder=folder, **{kind: self._counts[kind] for kind in COUNTED})
-
-    async def _probe(self, old: OldResults) -> str | None:
-        problem, code = self._intake.run.problem, None
-        for probe in await self._insist(old.probes):
-            found = await self._score_again(probe)
-            if found is None or not (problem.noisy or is_close(found.fitness, probe[0].fitness, problem.tolerance)):
-                return None
-            code = origin.code if (origin := found.open().origin) else None
-        return code
-
-    async def _take(self, old: OldResults, item: Item) -> None:
-        record = await self._insist(lambda: old.read(item.id))
-        if record is None or old.is_dropped(record):
-            self._counts["dropped" if record else "unreadable"] += 1
-            return
-
-        async def rescore() -> Record | None:
-            scored = await self._score_again(await self._insist(lambda: old.with_parents(record)))
-            self._counts["rescored"] += scored is not None
-            return scored
-
-        origin = record.open().origin
-        is_kept = self._same_code is not None and (origin is None or origin.code == self._same_code)
-        outcome = await self._intake.add(record, item.island, item.archived, None if is_kept else rescore)
-        self._counts[outcome] += 1
-        self._counts["kept"] += is_kept and outcome != "known"
-
-    async def _score_again(self, old: tuple[Record, ...]) -> Record | None:
-        async with self._evaluators:
-            return await self._intake.evaluate(old[0].id, old[0].open().structure, old)
-
-    async def _insist(self, work: Callable[[], T]) -> T:
-        """The old folder may be on a file server that is away."""
-        while True:
-            try:
-                return await self._source.call(work)
-            except (OSError, sqlite3.Error, InvalidInput) as error:
+            self._folders, self._own = await self._source.call(self._source.look)
+        except MAY_PASS as error:
+            self._folders = {}
+            if self._intake.is_open:
                 self._intake.log("import_waits", error=str(error))
-                await asyncio.sleep(RETRY_S)
+        self._seen |= peerset.of(self._folders)
+        self._intake.note(Imports(seen=peerset.pack(self._seen)))
+        self._look_at, self._look_every_s = now() + self._look_every_s, min(2 * self._look_every_s, LOOK_AGAIN_S[1])
+
+    async def _report(self) -> None:
+        """A folder counts as read once what it gave is saved. The ring may also have forgotten that it was."""
+        intake = self._intake
+        if done := peerset.of(part.folder for part in self._parts(done=True) if part.copy_of is None) - intake.read:
+            await intake.save()
+            intake.note(Imports(read=peerset.pack(done)))
+            for where in (self._folders.get(folder, str(folder)) for folder in done):
+                if where not in self._counts:  # an earlier process read it
+                    intake.log("import_read", folder=where, copy_of=None, **NONE)
+        for part in self._parts(done=False):
+            if part.copy_of is not None and part.copy_of in intake.read:
+                del intake.progress[part.name]
+        self._tell_reach(self._taken())
+
+    def _tell_reach(self, taken: PeerSet) -> None:
+        unread = self._unread()
+        self._intake.set_reach(Reach(peerset.pack(unread), peerset.pack(unread & taken)))
+
+    def _parts(self, done: bool) -> list[Part]:
+        return [Part.named(name) for name, (left, _) in self._intake.progress.items() if done == (not left)]
+
+    def _unfinished(self) -> list[Part]:
+        """Without the copies that are not needed."""
+        read = self._intake.read
+        return [part for part in self._parts(done=False) if part.copy_of is None or part.copy_of not in read]
+
+    def _unread(self) -> PeerSet:
+        return peerset.of(self._folders) & self._intake.owed
+
+    def _taken(self) -> PeerSet:
+        """Even if the ring has them as read: this peer may have come late, or lost its state."""
+        own = [self._own] if self._own is not None and str(self._own) not in self._intake.progress else []
+        begun = [part.folder for part in self._unfinished() if part.copy_of is None]
+        return (peerset.of(own + begun) & peerset.of(self._folders)) - self._intake.given_up
+
+    def _next_folder(self) -> Part | None:
+        if taken := self._taken():
+            return Part(min(taken))
+        for folder in self._intake.importers().share(unread) if (unread := self._unread()) else ():
+            self._tell_reach(peerset.of([folder]))
+            return Part(folder)
+        return None
+
+    def _copies(self) -> list[Part]:
+        return [part for part in self._unfinished() if part.copy_of is not None and part.folder in self._folders]
+
+    async def _next_copy(self) -> Part | None:
+        """A peer that has read a folder no longer names it, and that news may be ahead of the run state."""
+
+        def needed() -> Part | None:
+            importers = self._intake.importers()
+            awaited = set(importers.in_reach - self._intake.given_up)
+            return next(
+                (each for each in self._copies() if importers.have_looked and each.copy_of not in awaited), None
+            )
+
+        return needed() if self._copies() and needed() and await self._intake.catch_up() else None
+
+    def _is_undecided(self) -> bool:
+        """Whether work may be about to fall to this peer."""
+        copies = self._copies()
+        if not (copies or self._unread()):
+            return False
+        return not self._intake.importers().have_looked or bool(copies and not self._intake.is_open)
+
+    async def _import(self, part: Part) -> None:
+        intake, where = self._intake, self._folders[part.folder]
+        try:
+            async with self._reader.opened(where, part.copy_of) as old:
+                intake.note(Imports(members=old.members))
+                for owner in old.copies if part.copy_of is None else ():
+                    intake.progress.setdefault(Part(part.folder, owner).name, UNBEGUN)
+                counts = await self._reader.take_in(old, part.name, where)
+        except MAY_PASS as error:
+            intake.log("import_waits", error=f"{where}: {error}")
+            del self._folders[part.folder]
+            return
+        before = self._counts.get(where, NONE)
+        self._counts[where] = {kind: counts[kind] + before[kind] for kind in COUNTED}
+        self._has_said_imported = False
+        await intake.save()
+        intake.log("import_read", folder=where, copy_of=part.copy_of, **{kind: counts[kind] for kind in COUNTED})
+
+    def _say_if_imported(self, is_undecided: bool) -> None:
+        """Only once this peer needs no old folder any more, for it tells an operator that they may go."""
+        intake = self._intake
+        has_no_more = self._seen and not self._seen & intake.owed and not self._unfinished()
+        if not self._has_said_imported and not is_undecided and (has_no_more or not intake.is_open):
+            self._has_said_imported = True
+            for where, counts in (self._counts or {self._source.where: NONE}).items():
+                intake.log("imported", folder=where, no_room=0, **counts)
+            self._counts = {}

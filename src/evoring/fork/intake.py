@@ -7,15 +7,20 @@ import asyncio
 from collections.abc import Awaitable, Callable, Iterable
 from typing import Literal
 
-from evoring.model.errors import NoRoom
 from evoring.model.record import Record
+from evoring.peer.membership import peerset
+from evoring.peer.membership.peerset import PeerSet
 from evoring.peer.node import Node
 from evoring.peer.ports import WITHDRAWN, Failed
+from evoring.peer.quorum.imports import Imports, Reach
+from evoring.peer.quorum.run_state import RunState
+from evoring.peer.termination.importers import Importers
+from evoring.peer.waiting import until
 
 LOOK_S = 0.1
 RETRY_S = 2.0
 
-Outcome = Literal["known", "added", "failed", "no_room"]
+Outcome = Literal["known", "added", "failed"]
 
 
 class Intake:
@@ -36,11 +41,47 @@ class Intake:
 
         async def run() -> None:
             await work()
-            self._node.state.seeks_imports = False
+            self.set_importing(False)
+
+        self._node.state.is_importing = True
+        self.spawn(run())
+
+    def set_importing(self, is_importing: bool) -> None:
+        if self._node.state.is_importing != is_importing:
+            self._node.state.is_importing = is_importing
             self._node.termination.look()
 
-        self._node.state.seeks_imports = True
-        self.spawn(run())
+    @property
+    def is_open(self) -> bool:
+        return self._node.register.owes_imports
+
+    @property
+    def owed(self) -> PeerSet:
+        return self._node.register.run_state.imports.owed(self._node.ctx.run.fork)
+
+    @property
+    def read(self) -> PeerSet:
+        return peerset.unpack(self._node.register.run_state.imports.read)
+
+    @property
+    def given_up(self) -> PeerSet:
+        return peerset.of(self._node.ctx.run.fork.without)
+
+    def note(self, imports: Imports) -> None:
+        self._node.register.merge(RunState(imports=imports))
+
+    def set_reach(self, reach: Reach) -> None:
+        self._node.state.reach = reach
+
+    def importers(self) -> Importers:
+        return self._node.importers()
+
+    async def until_open(self) -> None:
+        await until(self._node.register.listeners, lambda: self.is_open)
+
+    async def catch_up(self) -> bool:
+        """With the run state of every live peer. False without a majority."""
+        return await self._node.register.read_with_writeback(thorough=True) is not None
 
     def note_known(self, ids: Iterable[bytes]) -> None:
         """So that no peer is granted them by this one."""
@@ -53,18 +94,16 @@ class Intake:
 
     async def evaluate(
         self, id: bytes, structure: bytes, old: tuple[Record, ...] = (), *, reserved: bool = False
-    ) -> Record | None:
-        """None if it fails. `old` is an earlier result to score again, and its parents."""
+    ) -> Record | Failed:
+        """`old` is an earlier result to score again, and its parents."""
         while True:
             await self._await_a_turn()
             self.reserve(-reserved)  # the submit counts in its place
             self._submitted[id] = None
             result = await self._node.breeder.submit(id, structure, old)
             self._submitted.pop(id, None)
-            if not isinstance(result, Failed):
+            if not isinstance(result, Failed) or (result.began and result.error != WITHDRAWN):
                 return result
-            if result.began and result.error != WITHDRAWN:
-                return None
             self.reserve(reserved)
             await asyncio.sleep(RETRY_S)
 
@@ -72,7 +111,7 @@ class Intake:
         self, old: Record, island: int | None, archived: bool, rescore: Callable[[], Awaitable[Record | None]] | None
     ) -> Outcome:
         """Without `rescore` it keeps its old score. A saved outbox forgets which results are for the archive, so such
-        a one is added only once it is there."""
+        a one is added only once it is there. It was acknowledged, so as after a drain it stays whatever the budget."""
         node, record = self._node, old
         await self._await_a_turn()
         found = await node.lookup.find_nearby(old.id) if island is None or rescore else None
@@ -84,12 +123,13 @@ class Intake:
                 return "failed"
             record = scored
         node.state.islands.inherit(island, record)
-        if archived and await self._archive(record):
+        if archived:
+            await asyncio.shield(node.migration.send_with_receipt(record))
             return "added"
         node.outbox.post(record, late=True)
         while island is None and record.id in node.outbox.records:
             await asyncio.sleep(LOOK_S)
-        return "no_room" if archived else "added"
+        return "added"
 
     async def save(self) -> None:
         self._node.replicator.changed()
@@ -100,14 +140,6 @@ class Intake:
         members = state.islands.records.values() if id in state.islands else ()
         return next((record for record in members if record.id == id), state.outbox.records.get(id))
 
-    async def _archive(self, record: Record) -> bool:
-        try:
-            await self._node.lookup.require_room(record.id)
-        except NoRoom:
-            return False
-        await asyncio.shield(self._node.migration.send_with_receipt(record))
-        return True
-
     def _heed_a_stop(self) -> None:
         for id in list(self._submitted) if self._node.register.run_state.stop_asked else ():
             self._node.breeder.withdraw_submit(id)
@@ -115,7 +147,7 @@ class Intake:
     async def _await_a_turn(self) -> None:
         """An operator's stop puts the rest off until the run is continued."""
         register, replicator = self._node.register, self._node.replicator
-        while register.run_state.stop_asked or register.finished or register.exiting:
+        while register.puts_imports_off:
             self._changed.clear()
             await self._changed.wait()
         await replicator.until(lambda: replicator.keeps_up)

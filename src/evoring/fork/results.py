@@ -2,16 +2,18 @@
 
 import hashlib
 import sqlite3
-from collections.abc import Container, Iterator
+from collections.abc import Iterator
 from contextlib import ExitStack, closing, contextmanager
 from pathlib import Path
 from typing import NamedTuple
 
 from evoring.fork.folders import at_rest
-from evoring.host.folder import DATABASE, id_in
+from evoring.host.folder import DATABASE, id_in, run_in
 from evoring.model.candidate import ID_BYTES
+from evoring.model.errors import InvalidInput
 from evoring.model.record import Record
 from evoring.model.search import Fork
+from evoring.peer.membership import peerset
 from evoring.peer.membership.config import Config
 from evoring.peer.quorum import stored
 from evoring.peer.snapshots.manifest import EMPTY_SLOT
@@ -33,28 +35,31 @@ class Item(NamedTuple):
 class OldResults:
     """Its own islands come first, then the outboxes, then the entries of the leaderboard and the archive."""
 
-    def __init__(self, connection: sqlite3.Connection, fork: Fork, me: int, present: Container[object] | None) -> None:
-        """The copy of another peer's islands is imported too, if that peer has left or is not among the `present`."""
+    def __init__(self, connection: sqlite3.Connection, fork: Fork, me: int, copy_of: int | None = None) -> None:
+        """With the islands of peers that have left. `copy_of` takes nothing but the copy of that peer's islands."""
         self._connection = connection
         self._fork = fork
         run_state, config = stored.read(connection, fork.peers)
         config = config or Config.of_roster(fork.peers)
+        members = config.everyone - peerset.unpack(run_state.retired)
         manifests, refs = read_everything(connection)
+        self.members = config.epoch, peerset.pack(members)
+        self.copies = sorted(owner for owner in manifests if owner != me and owner in members)
         self._blobs = {ref[:ID_BYTES]: (owner, ref) for owner in sorted(refs) for ref in sorted(refs[owner])}
+        self._results: dict[bytes, tuple[int, bytes]] = {}  # a fork's other blobs may have scores of the run before
         items: dict[bytes, Item] = {}
-        others: list[bytes] = []
         self._references: list[bytes] = []
-        for owner in sorted(manifests, key=lambda owner: (owner != me, owner)):
-            is_taken = owner == me or config.is_former(owner) or (present is not None and owner not in present)
-            for _, manifest in sorted(manifests[owner].items()):
+        for owner in sorted(manifests, key=lambda owner: (owner != me, owner)) if copy_of is None else [copy_of]:
+            is_taken = copy_of is not None or owner not in self.copies
+            for _, manifest in sorted(manifests.get(owner, {}).items()):
                 head = manifest.head
-                others += [ref[:ID_BYTES] for ref in (*head.outbox, *(head.lineage_bests if is_taken else ()))]
                 self._references += [reference[0][:ID_BYTES] for reference in head.references]
-                for slot, ref in enumerate(manifest.members() if is_taken else ()):
-                    if ref != EMPTY_SLOT:
-                        id = ref[:ID_BYTES]
-                        items.setdefault(id, Item(id, slot // (head.population or fork.population)))
-        items |= {id: Item(id) for id in others if id not in items}
+                slots = [(slot, ref) for slot, ref in enumerate(manifest.members()) if ref != EMPTY_SLOT and is_taken]
+                for slot, ref in slots:
+                    items.setdefault(ref[:ID_BYTES], Item(ref[:ID_BYTES], slot // (head.population or fork.population)))
+                for ref in (*(ref for _, ref in slots), *head.outbox, *(head.lineage_bests if is_taken else ())):
+                    self._results.setdefault(ref[:ID_BYTES], (owner, ref))
+        items |= {id: Item(id) for id in self._results if id not in items}
 
         def turn(label: archive.LabelRow) -> tuple[int, float, bytes]:
             """Each holder of an entry begins with its own segment, so the others mostly find it done."""
@@ -62,7 +67,7 @@ class OldResults:
             distance = (here - config.spans[config.span_of(label[0])]) % len(config.members) if config.members else 0
             return distance, -label[1] * fork.sign, label[0]
 
-        for id, fitness, _, retention in sorted(archive.labels(connection), key=turn):
+        for id, fitness, _, retention in sorted(archive.labels(connection) if copy_of is None else (), key=turn):
             if retention > Retention.LEADER or (fitness * fork.sign, id) >= run_state.floor.rank:
                 items[id] = items.get(id, Item(id))._replace(archived=retention > Retention.LEADER)
         self.items = list(items.values())
@@ -70,8 +75,7 @@ class OldResults:
 
     def read(self, id: bytes) -> Record | None:
         """None if it is damaged. Of two evaluations, that in the archive."""
-        entry = archive.get(self._connection, id)
-        return entry or (blobs.get(self._connection, *self._blobs[id]) if id in self._blobs else None)
+        return self._among(self._results, id)
 
     def is_dropped(self, record: Record) -> bool:
         origin = record.open().origin
@@ -79,13 +83,13 @@ class OldResults:
 
     def with_parents(self, record: Record) -> tuple[Record, ...]:
         """Those that are still here."""
-        return record, *filter(None, map(self.read, record.open().parents))
+        return record, *filter(None, map(self._any, record.open().parents))
 
     def probes(self) -> list[tuple[Record, ...]]:
         """A few results that should come out the same if the fitness is unchanged, so with all their parents."""
         complete: list[tuple[Record, ...]] = []
         any_one = complete[:]
-        for record in filter(None, map(self.read, dict.fromkeys(self._references + [each.id for each in self.items]))):
+        for record in filter(None, map(self._any, dict.fromkeys(self._references + [each.id for each in self.items]))):
             if not self.is_dropped(record):
                 any_one = [probe := self.with_parents(record)]
                 complete += [probe] * (len(probe) > len(record.open().parents))
@@ -93,20 +97,28 @@ class OldResults:
                 break
         return complete or any_one
 
+    def _any(self, id: bytes) -> Record | None:
+        """Its score may not be this run's."""
+        return self.read(id) or self._among(self._blobs, id)
+
+    def _among(self, saved: dict[bytes, tuple[int, bytes]], id: bytes) -> Record | None:
+        return archive.get(self._connection, id) or (blobs.get(self._connection, *saved[id]) if id in saved else None)
+
 
 @contextmanager
-def opened(folder: Path, fork: Fork, present: Container[object] | None) -> Iterator[OldResults]:
+def opened(folder: Path, fork: Fork, copy_of: int | None = None) -> Iterator[OldResults]:
     """What can be read of it, if it is damaged. Raises OSError, sqlite3.Error or InvalidInput."""
-    me = id_in(folder) or 0
     with ExitStack() as held:
         held.enter_context(at_rest(folder))
+        if run_in(folder) != fork.run_id or (me := id_in(folder)) is None:
+            raise InvalidInput(f"{folder} is no folder of run {fork.run_id}")
         connection = held.enter_context(untouched(folder / DATABASE))
         try:
             schema.verify(connection)
-            results = OldResults(connection, fork, me, present)
+            results = OldResults(connection, fork, me, copy_of)
         except sqlite3.OperationalError:  # the disk fails, which may pass
             raise
         except (sqlite3.DatabaseError, UnicodeDecodeError):
             salvage(connection, rescued := held.enter_context(closing(sqlite3.connect(""))))
-            results = OldResults(rescued, fork, me, present)
+            results = OldResults(rescued, fork, me, copy_of)
         yield results

@@ -5,45 +5,49 @@ import dataclasses
 import functools
 from collections.abc import Callable
 from concurrent.futures import ThreadPoolExecutor
-from contextlib import AbstractContextManager, suppress
+from contextlib import AbstractContextManager
 from pathlib import Path
 from typing import TypeVar
 
-from evoring.fork.folders import Share, check
+from evoring.fork import folders
 from evoring.fork.importer import begin_importing
 from evoring.fork.results import OldResults, opened
-from evoring.host.folder import DATABASE, id_in
-from evoring.model.search import Fork, Run
+from evoring.host.folder import DATABASE
+from evoring.launch.folder import RingFolder
+from evoring.model.search import Run
 from evoring.peer.ports import Ports
 
 T = TypeVar("T")
 
 
 def importing(run: Run, old: Path | None, data: Path) -> Callable[[Ports], Ports]:
-    """Adapts the ports of a fork's peer. Raises InvalidInput."""
-    if old is not None and (old.exists() or not (data / DATABASE).exists()):  # it may be deleted once imported
-        check(run, old, data)
-    share = Share(old and old.absolute(), data)
-    with suppress(OSError):
-        share.claim(only_its_own=True)  # before the run starts, or a quicker peer might take it
-    begin = functools.partial(begin_importing, _Folders(share, run.fork))
-    return lambda ports: dataclasses.replace(ports, on_evolving=begin)
+    """Adapts the ports of a fork's peer. Raises InvalidInput.
+
+    `old` is checked once, here or by the launcher. Later it may be away, deleted, or in other use.
+    """
+    if old is not None and not (run.fork.run_id and (data / DATABASE).exists()):
+        folders.check(run, old, data)
+    source = _Folders(run, old.absolute() if old else folders.remembered(RingFolder(data.absolute().parent)), data)
+
+    def adapt(ports: Ports) -> Ports:
+        return dataclasses.replace(ports, on_evolving=functools.partial(begin_importing, source, ports.evaluator.works))
+
+    return adapt
 
 
 class _Folders:
-    def __init__(self, share: Share, fork: Fork) -> None:
-        self._share = share
-        self._fork = fork
+    def __init__(self, run: Run, old: Path | None, new: Path) -> None:
+        self.where = str(old or "")
+        self._run, self._old, self._new = run, old, new
         self._thread = ThreadPoolExecutor(1)  # an SQLite connection keeps to one
 
     def call(self, work: Callable[[], T]) -> asyncio.Future[T]:
         return asyncio.get_running_loop().run_in_executor(self._thread, work)
 
-    def claimed(self) -> dict[str, str]:
-        return {str(id_in(folder)): str(folder) for folder in self._share.claimed()}
+    def look(self) -> tuple[dict[int, str], int | None]:
+        found = folders.of_the_old_run(self._run, self._old) if self._old else {}
+        own = (id for id, each in found.items() if each == self._old or folders.is_namesake(each, self._new))
+        return {id: str(each) for id, each in found.items()}, next(own, None)
 
-    def claim(self) -> bool:
-        return self._share.claim()
-
-    def open(self, folder: str) -> AbstractContextManager[OldResults]:
-        return opened(Path(folder), self._fork, self._share.peers_with_a_folder())
+    def open(self, folder: str, copy_of: int | None) -> AbstractContextManager[OldResults]:
+        return opened(Path(folder), self._run.fork, copy_of)

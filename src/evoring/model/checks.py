@@ -7,7 +7,7 @@ import msgspec
 
 from evoring.model import limits
 from evoring.model.errors import InvalidInput
-from evoring.model.search import CONFIGURABLE, Search
+from evoring.model.search import CONFIGURABLE, Fork, Search
 
 T = TypeVar("T")
 
@@ -41,6 +41,7 @@ def check_settings(search: Search, settings: dict[str, Any]) -> None:
                 f"(valid: {', '.join(CONFIGURABLE)})"
             )
         section, key = name.split(".")
-        document[section][key] = value
+        document.setdefault(section, {})[key] = value
+    convert(document.pop("fork", {}), Fork, "settings")
     if refusal := convert(document, Search, "settings").islands.refusal:
         raise InvalidInput(refusal)

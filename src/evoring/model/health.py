@@ -4,7 +4,8 @@ from typing import Literal
 
 from evoring.model.views import Obstacle, Status, View
 
-ROUTINE = ("not_started", "not_done", "down", "forgetting", "leaving", "slow")  # by themselves, these do no harm
+# By themselves, these do no harm.
+ROUTINE = ("not_started", "not_done", "down", "forgetting", "leaving", "slow", "importing")
 
 
 class Health(View, frozen=True):

@@ -108,6 +108,7 @@ class Fork(Section, frozen=True, omit_defaults=True, kw_only=False):
     rescore: bool = False  # the problem is known to differ
     drop_peers: tuple[int, ...] = ()
     drop_code: tuple[str, ...] = ()
+    without: tuple[Annotated[int, Meta(ge=0, lt=limits.IDS)], ...] = ()  # old peers whose folders have been given up
 
 
 class Reference(Section, frozen=True, omit_defaults=True, kw_only=False):
@@ -149,6 +150,7 @@ CONFIGURABLE = (
     "archive.disk_mb",
     "problem.timeout_s",
     "members.retire_after_s",
+    "fork.without",
 )
 
 

@@ -146,6 +146,8 @@ ObstacleKind = Literal[
     "unsaved",
     "no_token",
     "not_done",
+    "importing",
+    "not_imported",
 ]
 
 

@@ -45,6 +45,7 @@ from evoring.peer.snapshots.replica import SnapshotReplica
 from evoring.peer.snapshots.replicator import Replicator
 from evoring.peer.snapshots.store import SnapshotStore
 from evoring.peer.termination.finish import Termination
+from evoring.peer.termination.importers import Importers
 from evoring.peer.termination.progress import ProgressTable
 from evoring.peer.termination.reporter import ProgressReporter
 from evoring.peer.termination.shares import Shares
@@ -179,6 +180,9 @@ class Node:
             ctx, register, reconfigurer, coordinator, self.detector, self.losses, self.termination.rule_met
         )
 
+    def importers(self) -> Importers:
+        return Importers(self.ctx, self.register, self.progress, self.state.reach)
+
     def _adopt(self, owner: int, snapshot: Snapshot) -> None:
         head = snapshot.manifest.head
         totals = Totals(head.stamp.vector.evaluations, head.failures, head.infeasible, head.pruned)
@@ -200,7 +204,7 @@ class Node:
 
     def _hand_over(self) -> bool:
         """Stops the search. Whether peers that stay have confirmed all that this one holds."""
-        if not self.evolving or (self.state.is_importing and not self.register.run_state.stop_asked):
+        if not self.evolving or (self.state.is_importing and not self.register.puts_imports_off):
             return False
         self.breeder.pause()
         is_working = bool(self.outbox) or (self.breeder.is_evaluating and now() < self.evaluates_until)

@@ -5,7 +5,7 @@ import asyncio
 import pytest
 from msgspec.structs import replace
 
-from evoring.fork import importer
+from evoring.fork import reading
 from evoring.fork.intake import Intake
 from evoring.model.search import StopRules
 from evoring.peer import status
@@ -15,12 +15,13 @@ from evoring.peer.change.founding import AskFounder, Founding
 from evoring.peer.change.standing_order import StandingOrder
 from evoring.peer.lifecycle import Lifecycle
 from evoring.peer.quorum import register
+from evoring.peer.quorum.imports import Imports
 from evoring.peer.quorum.register import Register
 from evoring.peer.search.breeder import Breeder
+from evoring.peer.termination.importers import Importers
 from evoring.peer.termination.progress import ProgressTable
 from evoring.proving.faults import BadNetwork, Drain, Join
 from evoring.proving.scenario import RingSettings, load
-from evoring.proving.sim.old_run import OldFolders
 from tests.proving.check.planted import Bugs
 
 CALM = load("calm")
@@ -57,7 +58,7 @@ def calling_an_endless_space_exhausted(patch):
 
 @bug("answers", "fork", "its evaluations had given")
 def keeping_old_scores_without_a_probe(patch):
-    patch(importer._Importer, "_probe", lambda own, old: asyncio.sleep(0, "simulated"))
+    patch(reading.Reader, "_probe", lambda own, old: asyncio.sleep(0, "simulated"))
 
 
 @bug("fork", "fork", "a leader of the old run")
@@ -66,8 +67,9 @@ def importing_nothing_of_a_folder(patch):
 
 
 @bug("fork", "fork", "had not been imported")
-def claiming_no_further_folder(patch):
-    patch(OldFolders, "claim", lambda folders: False)
+def importing_no_further_folder(patch):
+    patch(Importers, "share", lambda *_: ())
+    patch(Imports, "is_open", lambda *_: False)
 
 
 @bug("departures", "fleet", "was not retired by an order")

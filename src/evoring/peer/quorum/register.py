@@ -120,6 +120,14 @@ class Register:
         return self._ctx.config.phase == Phase.FINISHED
 
     @property
+    def owes_imports(self) -> bool:
+        return self.run_state.imports.is_open(self._ctx.run.fork)
+
+    @property
+    def puts_imports_off(self) -> bool:
+        return self.run_state.stop_asked or self.finished or self.exiting
+
+    @property
     def required_voters(self) -> PeerSet:
         return self.run_state.required_voters(self._ctx.config)
 

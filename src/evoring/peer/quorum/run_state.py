@@ -14,6 +14,7 @@ from evoring.peer.membership import peerset
 from evoring.peer.membership.config import Config, Phase
 from evoring.peer.membership.peerset import NOBODY, PeerSet
 from evoring.peer.quorum.agreement import Agreement
+from evoring.peer.quorum.imports import Imports
 from evoring.peer.rpc.calls import Message
 
 
@@ -55,6 +56,7 @@ class RunState(Message, frozen=True):
     continuation: int = 0
     stop_asked: bool = False
     exhausted: bool = False  # no peer could find a new structure
+    imports: Imports = Imports()
 
     @property
     def best_rank(self) -> tuple[float, bytes]:
@@ -84,6 +86,7 @@ class RunState(Message, frozen=True):
             continuation,
             any(run_state.stop_asked for run_state in same_continuation),
             any(run_state.exhausted for run_state in same_continuation),
+            self.imports.merge(other.imports),
         )
 
     def among(self, peers: PeerSet) -> "RunState":

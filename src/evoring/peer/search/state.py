@@ -12,6 +12,7 @@ from evoring.model.record import Record
 from evoring.peer.archive.outbox import Outbox
 from evoring.peer.context import Context
 from evoring.peer.ports import Evaluated, Failed, Spooled
+from evoring.peer.quorum.imports import Reach
 from evoring.peer.search.islands import OPEN, Islands
 from evoring.peer.snapshots.manifest import (
     Head,
@@ -46,7 +47,8 @@ class State:
         self.outbox = outbox
         self.is_restored = False
         self.imports: dict[str, tuple[int, bytes]] = {}
-        self.seeks_imports = False
+        self.is_importing = False
+        self.reach: Reach | None = None  # once a fork's peer has looked for the old folders
         self.reserved = 0  # evaluations that an import is about to submit, and that the budget must leave room for
         self.failures = 0
         self.infeasible = self.pruned = 0
@@ -65,10 +67,6 @@ class State:
     def vector(self) -> VersionVector:
         current = Session(self._ctx.session, self._ctx.members.mine.incarnation, self._step, self._made, self._began)
         return msgspec.structs.replace(self._vector, current=current)
-
-    @property
-    def is_importing(self) -> bool:
-        return self.seeks_imports or any(left for left, _ in self.imports.values())
 
     def new_number(self) -> int:
         self._next_number += 1

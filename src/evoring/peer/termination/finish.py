@@ -1,7 +1,9 @@
 """Stop rules, this peer's done report, and the declaration that the run is finished (P5, P7).
 
 A peer is done when a stop rule is met, nothing is in flight, its outbox is empty and its state is saved, here or on a
-holder. Only a change of the rules that it had missed wakes it again. Migrants never do, so acknowledgements do the job
+holder. In a fork, the ring must also owe no old folder, unless an operator has stopped it.
+
+Only a change of the rules that it had missed wakes it again. Migrants never do, so acknowledgements do the job
 of Safra's message counts. When every peer is done or retired, the token's holder proposes a config in which the run is
 finished, if nobody has results left. So a join and the finish cannot both win.
 """
@@ -180,7 +182,9 @@ class Termination:
         return not self._replicator.has_unsaved_results and self.reason() is not None and not self.is_busy()
 
     def is_busy(self) -> bool:
-        is_importing = self._state.is_importing and not self._register.run_state.stop_asked
+        is_importing = (
+            self._state.is_importing or self._register.owes_imports
+        ) and not self._register.run_state.stop_asked
         return bool(self._state.outbox) or self._breeder.in_flight or is_importing
 
     def may_work(self) -> bool:

@@ -16,6 +16,7 @@ from evoring.model.vitals import Build, Vitals
 from evoring.peer.context import Context
 from evoring.peer.membership.config import Config
 from evoring.peer.membership.totals import Totals
+from evoring.peer.quorum.imports import Reach
 from evoring.peer.restart.survey import Heard
 from evoring.peer.rpc.calls import Message
 from evoring.peer.snapshots.manifest import Losses, Session
@@ -67,6 +68,7 @@ class Row(Message, frozen=True, gc=False):
     in_flight: tuple[InFlight, ...] = ()
     advanced: int = 0  # evaluations that a restart would take up again
     done_under: int = -1  # this version of the rules, so that these counts are its last
+    reach: Reach | None = None
 
     @property
     def totals(self) -> Totals:

@@ -1,4 +1,4 @@
-"""The run that a simulated fork imports from: its disks after a power cut, and which place imports which."""
+"""The run that a simulated fork imports from: its disks after a power cut."""
 
 import asyncio
 from collections.abc import Callable, Iterator, Sequence
@@ -9,7 +9,6 @@ from msgspec.structs import replace
 
 from evoring.fork.results import OldResults
 from evoring.model.search import ArchiveSettings, Fork, IslandSettings, Search
-from evoring.peer.ports import EventLog
 from evoring.proving.check.leaders import BEHIND_S
 from evoring.proving.history import Evaluation, Event, History, Inherited
 from evoring.proving.scenario import Load, RingSettings, Scenario
@@ -45,7 +44,6 @@ def fork_of(new: Scenario) -> Fork:
 class OldRun:
     def __init__(self, new: Scenario, history: History, ended_s: float, images: Sequence[bytes]) -> None:
         self.images = images
-        self.importers: dict[int, int] = {}  # a place, by old folder
         sign, fork = new.search.problem.sign, new.fork
         bonus = 0.0 if fork.fitness == "same" else OLD_BONUS * sign
         archived = {event.fields["id"] for event in history.all(Event) if event.event == "archived"}
@@ -59,15 +57,14 @@ class OldRun:
 
 
 class OldFolders:
-    """The source of one place. Like a launcher's peer, it claims the folder of its own number at its launch."""
+    """The source of one place. Like a launcher's peer, it sees every folder, and that of its number is its own."""
 
-    def __init__(self, old: OldRun, fork: Fork, place: int, log: EventLog) -> None:
+    where = ""
+
+    def __init__(self, old: OldRun, fork: Fork, place: int) -> None:
         self._old = old
         self._fork = fork
         self._place = place
-        self._log = log
-        if place < len(old.images) and place not in old.importers:
-            self._claim(place)
 
     def call(self, work: Callable[[], T]) -> asyncio.Future[T]:
         loop = asyncio.get_running_loop()
@@ -75,20 +72,11 @@ class OldFolders:
         loop.call_later(READ_S, lambda: None if future.done() else future.set_result(result))
         return future
 
-    def claimed(self) -> dict[str, str]:
-        return {str(folder): str(folder) for folder, place in self._old.importers.items() if place == self._place}
-
-    def claim(self) -> bool:
-        unclaimed = [folder for folder in range(len(self._old.images)) if folder not in self._old.importers]
-        if unclaimed:
-            self._claim(unclaimed[0])
-        return bool(unclaimed)
-
-    def _claim(self, folder: int) -> None:
-        self._old.importers[folder] = self._place
-        self._log("folder_claimed", folder=folder)
+    def look(self) -> tuple[dict[int, str], int | None]:
+        folders = {id: str(id) for id in range(len(self._old.images))}
+        return folders, self._place if self._place in folders else None
 
     @contextmanager
-    def open(self, folder: str) -> Iterator[OldResults]:
+    def open(self, folder: str, copy_of: int | None) -> Iterator[OldResults]:
         with closing(Medium(self._old.images[int(folder)]).connection) as connection:
-            yield OldResults(connection, self._fork, int(folder), range(len(self._old.images)))
+            yield OldResults(connection, self._fork, int(folder), copy_of)

@@ -85,8 +85,8 @@ class Process:
         rng, seat = stage.rng(f"peer/{self.pid}"), f"{place.host}:/data/{place.id}"
         ports = Ports(check.network, self._disk, evaluator, rng, place.wall_clock, self._log, seat)
         if stage.old and self.address in stage.places:  # a stranger has no place, and so no folder
-            source = OldFolders(stage.old, stage.run.fork, place.id, self._log)
-            ports = dataclasses.replace(ports, on_evolving=functools.partial(begin_importing, source))
+            source = OldFolders(stage.old, stage.run.fork, place.id)
+            ports = dataclasses.replace(ports, on_evolving=functools.partial(begin_importing, source, evaluator.works))
         peer = self.peer = Peer(stage.run, self._id, ports, self.join)
         self._api = PeerApi(peer)
         refused.add_done_callback(lambda _: peer.shut_down())

@@ -243,12 +243,11 @@ class _World:
             await asyncio.sleep(1.0)
 
     def _scoring_s(self) -> float:
-        """Time to score every old result again, if a machine that is up has an import left and no stop puts it off."""
+        """Time to score every old result again, if an import is left and no stop puts it off."""
         old, scenario = self._stage.old, self._stage.scenario
         if old is None or any(isinstance(fault, Stop) for fault in scenario.faults):
             return 0.0
-        places = unfinished_imports(self._stage.history, len(old.images)).values()
-        is_due = any(place is None or self._machines[place].processes for place in places)
+        is_due = bool(unfinished_imports(self._stage.history, len(old.images)))
         return EVALUATIONS_PER_IMPORT * len(old.results) * scenario.workload.cost_s * is_due
 
     async def _sample_usage(self) -> None:

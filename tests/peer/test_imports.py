@@ -1,0 +1,176 @@
+"""A fork owes every old folder until it is read or given up, whatever becomes of the folders and the peers."""
+
+import asyncio
+import itertools
+import re
+import tomllib
+from contextlib import closing
+
+import pytest
+
+from evoring import Result
+from evoring.fork.results import OldResults
+from evoring.model.record import seal
+from evoring.model.search import ArchiveSettings, IslandSettings, StopRules
+from evoring.peer.ports import Failed
+from evoring.peer.search.breeder import Breeder
+from evoring.peer.storage import blobs
+from evoring.proving.faults import Drain, Kill, Leave, Retire, Stop
+from evoring.proving.history import Event
+from evoring.proving.scenario import ForkSettings
+from evoring.proving.sim.disk import Medium
+from evoring.proving.sim.evaluator import Evaluator
+from evoring.proving.sim.old_run import OldFolders
+from tests.peer.test_recover import insist
+from tests.peer.watched import calm, events, evolving, watch
+
+
+def fork(peers, old_peers, *faults, fitness="same", duration_s=30, archive=None):
+    """Its stop rule is met at once, so only the import keeps it from finishing."""
+    islands, stop = IslandSettings(count=1, population=20), StopRules(evaluations=1)
+    old = ForkSettings(peers=old_peers, fitness=fitness)
+    return calm(peers, islands, archive, stop, warm_up=0, duration_s=duration_s, fork=old, faults=faults)
+
+
+def follow(scenario, script, must_pass=False):
+    """Runs the coroutine `script(stage, machines)` beside the fork, from its start."""
+    tasks = []
+
+    def look(stage, machines):
+        machines = machines[scenario.fork.peers :]  # the old run's come first
+        if stage.old and not tasks and len(evolving(machines)) == len(machines):
+            tasks.append(stage.loop.create_task(script(stage, machines)))
+
+    run = watch(scenario, look, every_s=0.1, must_pass=must_pass)
+    tasks[0].result()
+    return run
+
+
+def hide(monkeypatch, hidden):
+    """Those pairs of a place and a folder, for as long as they are in the set."""
+    look = OldFolders.look
+
+    def look_at_some(source):
+        folders, own = look(source)
+        return {id: where for id, where in folders.items() if (source._place, id) not in hidden}, own
+
+    monkeypatch.setattr(OldFolders, "look", look_at_some)
+
+
+def read_before_the_finish(run):
+    finished = min(each.time for each in events(run, "finished"))
+    return {int(each.fields["folder"]) for each in events(run, "import_read") if each.time < finished}
+
+
+async def obstacles(machine):
+    return {each.kind: each for each in (await insist(machine, "status")).obstacles}
+
+
+def test_folders_that_are_away_at_the_start_are_waited_for(monkeypatch):
+    async def script(stage, machines):
+        await asyncio.sleep(15)
+        hidden.clear()
+
+    hide(monkeypatch, hidden := set(itertools.product(range(3), repeat=2)))
+    run = follow(fork(3, 3), script, must_pass=True)
+    assert read_before_the_finish(run) == {0, 1, 2}
+    assert min(each.time for each in events(run, "imported")) > 15
+
+
+def test_imported_is_logged_only_when_no_folder_is_needed():
+    run = watch(fork(2, 7))
+    assert {each.peer for each in events(run, "imported")} == {0, 1}
+    assert min(each.time for each in events(run, "imported")) >= max(each.time for each in events(run, "import_read"))
+    assert sorted(int(each.fields["folder"]) for each in events(run, "importing")) == list(range(7)), "each once"
+
+
+def test_others_import_the_folder_of_a_peer_that_is_given_up():
+    run = watch(fork(4, 4, Leave(at_s=1, victims=(3,)), Retire(at_s=10, victims=(3,)), fitness="declared"))
+    assert events(run, "importing", 3) and not events(run, "import_read", 3)
+    assert read_before_the_finish(run) == {0, 1, 2, 3}
+
+
+def test_others_import_the_folder_of_a_peer_that_comes_back_without_it(monkeypatch):
+    async def script(stage, machines):
+        await asyncio.sleep(1)
+        hidden.update((2, folder) for folder in range(3))
+
+    hide(monkeypatch, hidden := set())
+    run = follow(fork(3, 3, Kill(at_s=1.5, for_s=5, victims=(2,)), fitness="declared"), script, must_pass=True)
+    assert events(run, "importing", 2) and not events(run, "import_read", 2)
+    assert read_before_the_finish(run) == {0, 1, 2}
+
+
+def test_a_dead_machine_is_imported_from_its_copies_and_owed_until_it_is_given_up(monkeypatch):
+    async def script(stage, machines):
+        await asyncio.sleep(5)
+        assert "not_imported" in await obstacles(machines[0])
+        await asyncio.sleep(15)
+        status, obstacle = await insist(machines[0], "status"), (await obstacles(machines[0]))["not_imported"]
+        assert status.state == "running" and "old peer 3" in obstacle.message
+        copies = [e for e in stage.history.all(Event) if e.event == "import_read" and e.fields["copy_of"] is not None]
+        assert {(each.peer, each.fields["copy_of"]) for each in copies} == {(0, 3), (1, 3), (2, 3)}
+        assert all(each.fields["kept"] for each in copies)
+        assert {each.peer for each in stage.history.all(Event) if each.event == "imported"} == {0, 1, 2}
+        (value,) = re.findall(r"`evoring configure 'fork.without=(.*)'`", obstacle.remedy)
+        await insist(machines[1], "configure", {"fork.without": tomllib.loads(f"value = {value}")["value"]})
+        await asyncio.sleep(10)
+        assert (await insist(machines[0], "status")).state == "finished" and not await obstacles(machines[0])
+
+    hide(monkeypatch, set(itertools.permutations(range(4), 2)))
+    follow(fork(3, 4, duration_s=40), script)
+
+
+def test_a_peer_is_drained_after_a_stop_and_the_others_take_its_folder_up():
+    async def script(stage, machines):
+        assert "importing" in await obstacles(machines[0])
+        await asyncio.sleep(25)
+        status = await insist(machines[0], "status")
+        assert (status.state, status.members) == ("finished", (0, 1, 2))
+        assert "`evoring continue`" in (await obstacles(machines[0]))["not_imported"].remedy
+        await insist(machines[0], "continue", {"evaluations": 10_000})
+        await asyncio.sleep(30)
+        assert not await obstacles(machines[0])
+
+    faults = Stop(at_s=1), Drain(at_s=12, victims=(3,))
+    run = follow(fork(4, 4, *faults, fitness="declared", duration_s=60), script)
+    assert {each.fields["folder"] for each in events(run, "import_read") if each.peer != 3} == set("0123")
+
+
+def test_what_was_archived_is_archived_again_whatever_the_room():
+    run = watch(fork(3, 3, archive=ArchiveSettings(size=10, disk_mb=0.1)))
+    assert read_before_the_finish(run) == {0, 1, 2}  # and the checker demands each entry
+
+
+@pytest.mark.parametrize(("outage_s", "is_noticed"), [(8.0, True), (0.001, False)])
+def test_an_outage_while_results_are_scored_again_fails_none(outage_s, is_noticed, monkeypatch):
+    submit, works, began = Breeder.submit, Evaluator.works, []
+
+    def is_out():
+        return began and asyncio.get_running_loop().time() < began[0] + outage_s
+
+    def fail_meanwhile(breeder, *job):
+        began.append(asyncio.get_running_loop().time())
+        return asyncio.sleep(0.01, Failed(0, "the data is away", "", 0.0)) if is_out() else submit(breeder, *job)
+
+    monkeypatch.setattr(Breeder, "submit", fail_meanwhile)
+    monkeypatch.setattr(Evaluator, "works", lambda own: asyncio.sleep(0.01, False) if is_out() else works(own))
+    run = watch(fork(1, 1, fitness="declared"))
+    assert [each.fields["failed"] for each in events(run, "import_read")] == [0]
+    assert bool(events(run, "import_waits")) == is_noticed
+
+
+def test_a_blob_that_is_on_no_island_never_stands_in_for_a_member():
+    """A fork of format 2 kept the records of the run before it, as the parents of its references."""
+
+    async def script(stage, machines):
+        with closing(Medium(stage.old.images[0]).connection) as connection:
+            connection.execute("DELETE FROM archive")
+            before = OldResults(connection, stage.run.fork, 0)
+            records = [before.read(item.id) for item in before.items]
+            for bonus in range(100, 110):
+                blobs.put(connection, 0, [seal(r.id, r.open().structure, (), Result(bonus)) for r in records])
+            after = OldResults(connection, stage.run.fork, 0)
+            assert records and [after.read(item.id) for item in after.items] == records
+
+    follow(fork(1, 1, duration_s=5), script)
