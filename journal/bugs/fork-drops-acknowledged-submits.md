@@ -6,10 +6,10 @@
 
 **Cause** The finish marks every leader as archived. The import sent them, best first, through the submits' share of the budget. The real submits came last, found no room, and fell below the floor as ordinary results.
 
-**Fix** What the old run acknowledged is archived again whatever the budget, as after a drain. The check for room is gone from the import.
+**Fix** No archived entry is left out any more. Before it reads a folder, a peer estimates the size of the whole old archive from it. If that is over 1.1 times the new ring's budget, the import waits, and `status` gives the `configure` command.
 
-**Test** `test_what_was_archived_is_archived_again_whatever_the_room` in `tests/peer/test_imports.py`. The checker no longer excuses an entry for want of room.
+**Test** `test_what_was_archived_is_archived_again_...` and `test_an_old_archive_that_does_not_fit_...` in `tests/peer/test_imports.py`. The checker no longer excuses an entry for want of room.
 
-**Cost** A fork onto fewer peers, or with a smaller `archive.disk_mb`, can exceed that budget by the size of the old archive. It then refuses submits until the budget is raised.
+**Cost** With the new leaders, a disk may hold up to twice its budget. A fork into much less room needs an operator.
 
-**Tried and failed** Rejected: sending the poor entries first. The old leaders would then be only leaders, and better results would push out entries that had been acknowledged. Also rejected: waiting for room, which would stall a fork with unchanged settings whenever its segments are cut differently.
+**Tried and failed** Archiving whatever the budget, as after a drain: one random scenario then held 3.2 times its budget. Rejected: sending the poor entries first. The old leaders would then be only leaders, and better results would push out entries that had been acknowledged.

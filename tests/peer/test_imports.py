@@ -137,9 +137,16 @@ def test_a_peer_is_drained_after_a_stop_and_the_others_take_its_folder_up():
     assert {each.fields["folder"] for each in events(run, "import_read") if each.peer != 3} == set("0123")
 
 
-def test_what_was_archived_is_archived_again_whatever_the_room():
-    run = watch(fork(3, 3, archive=ArchiveSettings(size=10, disk_mb=0.1)))
+def test_what_was_archived_is_archived_again_though_the_leaders_have_most_of_the_room():
+    run = watch(fork(3, 3, archive=ArchiveSettings(size=60, disk_mb=0.3)))
     assert read_before_the_finish(run) == {0, 1, 2}  # and the checker demands each entry
+    assert not events(run, "import_waits")
+
+
+def test_an_old_archive_that_does_not_fit_waits_for_the_room_that_status_asks_for():
+    run = watch(fork(3, 3, archive=ArchiveSettings(size=2, disk_mb=0.02)))
+    assert read_before_the_finish(run) == {0, 1, 2}
+    assert events(run, "import_waits") and min(each.time for each in events(run, "importing")) > 30
 
 
 @pytest.mark.parametrize(("outage_s", "is_noticed"), [(8.0, True), (0.001, False)])

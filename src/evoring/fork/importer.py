@@ -157,6 +157,7 @@ class _Importer:
                 intake.note(Imports(members=old.members))
                 for owner in old.copies if part.copy_of is None else ():
                     intake.progress.setdefault(Part(part.folder, owner).name, UNBEGUN)
+                await intake.await_room(old.archive_bytes)
                 counts = await self._reader.take_in(old, part.name, where)
         except MAY_PASS as error:
             intake.log("import_waits", error=f"{where}: {error}")

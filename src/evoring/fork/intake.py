@@ -4,10 +4,14 @@ They take the paths of the peer's own results, so every promise covers them from
 """
 
 import asyncio
+import math
 from collections.abc import Awaitable, Callable, Iterable
 from typing import Literal
 
+from msgspec.structs import replace
+
 from evoring.model.record import Record
+from evoring.peer.archive.budget import LEADERS_SHARE, budget_of
 from evoring.peer.membership import peerset
 from evoring.peer.membership.peerset import PeerSet
 from evoring.peer.node import Node
@@ -19,6 +23,7 @@ from evoring.peer.waiting import until
 
 LOOK_S = 0.1
 RETRY_S = 2.0
+OLD_ARCHIVE_SHARE = 2 - LEADERS_SHARE  # with the new leaders, no disk then holds over twice its budget
 
 Outcome = Literal["known", "added", "failed"]
 
@@ -79,6 +84,20 @@ class Intake:
     async def until_open(self) -> None:
         await until(self._node.register.listeners, lambda: self.is_open)
 
+    async def await_room(self, archive_bytes: float) -> None:
+        """For an old archive of this size. It was acknowledged, so no part of it may be left out."""
+        ctx, state = self._node.ctx, self._node.state
+
+        def budgets() -> float:
+            return archive_bytes / len(ctx.config.spans) / budget_of(ctx).segment_bytes
+
+        if budgets() > OLD_ARCHIVE_SHARE and (reach := state.reach):
+            needs_mb = math.ceil(2 * budgets() * ctx.run.archive.disk_mb)  # and as much for the new run
+            self.log("import_waits", error=f"the old archive needs `evoring configure archive.disk_mb={needs_mb}`")
+            state.reach = replace(reach, needs_disk_mb=needs_mb)
+            await until(self._node.register.listeners, lambda: budgets() <= OLD_ARCHIVE_SHARE)
+            state.reach = reach
+
     async def catch_up(self) -> bool:
         """With the run state of every live peer. False without a majority."""
         return await self._node.register.read_with_writeback(thorough=True) is not None
@@ -111,7 +130,7 @@ class Intake:
         self, old: Record, island: int | None, archived: bool, rescore: Callable[[], Awaitable[Record | None]] | None
     ) -> Outcome:
         """Without `rescore` it keeps its old score. A saved outbox forgets which results are for the archive, so such
-        a one is added only once it is there. It was acknowledged, so as after a drain it stays whatever the budget."""
+        a one is added only once it is there."""
         node, record = self._node, old
         await self._await_a_turn()
         found = await node.lookup.find_nearby(old.id) if island is None or rescore else None

@@ -13,8 +13,9 @@ from evoring.model.candidate import ID_BYTES
 from evoring.model.errors import InvalidInput
 from evoring.model.record import Record
 from evoring.model.search import Fork
+from evoring.peer.archive.budget import charge
 from evoring.peer.membership import peerset
-from evoring.peer.membership.config import Config
+from evoring.peer.membership.config import KEYS, Config
 from evoring.peer.quorum import stored
 from evoring.peer.snapshots.manifest import EMPTY_SLOT
 from evoring.peer.snapshots.store import read_everything
@@ -67,7 +68,9 @@ class OldResults:
             distance = (here - config.spans[config.span_of(label[0])]) % len(config.members) if config.members else 0
             return distance, -label[1] * fork.sign, label[0]
 
-        for id, fitness, _, retention in sorted(archive.labels(connection) if copy_of is None else (), key=turn):
+        labels = archive.labels(connection) if copy_of is None else []
+        self.archive_bytes = _whole_archive_bytes(labels, config)
+        for id, fitness, _, retention in sorted(labels, key=turn):
             if retention > Retention.LEADER or (fitness * fork.sign, id) >= run_state.floor.rank:
                 items[id] = items.get(id, Item(id))._replace(archived=retention > Retention.LEADER)
         self.items = list(items.values())
@@ -103,6 +106,12 @@ class OldResults:
 
     def _among(self, saved: dict[bytes, tuple[int, bytes]], id: bytes) -> Record | None:
         return archive.get(self._connection, id) or (blobs.get(self._connection, *saved[id]) if id in saved else None)
+
+
+def _whole_archive_bytes(labels: list[archive.LabelRow], config: Config) -> float:
+    """Ids are hashes, so the segments that one folder holds are a fair sample."""
+    keys = sum((end - first - 1) % KEYS + 1 for first, end in {config.span_of(label[0]) for label in labels})
+    return sum(charge(size) for _, _, size, retention in labels if retention > Retention.LEADER) * KEYS / (keys or 1)
 
 
 @contextmanager

@@ -48,6 +48,10 @@ class Importers:
         if run_state.stop_asked:
             message = f"The import was cut short, without {_folders(owed)}."
             yield views.Obstacle("not_imported", message, [], "Keep the old folders. `evoring continue` takes it up.")
+        elif needs_mb := max((reach.needs_disk_mb for reach in self._reaches.values()), default=0):
+            message = "The import waits, since the old run's archive does not fit in `archive.disk_mb`."
+            remedy = f"Add machines, or allow more with `evoring configure archive.disk_mb={needs_mb}`."
+            yield views.Obstacle("not_imported", message, [], remedy)
         elif self.have_looked and not owed:
             message = "No peer has found an old folder to import, and the run cannot finish without them."
             yield views.Obstacle("not_imported", message, [], f"{GIVE_FROM} `evoring stop` ends the run as it is.")

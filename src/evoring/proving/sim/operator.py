@@ -71,6 +71,9 @@ class Operator:
 
     async def _follow(self, advice: str, ids: Sequence[int], peer: int, *tried: str) -> None:
         """Of the commands that the advice names, the first that needs no machine which is gone."""
+        if room := re.search(r"`evoring configure (archive.disk_mb)=(\d+)`", advice):
+            await self.clients.insist("configure", {room[1]: int(room[2])}, REMEDY_S, [peer])
+            self.acted_at = self._stage.now()
         named = re.findall(r"`evoring (start --anew|start|retire|recover)\b|(without --join)", advice)
         command = next((each for each in map("".join, named) if each not in tried), None)
         if command is None or (command == "retire" and not ids):
