@@ -42,18 +42,17 @@ class Entries {
   }
 }
 
-function showTop({ value: top, time, error }, entries, status) {
+function showTop({ value: top, time, error }, entries, status, isLive) {
   const reason = error?.message;
   byId("top-stale").hidden = !(top && reason);
   byId("top-card").classList.toggle("outdated", Boolean(reason));
   if (!top) return show("top-note", "No leaderboard can be read yet.");
   show("top-stale", reason && `Not current: ${reason}. This is the list of ${moment(time)}.`);
   const { candidates, unreachable, exact_to: exactTo } = top;
-  const digits = digitsFor(candidates.slice(0, 10).map((each) => each.fitness), 6, 10);
   const row = ({ id, fitness, archived }, index) => [
     id,
     `${index + 1}${index < exactTo ? "" : "?"}`,
-    candidateLink(id, significant(fitness, digits)),
+    candidateLink(id, exactly(fitness)),
     html("code", {}, id.slice(0, 8)),
     archived ? "archived" : "leader",
     html("code", {}, entries.get(id).brief ?? "…"),
@@ -61,7 +60,7 @@ function showTop({ value: top, time, error }, entries, status) {
   show("top", table({ Rank: "quiet", Fitness: "strong", Id: "quiet optional", Kept: "quiet", Structure: "clipped" }, candidates.map(row)));
   show(
     "top-note",
-    !reason && (exactTo < candidates.length ? `Only the first ${count(exactTo)} ranks are sure to be exact. ` : "These ranks are exact. "),
+    !reason && (exactTo < candidates.length ? `Only the first ${count(exactTo)} ranks are sure to be exact. ` : isLive ? "These ranks are exact. " : "These ranks were exact at the finish. "),
     unreachable > 0 && `${counted(unreachable, "peer")} could not be asked. `,
     `An archived candidate is kept for ever, a leader while it is among the best ${count(status.leaders)}.`,
   );
@@ -121,7 +120,7 @@ function showSearch(status, { value, time, error }) {
     [`Lineages that ${status.state === "finished" ? "headed" : "head"} an island`, count(status.lineages)],
   ]));
   const row = ({ id, fitness, lineage, alive }) =>
-    [lineage, html("code", {}, lineage.slice(0, 8)), candidateLink(id, significant(fitness)), alive ? `${heads} an island` : `${heads} none`];
+    [lineage, html("code", {}, lineage.slice(0, 8)), candidateLink(id, exactly(fitness)), alive ? `${heads} an island` : `${heads} none`];
   show("lineages", table({ Lineage: "", "Its best": "strong", State: "quiet" }, value?.candidates.map(row) ?? []));
   show("lineages-note", value && error && `Not current: ${error.message}. This is the list of ${moment(time)}.`);
 }

@@ -12,13 +12,8 @@ function significant(value, digits = 6) {
   return size !== 0 && (size < 1e-3 || size >= 1e7) ? rounded.toExponential() : String(rounded);
 }
 
-// Enough digits to tell these values apart, if a few more will do.
-function digitsFor(values, least, most) {
-  const distinct = (digits) => new Set(values.map((value) => value.toPrecision(digits))).size;
-  let digits = least;
-  while (digits < most && distinct(digits) < distinct(most)) digits++;
-  return digits;
-}
+// Every digit, as `evoring top` has it. Leaders may differ only in the last.
+const exactly = (value) => significant(value, 17);
 
 const TIME_UNITS = [["d", 86400], ["h", 3600], ["min", 60], ["s", 1]];
 

@@ -10,16 +10,27 @@ const HIDDEN_LAPS = 30;
 const LAST_COUNTS_MS = 200; // they arrive up to a lap after the finish, when the peer may be about to exit
 const WATCH_S = 25;
 
-const [overview, ring, best, leaders, lineages, failures] = Array.from({ length: 6 }, () => new Reading());
-const entries = new Entries();
-const progress = new Progress();
-const membership = new Membership();
+const overview = new Reading();
+let ring, best, leaders, lineages, failures, entries, progress, membership;
 const ringView = new RingView(byId("ring"));
 let panel = {}; // what the address's fragment has opened
-let finalEpoch = null; // in which the best was read after the finish, and so stays true without a majority
+let finalEpoch; // in which the best was read after the finish, and so stays true without a majority
 let finishedAt = -Infinity;
 let isGathering = false;
 let wake = () => {}; // ends the wait between two refreshes
+
+// The same run file may be begun again, with the same id and key, and nothing of the old run must stay on the page.
+function forgetTheRun() {
+  [ring, best, leaders, lineages, failures] = Array.from({ length: 5 }, () => new Reading());
+  [entries, progress, membership, finalEpoch] = [new Entries(), new Progress(), new Membership(), null];
+  show("top");
+}
+
+// Within one run, neither the epoch nor the best goes back.
+function isAnotherRun(status, known) {
+  const sign = status.direction === "maximize" ? 1 : -1;
+  return status.epoch < known?.epoch || sign * status.best?.fitness < sign * best.value?.fitness;
+}
 
 function render() {
   const status = overview.value?.status;
@@ -33,7 +44,7 @@ function render() {
   ringView.draw(members, status, isLive);
   membership.draw(status);
   progress.draw(ring.value?.history ?? [], status, best);
-  showTop(leaders, entries, status);
+  showTop(leaders, entries, status, isLive);
   showScatter(leaders, entries);
   showSearch(status, lineages);
   showRestarts(members);
@@ -46,20 +57,46 @@ function render() {
 
 // An answer that was on its way during the finish must not undo it.
 async function readOverview() {
-  const [answer, known] = [await read("overview"), overview.value];
-  return known?.status.state === "finished" && known.status.epoch > answer.status.epoch ? known : answer;
+  const asked = performance.now();
+  const answer = await read("overview");
+  if (finishedAt > asked && overview.value.status.epoch > answer.status.epoch) return overview.value;
+  if (isAnotherRun(answer.status, overview.value?.status)) forgetTheRun();
+  return answer;
+}
+
+function doubtTheBest() {
+  const status = overview.value?.status;
+  const isFinal = status?.state === "finished" && finalEpoch === status.epoch && (!overview.error || hasExited(overview));
+  const doubt = new Error(overview.error ? "there is no news from this peer" : "this peer cannot be sure of the best now");
+  if (!isFinal) best.error = leaders.error = lineages.error = doubt;
+}
+
+// What the page shows may be out of date, so it is marked until the peer has answered again.
+function doubtEverything() {
+  if (overview.error || !overview.value) return;
+  overview.error = Object.assign(new Error("the page is asking again"), { isChecking: true });
+  doubtTheBest();
+  render();
+}
+
+async function refresh() {
+  const failed = () => [ring, leaders, lineages].filter((each) => each.error);
+  const before = failed();
+  await refreshOnce();
+  // The verdict was read before whatever made that read fail.
+  if (!overview.error && overview.value.status.best && failed().some((each) => !before.includes(each))) {
+    doubtEverything();
+    await refreshOnce();
+  }
 }
 
 // Only the best, the leaders, the lineages and the failures make the peer ask others.
-async function refresh() {
+async function refreshOnce() {
   await overview.refresh(readOverview);
   const status = overview.value?.status;
-  const isFinal = status?.state === "finished" && finalEpoch === status.epoch;
-  if (overview.error || !status.best) {
-    const doubt = new Error(overview.error ? "there is no news from this peer" : "this peer cannot be sure of the best now");
-    if (!isFinal) best.error = leaders.error = lineages.error = doubt;
-    if (overview.error) return;
-  } else best.set(status.best);
+  if (overview.error || !status.best) doubtTheBest();
+  else best.set(status.best);
+  if (overview.error) return;
   progress.note(status);
   membership.note(status);
   if (status.failure_causes.length && !document.hidden && !isGathering) gatherFailures(status);
@@ -105,6 +142,7 @@ function showOwnFault(error) {
 async function keepRefreshing() {
   for (;;) {
     const woken = new Promise((resolve) => (wake = resolve));
+    if (!document.hidden && peerNow() - overview.time > WATCH_S) doubtEverything(); // the machine has slept
     await refresh().then(render).catch(showOwnFault);
     const usualMs = document.hidden ? 1000 * WATCH_S : REFRESH_MS;
     const timer = setTimeout(wake, performance.now() - finishedAt < REFRESH_MS ? LAST_COUNTS_MS : usualMs);
@@ -118,6 +156,7 @@ async function keepRefreshing() {
 function watchForTheFinish() {
   const tabs = new BroadcastChannel(viewingKey);
   const finish = (answer) => {
+    if (answer.status.epoch < overview.value?.status.epoch) return wake(); // the run has been continued, or begun again
     overview.set(answer);
     finishedAt = performance.now();
     showVerdict(overview);
@@ -169,7 +208,12 @@ for (const region of document.querySelectorAll(".scroll")) region.addEventListen
 addEventListener("input", render);
 addEventListener("resize", render);
 addEventListener("hashchange", followTheAddress);
-document.addEventListener("visibilitychange", () => document.hidden || wake());
+document.addEventListener("visibilitychange", () => {
+  if (document.hidden) return;
+  if (1000 * (peerNow() - overview.time) > 2 * REFRESH_MS) doubtEverything();
+  wake();
+});
+forgetTheRun();
 keepRefreshing();
 if (location.hash) followTheAddress();
 watchForTheFinish();

@@ -12,7 +12,8 @@ const sleep = (ms) => new Promise((slept) => setTimeout(slept, ms));
 function send(path, headers, timeoutMs) {
   return fetch(`v1/${path}`, { headers, signal: AbortSignal.timeout(timeoutMs) }).catch((error) => {
     check.at = -Infinity;
-    throw new Error(error.name === "TimeoutError" ? `no answer within ${timeoutMs / 1000} s` : "no connection");
+    const isGone = error.name !== "TimeoutError";
+    throw Object.assign(new Error(isGone ? "no connection" : `no answer within ${timeoutMs / 1000} s`), { isGone });
   });
 }
 

@@ -9,10 +9,13 @@ const icon = (level) =>
   "data:image/svg+xml,%3Csvg xmlns='http://www.w3.org/2000/svg' viewBox='0 0 16 16'%3E%3Ccircle cx='8' cy='8' r='5.5' " +
   `fill='none' stroke='%23${LEVEL_COLOURS[level] ?? "cf8100"}' stroke-width='${level === "attention" ? 5 : 3}'/%3E%3C/svg%3E`;
 
+// A run that has finished is still finished when its peers have exited. Any other state may have changed, and so may
+// that if the peer is only silent, or if something else answers.
+const hasExited = ({ value, error }) => Boolean(error?.isGone) && value?.health.level === "finished";
+
 function showVerdict({ value, time, error }) {
-  // A run that has finished is still finished when its peers have exited. Any other state may have changed.
-  const isKnown = value && (!error || value.health.level === "finished");
-  const unknown = { level: "stale", label: error?.status === 401 ? "wrong key" : "no contact", headline: "" };
+  const isKnown = value && (!error || hasExited({ value, error }));
+  const unknown = { level: "stale", label: error?.status === 401 ? "wrong key" : error?.isChecking ? "checking" : "no contact", headline: "" };
   const { level, label, headline } = isKnown ? value.health : unknown;
   byId("state").className = `badge ${level}`;
   byId("board").classList.toggle("outdated", !isKnown);
@@ -39,27 +42,30 @@ function describeRun({ run_id: id, problem, identity, status }) {
 }
 
 function showContact({ value, time, error }, members) {
-  byId("offline").hidden = byId("panel-stale").hidden = !error;
-  byId("panel-body").classList.toggle("outdated", Boolean(error) && value?.health.level !== "finished");
+  const isOver = hasExited({ value, error });
+  byId("offline").hidden = byId("panel-stale").hidden = !error || Boolean(error.isChecking);
+  byId("panel-body").classList.toggle("outdated", Boolean(error) && !isOver);
   if (!error) return;
-  const ended = value?.health.level === "finished" ? "The run has finished, and the" : "Not current: the";
+  const others = otherPeers(members, value?.status);
+  const elsewhere = others.length > 0 && html("p", {}, "The same page at other peers: ", others.map((member) => [dashboardLink(member), " "]));
+  const ended = isOver ? "The run has finished, and the" : "Not current: the";
   show("panel-stale", `${ended} peer that served this page does not answer.`, value && ` This is from ${moment(time)}, ${ago(time)}.`);
-  if (value?.health.level === "finished") {
+  if (isOver) {
     const again = "Its counts may lack the last seconds. `evoring export` writes the results, and " +
       "`evoring run --keep-serving` on the run's folder serves this page again.";
     byId("offline").className = "notice finished";
-    return show("offline", html("p", {}, "The run has finished, and this peer has exited."), quiet(withCode(again)));
+    const since = `That was so at ${moment(time)}, ${ago(time)}. If the run has been continued since, this page cannot know it.`;
+    return show("offline", html("p", {}, "The run has finished, and this peer has exited. ", since), quiet(withCode(again)), elsewhere);
   }
   const problem = error.status === 401
     ? "What answers at this address lacks the link's key, so it belongs to another run or program. `evoring status` prints the link of each."
     : "No news from this peer, and the page keeps trying.";
-  const others = otherPeers(members, value?.status);
   byId("offline").className = "notice attention";
   show(
     "offline",
     html("p", { role: "alert" }, withCode(problem)),
     quiet(value && `All below is from ${moment(time)}, ${ago(time)}. `, `The last try gave: ${error.message}.`),
-    others.length > 0 && html("p", {}, "The same page at other peers: ", others.map((member) => [dashboardLink(member), " "])),
+    elsewhere,
   );
 }
 
@@ -126,9 +132,10 @@ function showFigures(status, best, members, isLive) {
 // The peer thins its history to a few hundred samples, hours apart in a long run. So the page keeps what it has read.
 class Progress {
   #recent = [];
+  #vouched = []; // each best that the page has shown, when it first did and when it last did
 
-  note({ elapsed_s, best, evaluations_per_minute, state }) {
-    const sample = { elapsed_s, best: best?.fitness ?? null, per_minute: state === "running" ? evaluations_per_minute : null };
+  note({ elapsed_s, evaluations_per_minute, state }) {
+    const sample = { elapsed_s, per_minute: state === "running" ? evaluations_per_minute : null };
     this.#recent = [...this.#recent.filter((each) => each.elapsed_s < elapsed_s).slice(-RECENT_SAMPLES), sample];
   }
 
@@ -138,14 +145,19 @@ class Progress {
     const recent = end - start < end / 3 ? this.#recent : this.#recent.slice(-1);
     const from = recent[0]?.elapsed_s ?? end;
     const samples = [...history.filter((sample) => sample.elapsed_s < from), ...recent];
-    const points = (field) => samples.filter((each) => each[field] !== null).map((each) => [each.elapsed_s, each[field]]);
+    const points = (list, field) => list.filter((each) => each[field] !== null).map((each) => [each.elapsed_s, each[field]]);
     // The curve reaches the present only with a best that a majority has just vouched for (P4).
+    if (best.value && !best.error) {
+      if (this.#vouched.at(-2)?.[1] === best.value.fitness) this.#vouched.pop();
+      this.#vouched = [...this.#vouched.slice(-RECENT_SAMPLES), [end, best.value.fitness]];
+    }
     const sign = status.direction === "maximize" ? 1 : -1;
     const records = [];
-    for (const point of points("best")) if (!records.length || sign * point[1] > sign * records.at(-1)[1]) records.push(point);
-    const [vouched, charted] = [best.error ? undefined : best.value?.fitness, records.at(-1)?.[1]];
-    if (vouched !== undefined) records.push([end, sign * charted > sign * vouched ? charted : vouched]);
+    for (const point of [...points(history, "best"), ...this.#vouched].sort(([one], [other]) => one - other)) {
+      if (!records.length || sign * point[1] > sign * records.at(-1)[1]) records.push([Math.min(point[0], end), point[1]]);
+    }
+    if (this.#vouched.length) records.push([Math.max(Math.min(this.#vouched.at(-1)[0], end), records.at(-1)[0]), records.at(-1)[1]]);
     drawCurve("fitness", records, [start, end], { stepped: true });
-    drawCurve("throughput", points("per_minute"), [start, end], { fromZero: true });
+    drawCurve("throughput", points(samples, "per_minute"), [start, end], { fromZero: true });
   }
 }

@@ -1,0 +1,99 @@
+"""The page tells one story, of one run, and says when it is old."""
+
+from playwright.sync_api import expect
+
+from evoring.model import views
+from evoring.model.errors import Unsure
+from tests.web.browser import heights, needs_chromium
+from tests.web.fakes import FakeApi, make_run, serving
+from tests.web.test_dashboard import browser, obstacle, page, refresh, small, visit  # noqa: F401
+
+# ruff: noqa: F811
+
+pytestmark = needs_chromium
+FINISHED = {"state": "finished", "epoch": 9, "evaluations": 6000}
+NO_MAJORITY = {"obstacles": [obstacle("no_majority")], "best": None, "up": 1}
+AFTER_A_REFRESH = "async (ids) => { await refresh(); render(); return ids.map((id) => byId(id).innerText); }"
+
+
+def test_leaders_and_lineages_have_every_digit(page, small):
+    best = 1 + 96e-13
+    for number in range(12):
+        small.api.add(number, best)
+    visit(page, small)
+    for part in ("top", "lineages"):
+        expect(page.locator(f"#{part} tbody a").first).to_have_text(repr(best))
+
+
+def test_a_run_that_is_begun_again_replaces_the_finished_one(page, small):
+    api = small.api
+    api.changes = FINISHED
+    visit(page, small)
+    expect(page.locator("#state")).to_have_text("finished")
+    api.samples, api.changes = [], {"epoch": 1, "evaluations": 7, "best": None}
+    refresh(page)
+    expect(page.locator("#evaluations")).to_have_text("7")
+    expect(page.locator("#top tbody tr")).to_have_count(0)
+    expect(page.locator("#best-note")).to_have_text("none can be read")
+    expect(page.locator("#fitness .curve")).to_have_count(0)
+
+
+def test_a_finished_page_says_as_of_when_and_gives_way_to_another_run(page):
+    with serving(FakeApi(peers=3), make_run(3)) as served:
+        served.api.changes = FINISHED
+        visit(page, served)
+    refresh(page)
+    expect(page.locator("#state")).to_have_text("finished")
+    expect(page.locator("#offline")).to_contain_text("If the run has been continued since")
+    expect(page.locator("#top-note")).to_contain_text("were exact at the finish")
+    with serving(FakeApi(peers=3), make_run(3, "two"), served.port):
+        refresh(page)
+        expect(page.locator("#state")).to_have_text("wrong key")
+        expect(page.locator("#top-stale")).to_contain_text("Not current")
+
+
+def test_a_finished_peer_that_refuses_has_not_exited(page, small):
+    small.api.changes = FINISHED
+    visit(page, small)
+    small.api.error = Unsure("it is restarting")
+    refresh(page)
+    expect(page.locator("#state")).to_have_text("no contact")
+
+
+def test_the_curve_keeps_its_last_record_when_the_majority_goes(page, small):
+    api = small.api
+    api.samples, api.changes = [views.Sample(time, 0, time / 100, 0.0) for time in (0.0, 9.0)], {"elapsed_s": 20.0}
+    visit(page, small)
+    api.changes = {"elapsed_s": 23.0, **NO_MAJORITY}
+    refresh(page)
+    expect(page.locator("#best-note")).to_contain_text("cannot be read now")
+    expect(page.locator("#fitness")).to_have_attribute("aria-label", "From 0 to 0.38 in 23 s")
+    assert heights(page, "fitness") == sorted(heights(page, "fitness"))
+
+
+def test_old_data_is_marked_as_soon_as_the_tab_is_seen_again(page, small):
+    visit(page, small)
+    state = page.evaluate("""() => {
+        overview.time -= 15;
+        document.dispatchEvent(new Event("visibilitychange"));
+        return [byId("state").innerText, byId("board").classList.contains("outdated"), byId("best").innerText];
+    }""")
+    assert state == ["checking", True, "\N{EN DASH}"]
+    expect(page.locator("#state")).to_have_text("running, 1 down")
+    expect(page.locator("#best")).to_have_text("0.38")
+
+
+def test_a_majority_that_goes_in_the_middle_of_a_refresh_gives_one_story(page, small):
+    api = small.api
+
+    async def top(k, partial=False):
+        api.changes = NO_MAJORITY
+        raise Unsure("it reaches 1 of 12 peers")
+
+    visit(page, small)
+    page.evaluate("() => { window.setTimeout = () => 0; wake(); }")  # no refresh by itself after this one
+    refresh(page)
+    api.top = top
+    api.add("a record", 0.9)
+    up, stale = page.evaluate(AFTER_A_REFRESH, ["up", "top-stale"])
+    assert up == "1 / 12" and stale.startswith("Not current")
