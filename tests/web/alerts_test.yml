@@ -64,3 +64,23 @@ tests:
       - expr: count by (run) (ALERTS{alertstate="firing",alertname="EvoringRingDown"})
         eval_time: 88m
         exp_samples: [{labels: '{run="dead"}', value: 1}, {labels: '{run="never up"}', value: 1}]
+
+  - name: a continued run is down though a peer that was last seen at the finish has stayed away
+    interval: 1m
+    input_series:
+      - {series: 'up{job="evoring",instance="a"}', values: 1x4 0x30}
+      - {series: 'evoring_ring_state{job="evoring",instance="a",run="continued",state="finished"}', values: 0x3 1 stale}
+      - {series: 'evoring_ring_epoch{job="evoring",instance="a",run="continued"}', values: 1x3 2 stale}
+      - {series: 'up{job="evoring",instance="b"}', values: 1x14 0x20}
+      - {series: 'evoring_ring_state{job="evoring",instance="b",run="continued",state="finished"}', values: 0x3 1 0x9 stale}
+      - {series: 'evoring_ring_epoch{job="evoring",instance="b",run="continued"}', values: 1x3 2 3x9 stale}
+      - {series: 'up{job="evoring",instance="c"}', values: 1x4 0x30}
+      - {series: 'evoring_ring_state{job="evoring",instance="c",run="over",state="finished"}', values: 0x3 1 stale}
+      - {series: 'evoring_ring_epoch{job="evoring",instance="c",run="over"}', values: 1x3 2 stale}
+      - {series: 'up{job="evoring",instance="d"}', values: 1x3 0x31}
+      - {series: 'evoring_ring_state{job="evoring",instance="d",run="over",state="finished"}', values: 0x3 stale}
+      - {series: 'evoring_ring_epoch{job="evoring",instance="d",run="over"}', values: 1x3 stale}
+    promql_expr_test:
+      - expr: count by (run) (ALERTS{alertstate="firing",alertname="EvoringRingDown"})
+        eval_time: 30m
+        exp_samples: [{labels: '{run="continued"}', value: 1}]
