@@ -10,7 +10,7 @@ from evoring.cli import words
 from evoring.cli.target import ANY, Json, Partial, RunFile, Target, offering_partial
 from evoring.cli.terminal import print_json, say, warn
 from evoring.model import limits
-from evoring.model.export import REEVALUATED, Averaged, Exported
+from evoring.model.export import MANIFEST, REEVALUATED, Averaged, Exported
 from evoring.results.collect import Collected, from_disks, from_ring
 from evoring.results.export import destination, weights_needed, write_export
 from evoring.results.halving import field_for
@@ -49,7 +49,7 @@ def export(
     ranking = reevaluate(run, collected.candidates, reevaluations, None, warn) if reevaluations else []
     manifest = write_export(run, collected, top, out, ranking)
     if json:
-        print_json({"path": str(out)} | msgspec.structs.asdict(manifest))
+        print_json({"path": str(out)} | msgspec.json.decode((out / MANIFEST).read_bytes()))
     else:
         say(f"Wrote {out}: the best {len(manifest.candidates)} of {manifest.archive_entries:,} archive entries.\n")
         say(_table(manifest.candidates))
@@ -65,7 +65,8 @@ def export(
     if run.problem.noisy and not ranking:
         notes.append("the fitness is noisy, so the best may only have been lucky; `--reevaluations N` finds out")
     for entry in manifest.candidates:
-        if entry.rescored is not None and not entry.reproduces and not run.problem.noisy:
+        is_same = entry.reproduces_as_a_share if run.problem.is_pitch else entry.reproduces
+        if entry.rescored is not None and not is_same and not run.problem.noisy:
             notes.append(f"candidate {entry.rank} was archived at {entry.fitness!r} and now scores {entry.rescored!r}")
     for note in dict.fromkeys(notes):
         warn(note)

@@ -14,8 +14,8 @@ from evoring.model.errors import InvalidInput
 Structure: TypeAlias = Any
 """A JSON value."""
 
-Metrics: TypeAlias = dict[str, float | str | None]
-"""None is a figure that is missing."""
+Metrics: TypeAlias = dict[str, int | float | str | None]
+"""None is a figure that is missing. An integer is one that a float would round."""
 
 ID_BYTES = 16
 

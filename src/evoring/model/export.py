@@ -9,9 +9,12 @@ reevaluated/      for a noisy fitness, the leader that did best when they were e
 
 import hashlib
 import math
+import tomllib
 from pathlib import Path
+from typing import Any
 
 import msgspec
+from msgspec.structs import replace
 
 from evoring.model.candidate import Candidate, Metrics, Origin, Structure
 from evoring.model.errors import InvalidInput
@@ -40,9 +43,12 @@ class Exported(msgspec.Struct):
 
     @property
     def reproduces(self) -> bool:
-        return self.rescored is not None and math.isclose(
-            self.rescored, self.fitness, rel_tol=_TOLERANCE, abs_tol=_TOLERANCE / 10
-        )
+        return self.rescored is not None and math.isclose(self.rescored, self.fitness, rel_tol=_TOLERANCE)
+
+    @property
+    def reproduces_as_a_share(self) -> bool:
+        """For a fitness that is one less a ratio, as pitch's is. Near zero it has the rounding of one."""
+        return self.reproduces or (self.rescored is not None and abs(self.rescored - self.fitness) < _TOLERANCE / 10)
 
 
 class Averaged(msgspec.Struct):
@@ -78,6 +84,7 @@ class Manifest(msgspec.Struct):
     exact_to: int | None = None  # this many of the candidates are the true best; older exports do not say
     average: Averaged | None = None
     reevaluated: list[Reevaluated] = []  # a ranking of its own, the best first
+    options_toml: str = ""  # the problem's options, if JSON cannot hold them: it has no inf or nan
 
 
 class _Version(msgspec.Struct):
@@ -124,7 +131,12 @@ def read_weights(folder: Path, sha256: str) -> bytes:
 
 
 def write_manifest(export: Path, manifest: Manifest) -> None:
-    draft = export / f".{MANIFEST}"
+    draft, options = export / f".{MANIFEST}", manifest.problem.options
+    if (in_json := _finite(options)) != options:
+        import tomli_w
+
+        problem = replace(manifest.problem, options=in_json)
+        manifest = replace(manifest, problem=problem, options_toml=tomli_w.dumps(options))
     draft.write_bytes(_readable(manifest))
     draft.replace(export / MANIFEST)
 
@@ -137,9 +149,21 @@ def read_manifest(export: Path) -> Manifest:
     try:
         if (found := msgspec.json.decode(content, type=_Version).format) not in range(1, FORMAT + 1):
             raise InvalidInput(f"{path} has format {found}, and this evoring reads formats up to {FORMAT}")
-        return msgspec.json.decode(content, type=Manifest)
-    except (msgspec.DecodeError, RecursionError, UnicodeError) as error:
+        manifest = msgspec.json.decode(content, type=Manifest)
+        if manifest.options_toml:
+            manifest.problem = replace(manifest.problem, options=tomllib.loads(manifest.options_toml))
+        return manifest
+    except (msgspec.DecodeError, RecursionError, UnicodeError, tomllib.TOMLDecodeError) as error:
         raise InvalidInput(f"{path} is damaged: {error}") from None
+
+
+def _finite(value: Any) -> Any:
+    """With "inf" and "nan" as text, where JSON would have null."""
+    if isinstance(value, dict):
+        return {name: _finite(item) for name, item in value.items()}
+    if isinstance(value, list):
+        return list(map(_finite, value))
+    return repr(value) if isinstance(value, float) and not math.isfinite(value) else value
 
 
 def _readable(value: object) -> bytes:

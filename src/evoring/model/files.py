@@ -175,4 +175,10 @@ def _checked(search: S, path: Path) -> S:
         raise InvalidInput(f'{path}: problem.factory names a module, not its file: "{named}"')
     if refusal := search.islands.refusal:
         raise InvalidInput(f"{path}: {refusal}")
-    return search
+    for name, value in search.problem.options.items():
+        try:
+            msgspec.msgpack.encode(value)
+        except OverflowError:
+            raise InvalidInput(f"{path}: problem.options.{name} has an integer of over 64 bits; quote it") from None
+    # A date or a time is text everywhere, as it is once a run file has been written.
+    return replace(search, problem=replace(search.problem, options=msgspec.to_builtins(search.problem.options)))

@@ -9,6 +9,7 @@ import reprlib
 import sys
 import traceback
 from collections.abc import Mapping, Sequence
+from decimal import Decimal
 from functools import reduce
 from pathlib import Path
 from random import Random
@@ -170,7 +171,17 @@ def _number(value: object, name: str) -> float:
     # numpy registers its scalars as Real; its arrays and booleans are not.
     if isinstance(value, bool) or not isinstance(value, numbers.Real):
         raise InvalidInput(f"{name} must be a number, not {reprlib.repr(value)}")
+    if isinstance(value, numbers.Integral) and not _is_exact(int(value)):
+        raise InvalidInput(
+            f"{name} is kept as a float, which would round the integer {reprlib.repr(int(value))}; "
+            "subtract a constant, or return float(...) if its last digits do not matter"
+        )
     return float(value)
+
+
+def _is_exact(whole: int) -> bool:
+    """Whether a float holds it, or at least is written as it, as 1e30 is."""
+    return abs(whole) < 1e308 and whole in (int(float(whole)), Decimal(repr(float(whole))))
 
 
 def _weights(weights: object) -> bytes:
@@ -201,6 +212,10 @@ def _metric(name: str, value: object) -> float | str | None:
         return value
     if isinstance(value, str):
         return _encodable(value)
+    if getattr(value, "ndim", None) == 0 and hasattr(value, "item"):
+        value = value.item()
+    if isinstance(value, int) and abs(value) > 2**53:  # a float would round it. MessagePack has 64 bits
+        return int(value) if -(2**63) <= value < 2**64 else str(value)
     if isinstance(value, SupportsFloat) and not getattr(value, "ndim", 0):
         return float(value) if math.isfinite(value) else None  # JSON has no NaN
     if value is not None:
