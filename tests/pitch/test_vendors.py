@@ -150,7 +150,7 @@ def test_a_guessed_unit_is_stated_and_a_row_of_units_settles_it(read):
 
 def test_clocks_that_disagree_are_refused_until_one_is_named(read):
     rows = table(["Sim time (s)", "Wall time (s)"], lambda s: [s, s / 2])
-    with pytest.raises(InvalidInput, match=r"0.25 s apart by 'Sim time \(s\)' and 0.12 s by"):
+    with pytest.raises(InvalidInput, match=r"0.25 s apart by 'Sim time \(s\)' and 0.125 s by"):
         read(rows)
     assert read(rows, time="Sim time (s)").step_s == 0.25
 

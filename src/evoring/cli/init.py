@@ -4,6 +4,7 @@ from pathlib import Path
 
 from msgspec.structs import replace
 
+from evoring.cli.reading import with_record_of_split
 from evoring.cli.terminal import say
 from evoring.host.footprint import describe
 from evoring.launch.creation import create_run
@@ -45,7 +46,9 @@ def client_file(run_file: Path, /, *, out: Path) -> None:
     say(f"Wrote {out}. It has the api_token and not the peers' secret.")
 
 
-def new_run(search: Search, peers: int | None) -> Run:
+def new_run(search: Search, peers: int | None, old: Run | None = None) -> Run:
+    """`old` is the run that it is a fork of."""
     from evoring.results.reference import with_reference
 
+    search = replace(search, problem=with_record_of_split(search.problem, old))
     return with_reference(create_run(search, peers, {}))

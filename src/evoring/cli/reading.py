@@ -1,18 +1,45 @@
 """How flight logs are read: the flags that say it, and what the reader assumes."""
 
+import subprocess
+import sys
 from contextlib import suppress
+from pathlib import Path
 from typing import Annotated
 
+import msgspec
 from cyclopts import Parameter
+from msgspec.structs import replace
 
+from evoring.cli.terminal import warn
+from evoring.host.evaluator.child import cannot_load
 from evoring.model.errors import EvoringError
-from evoring.model.search import ProblemSettings
+from evoring.model.export import read_manifest
+from evoring.model.search import ProblemSettings, Run
 
 Time = Annotated[str | None, Parameter(help='The column of times; "" takes the rows as evenly spaced.')]
 TimeUnit = Annotated[str | None, Parameter(help="What a numeric clock counts: ns, us, ms, s, min, h or days.")]
 StepS = Annotated[float | None, Parameter(help="The seconds between rows, for a log without a clock.")]
 Where = Annotated[tuple[str, ...] | None, Parameter(help="COLUMN=VALUE: read only the rows of this sensor.")]
 Encoding = Annotated[str | None, Parameter(help="Such as cp1252. Default: UTF-8.")]
+
+
+def with_record_of_split(problem: ProblemSettings, old: Run | None) -> ProblemSettings:
+    """The settings of a new run, which knows what the run that it is a fork of, and its seeds, have learnt from."""
+    earlier = [(old.problem, old.identity)] if old else []
+    if problem.seed_from:
+        with suppress(EvoringError):  # loading the problem will say it
+            seeds = read_manifest(Path(problem.directory, problem.seed_from))
+            earlier.append((seeds.problem, seeds.identity))
+    earlier = [each for each in earlier if each[0].is_pitch and {"data", "split"} & each[0].options.keys()]
+    if not problem.is_pitch or not (earlier or problem.options.get("data")):
+        return problem
+    command = [sys.executable, "-P", "-m", "evoring.pitch.handing_on"]  # numpy stays out of a launcher
+    done = subprocess.run(command, input=msgspec.msgpack.encode([problem, earlier]), capture_output=True)
+    if done.returncode:
+        raise cannot_load(problem, done.stderr.decode(errors="replace").strip()[-2000:])
+    if earlier and problem.options.get("data"):
+        warn("flights that the earlier run has used keep their split, so `data check` may show another")
+    return replace(problem, options=problem.options | {"split": msgspec.json.decode(done.stdout)})
 
 
 def repeat_assumptions(problem: ProblemSettings) -> None:

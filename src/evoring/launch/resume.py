@@ -9,7 +9,7 @@ import msgspec
 from evoring.launch.folder import FORMAT, RingFolder
 from evoring.model.errors import InvalidInput
 from evoring.model.files import read_text, write_private, write_run
-from evoring.model.search import Run, Search, StopRules, configured
+from evoring.model.search import ProblemSettings, Run, Search, StopRules, configured
 
 # Peers need not agree on these, so each follows its file from its next start.
 EDITABLE = (
@@ -78,8 +78,15 @@ def _edited(run: Run, search: Search) -> Run:
     return configured(run, {name: attrgetter(name)(search) for name in EDITABLE})
 
 
+def as_written(problem: ProblemSettings) -> ProblemSettings:
+    """Without the record of the split, which is added to a pitch run when it is made."""
+    options = {name: value for name, value in problem.options.items() if not (problem.is_pitch and name == "split")}
+    return msgspec.structs.replace(problem, options=options)
+
+
 def _fixed_part(search: Search) -> dict[str, Any]:
     sections = {name: getattr(search, name) for name in Search.__struct_fields__ if name != "stop"}
+    sections["problem"] = as_written(search.problem)
     return {name: msgspec.to_builtins(msgspec.structs.asdict(section)) for name, section in sections.items()}
 
 

@@ -61,11 +61,14 @@ class PitchProblem:
         return result
 
     def rescore(self, candidate: Candidate) -> Result:
-        """The fitness of a candidate's weights as they are, with no training."""
+        """The fitness of a candidate's weights as they are, with no training. It then stands for these flights."""
         self._breeder.parse(candidate.structure)
         network = Network.decode(candidate.weights)
         if (network.task.target, network.task.horizon) != (self.data.task.target, self.data.task.horizon):
             raise InvalidInput(f"this network predicts {network.task.target}, {network.task.horizon} ahead")
+        network.task = msgspec.structs.replace(
+            self.data.task.of(network.inputs), change_spread=network.task.change_spread
+        )
         return self._result(network)
 
     def assess(self, candidate: Candidate) -> dict[str, float]:

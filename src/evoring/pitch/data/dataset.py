@@ -34,6 +34,8 @@ class Layout(msgspec.Struct, frozen=True):
     identity: dict[str, str]
     left_out: list[str] = []  # each log that is not used, and why
     assumptions: list[str] = []  # made in reading the others
+    record: dict[str, str] = {}  # of the split (logs/splits.py)
+    misdealt: str = ""  # why the record in the options could not be kept to
 
 
 class Dataset:
@@ -49,7 +51,7 @@ class Dataset:
 
     def network(self, design: Design) -> Network:
         """A network for these flights, with all weights zero."""
-        return Network(design, [self.layout.channels[name] for name in design.inputs], self.task)
+        return Network(design, [self.layout.channels[name] for name in design.inputs], self.task.of(design.inputs))
 
     def windows(self, split: Split, at_most: int | None = None) -> Ints:
         """Windows that score each row of a split once; or, if those are too many, an even spread of them."""

@@ -14,13 +14,14 @@ from evoring.pitch.arrays import Floats, Mask
 from evoring.pitch.logs import names
 from evoring.pitch.logs.remarks import Remarks
 from evoring.pitch.logs.times import TIME_OF_DAY, Times, read_times
-from evoring.pitch.net.design import same_rate
+from evoring.pitch.net.design import ROUGHLY, same_rate
 from evoring.pitch.options import LogOptions
 
 GAPS_CHANGED = "gaps in time are found that were missed"
 _BETWEEN_FLIGHTS_S = 15 * 60
 _RESTART_TICKS = 30  # a clock that goes back as far has begun again
 _RATE_ROWS = 64  # over which a change of rate is judged
+_STEADY_ROWS = 120  # over which a rounded clock shows its rate
 _DAY_S, _WEEK_S = 86_400, 604_800
 
 
@@ -115,7 +116,7 @@ def _choose(clocks: list[Clock], is_named: bool, remarks: Remarks) -> Clock:
             continue
         if chosen.step and (chosen.is_guess or not chosen.unit):
             chosen = _in_unit_of(chosen, other)
-        if not same_rate(chosen.step_s, other.step_s):
+        if not same_rate(chosen.step_s, other.step_s, ROUGHLY):
             if not plain and other.advancing >= 0.9:
                 raise InvalidInput(
                     f"its rows are {chosen.step_s:g} s apart by {chosen.name!r} and {other.step_s:g} s by "
@@ -133,7 +134,7 @@ def _in_unit_of(clock: Clock, other: Clock) -> Clock:
     """Another clock settles a unit that was in doubt."""
     written = (clock.step or 0) / names.UNIT_S[clock.unit or "s"]
     for unit, unit_s in names.UNIT_S.items():
-        if same_rate(written * unit_s, other.step_s):
+        if same_rate(written * unit_s, other.step_s, ROUGHLY):
             return clock._replace(step=_rounded(written * unit_s), unit=unit, is_guess=False)
     return clock
 
@@ -166,13 +167,28 @@ def _read(name: str, cells: pl.DataFrame, unit: str | None) -> Clock:
     starts[at[1:]] = is_jump & (new_day | is_long | (elapsed < -_RESTART_TICKS * tick))
     if (elapsed == 0).mean() > 0.3:  # the median is then 0 or a whole tick, and neither is the rate
         step = float(elapsed[~is_jump].sum() / max(1, rows[~is_jump].sum())) or step
+    else:
+        step = _steady_step((elapsed / rows)[~is_jump]) or step
     if step > 0:
         off_rate[at[1:]] = _off_rate(np.where(is_jump, 1, elapsed / rows / step), max(_RATE_ROWS, int(8 * tick / step)))
     return clock._replace(step=_rounded(step) if step > 0 else None, wraps=bool(wraps.any()))
 
 
 def _rounded(step: float) -> float:
-    return float(f"{step:.2g}")
+    """To two digits or to whole rows a second, if it is that."""
+    plain = (float(f"{step:.2g}"), 1 / max(1, round(1 / step)))
+    return next((each for each in plain if abs(each / step - 1) < 0.003), float(f"{step:.3g}"))
+
+
+def _steady_step(steps: Floats) -> float | None:
+    """A clock with too few digits shows 0.125 s as 0.1, 0.1, 0.1, 0.2. Unlike skipped ticks, that adds up evenly."""
+    width = min(_STEADY_ROWS, len(steps) // 2)
+    if width < 8:
+        return None
+    sums = np.concatenate([[0], np.cumsum(steps)])
+    least, usual, most = np.quantile(sums[width:] - sums[:-width], [0.05, 0.5, 0.95], method="nearest")
+    grain = float(np.ptp(np.quantile(steps, [0.05, 0.95], method="nearest")))
+    return float(usual / width) if grain and most - least < 1.5 * grain else None
 
 
 def _new_days(name: str, cells: pl.DataFrame, times: Times, known: Mask) -> Mask:
@@ -200,6 +216,10 @@ def _off_rate(steps: Floats, width: int) -> Mask:
         return np.zeros(len(steps), bool)
     sums = np.concatenate([[0], np.cumsum(steps)])
     means = (sums[width:] - sums[:-width]) / width
-    odd = np.concatenate([[0], np.cumsum((means > 1.9) | (means < 0.6))])
+    is_odd = (means > 1.9) | (means < 0.6)
+    for is_aside in (steps > 1.1, steps < 1 / 1.1):  # a nearer rate shows in every step
+        counts = np.concatenate([[0], np.cumsum(is_aside)])
+        is_odd |= counts[width:] - counts[:-width] == width
+    odd = np.concatenate([[0], np.cumsum(is_odd)])
     row = np.arange(len(steps))
     return np.asarray(odd[np.minimum(row + 1, len(means))] > odd[np.maximum(row + 1 - width, 0)])

@@ -11,6 +11,7 @@ from evoring.model.errors import InvalidInput
 from evoring.pitch.arrays import Floats
 from evoring.pitch.data.dataset import WINDOW, Split, Stretch
 from evoring.pitch.logs.log import Log, digest_rows
+from evoring.pitch.logs.overlaps import Landmarks, landmarks
 from evoring.pitch.options import DataOptions
 
 _FLYING_KT = 30
@@ -40,6 +41,9 @@ class Flight(NamedTuple):
     step_s: float | None
     digest: str
     parts: list["Flight"]  # the flights of a file that holds several
+    landmarks: Landmarks
+    units: dict[str, str]
+    useless: dict[str, str]  # why a column is, whether it is among the `columns` or not
 
 
 def reduce_log(log: Log, path: str, options: DataOptions) -> tuple[Flight, Floats]:
@@ -50,11 +54,14 @@ def reduce_log(log: Log, path: str, options: DataOptions) -> tuple[Flight, Float
     stretches = [(first, end) for first, end in log.stretches if end - first >= shortest]
     if not stretches:
         raise InvalidInput(f"it has no {shortest} rows in a row with {options.target} and no gap in time")
+    log.require_precision(options.target, options.horizon)
     columns = sorted({name.casefold() for name in (options.target, *(options.channels or log.columns))})
     table = log.table(columns)
     if stretches != [(0, len(table))]:
         table = np.concatenate([table[first:end] for first, end in stretches])
-    empty = list(filter(log.is_empty, log.rejected))
+    empty, useless = list(filter(log.is_empty, log.rejected)), log.rejected | log.void
+    changed = log.remarks.column_changes
+    log.remarks.changes.update(changed[name] for name in changed if name in columns or not options.channels)
 
     def measure(path: str, spans: list[Stretch], first_row: int) -> Flight:
         lengths, ahead = [end - first for first, end in spans], options.horizon
@@ -65,7 +72,9 @@ def reduce_log(log: Log, path: str, options: DataOptions) -> tuple[Flight, Float
         varying = np.fmax.reduce(rows) > np.fmin.reduce(rows)
         filled = (varying * (~np.isnan(rows)).sum(axis=0)).tolist()
         digest = digest_rows(rows, columns, lengths)
-        return Flight(report, columns, empty, log.counters, filled, lengths, first_row, log.step_s, digest, [])
+        marks = landmarks(rows[:, columns.index(options.target.casefold())], lengths)
+        place = (filled, lengths, first_row, log.step_s, digest)
+        return Flight(report, columns, empty, log.counters, *place, [], marks, log.units, useless)
 
     whole, first_row = measure(path, stretches, 0), 0
     groups = [list(spans) for _, spans in groupby(stretches, lambda span: bisect_right(log.flights, span[0]))]

@@ -14,7 +14,8 @@ def read_inputs(path: Path, task: Task, inputs: tuple[str, ...], options: LogOpt
     try:
         log = read_log(path, task.target, options)
         for name in inputs:
-            _check_input(log, name, allow_missing)
+            _check_input(log, name, task, allow_missing)
+        log.require_precision(task.target, task.horizon)
         _check_rate(log, task.step_s)
         if not any(end - first > WARM_UP for first, end in log.stretches):
             raise InvalidInput(f"it has no {WARM_UP + 1} rows in a row with {task.target} and no gap in time")
@@ -23,14 +24,25 @@ def read_inputs(path: Path, task: Task, inputs: tuple[str, ...], options: LogOpt
     return log
 
 
-def _check_input(log: Log, name: str, allow_missing: bool) -> None:
+def _check_input(log: Log, name: str, task: Task, allow_missing: bool) -> None:
+    key, trained_unit, is_target = name.casefold(), task.units.get(name), name == task.target
+    if key in log.void:
+        del log.columns[key]
+        log.remarks.assume(f"its column {name!r} {log.void[key]}, so the network takes it as average")
+        return
+    if key in log.columns and trained_unit and log.units.get(key, trained_unit) != trained_unit:
+        del log.columns[key]
+        log.rejected[key] = f"has the unit {log.units[key]}, and the training flights' has {trained_unit}"
+    if key in log.columns and key in log.remarks.caveats:
+        log.remarks.assume(log.remarks.caveats[key])
     try:
         log.require(name)
     except InvalidInput as error:
         # A sensor that is silent for a whole flight is routine. A column that is absent or garbled is a mistake.
-        if not allow_missing and not log.is_empty(name):
-            raise InvalidInput(f"{error}. The network reads {name!r}; --allow-missing predicts without it") from None
-        log.remarks.notes.append(f"{error}, so the network takes it as average")
+        if is_target or not (allow_missing or log.is_empty(name)):
+            remedy = "" if is_target else f". The network reads {name!r}; --allow-missing predicts without it"
+            raise InvalidInput(f"{error}{remedy}") from None
+        log.remarks.assume(f"{error}, so the network takes it as average")
 
 
 def _check_rate(log: Log, trained_s: float | None) -> None:

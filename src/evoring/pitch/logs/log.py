@@ -14,13 +14,15 @@ from evoring.pitch.data.dataset import Stretch
 from evoring.pitch.logs import names, sensors, shifts
 from evoring.pitch.logs.clock import GAPS_CHANGED, Clock, find_clock
 from evoring.pitch.logs.counters import find_counters, steady_columns
-from evoring.pitch.logs.numbers import EMPTY, read_numbers
+from evoring.pitch.logs.marks import is_only_a_mark
+from evoring.pitch.logs.numbers import EMPTY, blurs, is_blurred, read_numbers
 from evoring.pitch.logs.remarks import Remarks
 from evoring.pitch.logs.table import Table, read_table
 from evoring.pitch.net.design import same_rate
 from evoring.pitch.options import LogOptions, hint
 
 _DEFAULTS = LogOptions()
+_BLURRED = "moves by too little for its size, as networks keep seven digits; subtract a constant from it in every log"
 
 
 class Log(NamedTuple):
@@ -37,11 +39,21 @@ class Log(NamedTuple):
     step_s: float | None
     unit: str | None  # of the clock
     remarks: Remarks
+    units: dict[str, str]  # as the log states them
+    void: dict[str, str]  # columns that hold nothing but a mark for no data, in words
+    blurred: set[str]  # columns that lose digits which matter
 
     def table(self, channels: Sequence[str]) -> Floats:
         """[row, name], with NaN for a column that this log lacks."""
         absent = np.full(len(next(iter(self.columns.values()))), np.nan, np.float32)
         return np.ascontiguousarray(np.stack([self.columns.get(name.casefold(), absent) for name in channels]).T)
+
+    def require_precision(self, target: str, horizon: int) -> None:
+        values = self.columns[target.casefold()].astype(np.float64)
+        changes = (values[horizon:] - values[:-horizon]) ** 2
+        changes = changes[~np.isnan(changes)]
+        if target.casefold() in self.blurred and len(changes) and blurs(values.astype(np.float32), changes.mean()):
+            raise InvalidInput(f"its column {target!r} {_BLURRED}")
 
     def is_empty(self, name: str) -> bool:
         return self.rejected.get(name.casefold()) == EMPTY
@@ -67,28 +79,20 @@ def read_log(path: Path, target: str, options: LogOptions = _DEFAULTS) -> Log:
     cells, spelling = table.cells, {name.casefold(): name for name in table.cells.columns}
     if options.time and options.time.casefold() not in spelling:
         raise InvalidInput(f"it has no column {options.time!r}{hint(options.time, cells.columns)}")
-    clocks = {*names.PLAIN_DATES, *(names.PLAIN_TIMES[:-1] if options.time is None else [options.time.casefold()])}
-    readings = cells.drop(spelling[name] for name in clocks & spelling.keys() - {target.casefold()})
-    columns, rejected, notes = read_numbers(readings)
-    if move := shifts.first_move(columns):
-        row, old, new = move
-        remarks.assume(
-            f"the columns change at row {row + 1}, where {old!r} goes on under {new!r}; the rest is left out"
-        )
-        remarks.changes.add(shifts.CHANGED)
-        cells, (columns, rejected, notes) = cells.head(row), read_numbers(readings.head(row))
-        table = table._replace(cells=cells, headers=table.headers[:row])
-    remarks.notes += notes
     target = spelling[target.casefold()]
-    if target in rejected:
-        raise InvalidInput(f"its column {target!r} {rejected[target]}")
-
+    table, columns, rejected = _numbers(table, target, options, remarks)
+    cells = table.cells
+    blurred = {name for name, values in columns.items() if is_blurred(values, cells[name], cells)}
+    remarks.caveats |= {name.casefold(): f"its column {name!r} {_BLURRED}" for name in blurred - {target}}
     rows = _moments(table, target, columns, options, remarks)
     is_merged = len(rows) < len(cells)
     cells = cells[rows] if is_merged else cells
     steady = steady_columns(cells, {name: values[rows] for name, values in columns.items() if name != target})
     clock = find_clock(cells.drop(target), table.units, list(steady), options, remarks)
     clock = _with_marked_flights(clock, cells, np.diff(np.cumsum(table.headers)[rows], prepend=0) > 0, remarks)
+    if not clock.name and not is_merged and 0 < table.after_hole.mean() < 0.45:  # more are only spacing
+        clock.jumps[table.after_hole] = True
+        remarks.changes.add(GAPS_CHANGED)
     if is_merged:
         if not clock.name:  # only the count of rows can show that the target was silent for a while
             clock.jumps[1:] |= np.diff(rows) > 2.5 * np.quantile(np.diff(rows), 0.9)
@@ -107,12 +111,47 @@ def read_log(path: Path, target: str, options: LogOptions = _DEFAULTS) -> Log:
         _stretches(_usable(columns[target], target, clock, remarks), clock.jumps),
         [0, *np.flatnonzero(clock.starts & clock.jumps).tolist()],
         {name.casefold() for name in counters if name},
-        rows + 1,
+        table.numbers[rows],
         cells[clock.name] if clock.name else None,
         step_s,
         clock.unit,
         remarks,
+        table.stated,
+        {name.casefold(): _void(values) for name, values in columns.items() if is_only_a_mark(values)},
+        {name.casefold() for name in blurred},
     )
+
+
+def _numbers(
+    table: Table, target: str, options: LogOptions, remarks: Remarks
+) -> tuple[Table, dict[str, Floats], dict[str, str]]:
+    """The table up to any change of its columns, those that hold numbers, and why the others are of no use."""
+    clocks = {*names.PLAIN_DATES, *(names.PLAIN_TIMES[:-1] if options.time is None else [options.time.casefold()])}
+    readings = table.cells.drop(name for name in table.cells.columns if name.casefold() in clocks and name != target)
+    found = read_numbers(readings)
+    if move := shifts.first_move(found.columns):
+        row, old, new = move
+        remarks.assume(
+            f"the columns change at row {table.numbers[row]}, where {old!r} goes on under {new!r}; the rest is left out"
+        )
+        remarks.changes.add(shifts.CHANGED)
+        table, found = table.head(row), read_numbers(readings.head(row))
+    columns, rejected, notes, marked = found
+    remarks.notes += notes
+    if target in rejected or is_only_a_mark(columns[target]):
+        raise InvalidInput(f"its column {target!r} {rejected.get(target) or _void(columns[target])}")
+    for name, marks in marked.items():
+        remarks.caveats[name.casefold()] = f"{marks} in {name!r} is taken to mean no data"
+        remarks.column_changes[name.casefold()] = "marks for no data are missing values"
+    for name in table.twins.keys() & columns.keys():
+        del columns[name]
+        rejected[name] = table.twins[name]
+        remarks.column_changes[name.casefold()] = "names that differ only in case are not read"
+    return table, columns, rejected
+
+
+def _void(values: Floats) -> str:
+    return f"holds only {np.fmax.reduce(values):.7g}, a mark for no data"
 
 
 def _moments(table: Table, target: str, columns: dict[str, Floats], options: LogOptions, remarks: Remarks) -> Ints:

@@ -7,6 +7,7 @@ import polars as pl
 
 from evoring.model.errors import InvalidInput
 from evoring.pitch.arrays import Floats
+from evoring.pitch.logs.marks import find_marks
 
 EMPTY = "is empty"
 _LARGEST = 1e15  # recorders write the largest float for a missing value, and its square would overflow
@@ -19,6 +20,7 @@ class Numbers(NamedTuple):
     columns: dict[str, Floats]  # NaN where a value is missing
     rejected: dict[str, str]  # why each other column holds no numbers
     notes: list[str]
+    marked: dict[str, str]  # what stood for no data in a column
 
 
 def read_numbers(cells: pl.DataFrame) -> Numbers:
@@ -27,7 +29,7 @@ def read_numbers(cells: pl.DataFrame) -> Numbers:
     if any((left.str.contains(_SPELLED) & ~left.str.contains(r"^[\d.]+$")).any() for left in leftovers.values()):
         values = cells.select(_respelled(_decimal_mark(cells))).cast(pl.Float32, strict=False)
         leftovers = _leftovers(cells, values)
-    found = Numbers({}, {}, [])
+    found = Numbers({}, {}, [], {})
     for column in values:
         name, unread = column.name, leftovers.get(column.name, pl.Series())
         if not column.count() and not cells[name].count():
@@ -37,7 +39,11 @@ def read_numbers(cells: pl.DataFrame) -> Numbers:
             found.rejected[name] = f"holds text, such as {example[:40]!r}"
         else:
             numbers = column.to_numpy()
-            found.columns[name] = np.where(np.abs(numbers) < _LARGEST, numbers + 0, np.nan)  # + 0: no minus zero
+            numbers = np.where(np.abs(numbers) < _LARGEST, numbers + 0, np.nan)  # + 0: no minus zero
+            if marks := find_marks(numbers):
+                numbers[np.isin(numbers, marks)] = np.nan
+                found.marked[name] = " and ".join(f"{mark:.7g}" for mark in marks)
+            found.columns[name] = numbers
             if len(unread):
                 found.notes.append(f"{name}: {len(unread)} not numbers, such as {unread[0][:40]!r}; taken as missing")
     return found
@@ -50,6 +56,24 @@ def exact_numbers(column: pl.Series, cells: pl.DataFrame) -> Floats:
         mark = _decimal_mark(cells.gather_every(1 + len(cells) // 1000))
         values = column.to_frame().select(_respelled(mark)).to_series().cast(pl.Float64, strict=False)
     return np.where(np.isfinite(numbers := values.to_numpy()), numbers, np.nan)
+
+
+def blurs(values: Floats, mean_square: float) -> bool:
+    """Whether single precision adds over a hundredth to changes of this size."""
+    return float(np.spacing(np.fmax.reduce(np.abs(values)))) ** 2 / 6 > mean_square / 100
+
+
+def is_blurred(values: Floats, column: pl.Series, cells: pl.DataFrame) -> bool:
+    """Whether a column moves by too little for its size."""
+    if not blurs(values, _mean_square_step(values)) or column.n_unique() < 3:
+        return False
+    steps = _mean_square_step(np.where(np.isnan(values), np.nan, exact_numbers(column, cells)))
+    return steps > 0 and blurs(values, steps)
+
+
+def _mean_square_step(values: Floats) -> float:
+    steps = np.diff(values[~np.isnan(values)]).astype(np.float64)
+    return float(np.mean(steps**2)) if len(steps) else 0.0
 
 
 def _leftovers(cells: pl.DataFrame, values: pl.DataFrame) -> dict[str, pl.Series]:

@@ -9,6 +9,9 @@ class Remarks:
     assumptions: list[str] = field(default_factory=list)  # the notes that every user of the results must see
     changes: set[str] = field(default_factory=set)  # why a run that 0.2.0 began on this log cannot go on
     long_names: set[str] = field(default_factory=set)  # columns that have no other
+    # By column. They count only if it is used.
+    caveats: dict[str, str] = field(default_factory=dict)
+    column_changes: dict[str, str] = field(default_factory=dict)
 
     def assume(self, text: str) -> None:
         self.notes.append(text)

@@ -22,7 +22,9 @@ _JOIN = 1.5  # and one of at most this many times continues it
 _ALIKE = 5.0  # the most by which a series changes its pace, its largest step, from one window to the next
 
 
-def repeated_headers(cells: pl.DataFrame, header: Sequence[str], units: Sequence[str], target_at: int) -> Mask:
+def repeated_headers(
+    cells: pl.DataFrame, numbers: Ints, header: Sequence[str], units: Sequence[str], target_at: int
+) -> Mask:
     """Logs that were joined into one file repeat their header. Raises InvalidInput if one differs from the first."""
     wordy = np.flatnonzero(cells.to_series(target_at).str.contains(r"^[-+]?[\d.,]+$").not_().fill_null(True).to_numpy())
     found = np.zeros(len(cells), bool)
@@ -41,7 +43,7 @@ def repeated_headers(cells: pl.DataFrame, header: Sequence[str], units: Sequence
             if line is header and [*units, *[""] * len(row)][: len(row)] == [c or "" for c in cells.row(wordy[at])]:
                 continue  # long names, of which some are the short ones
             if any(name and name != text for name, text in zip(wanted, row, strict=False)):
-                raise InvalidInput(f"its row {wordy[at] + 1} is {what}; save each part as a file of its own")
+                raise InvalidInput(f"its row {numbers[wordy[at]]} is {what}; save each part as a file of its own")
             found[wordy[at]] |= line is header
     return found
 

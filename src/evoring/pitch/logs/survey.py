@@ -18,13 +18,14 @@ from evoring.pitch.arrays import Floats
 from evoring.pitch.data.dataset import SPLITS, Dataset, Layout, Split, Stretch, measure
 from evoring.pitch.logs.flight import FileReport, Flight, reduce_log
 from evoring.pitch.logs.log import read_log
+from evoring.pitch.logs.overlaps import overlaps
 from evoring.pitch.logs.remarks import Remarks
 from evoring.pitch.logs.sensors import Interleaved
+from evoring.pitch.logs.splits import Earlier, deal, most_used, record_of
 from evoring.pitch.logs.workers import read_each
-from evoring.pitch.net.design import Task, same_rate
-from evoring.pitch.options import DataOptions, hint
+from evoring.pitch.net.design import ROUGHLY, Task, same_rate
+from evoring.pitch.options import DataOptions
 
-_SHARES: dict[Split, float] = {"training": 0.6, "validation": 0.2, "test": 0.2}
 _COUNTER = "counts time or rows"
 
 
@@ -57,7 +58,9 @@ class Survey:
         self.flights: dict[str, Flight] = {}
         self._options = options
         self._scratch = scratch
-        self._offsets: dict[str, int] = {}  # of the rows of each flight's file
+        self._offsets: dict[str, int] = {}  # of the rows of each file
+        self._files: dict[str, str] = {}  # of each flight
+        self._misdealt = ""
         self._remarks: dict[str, Remarks] = {}
         self._changes: set[str] = set()
         self._spelling = {name.casefold(): name for name in (*options.channels, options.target)}
@@ -65,41 +68,36 @@ class Survey:
         for name, reading in zip(paths, read_each(partial(_read, options=options), list(paths.values())), strict=True):
             self._keep(name, reading)
         self._step_s = self._drop_other_rates()
+        self._units = self._drop_other_units()
+        self._earlier = Earlier(options.split, self.flights.values())
         self._drop_copies()
         if self._needs_single_flights():
             self._divide_files()
             self._drop_copies()
+        self._before = {name: self._earlier.split_of(flight) for name, flight in self.flights.items()}
+        self._drop_overlaps()
 
     def split_by_flight(self) -> None:
-        """Longest first, each flight joins the split that is furthest below its share of the rows."""
         if len(self.flights) < len(SPLITS):
             raise InvalidInput(
                 f"a search needs 3 usable flights, for training, validation and test, and found {len(self.flights)}"
                 + "".join(f"\n  {reason}" for reason in self._left_out()[:10])
             )
-        rows: Counter[Split] = Counter()
-        open_splits = list(SPLITS)
-        for split, names in ((SPLITS[1], self._options.validation), (SPLITS[2], self._options.test)):
-            for name in names:
-                for part in [part for part in self.flights if part.rpartition("#")[0] == name] or [name]:
-                    self._unassigned(part, split).split = split
-            if names:
-                open_splits.remove(split)
-        for flight in sorted(self.flights.values(), key=lambda flight: (-flight.report.usable_rows, flight.digest)):
-            if not flight.report.split:
-                flight.report.split = min(open_splits, key=lambda split: rows[split] / _SHARES[split])
-                rows[flight.report.split] += flight.report.usable_rows
-        for split in open_splits:
-            if not rows[split]:
-                raise InvalidInput(f"the options validation and test leave no flight for {split}")
+        try:
+            dealt = deal(self.flights, self._options, self._before)
+        except InvalidInput as error:  # a new run is refused for it. A peer is better told which log differs
+            dealt, self._misdealt = deal(self.flights, self._options, {}), str(error)
+        for name, split in dealt.items():
+            self.flights[name].report.split = split
 
     def write(self, file: IO[bytes]) -> Dataset:
         """Write the rows to an empty file. Flights in no split are training flights."""
         names = self._channels()
+        self._remark_on(names)
         stretches: dict[Split, list[Stretch]] = {split: [] for split in SPLITS}
         end = 0
         for name, flight in self.flights.items():
-            file.write(self._table(flight, self._offsets[name], names).data)
+            file.write(self._table(name, flight, names).data)
             for length in flight.lengths:
                 stretches[flight.report.split or "training"].append((end, end + length))
                 end += length
@@ -111,11 +109,27 @@ class Survey:
                 raise InvalidInput(f"{self._options.target} never changes in the {split} flights")
         channels = {self._spelling[name]: scale for name, scale in zip(names, scales, strict=True)}
         identity = {f"log {name}": flight.digest for name, flight in self.flights.items()}
-        task = Task(self._options.target, self._options.horizon, change_spread, self._step_s)
+        units = {self._spelling[name]: self._units[name] for name in names if name in self._units}
+        task = Task(self._options.target, self._options.horizon, change_spread, self._step_s, units)
         identity["channels"] = ", ".join(channels)
         # Present only where the identity differs from 0.2.0's anyway, so that the refusal of its runs names the cause.
         identity |= {f"changed since 0.2.0: {change}": "true" for change in sorted(self._changes)}
-        return Dataset(rows, Layout(channels, task, stretches, identity, self._left_out(), self._assumptions()))
+        said, record = (self._left_out(), self._assumptions()), record_of(self.flights.values())
+        return Dataset(rows, Layout(channels, task, stretches, identity, *said, record, self._misdealt))
+
+    def _remark_on(self, channels: list[str]) -> None:
+        """What is odd about the channels that are used, in each log."""
+        for file, flight in {self._files[name]: flight for name, flight in self.flights.items()}.items():
+            remarks, lacking = self._remarks[file], defaultdict(list)
+            for name in channels:
+                if name in flight.useless or name not in flight.columns:
+                    lacking[flight.useless.get(name, "is absent")].append(repr(self._spelling[name]))
+                    if name in flight.columns:
+                        self._changes.add("columns in other units, or with only a mark for no data, are not read")
+                elif name in remarks.caveats:
+                    remarks.assume(remarks.caveats[name])
+            for reason, names in lacking.items():
+                remarks.assume(f"a channel is taken as average if it {reason}: {', '.join(names)}")
 
     def _left_out(self) -> list[str]:
         reports = (each for report in self.reports for each in (report, *report.flights))
@@ -138,7 +152,7 @@ class Survey:
             self._remarks[name] = reading.remarks
             self._spelling = reading.spelling | self._spelling
             self._rejected = reading.rejected | self._rejected
-            self._offsets[name] = self._scratch.seek(0, os.SEEK_END)
+            self._files[name], self._offsets[name] = name, self._scratch.seek(0, os.SEEK_END)
             self._scratch.write(table.data)
             if reading.remarks.long_names.intersection(self.flights[name].columns):
                 self._changes.add("columns without a short name are read")
@@ -155,9 +169,44 @@ class Survey:
         for name, flight in list(self.flights.items()):
             if not same_rate(flight.step_s, usual_s):
                 self._drop(name, f"its rows are {flight.step_s:g} s apart, and most logs' {usual_s:g} s")
+                if same_rate(flight.step_s, usual_s, ROUGHLY):
+                    self._changes.add("logs at a nearby rate are left out")
             elif usual_s and not flight.step_s:
                 self._remarks[name].assume(f"its rows are taken to be {usual_s:g} s apart, as the other logs' are")
         return usual_s
+
+    def _drop_other_units(self) -> dict[str, str]:
+        """Gives each column's usual unit. In another it is useless, and its log too if it cannot be done without."""
+        counts = Counter(stated for flight in self.flights.values() for stated in flight.units.items())
+        usual = dict(reversed([stated for stated, _ in counts.most_common()]))
+        needed = {name.casefold() for name in (self._options.target, *self._options.channels)}
+        for name, flight in list(self.flights.items()):
+            for column in flight.columns:
+                if (unit := flight.units.get(column)) and unit != usual[column] and name in self.flights:
+                    flight.useless[column] = f"has the unit {unit}, where most logs have {usual[column]}"
+                    if column in needed:
+                        self._drop(name, f"its column {self._spelling[column]!r} {flight.useless[column]}")
+                        self._changes.add("logs in other units are left out")
+        return usual
+
+    def _overlaps(self, flights: list[tuple[str, Flight]]) -> list[tuple[str, str]]:
+        """The names of those that share rows with a longer one, each with that one's."""
+        flights = sorted(flights, key=lambda each: -sum(each[1].lengths))
+
+        def rows(place: int, first: int, end: int) -> dict[str, Floats]:
+            name, flight = flights[place]
+            return dict(zip(flight.columns, self._rows(name, flight, first, end).T, strict=True))
+
+        found = overlaps([flight.landmarks for _, flight in flights], rows, self._options.target.casefold())
+        return [(flights[shorter][0], flights[longer][0]) for shorter, longer in found]
+
+    def _drop_overlaps(self) -> None:
+        """What was learnt from the one was learnt of the other."""
+        flights = [(name, part) for name, flight in self.flights.items() for part in flight.parts or [flight]]
+        for name, longer in reversed(self._overlaps(flights)):
+            self._before[longer] = most_used([self._before[longer], self._before.pop(name)])
+            self._drop(name, f"it is a copy of {longer!r}, or of a part of it")
+            self._changes.add("a flight that shares rows with another is left out")
 
     def _drop_copies(self) -> None:
         """A copy could land in another split than its original."""
@@ -172,6 +221,12 @@ class Survey:
         if len(set(digests)) < len(digests):
             self._changes.add("a flight that is in two files is used once")
             return True
+        parts = [(name, part) for name, flight in self.flights.items() for part in flight.parts or [flight]]
+        has_parts = {name for name, flight in self.flights.items() if flight.parts}
+        if has_parts and any(has_parts.intersection(pair) for pair in self._overlaps(parts)):
+            return True
+        if any(len(set(map(self._earlier.split_of, self.flights[name].parts))) > 1 for name in has_parts):
+            return True
         named = {*self._options.validation, *self._options.test}
         return len(self.flights) < len(SPLITS) or not named <= self.flights.keys()
 
@@ -182,14 +237,7 @@ class Survey:
                 file.report.flights = [part.report for part in file.parts]
             for number, part in enumerate(file.parts or [file], 1):
                 key = f"{name}#{number}" if file.parts else name
-                self.flights[key], self._offsets[key] = part, self._offsets[name]
-
-    def _unassigned(self, name: str, option: str) -> FileReport:
-        if name not in self.flights:
-            raise InvalidInput(f"the option {option} names {name!r}, which is no usable log{hint(name, self.flights)}")
-        if self.flights[name].report.split:
-            raise InvalidInput(f"the options validation and test name {name!r} twice")
-        return self.flights[name].report
+                self.flights[key], self._files[key] = part, name
 
     def _channels(self) -> list[str]:
         """The target, then those asked for, or else all that the logs share and that live in the training flights."""
@@ -197,15 +245,21 @@ class Survey:
         training = [flight for flight in self.flights.values() if flight.report.split in (None, "training")]
         filled: Counter[str] = Counter()
         for flight in training:
-            filled.update(dict(zip(flight.columns, flight.filled, strict=True)))
+            counts = zip(flight.columns, flight.filled, strict=True)
+            filled.update({name: count * (name not in flight.useless) for name, count in counts})
         enough = sum(flight.report.usable_rows for flight in training) / 2
         readable = Counter(name for flight in self.flights.values() for name in (*flight.columns, *flight.empty))
+        other_units = Counter(name for flight in self.flights.values() for name in self._in_other_units(flight))
         reasons = self._rejected | dict.fromkeys(filled, "is missing or constant in most training rows")
         chosen = set(filled)
         if not self._options.channels:
             alive = {name for name in filled if filled[name] >= enough}
             chosen = {name for name in alive if readable[name] >= 0.9 * len(self.flights)}
             reasons |= dict.fromkeys(alive, "is absent from, or text in, more than a tenth of the logs")
+            if mixed := {name for name in other_units if readable[name] - other_units[name] < 0.9 * len(self.flights)}:
+                self._changes.update(["columns in mixed units are no inputs"] if mixed & chosen else [])
+                chosen -= mixed
+                reasons |= dict.fromkeys(mixed, "has another unit in more than a tenth of the logs")
             counting = Counter(name for flight in self.flights.values() for name in flight.counters)
             counters = {name for name in alive if 2 * counting[name] >= readable[name]}
             if chosen & counters:
@@ -216,11 +270,16 @@ class Survey:
             self.unused_channels = {self._spelling[name]: reasons[name] for name in unused}
         return [target, *sorted(chosen - {target})]
 
-    def _table(self, flight: Flight, offset: int, names: list[str]) -> Floats:
-        self._scratch.seek(offset + 4 * flight.first_row * len(flight.columns))
-        content = self._scratch.read(4 * sum(flight.lengths) * len(flight.columns))
-        stored = np.frombuffer(content, np.float32).reshape(-1, len(flight.columns))
-        column = {name: at for at, name in enumerate(flight.columns)}
-        table: Floats = stored.take([column.get(name, 0) for name in names], axis=1)
-        table[:, [name not in column for name in names]] = np.nan
+    def _in_other_units(self, flight: Flight) -> list[str]:
+        return [name for name in flight.columns if flight.units.get(name) not in (None, self._units.get(name))]
+
+    def _rows(self, name: str, flight: Flight, first: int, end: int) -> Floats:
+        width = len(flight.columns)
+        self._scratch.seek(self._offsets[self._files[name]] + 4 * width * (flight.first_row + first))
+        return np.frombuffer(self._scratch.read(4 * width * (end - first)), np.float32).reshape(-1, width)
+
+    def _table(self, name: str, flight: Flight, channels: list[str]) -> Floats:
+        column = {each: at for at, each in enumerate(flight.columns) if each not in flight.useless}
+        table: Floats = self._rows(name, flight, 0, sum(flight.lengths)).take([column.get(c, 0) for c in channels], 1)
+        table[:, [each not in column for each in channels]] = np.nan
         return table

@@ -16,6 +16,7 @@ from evoring.pitch.arrays import Ints, Mask
 from evoring.pitch.logs import shifts
 from evoring.pitch.logs.names import counts, tells_time
 from evoring.pitch.logs.remarks import Remarks
+from evoring.pitch.logs.units import stated_units
 from evoring.pitch.options import LogOptions, hint
 
 FILE_BYTES = 512 * 1024 * 1024
@@ -27,7 +28,7 @@ _SEPARATORS = ",;\t|"
 _QUOTED_CELL = re.compile(rf'(?<![^{_SEPARATORS}\n])"[^"]{{0,200}}"(?![^{_SEPARATORS}\n])')
 _OVERFLOW = "\n"  # no column of a header line can have this name
 _END = "\1"  # a cell that is added to each line, to tell cells that are absent from those that are empty
-_HEADER = "\nheader"
+_PLACE = "\nplace"
 _UNREADABLE = "\ufffd"
 _ENCODING_ADVICE = "it is not UTF-8, or not what the option encoding says; name its encoding, such as cp1252"
 
@@ -37,6 +38,14 @@ class Table(NamedTuple):
     units: dict[str, str]  # what stands just above or below each name
     unnamed: list[str]  # columns that hold something and have no name
     headers: Mask  # rows that repeat the header
+    numbers: Ints  # of each row, from 1 below the header; only blank lines do not count
+    after_hole: Mask  # rows that follow one of empty cells
+    stated: dict[str, str]  # the units, by case-folded name
+    twins: dict[str, str]  # columns whose names differ only in case, as they were written
+
+    def head(self, rows: int) -> "Table":
+        cells, headers, numbers = self.cells.head(rows), self.headers[:rows], self.numbers[:rows]
+        return self._replace(cells=cells, headers=headers, numbers=numbers, after_hole=self.after_hole[:rows])
 
 
 def read_table(path: Path, target: str, options: LogOptions, remarks: Remarks) -> Table:
@@ -45,7 +54,8 @@ def read_table(path: Path, target: str, options: LogOptions, remarks: Remarks) -
     head = _QUOTED_CELL.sub(lambda cell: cell[0].replace("\n", " "), "\n".join(head)).split("\n")  # wrapped names
     line, separator, written = _header(head, target)
     higher, above = (_split(head[at], separator) if at >= 0 else [] for at in (line - 2, line - 1))
-    names = _distinct(_with_long_names(written, above if _is_names(above, written) else higher, remarks))
+    given = _with_long_names(written, above if _is_names(above, written) else higher, remarks)
+    names, twins = _distinct(given, options, remarks)
     if _UNREADABLE in head[line]:
         remarks.assume(f"some names are garbled, as {_ENCODING_ADVICE}")
     body = "\n".join([*head[line + 1 :], rest])
@@ -55,23 +65,28 @@ def read_table(path: Path, target: str, options: LogOptions, remarks: Remarks) -
     if trailing := _trailing_cells(body, separator, names):
         remarks.assume(f"each row has {trailing} more cells than the header; the last {trailing} are taken as unnamed")
     names += [""] * trailing
-    cells, widths = _cells(body, separator, names)
+    cells, widths, numbers = _cells(body, separator, names)
     if cells.is_empty():
         raise InvalidInput("it has no rows below its header")
     target_at = [name.casefold() for name in names].index(target.casefold())
-    headers = shifts.repeated_headers(cells, written, above, target_at)
-    cells = _without_cut_rows(_without_overflow(cells, separator, remarks.notes), remarks.notes)
-    cells = _without_shifted(cells, widths[: len(cells)], names, remarks)
+    headers = shifts.repeated_headers(cells, numbers, written, above, target_at)
+    cells = _without_cut_rows(_without_overflow(cells, numbers, separator, remarks.notes), remarks.notes)
+    cells = _without_shifted(cells, widths[: len(cells)], numbers, names, remarks)
     unnamed = [f"column {at + 1}" for at, name in enumerate(names) if not name and cells.to_series(at).count()]
     below = [cell if cell and not any(map(str.isdigit, cell)) else "" for cell in cells.row(0)]
     units = {name: under or over for name, under, over in zip(names, below, [*above, *[""] * len(names)], strict=False)}
-    cells = cells[[name for name in names if name]].with_columns(pl.Series(_HEADER, headers[: len(cells)]))
+    first = [cell or "" for cell in cells.row(0)[: len(names)]] if below[target_at] else []
+    stated = stated_units(given, [first, above, higher])
+    cells = cells[[name for name in names if name]].with_row_index(_PLACE)
     cells = _chosen_rows(cells, options.where)
-    return Table(cells.drop(_HEADER), units, unnamed, cells[_HEADER].to_numpy())
+    at = cells[_PLACE].to_numpy()
+    holes = (numbers - np.arange(len(numbers)))[at]
+    after_hole = np.diff(holes, prepend=holes[:1]) > 0
+    return Table(cells.drop(_PLACE), units, unnamed, headers[at], numbers[at], after_hole, stated, twins)
 
 
-def _cells(body: str, separator: str, names: list[str]) -> tuple[pl.DataFrame, Ints]:
-    """The rows that hold something, and how many cells each had."""
+def _cells(body: str, separator: str, names: list[str]) -> tuple[pl.DataFrame, Ints, Ints]:
+    """The rows that hold something, how many cells each had, and their numbers."""
     columns = [name or f"\n{index}" for index, name in enumerate(names)] + [_OVERFLOW]
     try:
         cells = pl.read_csv(
@@ -89,7 +104,8 @@ def _cells(body: str, separator: str, names: list[str]) -> tuple[pl.DataFrame, I
     cells = cells.drop(_END).select(pl.all().str.strip_chars())
     cells = cells.select(pl.when((pl.all() != "") & (pl.all() != _END)).then(pl.all()))
     is_filled = cells.select(pl.any_horizontal(pl.all().is_not_null())).to_series()
-    return cells.filter(is_filled), widths.filter(is_filled).to_numpy()
+    numbers = (is_filled | (widths > 1) | (len(names) == 1)).cum_sum().cast(pl.Int64) - 1  # the first row is ours
+    return cells.filter(is_filled), widths.filter(is_filled).to_numpy(), numbers.filter(is_filled).to_numpy()
 
 
 def _text(path: Path, encoding: str | None) -> str:
@@ -155,13 +171,25 @@ def _with_long_names(names: list[str], above: list[str], remarks: Remarks) -> li
     return filled
 
 
-def _distinct(names: list[str]) -> list[str]:
+def _distinct(names: list[str], options: LogOptions, remarks: Remarks) -> tuple[list[str], dict[str, str]]:
+    """Also gives the twins. Case does not matter in a name, so nothing would say which of them is meant."""
     seen: Counter[str] = Counter()
     distinct = []
     for name in names:
         seen[name.casefold()] += 1
         distinct.append(f"{name} ({seen[name.casefold()]})" if name and seen[name.casefold()] > 1 else name)
-    return distinct
+    spellings = Counter(name.casefold() for name in set(names))
+    twins, wheres = {}, [options.where] if isinstance(options.where, str) else options.where
+    asked = {text.partition("=")[0].strip().casefold() for text in (options.time or "", *wheres)}
+    for name, ours in zip(names, distinct, strict=True):
+        if spellings[name.casefold()] > 1:
+            both = " and ".join(repr(each) for each in sorted(set(names)) if each.casefold() == name.casefold())
+            twins[ours] = f"cannot be told from another, as {both} differ only in case; rename one"
+            if name.casefold() in asked:
+                raise InvalidInput(f"its column {name!r} {twins[ours]}")
+        elif name and seen[name.casefold()] > 1:
+            remarks.caveats[ours.casefold()] = f"several columns are named {name!r}, and are told apart by their order"
+    return distinct, twins
 
 
 def _trailing_cells(body: str, separator: str, names: list[str]) -> int:
@@ -204,7 +232,7 @@ def _chosen_rows(cells: pl.DataFrame, where: str | tuple[str, ...]) -> pl.DataFr
         name, _, value = map(str.strip, condition.partition("="))
         if name.casefold() not in spelling:
             raise InvalidInput(
-                f"it has no column {name!r}, which the option where names{hint(name, cells.columns[:-1])}"
+                f"it has no column {name!r}, which the option where names{hint(name, cells.columns[1:])}"
             )
         column = cells[spelling[name.casefold()]]
         numbers = column.cast(pl.Float64, strict=False) == pl.Series([value]).cast(pl.Float64, strict=False)
@@ -215,7 +243,9 @@ def _chosen_rows(cells: pl.DataFrame, where: str | tuple[str, ...]) -> pl.DataFr
     return cells
 
 
-def _without_shifted(cells: pl.DataFrame, widths: Ints, names: list[str], remarks: Remarks) -> pl.DataFrame:
+def _without_shifted(
+    cells: pl.DataFrame, widths: Ints, numbers: Ints, names: list[str], remarks: Remarks
+) -> pl.DataFrame:
     """Rows whose cells are in the wrong columns are emptied, and so become a gap."""
     named = max(at for at, name in enumerate(names) if name) + 1
     if (absent := named - widths.max()) > 0:
@@ -224,7 +254,7 @@ def _without_shifted(cells: pl.DataFrame, widths: Ints, names: list[str], remark
         )
     if not (shifted := shifts.shifted_rows(cells, widths, named)).any():
         return cells
-    first = shifted.argmax() + 1
+    first = numbers[shifted.argmax()]
     remarks.assume(
         f"rows whose cells are shifted, as they have fewer or more, left out: {shifted.sum()}, from row {first}"
     )
@@ -232,11 +262,11 @@ def _without_shifted(cells: pl.DataFrame, widths: Ints, names: list[str], remark
     return cells.select(pl.when(pl.lit(pl.Series(~shifted))).then(pl.all()).name.keep())
 
 
-def _without_overflow(cells: pl.DataFrame, separator: str, notes: list[str]) -> pl.DataFrame:
+def _without_overflow(cells: pl.DataFrame, numbers: Ints, separator: str, notes: list[str]) -> pl.DataFrame:
     """A row with too many cells has them in the wrong columns. It is emptied, and so becomes a gap."""
     overflowing = cells[_OVERFLOW].count()
     if overflowing > max(1, len(cells) // 100):
-        first = int(cells[_OVERFLOW].is_not_null().to_numpy().argmax()) + 1
+        first = numbers[cells[_OVERFLOW].is_not_null().to_numpy().argmax()]
         cause = "; if commas are also decimal marks, save it with semicolons" if separator == "," else ""
         if first > _SETTLED_ROWS:
             cause = f", from row {first}; if the columns change there, save each part as a file of its own"

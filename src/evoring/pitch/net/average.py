@@ -14,7 +14,8 @@ from evoring.pitch.net.network import Network
 class Average:
     def __init__(self, members: Sequence[Network]) -> None:
         self.members = members
-        self.task = members[0].task
+        units = {name: unit for member in members for name, unit in member.task.units.items()}
+        self.task = msgspec.structs.replace(members[0].task, units=units)
         self.inputs = tuple(dict.fromkeys(name for member in members for name in member.inputs))
 
     def columns(self, member: Network) -> list[int]:

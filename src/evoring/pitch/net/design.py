@@ -15,6 +15,8 @@ MAX_LAYERS = 3
 MAX_UNITS = 128
 MAX_INPUTS = 128
 LEVEL_GAIN = 4.0
+SAME_RATE = 1.055  # networks of earlier releases hold their step to two digits
+ROUGHLY = 1.25
 
 
 class Layer(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
@@ -67,17 +69,22 @@ class Scale(msgspec.Struct, frozen=True, array_like=True):
     step_spread: float  # of the difference between a row and the one before
 
 
-class Task(msgspec.Struct, frozen=True):
+class Task(msgspec.Struct, frozen=True, omit_defaults=True):
     """What a network predicts: `target`, `horizon` rows ahead, as a change in units of `change_spread`."""
 
     target: str
     horizon: int
     change_spread: float
     step_s: float | None  # between rows, if the logs tell
+    units: dict[str, str] = {}  # of the channels whose logs state one
+
+    def of(self, inputs: tuple[str, ...]) -> "Task":
+        """With the units of these channels alone."""
+        return msgspec.structs.replace(self, units={name: self.units[name] for name in inputs if name in self.units})
 
 
-def same_rate(step_s: float | None, other_s: float | None) -> bool:
-    return not (step_s and other_s) or 0.8 < step_s / other_s < 1.25
+def same_rate(step_s: float | None, other_s: float | None, within: float = SAME_RATE) -> bool:
+    return not (step_s and other_s) or 1 / within < step_s / other_s < within
 
 
 def features(rows: Floats, scales: Floats, lags: int, clip: float) -> Floats:

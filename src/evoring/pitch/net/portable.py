@@ -48,6 +48,7 @@ def _facts(model: Model) -> dict[str, Any]:
     facts = {
         "format": FORMAT,
         "inputs": model.inputs,
+        "units": [task.units.get(name, "") for name in model.inputs],
         "target": task.target,
         "horizon": task.horizon,
         "step_s": task.step_s or 0.0,

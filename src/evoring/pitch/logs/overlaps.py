@@ -1,0 +1,82 @@
+"""Finding the same rows in two flights, though one is trimmed, rounded, or has another clock or other columns.
+
+A *landmark* is a hash of where the target makes its next ten largest steps, and which way. That survives rounding, and
+does not depend on where a log begins. Flights that share one are then compared value by value.
+"""
+
+from collections.abc import Callable, Iterator, Sequence
+from typing import NamedTuple
+
+import numpy as np
+from numpy.lib.stride_tricks import sliding_window_view
+
+from evoring.pitch.arrays import Floats, Ints
+
+_PEAKS = 10
+_REACH = 2  # rows on each side, within which a step is the largest
+_MULTIPLIER = 0x5851F42D4C957F2D
+_SUSPECTS, _TRIES = 8, 4
+_LEAST_VALUES = 5  # an aircraft that stands still is like any other
+
+Columns = dict[str, Floats]
+
+
+class Landmarks(NamedTuple):
+    hashes: Ints  # in order; each is only once in its flight
+    firsts: Ints  # rows
+    ends: Ints
+
+
+def landmarks(target: Floats, lengths: Sequence[int]) -> Landmarks:
+    parts = [np.empty((3, 0), np.int64)]
+    for first, length in zip(np.cumsum([0, *lengths]), lengths, strict=False):
+        steps = np.diff(target[first : first + length])
+        sizes = sliding_window_view(np.abs(steps), 2 * _REACH + 1)
+        peaks = np.flatnonzero(sizes.argmax(axis=1) == _REACH) + _REACH
+        symbols = 2 * np.diff(peaks) + (steps[peaks[1:]] > 0)
+        hashes = np.zeros(max(0, len(symbols) - _PEAKS + 1), np.int64)
+        for at in range(_PEAKS):
+            hashes = (hashes + symbols[at : at + len(hashes)]) * _MULTIPLIER
+        parts.append(np.stack([hashes, first + peaks[: len(hashes)], first + peaks[_PEAKS:] + 1]))
+    found = np.concatenate(parts, axis=1)
+    _, places, counts = np.unique(found[0], return_index=True, return_counts=True)
+    return Landmarks(*found[:, places[counts == 1]])
+
+
+def overlaps(
+    flights: Sequence[Landmarks], rows: Callable[[int, int, int], Columns], target: str
+) -> Iterator[tuple[int, int]]:
+    """Each flight that shares rows with one before it, and that one. `rows` reads a span of the flight at a place."""
+    if not flights:
+        return
+    owners = np.repeat(np.arange(len(flights)), [len(each.hashes) for each in flights])
+    hashes, earliest = np.unique(np.concatenate([each.hashes for each in flights]), return_index=True)
+    for place, ours in enumerate(flights):
+        suspects = owners[earliest[np.searchsorted(hashes, ours.hashes)]]
+        counts = np.bincount(suspects, minlength=place + 1)[:place]
+        for other in np.argsort(-counts, kind="stable")[: min(_SUSPECTS, np.count_nonzero(counts))].tolist():
+            theirs, shared = flights[other], np.flatnonzero(suspects == other)[:_TRIES]
+            pairs = zip(shared, np.searchsorted(theirs.hashes, ours.hashes[shared]), strict=True)
+            spans = ((ours.firsts[a], ours.ends[a], theirs.firsts[b], theirs.ends[b]) for a, b in pairs)
+            if any(_are_same(rows(place, *span[:2]), rows(other, *span[2:]), target) for span in spans):
+                yield place, other
+                break
+
+
+def _are_same(one: Columns, other: Columns, target: str) -> bool:
+    """The target agrees, and half of the other columns that move."""
+    if one[target].shape != other[target].shape or len(np.unique(one[target])) < _LEAST_VALUES:
+        return False
+    moving = [name for name in one.keys() & other.keys() - {target} if _grain(one[name]) and _grain(other[name])]
+    agreeing = sum(_agree(one[name], other[name]) for name in moving)
+    return _agree(one[target], other[target]) and agreeing >= len(moving) // 2
+
+
+def _agree(one: Floats, other: Floats) -> bool:
+    """But for the rounding of the coarser."""
+    return bool(np.mean(np.abs(one - other) >= 0.95 * max(_grain(one), _grain(other))) < 0.1)
+
+
+def _grain(values: Floats) -> float:
+    gaps = np.diff(np.unique(values[~np.isnan(values)]))
+    return float(gaps.min()) if len(gaps) else 0.0

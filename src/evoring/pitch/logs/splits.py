@@ -1,0 +1,102 @@
+"""Dealing flights out for training, validation and the test.
+
+Networks outlive a run, in forks and as seeds. So a run keeps a *record* of the split, and hands it on: a flight on
+which its networks were trained is never held out later, and one on which they were chosen is never a test flight. An
+entry is a flight's digest, with its split and a few landmarks, by which it is known when it is saved another way.
+"""
+
+from collections import Counter, defaultdict
+from collections.abc import Iterable, Mapping
+
+import numpy as np
+
+from evoring.model.errors import InvalidInput
+from evoring.pitch.data.dataset import SPLITS, Split
+from evoring.pitch.logs.flight import Flight
+from evoring.pitch.options import DataOptions, hint
+
+_SHARES: dict[Split, float] = {"training": 0.6, "validation": 0.2, "test": 0.2}
+_KEPT, _ENOUGH = 12, 2  # landmarks
+_OR_AFRESH = "or begin without the earlier run's networks"
+
+
+def most_used(splits: Iterable[Split | None]) -> Split | None:
+    return min(filter(None, splits), key=SPLITS.index, default=None)
+
+
+class Earlier:
+    """What a record says of some flights."""
+
+    def __init__(self, record: Mapping[str, str], flights: Iterable[Flight]) -> None:
+        self._splits = {
+            digest: split for digest, entry in record.items() for split in SPLITS if entry.startswith(split)
+        }
+        self._absent: dict[int, list[str]] = defaultdict(list)  # by landmark
+        for digest in record.keys() - {part.digest for flight in flights for part in flight.parts or [flight]}:
+            for landmark in record[digest].split()[1:]:
+                self._absent[int(landmark, 16)].append(digest)
+        self._landmarks = np.array(list(self._absent), np.int64)
+
+    def split_of(self, flight: Flight) -> Split | None:
+        shared = np.intersect1d(_short(flight), self._landmarks).tolist()
+        counts = Counter(digest for landmark in shared for digest in self._absent[landmark])
+        digests = [flight.digest, *(digest for digest, count in counts.items() if count >= _ENOUGH)]
+        return most_used([*map(self._splits.get, digests), *map(self.split_of, flight.parts)])
+
+
+def record_of(flights: Iterable[Flight]) -> dict[str, str]:
+    return {
+        part.digest: " ".join([flight.report.split or "training", *map("{:x}".format, _short(part)[:_KEPT].tolist())])
+        for flight in flights
+        for part in flight.parts or [flight]
+    }
+
+
+def deal(flights: Mapping[str, Flight], options: DataOptions, before: Mapping[str, Split | None]) -> dict[str, Split]:
+    """Flights go where the options say, or where they were. Then, longest first, each of the others joins the split
+    that is furthest below its share of the rows."""
+    dealt = _named(flights, options, before)
+    open_splits = [split for split in SPLITS if split not in dealt.values()]
+    for name, split in before.items():
+        if split and name not in dealt and (split in open_splits or split == "validation"):
+            dealt[name] = split if split in open_splits else "training"
+    rows: Counter[Split] = Counter()
+    for name, split in dealt.items():
+        rows[split] += flights[name].report.usable_rows
+    for name in sorted(flights, key=lambda name: (-flights[name].report.usable_rows, flights[name].digest)):
+        if name not in dealt:
+            dealt[name] = min(open_splits, key=lambda split: rows[split] / _SHARES[split])
+            rows[dealt[name]] += flights[name].report.usable_rows
+    for split in open_splits:
+        if not rows[split] and any(before.values()):
+            raise InvalidInput(
+                f"no flight is left for {split}, as the earlier run had another use for each; add a log, {_OR_AFRESH}"
+            )
+        if not rows[split]:
+            raise InvalidInput(f"the options validation and test leave no flight for {split}")
+    return dealt
+
+
+def _named(flights: Mapping[str, Flight], options: DataOptions, before: Mapping[str, Split | None]) -> dict[str, Split]:
+    dealt: dict[str, Split] = {}
+    for split, names in ((SPLITS[1], options.validation), (SPLITS[2], options.test)):
+        for name in names:
+            for part in [part for part in flights if part.rpartition("#")[0] == name] or [name]:
+                if part not in flights:
+                    raise InvalidInput(
+                        f"the option {split} names {part!r}, which is no usable log{hint(part, flights)}"
+                    )
+                if part in dealt:
+                    raise InvalidInput(f"the options validation and test name {part!r} twice")
+                if (was := most_used([split, before.get(part)])) != split:
+                    raise InvalidInput(
+                        f"the option {split} names {part!r}, a {was} flight of the earlier run; "
+                        f"name another, {_OR_AFRESH}"
+                    )
+                dealt[part] = split
+    return dealt
+
+
+def _short(flight: Flight) -> np.ndarray:
+    """Its landmarks in 32 bits, in order."""
+    return np.unique(flight.landmarks.hashes >> 32 & 0xFFFFFFFF)

@@ -1,0 +1,41 @@
+"""The units that a log states for its columns. They are compared, and never converted."""
+
+import re
+from collections.abc import Sequence
+
+_SPELLINGS = {
+    "deg": "° degs degree degrees", "rad": "rads radian radians", "mrad": "", "cdeg": "",
+    "deg/s": "°/s dps", "rad/s": "", "rpm": "1/min rev/min", "hz": "", "mhz": "", "%": "pct percent",
+    "kt": "kts kn knot knots kias ktas", "km/h": "kph kmh", "mph": "mi/h", "m/s": "mps", "cm/s": "",
+    "ft/s": "fps", "ft/min": "fpm", "g": "gs", "m/s2": "m/s/s", "ft/s2": "ft/s/s",
+    "ft": "feet foot", "m": "mt meter meters metre metres", "cm": "", "mm": "", "km": "", "nm": "nmi", "mi": "",
+    "degc": "°c c celsius", "degf": "°f f fahrenheit", "k": "kelvin",
+    "inhg": "hg inch in", "hpa": "mbar mb", "pa": "", "kpa": "", "bar": "", "psi": "",
+    "gal": "gals gallons", "l": "liters litres", "gal/h": "gph", "l/h": "lph", "kg": "", "lb": "lbs",
+    "v": "volt volts", "mv": "", "a": "amp amps", "ma": "", "s": "sec secs seconds", "ms": "", "us": "",
+}  # fmt: skip
+_KNOWN = {word: unit for unit, words in _SPELLINGS.items() for word in (unit, *words.split())}
+_NONE = {"", "-", "enum", "bool", "ident", "none", "n/a"}
+_IN_A_NAME = re.compile(r"[(\[]([^()\[\]]+)[)\]]$")
+
+
+def stated_units(names: Sequence[str], rows: Sequence[Sequence[str]]) -> dict[str, str]:
+    """From the one of these rows beside the header that is a row of units, or of long names that end in them."""
+    spelled = max(([_unit(cell) for cell in row] for row in rows), key=_known)
+    if len(spelled) < 2 or 2 * _known(spelled) < max(1, sum(map(bool, spelled)) - 2):  # a date's and a time's are none
+        spelled = max(([_unit(cell) * bool(_IN_A_NAME.search(cell)) for cell in row] for row in rows), key=_known)
+        spelled = [unit * (unit in _SPELLINGS) for unit in spelled] if len(spelled) >= len(names) else []
+    return {name.casefold(): unit for name, unit in zip(names, spelled, strict=False) if name and unit}
+
+
+def _known(row: list[str]) -> int:
+    return sum(unit in _SPELLINGS for unit in row)
+
+
+def _unit(cell: str) -> str:
+    text = (found[1] if (found := _IN_A_NAME.search(cell)) else cell).casefold()
+    text = re.sub(r"\b(baro|msl|wgs|agl|mag|true)\b|[#^\s]", "", text).replace("²", "2").replace("\ufffd", "°")
+    text = re.sub(r"/sec(ond)?", "/s", re.sub(r"/(hr|hour)", "/h", text))
+    top, slash, bottom = text.partition("/")
+    text = _KNOWN.get(text) or _KNOWN.get(top, top) + slash + bottom
+    return "" if text in _NONE or text[0].isdigit() else text
