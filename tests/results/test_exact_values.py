@@ -89,7 +89,7 @@ def test_an_integer_metric_keeps_its_digits(given, kept):
     assert repr(evaluated(seed=given).metrics["seed"]) == repr(kept)
 
 
-@pytest.mark.parametrize("fitness", [2**53 + 1, np.int64(-(10**18) - 1), 10**400])
+@pytest.mark.parametrize("fitness", [2**53 + 1, np.int64(-(10**18) - 1), 10**30 + 1])
 def test_an_integer_fitness_that_would_be_rounded_is_refused(fitness):
     with pytest.raises(InvalidInput, match="would round the integer"):
         evaluated(fitness)

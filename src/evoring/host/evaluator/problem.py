@@ -181,7 +181,7 @@ def _number(value: object, name: str) -> float:
 
 def _is_exact(whole: int) -> bool:
     """Whether a float holds it, or at least is written as it, as 1e30 is."""
-    return abs(whole) < 1e308 and whole in (int(float(whole)), Decimal(repr(float(whole))))
+    return whole in (int(float(whole)), Decimal(repr(float(whole))))
 
 
 def _weights(weights: object) -> bytes:

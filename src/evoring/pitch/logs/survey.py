@@ -82,6 +82,7 @@ class Survey:
             raise InvalidInput(
                 f"a search needs 3 usable flights, for training, validation and test, and found {len(self.flights)}"
                 + "".join(f"\n  {reason}" for reason in self._left_out()[:10])
+                + (f"\n  Rules that applied: {'; '.join(sorted(self._changes))}" if self._changes else "")
             )
         try:
             dealt = deal(self.flights, self._options, self._before)
