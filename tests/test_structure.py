@@ -27,7 +27,7 @@ PEER_PARTS = [
     "membership.config", "membership.members", "rpc.health", "rpc.calls", "context", "history", "rpc", "membership",
     "quorum", "archive", "snapshots", "search", "restart", "termination", "change", "node", "courier", "lifecycle",
     "status",
-    "peer", "api",
+    "peer", "submits", "api",
 ]  # fmt: skip
 
 # All that protocol code may use. The running loop is its clock, and the rest of the world comes through its ports.

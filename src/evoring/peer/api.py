@@ -12,8 +12,7 @@ import msgspec
 from evoring.model import limits, views
 from evoring.model.candidate import Metrics, Origin, Structure, parse_id, structure_id
 from evoring.model.checks import check_k
-from evoring.model.errors import Conflict, EvaluationFailed, EvoringError, InvalidInput, NotFound, Unsure
-from evoring.model.record import Record
+from evoring.model.errors import Conflict, EvoringError, InvalidInput, NotFound, Unsure
 from evoring.model.search import StopRules
 from evoring.peer import history, status
 from evoring.peer.archive.listing import Entry
@@ -23,14 +22,13 @@ from evoring.peer.change.founding import USED_UP
 from evoring.peer.change.operator import Operator, RulesPatch
 from evoring.peer.node import Node
 from evoring.peer.peer import Peer
-from evoring.peer.ports import WITHDRAWN, Failed
 from evoring.peer.search.lineages import LineageBest, best_of_each
+from evoring.peer.submits import Submit, refuse_if_stopping
 from evoring.peer.waiting import in_turn, now, resolve, within
 
 P = ParamSpec("P")
 T = TypeVar("T")
 
-ACKNOWLEDGE_S = 10.0
 STATUS_BEST_S = 1.0
 FINAL_COUNTS_S = 2.0
 FOUNDING_S = 5.0
@@ -244,11 +242,12 @@ class PeerApi:
 
     @_in_the_node
     async def _join_submit(self, id: bytes, structure: Structure) -> views.Acknowledged:
-        self._refuse_if_stopping()
+        refuse_if_stopping(self.member)
         if id not in self._submits:
             if len(self._submits) >= limits.SUBMITS_IN_FLIGHT:
                 raise Unsure(f"this peer already has {limits.SUBMITS_IN_FLIGHT} submits in flight; try another")
-            self._submits[id] = self.node.ctx.spawn(_caught(self._submit(id, msgspec.json.encode(structure))))
+            submit = Submit(self.node, id, msgspec.json.encode(structure), lambda: id in self._clients)
+            self._submits[id] = self.node.ctx.spawn(_caught(submit.run()))
             self._submits[id].add_done_callback(lambda _: self._submits.pop(id))
         if isinstance(result := await self._submits[id], EvoringError):
             raise result
@@ -297,50 +296,6 @@ class PeerApi:
             await self.node.register.decide()
             self.node.token.make_first()
 
-    async def _submit(self, id: bytes, structure: bytes) -> views.Acknowledged:
-        node = self.node
-        if not node.writer.has_enough_peers():
-            raise Unsure(
-                f"a submit needs {node.register.copies} peers in reach; start those that are down, or add some"
-            )
-        record, found = node.outbox.records.get(id), None
-        if id not in node.outbox.submitted:
-            if len(node.outbox.submitted) >= 2 * limits.SUBMITS_IN_FLIGHT:
-                raise Unsure("this peer's outbox is full of submits that are not archived yet; try another")
-            found = await node.lookup.find_nearby(id)
-            if not (found and found.archived):
-                await node.lookup.require_room(id)
-        if record is None and found:
-            record = await node.lookup.fetch(id, found.holders)
-        self._refuse_if_stopping()
-        while record is None:
-            if id not in self._clients:
-                raise Unsure("the client has gone")
-            result = await node.breeder.submit(id, structure)
-            record = None if isinstance(result, Failed) and result.error == WITHDRAWN else _succeeded(result)
-        holders = await within(ACKNOWLEDGE_S, asyncio.shield(node.migration.send_with_receipt(record)))
-        if holders is None:
-            raise Unsure(f"{id.hex()} is evaluated, but does not have {node.register.copies} copies yet; try again")
-        await self._show_if_record(record)
-        return views.Acknowledged(id.hex(), record.fitness, holders)
-
-    async def _show_if_record(self, record: Record) -> None:
-        """If no majority can be reached the submit is answered all the same: the entry is safe."""
-        shown = self.node.token.best_score
-        if shown is None or record.fitness * self.node.ctx.sign > shown:
-            await _caught(self.member.best.best())
-
-    def _refuse_if_stopping(self) -> None:
-        ctx = self.member.ctx
-        if reason := self.node.termination.reason():
-            raise Conflict(f"this peer takes no more submits: {reason}. After the finish, `continue` takes it up")
-        if not ctx.members.stays(ctx.me):
-            raise Unsure("this peer is leaving the ring; try another")
-        if not self.node.evolving:
-            raise Unsure("this peer is still restoring its islands; try again")
-        if self.node.breeder.waits_for_a_save:
-            raise Unsure("this peer evaluates nothing until some disk has saved its state; free some space")
-
     def _fitness(self, score: float) -> float:
         return score * self.node.ctx.sign + 0.0
 
@@ -361,9 +316,3 @@ def _fields(
         parents,
         summary.origin,
     )
-
-
-def _succeeded(result: Record | Failed) -> Record:
-    if isinstance(result, Failed):
-        raise EvaluationFailed(result.error if result.infeasible else f"the evaluation failed: {result.error}")
-    return result

@@ -13,6 +13,7 @@ from evoring.peer.archive.outbox import Outbox
 from evoring.peer.archive.poll import LeaderPoll
 from evoring.peer.archive.promotion import Promoter
 from evoring.peer.archive.repair import Repair
+from evoring.peer.archive.room import Room
 from evoring.peer.archive.store import ArchiveStore
 from evoring.peer.archive.writes import Writer
 from evoring.peer.change.coordinator import Coordinator
@@ -36,6 +37,7 @@ from evoring.peer.rpc.heartbeat import Heartbeat
 from evoring.peer.rpc.scatter_gather import ScatterGather
 from evoring.peer.search.breeder import Breeder
 from evoring.peer.search.claims import Claims
+from evoring.peer.search.earlier import EarlierResults
 from evoring.peer.search.failures import Failures
 from evoring.peer.search.lineages import Lineages
 from evoring.peer.search.migration import Migration
@@ -122,6 +124,8 @@ class Node:
         self.state = State(ctx, self.outbox)
         self.lineages = Lineages(ctx, self.state.islands, scatter)
         self.lookup = Lookup(ctx, self.archive, self.register, scatter, self.repair, self.lineages.kept)
+        self.room = Room(ctx, self.archive, self.writer, scatter)
+        self.earlier = EarlierResults(ctx, self.state, self.archive, self.index, scatter)
         self.listing = Listing(ctx, self.archive, scatter)
         self.leader_poll = LeaderPoll(
             ctx,
@@ -177,7 +181,7 @@ class Node:
         self.wishes = Wishes(ctx, register, self.gossip, coordinator, self.repair, self._hand_over)
         self.standing_order = StandingOrder(ctx, register, self.gossip, self.detector, coordinator)
         self.operator = Operator(
-            ctx, register, reconfigurer, coordinator, self.detector, self.losses, self.termination.rule_met
+            ctx, register, reconfigurer, coordinator, self.detector, self.losses, self.room, self.termination.rule_met
         )
 
     def importers(self) -> Importers:

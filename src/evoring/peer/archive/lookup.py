@@ -12,9 +12,8 @@ from typing import TypeVar
 import msgspec
 
 from evoring.model.candidate import Metrics, Origin
-from evoring.model.errors import NoRoom, NotFound, Unsure
+from evoring.model.errors import NotFound, Unsure
 from evoring.model.record import Record
-from evoring.peer.archive.budget import budget_of
 from evoring.peer.archive.repair import Repair
 from evoring.peer.archive.store import ArchiveStore, Label, Rank
 from evoring.peer.context import Context
@@ -59,12 +58,6 @@ class Summary(Message, frozen=True):
 class Described(Message, frozen=True):
     summary: Summary | None
     archived: bool
-
-
-class HasRoom(Request[bool], frozen=True):
-    """For a submit, which is taken to be as large as the largest entry that the receiver has held."""
-
-    id: bytes
 
 
 class Describe(Request[Described], frozen=True):
@@ -126,7 +119,6 @@ class Lookup:
         ctx.rpc.serve(DescribeBatch, self._on_describe_batch)
         ctx.rpc.serve(Fetch, self._on_fetch)
         ctx.rpc.serve(WhoHolds, self._on_who_holds)
-        ctx.rpc.serve(HasRoom, self._on_has_room)
 
     async def mend(self) -> None:
         """Neighbours believe that this peer still has a damaged entry, so only their audit would bring it."""
@@ -134,15 +126,6 @@ class Lookup:
             await self._archive.found_damage.wait(3600)
             while self._archive.damaged:
                 self._ctx.spawn(self._fetch_again(self._archive.damaged.pop()))
-
-    async def require_room(self, id: bytes) -> None:
-        """Raises NoRoom. Any holder's word is enough, since one that is being repaired sees too much room."""
-        calls = [self._ctx.rpc.call(peer, HasRoom(id), ASK_S, tries=3) for peer in self._nearest(id)]
-        if False in await asyncio.gather(*calls):
-            raise NoRoom(
-                "the archive has no room for this candidate: what `archive.disk_mb` leaves beside the leaderboard "
-                "is used up"
-            )
 
     def remembered(self, id: bytes, leader: Label | None) -> Found | None:
         found, then, when = self._found.get(id, (None, None, 0.0))
@@ -274,12 +257,6 @@ class Lookup:
     def _is_archived(self, id: bytes) -> bool:
         label = self._archive.label(id)
         return label is not None and label.retention == Retention.ARCHIVED
-
-    def _on_has_room(self, request: HasRoom, sender: int) -> bool:
-        segment = self._archive.segment_of(request.id)
-        size_bytes = self._archive.largest_bytes
-        budget = budget_of(self._ctx)
-        return segment.pinned_bytes + size_bytes <= budget.for_submits(size_bytes)
 
     def _on_describe(self, request: Describe, sender: int) -> Described | Awaitable[Described]:
         summary = self._summaries.pop(request.id, None)

@@ -11,6 +11,7 @@ from collections.abc import Callable
 from evoring.peer.archive.budget import budget_of
 from evoring.peer.archive.poll import LeaderPoll
 from evoring.peer.archive.repair import Repair
+from evoring.peer.archive.room import usual_bytes
 from evoring.peer.archive.store import ArchiveStore, Label, Segment
 from evoring.peer.archive.writes import Writer
 from evoring.peer.context import Context
@@ -96,7 +97,9 @@ class Promoter:
         # A peer that is still being repaired would take its own gaps for room, and so would one on a smaller side.
         if turn == 0 and self._ctx.members.margin >= 0 and self._repair.is_caught_up(span):
             budget = budget_of(self._ctx)
-            return self._within(segment, budget.for_promotions(self._archive.largest_bytes, self._elapsed_s()))
+            return self._within(
+                segment, budget.for_promotions(usual_bytes(self._ctx, self._archive), self._elapsed_s())
+            )
         return []
 
     def _within(self, segment: Segment, allowed_bytes: float) -> list[Label]:

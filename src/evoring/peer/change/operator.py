@@ -15,6 +15,7 @@ from evoring.model.checks import check_settings, convert
 from evoring.model.errors import Conflict, InvalidInput, Unsure
 from evoring.model.search import StopRules
 from evoring.peer.archive.losses import LossCounter
+from evoring.peer.archive.room import Room
 from evoring.peer.change.command import Command
 from evoring.peer.change.coordinator import Coordinator
 from evoring.peer.change.next_config import LEAST_VOTERS, removing
@@ -43,6 +44,7 @@ class Operator:
         coordinator: Coordinator,
         detector: FailureDetector,
         losses: LossCounter,
+        room: Room,
         rule_met: Callable[[StopRules], str | None],
     ) -> None:
         self._ctx = ctx
@@ -51,6 +53,7 @@ class Operator:
         self._coordinator = coordinator
         self._detector = detector
         self._losses = losses
+        self._room = room
         self._rule_met = rule_met
 
     async def stop(self, command: Command) -> None:
@@ -89,9 +92,11 @@ class Operator:
                 raise Conflict("the run has not finished; until it has, `stop-rules` changes when it will")
             if reason := self._rule_met(rules):
                 raise Conflict(f"the run would end again at once, since {reason}; raise or remove that rule")
+            self._room.require_for_more_leaders(fullest_bytes)
             going_on = replace(config, phase=Phase.RUNNING, stop=rules, done=b"")
             return replace(going_on, rules_version=run_state.rules_version + 1, continuation=run_state.continuation + 1)
 
+        fullest_bytes = await self._room.fullest_bytes()
         await self._revise(command, propose)
 
     async def configure(self, command: Command, settings: dict[str, Any]) -> None:

@@ -33,9 +33,10 @@ from evoring.peer.search.idset import IdSet
 from evoring.peer.search.migration import Migration
 from evoring.peer.search.repeats import Repeats
 from evoring.peer.search.state import Child, State
+from evoring.peer.search.submit_queue import Outcome, SubmitQueue
 from evoring.peer.snapshots.manifest import Waiting
 from evoring.peer.snapshots.replicator import Replicator
-from evoring.peer.waiting import AutoResetEvent, resolve, within
+from evoring.peer.waiting import AutoResetEvent, within
 
 AHEAD_BATCHES = 3.5  # a child is bred in one, claimed in the next, and queued in the third
 AHEAD_JOBS = 2  # for the whole peer
@@ -64,6 +65,7 @@ class Breeder:
         """`allowance()` is how many more evaluations may be made. `wake` is set when there may be room for more."""
         self.failures = failures
         self.slots = evaluator.slots
+        self.submits = SubmitQueue(evaluator, state)
         self.takes_results = True  # those that it does not take stay in the spool, for the next process
         self.waits_for_a_save = False  # and has for long enough to tell people
         self._ctx = ctx
@@ -78,7 +80,6 @@ class Breeder:
         self._tried = IdSet(512)  # spares the owners of popular structures
         self._breeding: dict[int, tuple[int, tuple[Record, ...]]] = {}  # by job: island and parents
         self._evaluating: dict[int, tuple[Evaluate, Child]] = {}
-        self._submitted: dict[int, tuple[Evaluate, asyncio.Future[Record | Failed]]] = {}
         self._unsent: list[Job] = []
         self._turns = itertools.count()
         self._random_cost_s = self._bred_cost_s = 1.0  # apart, or a cheap fill would queue minutes of stale children
@@ -90,7 +91,8 @@ class Breeder:
     @property
     def in_flight(self) -> bool:
         """Children that are put off for want of an allowance are saved, and hold nothing up."""
-        return bool(self._claimed or self._breeding or self._submitted or (self._state.inherited and self.has_room()))
+        has_submits = self.submits.begun or self.submits.unanswered
+        return bool(self._claimed or self._breeding or has_submits or (self._state.inherited and self.has_room()))
 
     @property
     def _claimed(self) -> int:
@@ -99,11 +101,11 @@ class Breeder:
     @property
     def begun(self) -> int:
         """Evaluations that have gone to the evaluator and have not been counted yet."""
-        return len(self._evaluating) + len(self._submitted)
+        return len(self._evaluating) + self.submitted
 
     @property
     def submitted(self) -> int:
-        return len(self._submitted)
+        return len(self.submits.begun)
 
     @property
     def advanced(self) -> int:
@@ -123,7 +125,7 @@ class Breeder:
         return self.slots / self._cost_s
 
     def has_room(self) -> bool:
-        return not self._is_paused and self.begun < self._allowance()
+        return not (self._is_paused or self.submits.waiting) and self.begun < self._allowance()
 
     @property
     def _is_paused(self) -> bool:
@@ -157,20 +159,32 @@ class Breeder:
             self.failures.stop_if_hopeless()
             self._on_progress()
 
-    def submit(self, id: bytes, structure: bytes, parents: tuple[Record, ...] = ()) -> asyncio.Future[Record | Failed]:
-        """Evaluate for a client, ahead of everything else."""
-        order = Evaluate(self._state.new_number(), id, structure, parents, True, self._ctx.me)
-        self._submitted[order.job] = order, asyncio.get_running_loop().create_future()
-        self._state.submitted.add(order.job)
-        self._evaluator.submit([order])
-        return self._submitted[order.job][1]
+    def submit(
+        self, id: bytes, structure: bytes, parents: tuple[Record, ...] = (), is_clients: bool = False
+    ) -> Outcome:
+        """Evaluate ahead of the children, which give back their allowance if a client's structure lacks one."""
+        outcome = self.submits.add(
+            Evaluate(self._state.new_number(), id, structure, parents, True, self._ctx.me), is_clients
+        )
+        self._begin_submits()
+        if self.submits.waiting:
+            self._withdraw_children()
+        return outcome
 
     def withdraw_submit(self, id: bytes) -> None:
         """Unless it has begun."""
-        self._evaluator.withdraw([job for job, (order, _) in self._submitted.items() if order.id == id])
+        self.submits.withdraw(id)
+
+    def _begin_submits(self) -> None:
+        while self.submits.waiting and self.begun < self._allowance():
+            self.submits.begin_next()
 
     def withdraw(self) -> None:
-        """Put off the children that have not begun."""
+        """Put off the children and the clients' submits that have not begun."""
+        self.submits.withdraw()
+        self._withdraw_children()
+
+    def _withdraw_children(self) -> None:
         self._send()
         for child in map(self._state.children.__getitem__, self._claimant.collect(at_once=True)):
             child.was_granted = True
@@ -194,7 +208,9 @@ class Breeder:
             self.feed()
 
     def feed(self) -> None:
-        state, allowance = self._state, 0 if self._is_paused else self._allowance() - len(self._submitted)
+        self._begin_submits()
+        state = self._state
+        allowance = 0 if self._is_paused or self.submits.waiting else self._allowance() - self.submitted
         for id in self._claimant.collect():
             self._take(id, Verdict.GRANTED, has_room=len(self._evaluating) < allowance)
         state.inherited.sort(key=lambda child: (child is not self._blamed, not child.waiting.has_advanced))
@@ -354,10 +370,10 @@ class Breeder:
         self._unsent.append(order)
 
     def _on_evaluated(self, output: Evaluated | Failed) -> None:
-        if not (begun := self._evaluating.get(output.job) or self._submitted.get(output.job)):
+        order, child = self._evaluating.pop(output.job, (self.submits.begun.get(output.job), None))
+        if order is None:
             return  # a job of an earlier incarnation
-        state, order = self._state, begun[0]
-        (_, child), submit = self._evaluating.pop(output.job, (None, None)), self._submitted.pop(output.job, None)
+        state = self._state
         was_made = isinstance(output, Evaluated) or (output.began and output.error != WITHDRAWN)
         if was_made:
             state.count_evaluation(output)
@@ -365,14 +381,15 @@ class Breeder:
         if isinstance(output, Evaluated) and not output.is_loser:
             state.outbox.post(output.record)
         state.outbox.expected.pop(order.id, None)
-        if submit:
-            state.submitted.remove(output.job)
-            if was_made and isinstance(output, Failed) and not output.infeasible:
+        if child is None:
+            if isinstance(output, Evaluated):
+                state.islands.note_best(output.record)
+            elif was_made and not output.infeasible:
                 self.failures.log(order, output)
-            resolve(submit[1], output.record if isinstance(output, Evaluated) else output)
-        elif child and was_made:
+            self.submits.end(output)
+        elif was_made:
             self._on_result(child, output)
-        elif child and isinstance(output, Failed):
+        elif isinstance(output, Failed):
             state.inherited.append(child)
             self.failures.note(None, output)
 

@@ -4,9 +4,9 @@ import asyncio
 import itertools
 import math
 
-from evoring.peer.archive.budget import budget_of
 from evoring.peer.archive.losses import own_tally
 from evoring.peer.archive.repair import Repair
+from evoring.peer.archive.room import submits_share_bytes
 from evoring.peer.archive.store import ArchiveStore
 from evoring.peer.context import Context
 from evoring.peer.quorum.register import Register
@@ -138,7 +138,7 @@ class ProgressReporter:
             successes=None if islands.success_share is None else round(1000 * islands.success_share),
             vitals=vitals,
             per_hour=0 if self._termination.done else self._rate.per_hour(state.vector.current.evaluations),
-            archive_percent=math.ceil(100 * pinned_bytes / budget_of(ctx).for_submits(self._archive.largest_bytes)),
+            archive_percent=math.ceil(100 * pinned_bytes / submits_share_bytes(ctx, self._archive)),
             http=ctx.http,
             tally=own_tally(ctx, self._archive),
             state_time=int(report.state_time or 0) if report.outcome == "recovered" else 0,

@@ -207,7 +207,7 @@ def share_out(left: int, uses: Mapping[int, Use], absent: Mapping[int, int]) -> 
     rates = {peer: use.per_second for peer, use in uses.items() if use.per_second}
     limits = {**absent, **{peer: use.made + use.begun for peer, use in uses.items()}}
     if (free := left - sum(use.begun for use in uses.values())) < 0:
-        # Submits are never refused. One beyond the budget must leave no room for a child if it is dropped.
+        # An import's submits are never refused. One beyond the budget must leave no room for a child if it is dropped.
         return limits | {peer: limits[peer] - use.submitted for peer, use in uses.items()}
     if free > FAR_S * sum(rates.values()):
         usual = sum(rates.values()) / len(rates) if rates else 1.0

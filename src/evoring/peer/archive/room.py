@@ -1,0 +1,128 @@
+"""What is archived stays for ever, so nothing is admitted that would take a disk far past its budget.
+
+A submit has its holders set room aside: the usual size before it is evaluated, and its own size before it is sent. Any
+holder's refusal is enough, since one that is being repaired sees too much room. A reservation is in memory, and ends
+when the entry is pinned, when it is given back, or after a while.
+
+Every finish archives all the leaders. So a run is continued only while there is room for as many again.
+"""
+
+import asyncio
+import math
+
+from evoring.model.errors import NoRoom, Unsure
+from evoring.peer.archive.budget import budget_of, charge
+from evoring.peer.archive.store import ArchiveStore
+from evoring.peer.archive.writes import Writer
+from evoring.peer.context import Context
+from evoring.peer.rpc.calls import Request
+from evoring.peer.rpc.scatter_gather import Query, ScatterGather
+from evoring.peer.storage.archive import Retention
+from evoring.peer.waiting import now
+
+ASK_S = 0.12
+PATIENCE_S = 5.0
+RESERVED_S = 60.0
+SIZES_SAMPLED = 33
+MOST_BUDGETS = 2  # that a segment may take, leaders included
+RAISE_IT = "`evoring configure archive.disk_mb=MB` raises it"
+
+
+class Reserve(Request[bool], frozen=True):
+    id: bytes
+    size_bytes: int | None  # None: the usual size; 0 gives the room back
+
+
+class Fullest(Query[int], frozen=True):
+    """Answered with the most bytes that are pinned in one segment."""
+
+    def combine(self, answers: list[int]) -> int:
+        return max(answers, default=0)
+
+
+def usual_bytes(ctx: Context, archive: ArchiveStore) -> int:
+    """The median size of the best entries here, which the next leaders will be like."""
+    best = archive.top(min(SIZES_SAMPLED, ctx.run.archive.size))
+    return sorted(label.size_bytes for label in best)[(len(best) - 1) // 2] if best else charge(0)
+
+
+def submits_share_bytes(ctx: Context, archive: ArchiveStore) -> float:
+    return budget_of(ctx).for_submits(usual_bytes(ctx, archive))
+
+
+class Room:
+    def __init__(self, ctx: Context, archive: ArchiveStore, writer: Writer, scatter: ScatterGather) -> None:
+        self._ctx = ctx
+        self._archive = archive
+        self._writer = writer
+        self._scatter = scatter
+        self._reserved: dict[bytes, tuple[int, float]] = {}  # by id: how many bytes, and until when
+        ctx.rpc.serve(Reserve, self._on_reserve)
+        ctx.rpc.serve(Fullest, self._on_fullest)
+
+    async def reserve(self, id: bytes, size_bytes: int | None = None) -> None:
+        """Raises NoRoom or Unsure."""
+        ends = now() + PATIENCE_S
+        while (has_room := await self._ask_holders(Reserve(id, size_bytes))) is None:
+            if now() > ends:
+                raise Unsure(f"the peers that would hold {id.hex()} do not answer; try again")
+            await asyncio.sleep(ASK_S)
+        if not has_room:
+            what = "this candidate" if size_bytes is None else f"the {size_bytes:,} bytes of this candidate's result"
+            raise NoRoom(
+                f"the archive has no room for {what}: what `archive.disk_mb` leaves beside the leaderboard is used up. "
+                + RAISE_IT
+            )
+
+    def release(self, id: bytes) -> None:
+        for peer in self._writer.nearest(id):
+            self._ask(peer, Reserve(id, 0))
+
+    async def fullest_bytes(self) -> int:
+        return (await self._scatter.poll(Fullest())).answer
+
+    def require_for_more_leaders(self, pinned_bytes: int) -> None:
+        """Given `fullest_bytes`. Raises NoRoom."""
+        budget = budget_of(self._ctx)
+        if pinned_bytes > (most_bytes := MOST_BUDGETS * budget.segment_bytes - budget.leader_bytes):
+            disk_mb = self._ctx.run.archive.disk_mb
+            raise NoRoom(
+                f"the archive has used up its `archive.disk_mb` of {disk_mb:g}, and each finish adds the leaders to it "
+                f"for good. With the peers running, `evoring configure archive.disk_mb="
+                f"{math.ceil(2 * disk_mb * pinned_bytes / most_bytes)}` makes room to continue"
+            )
+
+    async def _ask_holders(self, request: Reserve) -> bool | None:
+        """The owner goes first, or each holder might give its last room to another submit. None if all are silent."""
+        holders = list(self._writer.nearest(request.id))
+        verdicts: set[bool | None] = set()
+        for peers in (holders[:1], holders[1:]):
+            verdicts.update(await asyncio.gather(*(self._ask(peer, request) for peer in peers)))
+            if False in verdicts:
+                return False
+        return True in verdicts or None
+
+    def _ask(self, peer: int, request: Reserve) -> asyncio.Future[bool | None]:
+        return self._ctx.rpc.call(peer, request, ASK_S, tries=3)
+
+    def _on_reserve(self, request: Reserve, sender: int) -> bool:
+        id, archive, span_of = request.id, self._archive, self._ctx.config.span_of
+        self._reserved = {
+            of: each for of, each in self._reserved.items() if each[1] > now() and not self._is_pinned(of)
+        }
+        held_bytes, _ = self._reserved.pop(id, (0, 0.0))
+        if request.size_bytes == 0 or self._is_pinned(id):
+            return True
+        size_bytes = charge(request.size_bytes or usual_bytes(self._ctx, archive))
+        others_bytes = sum(each[0] for of, each in self._reserved.items() if span_of(of) == span_of(id))
+        free_bytes = submits_share_bytes(self._ctx, archive) - archive.segment_of(id).pinned_bytes
+        if has_room := size_bytes <= max(held_bytes, free_bytes - others_bytes):
+            self._reserved[id] = size_bytes, now() + RESERVED_S
+        return has_room
+
+    def _on_fullest(self, query: Fullest, sender: int) -> int:
+        return query.combine([segment.pinned_bytes for segment in self._archive.segments.values()])
+
+    def _is_pinned(self, id: bytes) -> bool:
+        label = self._archive.label(id)
+        return label is not None and label.retention > Retention.LEADER

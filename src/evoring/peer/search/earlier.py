@@ -1,0 +1,72 @@
+"""The best result that a structure already has, wherever in the ring it is kept.
+
+A submit is evaluated without parents, so it may score far less than the same structure did as a child. It therefore
+takes that result if there is one: from an archive, an outbox, an island or the best of a lineage.
+"""
+
+from evoring.model.errors import Unsure
+from evoring.model.record import Record
+from evoring.peer.archive.index import Index
+from evoring.peer.archive.store import ArchiveStore
+from evoring.peer.context import Context
+from evoring.peer.rpc.calls import Request, transfer_timeout_s
+from evoring.peer.rpc.scatter_gather import Query, ScatterGather
+from evoring.peer.search.state import State
+
+KEEPERS = 3
+USUAL_BYTES = 2_000_000
+
+Keeper = tuple[float, int]  # a score, and a peer
+
+
+class WhoKeeps(Query[list[Keeper]], frozen=True):
+    id: bytes
+
+    def combine(self, answers: list[list[Keeper]]) -> list[Keeper]:
+        return sorted({keeper for answer in answers for keeper in answer}, reverse=True)[:KEEPERS]
+
+
+class FetchKept(Request[list[Record]], frozen=True):
+    traffic = "archive"
+    id: bytes
+
+
+class EarlierResults:
+    def __init__(self, ctx: Context, state: State, archive: ArchiveStore, index: Index, scatter: ScatterGather) -> None:
+        self._ctx = ctx
+        self._state = state
+        self._archive = archive
+        self._index = index
+        self._scatter = scatter
+        ctx.rpc.serve(WhoKeeps, self._on_who_keeps)
+        ctx.rpc.serve(FetchKept, self._on_fetch)
+
+    async def find(self, id: bytes) -> Record | None:
+        """Raises Unsure if a result is known of that cannot be fetched now."""
+        replies = await self._scatter.search(WhoKeeps(id), lambda _: False)
+        scores = [score for score, _ in replies.answer]
+        if replies.silent and (leader := self._index.get(id)):
+            scores.append(leader.score)
+        for _, peer in replies.answer:
+            for record in await self._ctx.rpc.call(peer, FetchKept(id), transfer_timeout_s(USUAL_BYTES)) or ():
+                if record.is_intact() and self._score(record) >= max(scores):
+                    return record
+        if scores:
+            raise Unsure(f"{id.hex()} has a result, but the peers that keep it do not answer; try again")
+        return None
+
+    def _on_who_keeps(self, query: WhoKeeps, sender: int) -> list[Keeper]:
+        scores = [*map(self._score, self._in_the_state(query.id)), self._archive.score(query.id)]
+        return query.combine([[(score, self._ctx.me) for score in scores if score is not None]])
+
+    async def _on_fetch(self, request: FetchKept, sender: int) -> list[Record]:
+        return sorted([*await self._archive.get([request.id]), *self._in_the_state(request.id)], key=self._score)[-1:]
+
+    def _in_the_state(self, id: bytes) -> list[Record]:
+        islands, outbox = self._state.islands, self._state.outbox
+        members = islands.records.values() if id in islands else ()
+        kept = (*members, *islands.bests.values(), outbox.records.get(id), outbox.delivered.get(id))
+        return [record for record in kept if record and record.id == id]
+
+    def _score(self, record: Record) -> float:
+        return record.fitness * self._ctx.sign + 0.0

@@ -1,0 +1,85 @@
+"""A client's structure, from the request to the acknowledgement.
+
+It is evaluated only if the ring has no result for it, and only when a child could be: within the budget of
+evaluations, and before the stop. It is archived only into room that was set aside for it.
+"""
+
+import asyncio
+import contextlib
+from collections.abc import Callable
+
+from evoring.model import limits, views
+from evoring.model.errors import Conflict, EvaluationFailed, EvoringError, Unsure
+from evoring.model.record import Record
+from evoring.peer.node import Node
+from evoring.peer.ports import WITHDRAWN, Failed
+from evoring.peer.waiting import within
+
+ACKNOWLEDGE_S = 10.0
+
+
+def refuse_if_stopping(node: Node) -> None:
+    if reason := node.termination.reason():
+        raise Conflict(f"this peer takes no more submits: {reason}. After the finish, `continue` takes it up")
+    if not node.ctx.members.stays(node.ctx.me):
+        raise Unsure("this peer is leaving the ring; try another")
+    if not node.evolving:
+        raise Unsure("this peer is still restoring its islands; try again")
+    if node.breeder.waits_for_a_save:
+        raise Unsure("this peer evaluates nothing until some disk has saved its state; free some space")
+
+
+class Submit:
+    """Shared by all the clients that wait for one structure at this peer."""
+
+    def __init__(self, node: Node, id: bytes, structure: bytes, is_wanted: Callable[[], bool]) -> None:
+        self._node = node
+        self._id = id
+        self._structure = structure
+        self._is_wanted = is_wanted
+
+    async def run(self) -> views.Acknowledged:
+        node, id = self._node, self._id
+        if not node.writer.has_enough_peers():
+            raise Unsure(
+                f"a submit needs {node.register.copies} peers in reach; start those that are down, or add some"
+            )
+        record = node.outbox.records[id] if id in node.outbox.submitted else await self._admit()
+        holders = await within(ACKNOWLEDGE_S, asyncio.shield(node.migration.send_with_receipt(record)))
+        if holders is None:
+            raise Unsure(f"{id.hex()} is evaluated, but does not have {node.register.copies} copies yet; try again")
+        shown = node.token.best_score
+        if shown is None or record.fitness * node.ctx.sign > shown:
+            with contextlib.suppress(Unsure):  # without a majority it is answered all the same: the entry is safe
+                await node.best.best()
+        return views.Acknowledged(id.hex(), record.fitness, holders)
+
+    async def _admit(self) -> Record:
+        node, id = self._node, self._id
+        if len(node.outbox.submitted) >= 2 * limits.SUBMITS_IN_FLIGHT:
+            raise Unsure("this peer's outbox is full of submits that are not archived yet; try another")
+        if (found := await node.lookup.find_nearby(id)) and found.archived:
+            record = await node.lookup.fetch_found(id, found)
+            refuse_if_stopping(node)
+            return record
+        try:
+            await node.room.reserve(id)
+            earlier = await node.earlier.find(id)
+            refuse_if_stopping(node)
+            with node.breeder.submits.holding_up_the_finish():
+                record = earlier or await self._evaluate()
+                await node.room.reserve(id, len(record.body))
+        except EvoringError:
+            node.room.release(id)
+            raise
+        return record
+
+    async def _evaluate(self) -> Record:
+        while self._is_wanted():
+            refuse_if_stopping(self._node)
+            result = await self._node.breeder.submit(self._id, self._structure, is_clients=True)
+            if not isinstance(result, Failed):
+                return result
+            if result.error != WITHDRAWN:
+                raise EvaluationFailed(result.error if result.infeasible else f"the evaluation failed: {result.error}")
+        raise Unsure("the client has gone")
