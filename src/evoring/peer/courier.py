@@ -12,6 +12,7 @@ import dataclasses
 from evoring.model.record import Record
 from evoring.peer.archive.index import Index
 from evoring.peer.archive.repair import ListSegment, Pull, Repair
+from evoring.peer.archive.rescue import GetPiece, ListAcknowledged
 from evoring.peer.archive.store import ArchiveStore
 from evoring.peer.archive.writes import Writer
 from evoring.peer.context import Context
@@ -26,7 +27,17 @@ from evoring.peer.rpc.scatter_gather import ScatterGather
 from evoring.peer.snapshots.manifest import Manifest
 from evoring.peer.snapshots.replicator import COPIES
 from evoring.peer.snapshots.store import SnapshotStore
-from evoring.peer.snapshots.transfer import PULL_BYTES, GetManifest, GetRecords, Holding, Stored, Whole, first_that_fit
+from evoring.peer.snapshots.transfer import (
+    PULL_BYTES,
+    GetManifest,
+    GetRecords,
+    Holding,
+    Stored,
+    WeighRecords,
+    Whole,
+    first_that_fit,
+    serve_records,
+)
 from evoring.peer.storage.store import until_readable
 from evoring.peer.waiting import now
 
@@ -56,7 +67,7 @@ class Courier:
         self._states: list[tuple[int, Manifest]] | None = None  # that are still to go, with their owners
         self._fetched: set[bytes] = set()
         ctx.rpc.serve(GetManifest, self._on_get_manifest)
-        ctx.rpc.serve(GetRecords, self._on_get_records)
+        serve_records(ctx, self._on_get_records)
 
     async def hand_over(self, must_exit: asyncio.Event) -> list[str]:
         """Gives what is still only here, in words."""
@@ -101,7 +112,7 @@ class Courier:
             await until_readable(part.load)
         owners = sorted({self._id, *self._snapshots.manifests})
         self._states = [(owner, each) for owner in owners for each in self._held(owner)]
-        ctx.rpc.open_only(GetManifest, GetRecords, ListSegment, Pull)
+        ctx.rpc.open_only(GetManifest, GetRecords, WeighRecords, ListSegment, Pull, ListAcknowledged, GetPiece)
         for work in (self._repair.run(), self._history.run(), *(self._deliver(*state) for state in self._states)):
             ctx.spawn(work)
         await self._follow_the_ring()

@@ -1,8 +1,9 @@
 """Keeps every entry on the first live peers of its segment (P1).
 
 Every holder, a spare one too, offers each segment's digests to those peers: at once when they change or restart, and
-a little later when its own entries have changed. The receiver pulls what it lacks, best first. Pulling paces the
-transfer and lets two suppliers share it, and a peer that returns fetches only what is new.
+a little later when its own entries have changed. The receiver pulls what it lacks: acknowledged entries, and then
+leaders, best first. Pulling paces the transfer and lets two suppliers share it, and a peer that returns fetches only
+what is new. Where that fails, or packets are being lost, acknowledged entries also come by `rescue`.
 
 Spare copies stay, as a cache for the next outage, until space is needed. One is then dropped only if enough peers
 *nearer to the key* have just confirmed theirs, so two peers never drop a copy on each other's word.
@@ -10,10 +11,12 @@ Spare copies stay, as a cache for the next outage, until space is needed. One is
 
 import asyncio
 import contextlib
+import functools
 import itertools
 from dataclasses import dataclass
 
 from evoring.model.record import Record
+from evoring.peer.archive.rescue import Rescue
 from evoring.peer.archive.store import BUCKETS, ArchiveStore, Label, Rank, Segment, bucket_of
 from evoring.peer.archive.writes import Writer
 from evoring.peer.context import Context
@@ -22,7 +25,6 @@ from evoring.peer.membership.config import Span
 from evoring.peer.membership.placement import with_fallbacks
 from evoring.peer.quorum.register import Register
 from evoring.peer.rpc.calls import Request, transfer_timeout_s
-from evoring.peer.storage.archive import Retention
 from evoring.peer.storage.store import Unreadable
 from evoring.peer.waiting import AutoResetEvent, now
 
@@ -78,6 +80,7 @@ class Repair:
         self._archive = archive
         self._register = register
         self._writer = writer
+        self._rescue = Rescue(ctx, archive)
         self._confirmed: dict[tuple[Span, int], Confirmation] = {}  # by segment and peer
         self._offering: set[tuple[Span, int]] = set()
         self._refusing: dict[Span, set[int]] = {}  # by segment: peers whose disks are full, or too slow to answer
@@ -120,6 +123,7 @@ class Repair:
     async def run(self) -> None:
         self._ctx.spawn(self._make_room())
         while True:
+            self._rescue.forget_what_was_read()
             wanted = {(span, peer): None for span in self._archive.segments for peer in self.targets(span)}
             self._confirmed = {key: value for key, value in self._confirmed.items() if key in wanted}
             for span, peer in wanted:
@@ -230,34 +234,44 @@ class Repair:
             return 0
         if self._ctx.store.has_just_failed:
             return CANNOT_STORE
+        rescue = functools.partial(self._rescue.begin, offer.segment, buckets, sender)
+        if self._ctx.health.loss_s:
+            rescue()
         listed = await self._ctx.rpc.call(sender, ListSegment(offer.segment, buckets), PULL_TURN_S)
         if listed is None:
+            rescue()
             return None
-        lacking = sorted(filter(self._is_wanted, listed), reverse=True)
+        await self._archive.follow_retentions(listed)  # or one that is here as a leader could be evicted meanwhile
+        lacking = sorted(filter(self._is_wanted, listed), key=lambda each: (each.retention, each), reverse=True)
         turn_ends, lacked = now() + PULL_TURN_S, len(lacking)
         retentions = {label.id: label.retention for label in lacking}
         while lacking and now() < turn_ends:
             arriving = self._archive.arriving
-            wanted = list(itertools.islice((each for each in lacking if each.id not in arriving), PULL_ENTRIES))
-            if ids := [each.id for each in wanted]:
-                # A small reply is a datagram. Until a lost one is given up, no other peer is asked for these.
-                tries = 16 if sum(each.size_bytes for each in wanted) < SMALL_PULL_BYTES else 1
-                with self._archive.expecting(ids):
-                    records = await self._ctx.rpc.call(sender, Pull(ids), transfer_timeout_s(PULL_BYTES) / tries, tries)
-                if not records:
+            if wanted := list(itertools.islice((each for each in lacking if each.id not in arriving), PULL_ENTRIES)):
+                if not (records := await self._pull(wanted, sender)):
+                    rescue()
                     break
                 if not await self._archive.put(records, retentions):
                     return CANNOT_STORE
             else:
                 await asyncio.sleep(0.05)  # the rest is on its way from others
             lacking = list(filter(self._is_wanted, lacking))
-        for retention in () if lacking else (Retention.ARCHIVED, Retention.PINNED):
-            ids = [label.id for label in listed if label.retention == retention]
-            if len(await self._archive.promote(ids, retention)) < len(ids):
-                return CANNOT_STORE if self._ctx.store.trouble else len(ids)
+        if not lacking and (lower := await self._archive.follow_retentions(listed)):
+            return CANNOT_STORE if self._ctx.store.trouble else lower
         self._behind_until[offer.segment] = now() + BEHIND_S * bool(lacking)
-        is_stalled = now() >= turn_ends and len(lacking) == lacked > 0
-        return CANNOT_STORE if is_stalled else len(lacking)
+        if now() >= turn_ends and len(lacking) == lacked > 0:
+            rescue()
+            return CANNOT_STORE
+        return len(lacking)
+
+    async def _pull(self, wanted: list[Label], sender: int) -> list[Record] | None:
+        """A small reply is a datagram. Until a lost one is given up, no other peer is asked for these."""
+        ids, sizes = [each.id for each in wanted], [each.size_bytes for each in wanted]
+        tries = 16 if sum(sizes) < SMALL_PULL_BYTES else 1
+        with self._archive.expecting(ids):
+            return await self._ctx.rpc.call(
+                sender, Pull(ids), transfer_timeout_s(PULL_BYTES + max(sizes)) / tries, tries
+            )
 
     def _is_wanted(self, label: Label) -> bool:
         return self._archive.lacks(label.score, label.id) and not self._archive.is_displaced(label)

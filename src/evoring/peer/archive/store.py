@@ -176,6 +176,14 @@ class ArchiveStore:
                     self._add(label._replace(retention=max(retention, label.retention)))
         return [id for id in ids if id in self._labels and self._labels[id].retention >= retention]
 
+    async def follow_retentions(self, labels: Sequence[Label]) -> int:
+        """Promotes entries as far as another holder has. Gives how many are not here, or could not be."""
+        lower = 0
+        for retention in (Retention.ARCHIVED, Retention.PINNED):
+            ids = [label.id for label in labels if label.retention == retention]
+            lower += len(ids) - len(await self.promote(ids, retention))
+        return lower
+
     async def get(self, ids: Sequence[bytes]) -> list[Record]:
         """Those that are here and intact. A damaged one is forgotten, so that it is fetched again."""
         held = [self._labels[id] for id in ids if id in self._labels]

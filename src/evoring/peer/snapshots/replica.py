@@ -32,6 +32,7 @@ from evoring.peer.snapshots.transfer import (
     Whole,
     first_that_fit,
     pull_records,
+    serve_records,
 )
 from evoring.peer.storage.store import Unreadable
 from evoring.peer.waiting import AutoResetEvent, now
@@ -62,7 +63,7 @@ class SnapshotReplica:
         ctx.rpc.serve(Delta, self._on_delta)
         ctx.rpc.serve(Whole, lambda request, sender: self._store(request.owner, request.manifest, [], sender))
         ctx.rpc.serve(GetManifest, self._on_get_manifest)
-        ctx.rpc.serve(GetRecords, self._on_get_records)
+        serve_records(ctx, self._on_get_records)
 
     @property
     def has_orphans(self) -> bool:

@@ -1,8 +1,10 @@
 """The messages that move island state, and the one way in which candidates are fetched for a manifest."""
 
+import asyncio
 import enum
 from collections.abc import Awaitable, Callable, Mapping, Sequence
 
+from evoring.model import limits
 from evoring.model.record import Record
 from evoring.peer.context import Context
 from evoring.peer.rpc.calls import Request, transfer_timeout_s
@@ -10,6 +12,8 @@ from evoring.peer.snapshots.manifest import Head, Manifest, Session
 
 PULL_BYTES = 500_000
 PULL_REFS = 128
+WEIGHED_REFS = 40  # so many fit a datagram
+WEIGH_S = 0.3
 
 
 class Stored(enum.IntEnum):
@@ -51,10 +55,25 @@ class GetRecords(Request[list[Record]], frozen=True):
     refs: list[bytes]
 
 
+class WeighRecords(Request[int], frozen=True):
+    """Answered with the bytes that the answer to this request has."""
+
+    traffic = "repair"
+    request: GetRecords
+
+
 class Holding(Request[bool], frozen=True):
     """From a holder to the peer whose state it is. Answered once the peer's saved state covers it."""
 
     version: Session
+
+
+def serve_records(ctx: Context, get: Callable[[GetRecords, int], Awaitable[list[Record]]]) -> None:
+    async def weigh(weighing: WeighRecords, sender: int) -> int:
+        return sum(len(record.body) for record in await get(weighing.request, sender))
+
+    ctx.rpc.serve(GetRecords, get)
+    ctx.rpc.serve(WeighRecords, weigh)
 
 
 def first_that_fit(refs: Sequence[bytes], available: Mapping[bytes, Record]) -> list[Record]:
@@ -74,7 +93,7 @@ async def pull_records(
     queue, absent = list(refs), []
     while queue:
         asked = queue[:PULL_REFS]
-        records = await ctx.rpc.call(source, GetRecords(owner, asked), transfer_timeout_s(PULL_BYTES))
+        records = await _get_records(ctx, source, GetRecords(owner, asked))
         if records is None or not all(record.is_intact() for record in records):
             return None
         if records and not await keep(records):
@@ -84,3 +103,14 @@ async def pull_records(
         absent += [ref for ref in asked[:reached] if ref not in received]
         del queue[:reached]
     return absent
+
+
+async def _get_records(ctx: Context, source: int, request: GetRecords) -> list[Record] | None:
+    """A ref does not tell what its candidate weighs. So if the answer is late, the source is asked how large it is."""
+    call = ctx.rpc.call(source, request, transfer_timeout_s(limits.MESSAGE_BYTES))
+    if not (await asyncio.wait([call], timeout=transfer_timeout_s(PULL_BYTES) + ctx.health.slack_s))[0]:
+        first = GetRecords(request.owner, request.refs[:WEIGHED_REFS])
+        size_bytes = await ctx.rpc.call(source, WeighRecords(first), WEIGH_S, ctx.health.tries(3))
+        if size_bytes is not None:
+            await asyncio.wait([call], timeout=transfer_timeout_s(size_bytes))
+    return None if call.cancel() else call.result()
