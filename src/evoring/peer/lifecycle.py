@@ -85,8 +85,7 @@ class Lifecycle:
             await within(min(ends - now(), JOIN_S), self.is_over.wait())
             if node.register.finished and ctx.members.stays(ctx.me) and now() > began + LEAVE_FINISHED_S:
                 break
-        self.stays_a_member = not self.is_over.is_set()
-        if may_be_a_member() and self.stays_a_member and not ctx.config.is_former(ctx.me):
+        if may_be_a_member() and not self.is_over.is_set() and not ctx.config.is_former(ctx.me):
             self.note_not_left(self._why_not_left())
 
     def note_not_left(self, why: str) -> None:

@@ -132,6 +132,7 @@ class Peer:
             return
         if self._leave_until and not lifecycle.is_over.is_set() and not node.detector.duplicate:
             await lifecycle.leave(self._leave_until)
+            lifecycle.stays_a_member = not lifecycle.is_over.is_set()
         await lifecycle.wind_down()
         replicator = node.replicator
         node.breeder.takes_results = False  # or a wide peer would never have saved them all
