@@ -13,6 +13,7 @@ from evoring.fork import folders
 from evoring.fork.results import PROBES, opened
 from evoring.host.evaluator.seeding import without_seeds
 from evoring.launch.folder import RingFolder
+from evoring.launch.resume import as_written
 from evoring.model.errors import InvalidInput
 from evoring.model.files import is_run_file, load_run, load_search, refuse_existing, write_run
 from evoring.model.search import Fork, Run, Search
@@ -114,11 +115,11 @@ def _count_results(run: Run, old: Path) -> int:
 
 
 def _forked(old: Run, search: Search, peers: int | None) -> Run:
-    run = new_run(search, peers)
+    run = new_run(search, peers, old)
     hashes = set(run.reference.hashes), set(old.reference.hashes)  # of the code and the data
     rescore = _fitness_of(run) != _fitness_of(old) or (all(hashes) and not set.intersection(*hashes))
     return replace(run, fork=Fork(old.run_id, old.peers, old.islands.population, old.problem.sign, rescore))
 
 
 def _fitness_of(run: Run) -> Sequence[object]:
-    return run.problem.factory, run.problem.options, without_seeds(run.identity)
+    return run.problem.factory, as_written(run.problem).options, without_seeds(run.identity)

@@ -1,0 +1,123 @@
+"""A fork or a seeded run is never tested on flights that its networks have learnt from."""
+
+import json
+
+import numpy as np
+import pytest
+from msgspec.structs import replace
+
+from evoring.cli.reading import with_record_of_split
+from evoring.host.evaluator.probe import check_identity
+from evoring.launch.creation import create_run
+from evoring.model.errors import InvalidInput
+from evoring.model.files import load_run
+from evoring.model.search import ProblemSettings, Search
+from evoring.pitch import PitchProblem
+from tests.pitch.test_misreadings import cut, flight, log
+from tests.ring.harness import evoring
+
+LENGTHS = [300, 290, 280, 270, 260]  # by which the flights are known here
+AT_FIRST = {"training": {300, 270, 260}, "validation": {290}, "test": {280}}
+
+
+def write(folder, name, columns):
+    (folder / f"{name}.csv").write_text(log(columns))
+
+
+@pytest.fixture
+def logs(tmp_path):
+    (folder := tmp_path / "logs").mkdir()
+    for rows in LENGTHS:
+        write(folder, rows, flight(rows, rows))
+    return folder
+
+
+def begin(logs, old=None, **options):
+    problem = with_record_of_split(ProblemSettings(options={"data": str(logs), **options}), old)
+    return create_run(Search(problem=problem), 1, PitchProblem(**problem.options).identity)
+
+
+def as_released(run):
+    options = {name: value for name, value in run.problem.options.items() if name != "split"}
+    return replace(run, problem=replace(run.problem, options=options))
+
+
+def split(run):
+    stretches = PitchProblem(**run.problem.options).data.layout.stretches
+    return {name: {end - first for first, end in spans} for name, spans in stretches.items()}
+
+
+@pytest.mark.parametrize("version", [lambda run: run, as_released])
+def test_flights_keep_their_split_when_a_log_is_added(logs, version):
+    old = version(begin(logs))
+    assert split(old) == AT_FIRST
+    write(logs, "new", flight(1, 310))
+    assert split(begin(logs))["test"] == {290}
+    assert split(begin(logs, old)) == AT_FIRST | {"training": {310, 300, 270, 260}}
+
+
+def test_a_flight_is_known_under_another_name_trimmed_and_with_other_channels(logs):
+    old = begin(logs)
+    for rows in LENGTHS:
+        (logs / f"{rows}.csv").unlink()
+        write(logs, f"again-{rows}", cut(flight(rows, rows), slice(520 - rows)))  # the shortest is now the longest
+    assert split(begin(logs, old, channels=["Roll"])) == {
+        "training": {220, 250, 260},
+        "validation": {230},
+        "test": {240},
+    }
+
+
+def test_a_flight_that_was_taken_away_for_one_run_is_remembered(logs):
+    first = begin(logs)
+    (logs / "300.csv").unlink()
+    second = begin(logs, first)
+    write(logs, "back", flight(300, 300))
+    with pytest.raises(InvalidInput, match=r"test names 'back\.csv', a training flight of the earlier run"):
+        begin(logs, second, test=["back.csv"])
+    with pytest.raises(InvalidInput, match=r"test names '290\.csv', a validation flight of the earlier run"):
+        begin(logs, second, test=["290.csv"])
+
+
+def test_without_an_unused_flight_a_fork_is_refused_and_a_peer_is_told_which_log_it_lacks(logs):
+    old = begin(logs)
+    (logs / "280.csv").unlink()
+    with pytest.raises(InvalidInput, match=r"no flight is left for test.*add a log"):
+        begin(logs, old)
+    with pytest.raises(InvalidInput, match=r"'log 280\.csv' is absent here"):
+        check_identity(PitchProblem(**old.problem.options).identity, old.identity)
+    write(logs, "new", flight(1, 200))
+    assert split(begin(logs, old)) == AT_FIRST | {"test": {200}}
+
+
+def test_if_the_split_of_a_released_run_cannot_be_found_again_only_new_flights_are_held_out(logs):
+    old = as_released(begin(logs))
+    (logs / "300.csv").unlink()
+    for rows in (200, 210):
+        write(logs, rows, flight(rows, rows))
+    assert split(begin(logs, old, horizon=2)) == {"training": {*LENGTHS[1:]}, "validation": {210}, "test": {200}}
+
+
+def test_a_fork_and_seeds_are_assessed_on_the_old_test_flight(logs, tmp_path):
+    search = '[problem.options]\ndata = "logs"\ncost_s = 0.05\n[stop]\nevaluations = 4\n'
+    (tmp_path / "search.toml").write_text(search)
+    (tmp_path / "seeded.toml").write_text('[problem]\nseed_from = "first"\n' + search)
+
+    def do(command):
+        return evoring(*command.split(), cwd=tmp_path)
+
+    do("run search.toml --peers 1 --dir old")
+    do("export --dir old --out first")
+    do("fork old/run.toml --search search.toml --out same.toml")
+    assert not load_run(tmp_path / "same.toml").fork.rescore
+    write(logs, "new", flight(1, 310))
+    do("init seeded.toml --out seeded-run.toml")
+    assert split(replace(seeded := load_run(tmp_path / "seeded-run.toml"), problem=_at(seeded, logs)))["test"] == {280}
+    do("run search.toml --peers 1 --dir new --from old")
+    do("export --dir new --out second")
+    figures = json.loads((tmp_path / "second" / "export.json").read_text())["candidates"][0]["assessment"]
+    assert figures["test_persistence_mse"] == pytest.approx(np.mean(np.diff(flight(280, 280)["Pitch"])[12:] ** 2), 1e-4)
+
+
+def _at(run, logs):
+    return replace(run.problem, options=run.problem.options | {"data": str(logs)})
