@@ -1,14 +1,16 @@
 """`evoring launch`."""
 
 import ipaddress
+import os
 import socket
 import time
 from collections.abc import Callable, Sequence
 from contextlib import ExitStack, suppress
 from pathlib import Path
-from typing import Annotated
+from typing import Annotated, TypeVar
 
 from cyclopts import Parameter, validators
+from msgspec.structs import replace
 
 from evoring.cli.exiting import STILL_A_MEMBER, USUAL_EXIT, Exiting, Seconds
 from evoring.cli.fork import Old
@@ -24,8 +26,11 @@ from evoring.launch.share import evaluators_here, even_share, parse_ids, room_fo
 from evoring.launch.supervisor import PATIENCE_S, Plan, Supervisor, refusal_of
 from evoring.model import limits
 from evoring.model.errors import Conflict, EvoringError, InvalidInput, NotLeft
-from evoring.model.files import load_run, write_run
+from evoring.model.files import load_run, load_run_as_written, write_run
 from evoring.model.search import Run
+from evoring.results.ending import Ending
+
+T = TypeVar("T")
 
 RETRY_S = 2.0
 MACHINE_CHARACTERS = 64
@@ -84,14 +89,14 @@ def launch(
         and none for a wrong run file, folder or address. Once a peer has run, it is always tried again.
     """
 
-    def prepare(held: ExitStack) -> Supervisor:
+    def prepare(held: ExitStack) -> tuple[Run, Plan]:
         run, cores = _peers_run(run_file), allowed_cores()
         patience = PATIENCE_S if patience_s is None else patience_s
         share = _share(run.peers, machine, machines, ids, most := evaluators_here(run))
         if port and http_port and abs(port - http_port) < (count := len(share) or 1):
             raise InvalidInput(f"--port and --http-port must be at least {count} apart, for {count} peers")
         folder, address = RingFolder(dir), _address(host)
-        _install(run, folder, old)
+        _install(run_file, folder, old)
         share = share or [_pick(folder, spell_address(address, port), held)]
         each = evaluators or max(1, most // len(share))
         options = (*exiting.passed_on(), "--machine", host[:MACHINE_CHARACTERS])
@@ -99,10 +104,10 @@ def launch(
         plan = Plan(folder, run.run_id, share, address, port, http_port, join, each, *ending)
         held.enter_context(folder.claim(share))
         _announce(run, plan, cores)
-        return Supervisor(plan, warn, say)
+        return run, plan
 
     with ExitStack() as held:
-        _supervise(_retrying(prepare, held, patience_s or 0.0), exiting.leave_on_exit)
+        _supervise(*_retrying(prepare, held, patience_s or 0.0), exiting)
 
 
 def _peers_run(run_file: Path) -> Run:
@@ -111,15 +116,15 @@ def _peers_run(run_file: Path) -> Run:
     return run
 
 
-def _retrying(prepare: Callable[[ExitStack], Supervisor], held: ExitStack, patience_s: float) -> Supervisor:
+def _retrying(prepare: Callable[[ExitStack], T], held: ExitStack, patience_s: float) -> T:
     """At boot, or while a file server restarts, the run file, the folder or the address may come late."""
     deadline, told = time.monotonic() + patience_s, ""
     while True:
         try:
             with ExitStack() as attempt:
-                supervisor = prepare(attempt)
+                prepared = prepare(attempt)
                 held.push(attempt.pop_all())
-                return supervisor
+                return prepared
         except (EvoringError, OSError) as error:
             if time.monotonic() >= deadline:
                 raise EvoringError(str(error)) from None
@@ -181,8 +186,12 @@ def _address(host: str) -> str:
     return address
 
 
-def _install(run: Run, folder: RingFolder, old: Path | None) -> None:
-    """Peers, and clients given `--dir`, read the folder's own copy of the run file."""
+def _install(run_file: Path, folder: RingFolder, old: Path | None) -> None:
+    """Peers, and clients given `--dir`, read the folder's own copy of the run file.
+
+    It holds nothing that depends on what this machine sees just now, since it outlasts that and others may share it.
+    """
+    run = replace(load_run_as_written(run_file), copied_from=(os.path.abspath(run_file.parent),))
     remember(run, old, folder)
     folder.create()
     try:
@@ -190,7 +199,7 @@ def _install(run: Run, folder: RingFolder, old: Path | None) -> None:
     except InvalidInput:
         if not folder.run_file.exists():
             raise
-    held = folder.load_run()
+    held = load_run_as_written(folder.run_file)
     if (held.run_id, held.secret, held.api_token) != (run.run_id, run.secret, run.api_token):
         raise InvalidInput(f"{folder.path} holds another run, with another run_id or other keys; give a new --dir")
     resume.refuse_launch_changes(folder, held, run)
@@ -200,12 +209,18 @@ def _install(run: Run, folder: RingFolder, old: Path | None) -> None:
         warn(resume.STILL_RUNNING)
 
 
-def _supervise(supervisor: Supervisor, were_to_leave: bool) -> None:
+def _supervise(run: Run, plan: Plan, exiting: Exiting) -> None:
+    supervisor, missed_the_finish = Supervisor(plan, warn, say), False
+    ending = Ending(run, plan.folder, plan.peers, exiting.linger_s)
     with suppress(KeyboardInterrupt), supervisor.running():
-        supervisor.idle.wait()
-        if supervisor.refusals:
+        while not missed_the_finish and not supervisor.idle.wait(RETRY_S):
+            missed_the_finish = exiting.exit_when_finished and ending.was_missed()
+        if missed_the_finish:
+            say("The run has finished, and the other peers have exited.")
+        elif supervisor.refusals:
             raise refusal_of(supervisor.refusals)
-    if were_to_leave and (stayed := supervisor.still_members()):
+    ending.tell_the_others()
+    if exiting.leave_on_exit and not missed_the_finish and (stayed := supervisor.still_members()):
         for peer, reason in stayed.items():
             warn(f"peer {peer}: {reason}")
         raise NotLeft(f"{named(sorted(stayed))} did not leave the ring. {STILL_A_MEMBER}")

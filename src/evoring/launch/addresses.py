@@ -3,8 +3,6 @@
 import socket
 from contextlib import ExitStack, suppress
 
-from evoring.model.errors import InvalidInput
-
 TRIES = 50
 
 
@@ -21,6 +19,7 @@ def reserve(host: str, wanted: int, held: ExitStack) -> int:
 
     The hold is a TCP socket that is bound with SO_REUSEADDR and does not listen. Linux lets the peer listen on the
     same port, but gives it neither to another search for a free port nor to an outgoing connection.
+    Raises OSError, which may pass: an address is away while its link is down.
     """
     family = socket.AF_INET6 if ":" in host else socket.AF_INET
     for port in (wanted, *[0] * TRIES):
@@ -31,4 +30,4 @@ def reserve(host: str, wanted: int, held: ExitStack) -> int:
             datagrams.bind(stream.getsockname())
             held.push(attempt.pop_all())
             return int(stream.getsockname()[1])
-    raise InvalidInput(f"no port can be opened at {host}; is it an address of this machine?")
+    raise OSError(f"no port can be opened at {host}; is it an address of this machine?")

@@ -3,7 +3,8 @@
     run.toml             the run
     started.json         `evoring run` has started it
     launched             `evoring launch` works here, so the ring may have peers elsewhere
-    from, imports/       for a fork: the old run's folder, and which peer imports each folder in that
+    finished             touched by each launcher that exits after the finish, so that the others look at the disks
+    from                 for a fork: the old run's folder
     launcher.lock        has a byte for each machine and peer, locked by the launcher that looks after that peer there
     peer-I/              the peer's own data; peer-I.N/ once it has been taken over (see takeover.py), if marked so
     peer-I.lock          locked for as long as the process in peer-I/ lives; likewise peer-I.N.lock
@@ -78,6 +79,10 @@ class RingFolder:
     @property
     def launched(self) -> Path:
         return self.path / "launched"
+
+    @property
+    def finished(self) -> Path:
+        return self.path / "finished"
 
     def data(self, peer: PeerName) -> Path:
         """The peer's present folder."""

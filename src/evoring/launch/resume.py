@@ -17,7 +17,8 @@ EDITABLE = (
     *("problem.gpus", "problem.prune", "problem.trials_dir", "problem.checkpoint_mb"),
 )
 STILL_RUNNING = "peers that are still running follow the edited file only once they are started again"
-_AS_CREATED = [name for name in Run.__struct_fields__ if name not in (*Search.__struct_fields__, "format", "reference")]
+_MAY_DIFFER = (*Search.__struct_fields__, "format", "reference", "copied_from")
+_AS_CREATED = [name for name in Run.__struct_fields__ if name not in _MAY_DIFFER]
 
 
 class Told(msgspec.Struct, frozen=True):
@@ -74,7 +75,8 @@ def apply_edits(folder: RingFolder, run: Run, search: Search) -> bool:
 
 def _edited(run: Run, search: Search) -> Run:
     if isinstance(search, Run) and search.run_id == run.run_id:
-        run = msgspec.structs.replace(run, reference=search.reference)
+        copied_from = tuple(dict.fromkeys((*search.copied_from, *run.copied_from)))
+        run = msgspec.structs.replace(run, reference=search.reference, copied_from=copied_from)
     return configured(run, {name: attrgetter(name)(search) for name in EDITABLE})
 
 

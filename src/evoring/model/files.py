@@ -52,7 +52,15 @@ def load_search(path: Path) -> Search:
 
 
 def load_run(path: Path) -> Run:
-    """Read a run file. On a machine without the problem's folder, the file's own folder takes its place."""
+    """Read a run file. While the problem's folder is missing, the folder of the file or its original stands in."""
+    run = load_run_as_written(path)
+    places = (run.problem.directory, *run.copied_from) if run.problem.directory else ()
+    beside = os.path.abspath(path.parent) if places else ""
+    return with_directory(run, next(filter(os.path.isdir, places), beside))
+
+
+def load_run_as_written(path: Path) -> Run:
+    """For whoever writes it again. A folder that is missing may be mounted later, or be there on other machines."""
     document = _read(path)
     if "run_id" not in document:
         raise InvalidInput(f"{path} is not a run file; `evoring init {path} --out RUN.toml` makes one")
@@ -66,9 +74,7 @@ def load_run(path: Path) -> Run:
         raise InvalidInput(f"{path}: api_token is empty")
     if not run.problem.directory:
         return run
-    beside = path.absolute().parent
-    folder = beside / run.problem.directory
-    return with_directory(run, os.path.abspath(folder if os.path.isdir(folder) else beside))
+    return with_directory(run, os.path.abspath(path.parent / run.problem.directory))
 
 
 def _with_founders(search: S, document: dict[str, Any]) -> S:

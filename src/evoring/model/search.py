@@ -142,6 +142,7 @@ class Run(Search, frozen=True, kw_only=True):
     evaluator_bytes: int = 0
     fork: Fork = field(default_factory=Fork)
     reference: Reference = field(default_factory=Reference)
+    copied_from: tuple[str, ...] = ()  # in launchers' copy: the folders of their run files, the latest first
 
 
 CONFIGURABLE = (
