@@ -66,7 +66,7 @@ def write_export(run: Run, collected: Collected, top: int, out: Path, ranking: S
             leaders = weighted[:_AVERAGE_AMONG] if run.problem.is_pitch else []
             last = leaders[-1].fitness if leaders else -math.inf
             behind = [each for each in collected.lineages if each.fitness < last]
-            to_average.write_bytes(msgspec.msgpack.encode(leaders + behind))
+            to_average.write_bytes(msgspec.json.encode(leaders + behind))
             entries, exact_to = len(collected.candidates), min(collected.exact_to, len(best))
             sure = f"only the first {exact_to:,} are" if exact_to else "no rank is"
             notes = collected.notes + [f"{sure} sure to be the true best"] * (exact_to < len(best))

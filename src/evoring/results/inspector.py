@@ -85,5 +85,5 @@ def _noting(notes: list[str], consequence: str) -> Iterator[None]:
 
 
 if __name__ == "__main__":
-    candidates = msgspec.msgpack.decode(Path(sys.argv.pop()).read_bytes(), type=list[Candidate])
+    candidates = msgspec.json.decode(Path(sys.argv.pop()).read_bytes(), type=list[Candidate])
     inspect(Path(sys.argv.pop()), candidates)  # popped, as user modules may parse arguments on import
