@@ -10,7 +10,7 @@ from pathlib import Path
 
 import msgspec
 
-from evoring.host.evaluator.inputs import is_checkpoint
+from evoring.host.evaluator.inputs import FILE_EVENTS, file_use, is_checkpoint
 from evoring.optimize.fingerprint import is_installed
 
 MOST_FILES = 1000
@@ -42,14 +42,13 @@ class Recorder:
         sys.addaudithook(self._audit)
 
     def _audit(self, event: str, arguments: tuple[object, ...]) -> None:
-        if event == "open" and self.is_on and len(self._listed) < MOST_FILES:
-            name, _, flags = arguments
-            if isinstance(name, str | bytes | os.PathLike) and isinstance(flags, int):
-                with suppress(OSError, ValueError):
-                    self._note(os.path.abspath(os.fsdecode(name)), flags & os.O_ACCMODE != os.O_RDONLY)
+        is_wanted = event in FILE_EVENTS and self.is_on and len(self._listed) < MOST_FILES
+        if is_wanted and (use := file_use(event, arguments)):
+            with suppress(OSError, ValueError):
+                self._note(*use)
 
     def _note(self, path: str, writes: bool) -> None:
-        path = importlib.util.source_from_cache(path) if path.endswith(".pyc") else path
+        path = importlib.util.source_from_cache(path) if path.endswith(".pyc") and not writes else path
         if (path, writes) in self._listed or path in self._sources or path.startswith(_SYSTEM) or is_installed(path):
             return
         if is_checkpoint(path):

@@ -25,6 +25,7 @@ from evoring.model.record import FINGERPRINT_BYTES, SETUP
 from evoring.model.search import ProblemSettings
 
 LATE_FILES = 32
+FILE_EVENTS = ("open", "os.rename")  # of audit hooks
 FILE_CLOCK_S = 0.01  # by which the times of files lag
 _VOLATILE = (  # differ from one launch to the next
     "EVORING_PEER", "EVORING_SLOT", "EVORING_TRIALS", "CUDA_VISIBLE",
@@ -49,6 +50,15 @@ def changed(inputs: Fingerprints, known: Fingerprints) -> bool:
 
 def is_checkpoint(path: str) -> bool:
     return path.startswith(os.environ.get(TRIALS, "\0")) or f"/{SCRATCH_PREFIX}" in path
+
+
+def file_use(event: str, arguments: tuple[object, ...]) -> tuple[str, bool] | None:
+    """The path, and whether it is written. So it is when a draft is renamed to it."""
+    name, flags = (arguments[0], arguments[2]) if event == "open" else (arguments[1], os.O_WRONLY)
+    if isinstance(name, str | bytes | os.PathLike):
+        with suppress(OSError, ValueError):
+            return os.path.abspath(os.fsdecode(name)), isinstance(flags, int) and flags & os.O_ACCMODE != os.O_RDONLY
+    return None
 
 
 class Inputs:
@@ -126,14 +136,14 @@ class Inputs:
         return {path: state for path, state in opened.items() if path not in written}
 
     def _audit(self, event: str, arguments: tuple[object, ...]) -> None:
-        if event == "open" and isinstance(name := arguments[0], str | bytes | os.PathLike):
+        if event in FILE_EVENTS and (use := file_use(event, arguments)):
             with suppress(OSError, ValueError):
-                self._note(os.path.abspath(os.fsdecode(name)), arguments[2])
+                self._note(*use)
 
-    def _note(self, path: str, flags: object) -> None:
+    def _note(self, path: str, writes: bool) -> None:
         if is_checkpoint(path):
             return
-        if isinstance(flags, int) and flags & os.O_ACCMODE != os.O_RDONLY:
+        if writes:
             self._written.add(path)
         elif not path.startswith(_SYSTEM):
             path = importlib.util.source_from_cache(path) if path.endswith(".pyc") else path
