@@ -84,7 +84,6 @@ class ArchiveStore:
         self.segments: dict[Span, Segment] = {}
         self.ranking: list[Label] = []  # of all segments, worst first
         self.size_bytes = 0  # with the displaced, and those being written
-        self.largest_bytes = charge(0)  # of any entry in this incarnation
         self.arriving: Counter[bytes] = Counter()  # being fetched or written, so neither asked for again nor dropped
         self.damaged: list[Label] = []  # for `Lookup` to fetch again
         self.found_damage = AutoResetEvent()
@@ -282,7 +281,6 @@ class ArchiveStore:
             self._forget(before)
         self._labels[label.id] = label
         self.size_bytes += label.size_bytes
-        self.largest_bytes = max(self.largest_bytes, label.size_bytes)
         if self.is_displaced(label):
             self._displaced[label.id] = label
         else:

@@ -1,0 +1,15 @@
+# Submitting a known result replaced it with a worse one
+
+**Found by** a model that checked a record of clients' requests.
+
+**How it showed.** With a problem that inherits weights, `get` showed 0.93 for the best of a lineage. After that structure was submitted, every peer showed 0.47, with other weights.
+
+**Cause.** A submit looked only at the three peers that should hold the id, while the result was on its maker's islands. So it was evaluated without parents, and the archived copy hid the better one. A result that was found but could not be fetched was evaluated again too.
+
+**Fix.** Unless it is archived already, a submit polls the ring for the best result in any archive, outbox, island or lineage, and archives that (`peer/search/earlier.py`). If one is known of and cannot be fetched, the submit gets 503.
+
+**Test.** `tests/peer/test_submits.py`, `test_a_known_structure_keeps_its_result_wherever_that_is_kept`.
+
+**Cost.** One poll of the ring for each new submit, which waits for silent peers. A large ring sheds it under overload, with 503.
+
+**Tried and failed.** Rejected: the lookup of `get`, which does not see islands, and refuses on the smaller side of a partition. There a result that is out of reach and no leader is evaluated again, and the archive keeps the better after the heal.
