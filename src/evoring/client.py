@@ -38,6 +38,7 @@ _RETRY_PAUSE_S = 0.25
 _REASONS_SHOWN = 5
 _STOP = Request("POST", "/v1/stop", commands=True)
 _PARTIAL = "&partial=true"
+_MEMBER = "?member=true"
 _MOST_DROPS = 3
 _MOST_DROPS_OF_A_COMMAND = 2  # it takes seconds, so two are no chance
 _LONGEST_TIMEOUT_S = 1e6
@@ -206,11 +207,12 @@ class Client:
         body = msgspec.json.encode({"structure": structure}, enc_hook=_built_in)
         return _decode(self._call(Request("POST", "/v1/candidates", body, evaluates=True)), views.Acknowledged)
 
-    def status(self) -> views.Status:
-        return self._read("/v1/status", views.Status)
+    def status(self, *, member: bool = False) -> views.Status:
+        """With `member`, peers that have not joined are passed over. They know nothing of the ring's work."""
+        return self._read("/v1/status" + _MEMBER * member, views.Status)
 
-    def ring(self) -> views.Ring:
-        return self._read("/v1/ring", views.Ring)
+    def ring(self, *, member: bool = False) -> views.Ring:
+        return self._read("/v1/ring" + _MEMBER * member, views.Ring)
 
     def failures(self) -> views.Failures:
         """The failed evaluations of all peers, by cause."""
@@ -218,7 +220,8 @@ class Client:
 
     def history(self) -> History:
         """Iterate it for every evaluation, streaming. Afterwards its `notes` say what is missing."""
-        total, members = self.status().evaluations, sorted(self.ring().members, key=lambda each: each.id)
+        total = self.status(member=True).evaluations
+        members = sorted(self.ring(member=True).members, key=lambda each: each.id)
 
         def store(peer: int) -> Store:
             path = f"/v1/peers/{peer}/history"

@@ -45,7 +45,7 @@ def test_a_healthy_run_says_how_fast_it_goes_and_when_it_ends():
         "40,000 a minute",
         "in about 1 d 1 h",
         "a fitness of 0",
-        "no member has lost",
+        "no peer lost",
     ):
         assert phrase in text
 

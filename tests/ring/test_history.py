@@ -108,7 +108,8 @@ def test_any_peer_tells_of_all_failures_and_gives_every_evaluation_once(tmp_path
             )
     disks, before = [ring.run_file, "--data", *map(ring.data, ring.ids)], contents(ring.data(1))
     assert gathered(tmp_path / "stopped.csv", *disks)[0] == rows
-    assert ask("failures", *disks) == {"causes": [cause], "unreachable": []} and contents(ring.data(1)) == before
+    assert ask("failures", *disks) == {"causes": [cause], "unreachable": [], "uncounted": 0}
+    assert contents(ring.data(1)) == before
 
 
 def test_a_drained_peer_leaves_its_rows_behind_and_a_wiped_one_gets_its_own_back(tmp_path, new_ring):
@@ -169,8 +170,8 @@ def test_a_drain_does_not_call_a_peer_gone_while_it_still_hands_its_history_over
         folder.touch()
     with ThreadPoolExecutor() as threads:
         drain = threads.submit(ask, "drain", *ring.at, 0, "--until-left")
-        until(lambda: ring.events(0, "left"), "the peer to leave")
-        assert not wait([drain], 2.5).done
+        until(lambda: 0 in ring.clients[1].status().leaving, "the peer to begin leaving")
+        assert not wait([drain], 2.5).done and not ring.events(0, "left")
         for folder in blocked:
             folder.unlink()
             folder.with_suffix(".aside").rename(folder)

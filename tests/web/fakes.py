@@ -155,7 +155,7 @@ class FakeApi:
         entry = self.add(structure, -1.0)
         return views.Acknowledged(entry.id, entry.fitness, entry.holders)
 
-    async def status(self, read_best=True):
+    async def status(self, read_best=True, of_a_member=False):
         await self._note("status", read_best)
         status = views.Status(
             state="running",
@@ -207,7 +207,7 @@ class FakeApi:
         await self._note("history", peer, pattern)
         return {"failures": msgspec.json.encode(self.failed)} if peer == 1 and self.failed else {}
 
-    async def ring(self):
+    async def ring(self, of_a_member=False):
         await self._note("ring")
         return views.Ring(self.members, self.samples)
 

@@ -72,11 +72,11 @@ def large_node(run):
 class LargeApi(FakeApi):
     node = None
 
-    async def status(self, read_best=True):
+    async def status(self, read_best=True, of_a_member=False):
         self.node = self.node or large_node(make_run(PEERS))
         return status.of_ring(self.node, self._ranked()[0], best_refused=False)
 
-    async def ring(self):
+    async def ring(self, of_a_member=False):
         return status.of_members(self.node)
 
 

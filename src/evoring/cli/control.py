@@ -112,7 +112,7 @@ def stop_rules(
     patch = changes.patch()
 
     def read_or_change(client: Client) -> StopRules:
-        return client.change_stop_rules(patch, confirm=confirm) if patch else client.status().stop
+        return client.change_stop_rules(patch, confirm=confirm) if patch else client.status(member=True).stop
 
     current = target.insist(run_file, read_or_change)
     print_json(current) if json else say(f"The run stops {words.rules(current)}.")
@@ -164,7 +164,7 @@ def configure(*arguments: str, target: Target = ANY, json: Json = False) -> None
     settings = dict(_setting(each) for each in arguments if each not in files)
 
     def read_or_change(client: Client) -> dict[str, Any]:
-        return client.configure(settings) if settings else client.status().settings
+        return client.configure(settings) if settings else client.status(member=True).settings
 
     changed = target.insist(files[0] if files else None, read_or_change, USUAL_WAIT_S if settings else 0.0)
     print_json(changed) if json else say(f"Changed from the run file: {words.settings(changed) or 'nothing'}.")

@@ -38,7 +38,7 @@ def history(
         write_history(found := history_of_disks(run, disks), write, out)
     else:
         with target.connect(run_file) as client, offering_partial(client):
-            lack = next((each for each in client.status().obstacles if each.kind == "no_majority"), None)
+            lack = next((each for each in client.status(member=True).obstacles if each.kind == "no_majority"), None)
             if lack and not partial:
                 raise Unsure(f"{lack.message} {lack.remedy}")
             write_history(found := client.history(), write, out)
@@ -61,6 +61,8 @@ def failures(run_file: RunFile = None, /, *, data: Disks = (), target: Target = 
     print_json(found) if json else say("\n\n".join(map(_described, found.causes)) or "No failure is known.")
     if found.unreachable:
         warn(f"the failures of {words.named(found.unreachable)} could not be read, and are not counted")
+    if found.uncounted:
+        warn(f"{found.uncounted:,} more evaluations failed; their causes are on a disk that was lost or not read")
 
 
 def _described(failure: Failure) -> str:

@@ -63,11 +63,13 @@ def drain(
 
     def drain_those_up(client: Client) -> list[int]:
         """In a large ring some peer is nearly always down, and that should not hold up the others."""
-        down = set(client.status().down)
+        down = set(client.status(member=True).down)
         client.drain(*(up := [each for each in ids if each not in down] or ids))
         return up
 
-    members = target.insist(run_file, lambda client: client.ring().members, USUAL_WAIT_S) if until_left else []
+    members = (
+        target.insist(run_file, lambda client: client.ring(member=True).members, USUAL_WAIT_S) if until_left else []
+    )
     asked, ids = ids, target.insist(run_file, drain_those_up, USUAL_WAIT_S)
     if until_left:
         _await_leaving(run_file, target, ids)
@@ -136,7 +138,7 @@ def _chosen(
     if peer is not None or (run_file and target.dir and not run_file.endswith(".toml")):
         raise InvalidInput("give the peers' ids or --host, not both")
     with target.connect(run_file) as client:
-        members = client.ring().members
+        members = client.ring(member=True).members
     return run_file, sorted({id for host in hosts for id in _on_host(members, host)})
 
 
@@ -154,7 +156,7 @@ def _on_host(members: list[Member], host: str) -> list[int]:
 def _await_leaving(run_file: str | None, target: Target, ids: list[int]) -> None:
     def status_since(client: Client) -> Status:
         client.drain(*ids)  # harmless by now, and it brings a peer that lags up to date
-        return client.status()
+        return client.status(member=True)
 
     told: list[int] = []
     while True:

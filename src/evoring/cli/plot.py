@@ -43,7 +43,7 @@ def plot(
         best, weights = next(((c.fitness, c.weights) for c in from_disks(run, disks, 1).candidates), (None, b""))
     else:
         with target.connect(run_file, usual_wait_s=10.0) as client, contextlib.suppress(NotFound):
-            history = client.ring().history
+            history = client.ring(member=True).history
             found = client.best()
             best, weights = found.fitness, client.weights(found.id)
     if history and best is not None:  # the last sample may be older than the last record

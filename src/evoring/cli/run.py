@@ -172,7 +172,7 @@ def _conclude(client: Client, status: Status, folder: RingFolder) -> None:
         say(f"Failures   {causes}\n{'':<11}`evoring failures --dir {folder.path}` has the tracebacks.")
     for each in (each for each in status.obstacles if each.kind == "not_imported"):
         warn(f"{each.message} {each.remedy}")
-    if losses := words.losses(client.ring().members):
+    if losses := words.losses(status, client.ring().members):
         warn(f"during the run, {losses}")
     try:
         best = client.get(client.best().id)

@@ -29,7 +29,7 @@ def report(status: Status, members: list[Member], link: str) -> str:
         "Changed": settings(status.settings),
         "Failures": failures(status),
         "Versions": versions(members),
-        "Restarts": losses(members) or "no member has lost work in a restart",
+        "Restarts": losses(status, members) or "no peer lost work in this run",
         "Copies": _copies(status),
         "Token": _token(status),
         "Dashboard": link,
@@ -194,20 +194,22 @@ def versions(members: list[Member]) -> str:
     return f"\n{'':<11}".join(f"{build} on {named(ids)}" for build, ids in peers.items())
 
 
-def losses(members: list[Member]) -> str:
-    """Of the present members, over the whole run. A ledger that 0.2.0 wrote has only the last outcomes."""
+def losses(status: Status, members: list[Member]) -> str:
+    """Over the whole run. A ledger that 0.2.0 wrote has only the last outcomes."""
     lost = {each.id: max(each.times_lost, each.outcome == "lost") for each in members}
     recovered = {each.id: max(each.times_recovered, each.outcome == "recovered") for each in members}
     told = []
-    for times, what in (
-        (lost, "lost all island state"),
-        (recovered, "went back to a saved state, losing any later work"),
+    for times, former, what in (
+        (lost, status.former_lost, "lost all island state"),
+        (recovered, status.former_recovered, "went back to a saved state, losing any later work"),
     ):
         if ids := [id for id in times if times[id]]:
             total = sum(times.values())
             told.append(f"{named(ids)} {what}" + f" ({total:,} times in all)" * (total > len(ids)))
+        if former:
+            told.append(f"former members {what}" + f" ({former:,} times)" * (former > 1))
     if last := max((member.last_loss or 0 for member in members), default=0):
-        told.append(f"the last loss was {duration(max(0.0, time.time() - last))} ago")
+        told.append(f"the last loss of a member was {duration(max(0.0, time.time() - last))} ago")
     return "; ".join(told)
 
 

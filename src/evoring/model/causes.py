@@ -64,11 +64,17 @@ def decode_table(content: bytes) -> list[Failure]:
     return []
 
 
-def gathered(tables: Mapping[str, bytes], headlines: Iterable[Cause], unreachable: list[int]) -> Failures:
-    """A headline from the ledger stands for one failure where no table has its cause: its peer may have stopped."""
+def gathered(
+    tables: Mapping[str, bytes], headlines: Iterable[Cause], unreachable: list[int], total: int = 0
+) -> Failures:
+    """A headline from the ledger stands for one failure where no table has its cause: its peer may have stopped.
+
+    `total` is the ledger's count, from before the tables were read.
+    """
     failures = [failure for content in tables.values() for failure in decode_table(content)]
     known = {cause_of(each.error) for each in failures}
     covered = {(_kind(each.error), peer) for each in failures for peer in each.peers if _kind(each.error)}
     unknown = (e for e in headlines if cause_of(e.error) not in known and (_kind(e.error), e.peer) not in covered)
     heard = [Failure(e.error, e.peer, e.time, 1, {e.peer: 1}) for e in unknown]
-    return Failures(combined(failures + heard), unreachable)
+    found = combined(failures + heard)
+    return Failures(found, unreachable, max(0, total - sum(each.count for each in found)))

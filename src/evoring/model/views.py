@@ -181,6 +181,7 @@ class Failure(Cause, frozen=True):
 class Failures(View, frozen=True):
     causes: list[Failure]  # the most frequent first
     unreachable: list[int]  # whose failures are not counted
+    uncounted: int = 0  # failures that `status` counts and no cause here does, theirs included
 
 
 class HistoryFiles(View, frozen=True):
@@ -225,6 +226,8 @@ class Status(View, frozen=True):
     success_share: float | None = None  # of recent children: those that beat their better parent
     pruned: int = 0  # evaluations, which are neither failures nor infeasible
     in_flight: tuple[InFlight, ...] = ()  # those that report, the furthest first; in a large ring only some
+    former_recovered: int = 0  # `times_recovered` and `times_lost`, of all who are members no longer
+    former_lost: int = 0
 
     @property
     def absent(self) -> list[int]:

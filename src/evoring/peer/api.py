@@ -253,11 +253,12 @@ class PeerApi:
             raise result
         return result
 
-    async def status(self, read_best: bool = True) -> views.Status:
+    async def status(self, read_best: bool = True, of_a_member: bool = False) -> views.Status:
+        """An applicant tells what it knows, which is not the ring's counts. With `of_a_member` it refuses."""
         best = await within(STATUS_BEST_S, _caught(self.best())) if read_best else None
         await within(FINAL_COUNTS_S, self.node.progress_reporter.await_final_counts())
         ranked = views.Ranked(best.id, best.fitness) if isinstance(best, views.Best) else None
-        return status.of_ring(self.node, ranked, best_refused=isinstance(best, Unsure))
+        return status.of_ring(self.member if of_a_member else self.node, ranked, best_refused=isinstance(best, Unsure))
 
     @_sheddable
     @_in_the_node
@@ -273,8 +274,8 @@ class PeerApi:
     async def this_peer(self) -> views.ThisPeer:
         return status.of_peer(self.node)
 
-    async def ring(self) -> views.Ring:
-        return status.of_members(self.node)
+    async def ring(self, of_a_member: bool = False) -> views.Ring:
+        return status.of_members(self.member if of_a_member else self.node)
 
     async def islands(self) -> views.Islands:
         islands = (self.member if self.node.ctx.config.is_started else self.node).state.islands

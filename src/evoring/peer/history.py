@@ -104,6 +104,14 @@ class HistoryCopies:
                     if now() < ends and await self._place(name, sizes[name], failed):
                         due.remove(name)
 
+    async def flush(self) -> None:
+        """For a peer that exits and stays a member. Its disk may not come back with it."""
+        with contextlib.suppress(Unsure):
+            sizes, failed = await self._ctx.history.sizes(), set[int]()
+            for name in sorted(sizes, key=order_of, reverse=True):
+                if sizes[name] != self._placed.get(name):
+                    await self._place(name, sizes[name], failed)
+
     @property
     def left_behind(self) -> list[str]:
         """The files that lack copies, and that this disk has not yielded for long."""

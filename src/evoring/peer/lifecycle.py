@@ -112,9 +112,9 @@ class Lifecycle:
         if node.evolving and not has_left:
             await within(DRAIN_S, self._finish_evaluating())
             if not node.detector.duplicate:  # the holders would fetch from the other process
-                await within(FLUSH_S, node.replicator.flush())
+                await asyncio.gather(within(FLUSH_S, node.replicator.flush()), within(DRAIN_S, node.history.flush()))
         if node.serving and not self._ctx.is_applicant:
-            saves = node.register.sync(), node.progress_reporter.close(), node.claims.save(), node.failures.save()
+            saves = node.register.sync(), node.progress_reporter.close(), node.claims.save()
             await within(DRAIN_S, asyncio.gather(*saves, node.gossip.save(with_downtimes=True)))
 
     async def _finish_evaluating(self) -> None:

@@ -156,7 +156,7 @@ class Node:
         register.listeners.append(follow_the_settings)
         ctx.members.listeners.append(lambda peer: wake.set() if peer == ctx.me else None)
         self.migration = Migration(ctx, state, self.archive, self.writer, self.index, evaluator.slots, look)
-        self.failures = Failures(ctx, wake, has_ever_worked, self.progress.note_failure)
+        self.failures = Failures(ctx, state.to_retry, wake, has_ever_worked, self.progress.note_failure)
         parts = self.replicator, self.migration, self.failures
         self.breeder: Breeder = Breeder(ctx, evaluator, state, *parts, wake, lambda: self.termination.allowance(), look)
         shares = Shares(
@@ -189,7 +189,8 @@ class Node:
 
     def _adopt(self, owner: int, snapshot: Snapshot) -> None:
         head = snapshot.manifest.head
-        totals = Totals(head.stamp.vector.evaluations, head.failures, head.infeasible, head.pruned)
+        counts, losses = (head.stamp.vector.evaluations, head.failures, head.infeasible, head.pruned), head.stamp.losses
+        totals = Totals(*counts, losses.recovered, losses.lost)
         self.progress.note_former([(owner, totals)])
         self.state.adopt(snapshot)
         self.evaluates_until = max(self.evaluates_until, now())

@@ -59,7 +59,7 @@ def of_ring(node: Node, best: views.Ranked | None, best_refused: bool) -> views.
     successes = [row.successes for row in live if row.successes is not None]
     election = node.joining.founding.view
     missing = NOBODY if config.is_started else peerset.unpack(election.absent)
-    total = node.progress.total
+    total, former = node.progress.total, node.progress.former_total
     return views.Status(
         state=STATES[config.phase],
         peer=None if ctx.me == ANYONE else ctx.me,
@@ -96,6 +96,8 @@ def of_ring(node: Node, best: views.Ranked | None, best_refused: bool) -> views.
         lineages=len({row.open_lineage for row in live} - {0}) + sum(row.sheltered_lineages for row in live),
         success_share=sum(successes) / len(successes) / 1000 if successes else None,
         pruned=total.pruned,
+        former_recovered=former.recovered,
+        former_lost=former.lost,
         in_flight=tuple(sorted((each for row in live for each in row.in_flight), key=lambda each: -each.step)),
     )
 

@@ -48,7 +48,7 @@ class HistoryReader:
         return await asyncio.shield(self._gathering)
 
     async def _gather(self, clock: Callable[[], float]) -> views.Failures:
-        status = await self._api.status(read_best=False)
+        status = await self._api.status(read_best=False, of_a_member=True)
         tables: list[dict[str, bytes]] = []
         unheard, waiting = set(status.members), iter(status.members)
 
@@ -63,7 +63,7 @@ class HistoryReader:
             await asyncio.wait_for(asyncio.gather(*askers), GATHER_S)
         self._stale_at = clock() + FRESH_S + FRESH_PER_PEER_S * len(status.members)
         with self._budget.timing():
-            return causes.gathered(fullest_tables(tables), status.failure_causes, sorted(unheard))
+            return causes.gathered(fullest_tables(tables), status.failure_causes, sorted(unheard), status.failures)
 
     async def _find(self, peer: int, pattern: str) -> dict[str, bytes]:
         found = await self._api.history(peer, pattern)

@@ -68,7 +68,8 @@ class _Families(Collector):
         outcomes = Counter(member.outcome for member in members)
         by_outcome = {outcome: outcomes[outcome] for outcome in get_args(views.Outcome)}
         lost_at = max((member.started or 0 for member in members if member.outcome == "lost"), default=None)
-        losses = {"recovered": sum(m.times_recovered for m in members), "lost": sum(m.times_lost for m in members)}
+        losses = {"recovered": status.former_recovered + sum(member.times_recovered for member in members)}
+        losses["lost"] = status.former_lost + sum(member.times_lost for member in members)
         token_age_s = None if status.token.last_seen is None else max(0, self._now - status.token.last_seen)
         obstacles = {kind: sum(each.kind == kind for each in status.obstacles) for kind in get_args(views.ObstacleKind)}
         yield self._family("ring_state", "1 for the state that the run is in.", states, by="state")

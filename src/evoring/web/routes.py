@@ -68,9 +68,9 @@ class Routes:
             "/v1/candidates": {"GET": self._page, "POST": self._submit},
             "/v1/candidates/*": {"GET": self._get},
             "/v1/candidates/*/weights": {"GET": self._weights},
-            "/v1/status": {"GET": _plain(api.status)},
+            "/v1/status": {"GET": self._status},
             "/v1/overview": {"GET": self._overview},
-            "/v1/ring": {"GET": _plain(api.ring)},
+            "/v1/ring": {"GET": self._ring},
             "/v1/failures": {"GET": _plain(self._history.failures)},
             "/v1/peers/*/history": {"GET": self._history_files},
             "/v1/peer": {"GET": _plain(api.this_peer)},
@@ -144,6 +144,12 @@ class Routes:
             weights = await self._look_up(self._api.weights, request)
             self._budget.charge(limits.LOOKUP_PRICE_S + len(weights) * limits.BYTE_PRICE_S)
             return await send(request, answer(weights, "application/octet-stream"))
+
+    async def _status(self, request: web.BaseRequest) -> web.StreamResponse:
+        return as_json(await self._api.status(of_a_member=_flag(request, "member")))
+
+    async def _ring(self, request: web.BaseRequest) -> web.StreamResponse:
+        return as_json(await self._api.ring(_flag(request, "member")))
 
     async def _history_files(self, request: web.BaseRequest) -> web.StreamResponse:
         peer = _number("a peer's id", _subject(request), 0, model_limits.IDS - 1)

@@ -1,4 +1,4 @@
-"""Counts of evaluations that outlive the members that made them.
+"""Counts of evaluations and of losses, which outlive the members that made them.
 
 The config credits each member that it removes with what is known of it then. More may come out later, as when a retired
 peer returns. So the latest former members are listed one by one, and the larger of two accounts of one is the true one.
@@ -16,6 +16,8 @@ class Totals(msgspec.Struct, array_like=True, frozen=True, gc=False):
     failures: int = 0
     infeasible: int = 0
     pruned: int = 0  # of the infeasible
+    recovered: int = 0  # this and the next count starts that reported a loss of work
+    lost: int = 0
 
     @classmethod
     def sum(cls, parts: Iterable["Totals"]) -> "Totals":

@@ -13,23 +13,27 @@ from collections.abc import Awaitable, Callable
 
 from evoring.peer.context import Context
 from evoring.peer.ports import COMPLAINT, WITHDRAWN, Evaluate, Failed, PeerStopped
+from evoring.peer.search.retries import Retries, Retry
 from evoring.peer.snapshots.manifest import Waiting
 from evoring.peer.waiting import AutoResetEvent
 
-KEY = "failed"
+KEY = "failed"  # of format 2
 TOO_MANY_IN_A_ROW = 50
 LONGEST_REST_S = 30.0
 RETRY_AFTER_S = (0.5, 1.0, 3.0)
-KEPT_BYTES = 1_000_000
-SAVE_EVERY_S = 30.0
 
 
 class Failures:
     def __init__(
-        self, ctx: Context, wake: AutoResetEvent, has_ever_worked: Callable[[], bool], publish: Callable[[str], None]
+        self,
+        ctx: Context,
+        to_retry: Retries,
+        wake: AutoResetEvent,
+        has_ever_worked: Callable[[], bool],
+        publish: Callable[[str], None],
     ) -> None:
         self.in_a_row = 0
-        self.to_retry: dict[bytes, tuple[Waiting, int]] = {}  # by id, with the number of retries so far
+        self.to_retry = to_retry
         self.due: list[Waiting] = []
         self._ctx = ctx
         self._wake = wake
@@ -37,7 +41,7 @@ class Failures:
         self._publish = publish
         self._last: Failed | None = None
         self._rests = 0
-        self._resting = self._retrying = self._unsaved = False
+        self._resting = self._retrying = False
 
     @property
     def are_many(self) -> bool:
@@ -49,13 +53,11 @@ class Failures:
         return (0 if self._resting else 1) if self.are_many else math.inf
 
     async def load(self) -> None:
-        self.to_retry = await self._ctx.store.get(KEY, dict[bytes, tuple[Waiting, int]]) or {}
-
-    async def save(self, after_s: float = 0.0) -> None:
-        await asyncio.sleep(after_s)
-        if self._unsaved:
-            self._unsaved = False
-            await self._ctx.store.put(KEY, dict(self.to_retry))
+        """Moves what format 2 kept apart into the state."""
+        if earlier := await self._ctx.store.get(KEY, dict[bytes, Retry]):
+            for retry in earlier.values():
+                self.to_retry.add(*retry)
+            self._ctx.spawn(self._ctx.store.put(KEY, {}))
 
     def note(self, waiting: Waiting | None, failure: Failed) -> None:
         """Without a child, it is a failure of breeding or of starting an evaluator."""
@@ -74,8 +76,7 @@ class Failures:
 
     def note_success(self, id: bytes) -> None:
         self.in_a_row = 0
-        if self.to_retry.pop(id, None):
-            self._save_soon()
+        self.to_retry.pop(id)
 
     def log(self, job: Waiting | Evaluate | None, failure: Failed) -> None:
         """Alone, for a client's structure: its failure says nothing about the problem."""
@@ -99,27 +100,19 @@ class Failures:
             )
 
     def _keep_for_retry(self, waiting: Waiting) -> int:
-        """Which retry this was. Its parents are not kept."""
-        retries = self.to_retry.pop(waiting.id, (waiting, -1))[1] + 1
+        """Which retry this was."""
+        retries = 0 if (before := self.to_retry.pop(waiting.id)) is None else before + 1
         if retries < len(RETRY_AFTER_S):
-            self.to_retry[waiting.id] = Waiting(0, waiting.id, waiting.structure, (), waiting.island), retries
-        while len(self.to_retry) > KEPT_BYTES // (len(waiting.structure) + 100):
-            del self.to_retry[next(iter(self.to_retry))]
-        self._save_soon()
+            self.to_retry.add(waiting, retries)
         return retries
-
-    def _save_soon(self) -> None:
-        if not self._unsaved:
-            self._unsaved = True
-            self._ctx.spawn(self.save(SAVE_EVERY_S))
 
     async def _make_due(self, evaluation_works: Callable[[], Awaitable[bool]]) -> None:
         """No retry is spent on an outage that still lasts."""
-        pause_s = RETRY_AFTER_S[min((retries for _, retries in self.to_retry.values()), default=0)]
+        pause_s = RETRY_AFTER_S[min((retries for _, retries in self.to_retry), default=0)]
         await asyncio.sleep(pause_s)
         while not await evaluation_works():
             await asyncio.sleep(pause_s := min(2 * pause_s, LONGEST_REST_S))
-        self.due, self._retrying = [waiting for waiting, _ in self.to_retry.values()], False
+        self.due, self._retrying = [waiting for waiting, _ in self.to_retry], False
         self._wake.set()
 
     async def _rest(self) -> None:

@@ -14,6 +14,7 @@ from evoring.peer.context import Context
 from evoring.peer.ports import Evaluated, Failed, Spooled
 from evoring.peer.quorum.imports import Reach
 from evoring.peer.search.islands import OPEN, Islands
+from evoring.peer.search.retries import Retries
 from evoring.peer.snapshots.manifest import (
     Head,
     IslandStats,
@@ -45,6 +46,7 @@ class State:
         self.inherited: list[Child] = []  # children that wait to be claimed: those of earlier sessions, or put off
         self.submitted: set[int] = set()  # the jobs of clients that are under way
         self.outbox = outbox
+        self.to_retry = Retries()
         self.is_restored = False
         self.imports: dict[str, tuple[int, bytes]] = {}
         self.is_importing = False
@@ -92,7 +94,8 @@ class State:
         members = self.islands.records
         outbox = {record.ref: record for record in self.outbox.saved()}
         bests = {record.ref: record for record in self.islands.bests.values()}
-        other_refs = {ref: record for ref, record in (outbox | bests).items() if ref not in members}
+        to_retry = self.to_retry.records()
+        other_refs = {ref: record for ref, record in (outbox | bests | to_retry).items() if ref not in members}
         for child in self.children.values():
             for ref in child.waiting.parents:
                 if ref not in members:
@@ -116,6 +119,7 @@ class State:
             dict(self.imports),
             tuple(sorted(self.submitted)),
             self.pruned,
+            to_retry=tuple(to_retry),
         )
         settled = min([each.number for each in waiting], default=self._next_number + 1)
         return Snapshot(Manifest(head, b"".join(self.islands.slots)), members | other_refs, settled)
@@ -151,6 +155,7 @@ class State:
             self.islands.resume(island, stats[island] if stats else IslandStats(population), members)
         for ref in filter(records.__contains__, head.lineage_bests):
             self.islands.note_best(records[ref])
+        self.to_retry.merge(records[ref] for ref in head.to_retry if ref in records)
         self.outbox.note_cut(head.cut)
         for ref in head.outbox:
             if ref in records:

@@ -142,6 +142,7 @@ class Head(Message, frozen=True):
     imports: dict[str, tuple[int, bytes]] = msgspec.field(default_factory=dict)
     submitted: tuple[int, ...] = ()  # the jobs of clients that were under way
     pruned: int = 0
+    to_retry: tuple[bytes, ...] = ()  # refs; see `search/retries.py`
 
 
 class Manifest(Message, frozen=True):

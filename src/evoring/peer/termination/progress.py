@@ -72,7 +72,8 @@ class Row(Message, frozen=True, gc=False):
 
     @property
     def totals(self) -> Totals:
-        return Totals(self.evaluations, self.failures, self.infeasible, self.pruned)
+        losses = self.losses
+        return Totals(self.evaluations, self.failures, self.infeasible, self.pruned, losses.recovered, losses.lost)
 
 
 class Improvement(Message, frozen=True, order=True):

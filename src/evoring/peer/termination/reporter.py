@@ -127,7 +127,7 @@ class ProgressReporter:
             outcome=OUTCOMES.index(report.outcome),
             started=ctx.began,
             evaluations_fail=breeder.failures.are_many,
-            stuck=breeder.is_stuck or (was_stuck and not breeder.is_evaluating),
+            stuck=breeder.is_stuck or (was_stuck and not breeder.is_evaluating and not state.to_retry),
             made=state.vector.current.evaluations,
             losses=state.losses,
             waits=breeder.waits_for_a_save,

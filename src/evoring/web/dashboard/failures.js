@@ -21,5 +21,6 @@ function showFailures({ value, time, error }, status) {
     value ? value.causes.map(describeCause) : latest,
     error && quiet(value ? `These are the counts of ${moment(time)}: ` : "The counts cannot be read: ", error.message, "."),
     value?.unreachable.length > 0 && quiet("Not counted, as they cannot be asked: peers ", peerLinks(value.unreachable), "."),
+    value?.uncounted > 0 && quiet(`The causes of ${value.uncounted.toLocaleString()} more could not be read.`),
   );
 }

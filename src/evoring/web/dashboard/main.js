@@ -47,7 +47,7 @@ function render() {
   showTop(leaders, entries, status, isLive);
   showScatter(leaders, entries);
   showSearch(status, lineages);
-  showRestarts(members);
+  showRestarts(members, status);
   showPeers(members);
   showFailures(failures, status);
   if (panel.run) show("panel-body", describeRun(overview.value));

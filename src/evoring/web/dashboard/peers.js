@@ -73,12 +73,15 @@ function lossesOf(members) {
   return `${sum("times_recovered")} went back to a saved state and ${sum("times_lost")} lost all islands, the last ${ago(last)}`;
 }
 
-function showRestarts(members) {
+function showRestarts(members, status) {
   const restarted = members.filter(({ outcome }) => outcome && outcome !== "new").sort((a, b) => b.started - a.started);
   const row = (member) =>
     [member.id, peerLink(member.id), badge(member.outcome, member.outcome), whatWasLost(member), ago(member.started)];
   show("restarts", table({ Peer: "", Outcome: "", "What it lost": "", When: "number" }, restarted.slice(0, PEER_ROWS).map(row)));
-  show("restarts-note", restarted.length ? `Restarts that lost work, in the whole run: ${lossesOf(members)}.` : "No peer has restarted.");
+  const { former_recovered: recovered, former_lost: lost } = status;
+  const present = restarted.length ? `Restarts that lost work, in the whole run: ${lossesOf(members)}.` : "No peer has restarted.";
+  const former = `Members' restarts that lost work: ${lossesOf(members)}. Former members' restarts: ${count(recovered)} went back to a saved state and ${count(lost)} lost all islands.`;
+  show("restarts-note", recovered || lost ? former : present);
 }
 
 // The status names only the present members, so joins and departures are those that the page has seen.

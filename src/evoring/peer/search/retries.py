@@ -1,0 +1,74 @@
+"""The structures that failed, and are to be tried again before the search space counts as run out. It is saved state.
+
+They may be a megabyte, and change with every failure. So they are packed into records, which are stored and copied as
+candidates are. Only the latest grows, so a commit and a delta carry little.
+"""
+
+import hashlib
+from collections.abc import Iterable, Iterator
+
+import msgspec
+
+from evoring.model.candidate import ID_BYTES, Result
+from evoring.model.record import Record, seal
+from evoring.peer.snapshots.manifest import Waiting
+
+PACK_BYTES = 32_000
+KEPT_BYTES = 1_000_000
+OVERHEAD_BYTES = 100  # of one structure
+
+Retry = tuple[Waiting, int]  # with the number of retries so far
+
+
+class _Pack:
+    def __init__(self) -> None:
+        self.retries: dict[bytes, Retry] = {}
+        self.size_bytes = 0
+        self.record: Record | None = None  # until it changes
+
+
+class Retries:
+    def __init__(self) -> None:
+        self._packs: list[_Pack] = []  # oldest first
+
+    def __bool__(self) -> bool:
+        return bool(self._packs)
+
+    def __iter__(self) -> Iterator[Retry]:
+        return (retry for pack in self._packs for retry in pack.retries.values())
+
+    def add(self, waiting: Waiting, retries: int) -> None:
+        """Its parents are not kept. Of two accounts of one structure, that with more retries holds."""
+        retries = max(retries, self.pop(waiting.id) or 0)
+        if not self._packs or self._packs[-1].size_bytes >= PACK_BYTES:
+            self._packs.append(_Pack())
+        pack = self._packs[-1]
+        pack.retries[waiting.id] = Waiting(0, waiting.id, waiting.structure, (), waiting.island), retries
+        pack.size_bytes, pack.record = pack.size_bytes + len(waiting.structure) + OVERHEAD_BYTES, None
+        while sum(each.size_bytes for each in self._packs[1:]) >= KEPT_BYTES:
+            del self._packs[0]
+
+    def pop(self, id: bytes) -> int | None:
+        """Its retries so far, if it is here."""
+        for pack in self._packs:
+            if retry := pack.retries.pop(id, None):
+                pack.size_bytes, pack.record = pack.size_bytes - len(retry[0].structure) - OVERHEAD_BYTES, None
+                if not pack.retries:
+                    self._packs.remove(pack)
+                return retry[1]
+        return None
+
+    def records(self) -> dict[bytes, Record]:
+        """By ref."""
+        for pack in self._packs:
+            if pack.record is None:
+                content = msgspec.msgpack.encode(list(pack.retries.values()))
+                pack.record = seal(
+                    hashlib.blake2b(content, digest_size=ID_BYTES).digest(), b"", (), Result(0.0, content)
+                )
+        return {pack.record.ref: pack.record for pack in self._packs if pack.record}
+
+    def merge(self, records: Iterable[Record]) -> None:
+        for record in records:
+            for retry in msgspec.msgpack.decode(record.open().weights, type=list[Retry]):
+                self.add(*retry)
