@@ -29,6 +29,7 @@ class Outbox:
     def __init__(self, ctx: Context, register: Register, index: Index) -> None:
         self.records: dict[bytes, Record] = {}  # by id: those that wait for their copies
         self.submitted: set[bytes] = set()  # these stay whatever their rank
+        self.unacknowledged: set[bytes] = set()  # submitted ones that are on every disk with room, which are too few
         self.delivered: dict[bytes, Record] = {}
         self.expected: dict[bytes, tuple[Rank, float]] = {}  # held by the evaluator's check, and since when
         self.posted = AutoResetEvent()
@@ -40,6 +41,10 @@ class Outbox:
 
     def __len__(self) -> int:
         return len(self.records)
+
+    @property
+    def holds_up_the_finish(self) -> bool:
+        return len(self.records) > len(self.unacknowledged)
 
     @property
     def cut(self) -> Floor:
@@ -103,6 +108,7 @@ class Outbox:
     def remove(self, id: bytes) -> None:
         del self.records[id], self._posted_at[id]
         self.submitted.discard(id)
+        self.unacknowledged.discard(id)
 
     def note_cut(self, cut: Floor | None) -> None:
         self._dropped += [(cut.rank, -math.inf)] if cut else []

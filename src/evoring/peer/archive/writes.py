@@ -5,6 +5,10 @@ a dead or slow peer is a full replica. The owner normally coordinates, but any p
 
 Archiving takes two rounds: enough holders pin the entry, and then they are told so. One holder's word that an entry is
 archived can therefore be passed on to a client while the others are away.
+
+In a small ring, disks that refuse may leave too few for all the copies. If every member has answered and most have the
+entry, it is ranked all the same, so the best moves and the run can finish (P5). It is not archived until repair has
+made the rest.
 """
 
 import asyncio
@@ -17,9 +21,9 @@ from evoring.peer.archive.store import ArchiveStore
 from evoring.peer.context import Context
 from evoring.peer.quorum.register import Register
 from evoring.peer.quorum.run_state import Best, RunState
-from evoring.peer.rpc.calls import Request, transfer_timeout_s
+from evoring.peer.rpc.calls import Message, Request, transfer_timeout_s
 from evoring.peer.storage.archive import Retention
-from evoring.peer.waiting import first_successes
+from evoring.peer.waiting import first_successes, within
 
 SPARE_HOLDERS = 12
 HEDGE_S = 0.5
@@ -35,7 +39,12 @@ class Keep(Request[bool], frozen=True):
     commit_delay_s: float
 
 
-class Coordinate(Request[list[int]], frozen=True):
+class Kept(Message, frozen=True):
+    holders: list[int]
+    is_short: bool = False  # of copies, since every other member has refused it
+
+
+class Coordinate(Request[Kept], frozen=True):
     """Answered with the holders, or with none if too few synced it."""
 
     traffic = "archive"
@@ -71,24 +80,28 @@ class Writer:
         holders = self._ctx.members.holders(self._ctx.members.position_of(id))
         yield from itertools.islice(holders, self._register.copies + spare)
 
-    async def write(self, record: Record, submitted: bool, others_wait: bool) -> list[int] | None:
-        """The peers that have synced the record, if they are enough. A submitted one is archived too."""
+    async def write(self, record: Record, submitted: bool, others_wait: bool) -> Kept | None:
+        """The peers that have synced the record, if they are enough. A submitted one is archived too, unless short."""
         request = Coordinate(record, submitted, 0.0 if submitted or others_wait else COMMIT_DELAY_S)
 
-        async def through(peer: int) -> list[int] | None:
-            holders = await self._ctx.rpc.call(peer, request, transfer_timeout_s(len(record.body)))
-            return holders if holders and len(holders) >= self._register.copies else None  # it may know a smaller ring
+        async def through(peer: int) -> Kept | None:
+            kept = await self._ctx.rpc.call(peer, request, transfer_timeout_s(len(record.body)))
+            return kept if kept and self._suffices(kept) else None  # it may know a smaller ring
 
         owner = self._ctx.members.owner_of(record.id)
         coordinators = [self._ctx.me] if owner in (self._ctx.me, *self._ctx.members.suspects) else [owner, self._ctx.me]
         attempts = (self._ctx.spawn(through(peer)) for peer in coordinators)
-        for holders in await first_successes(attempts, 1, 1.5 * self._hedge_s(request)):
+        for kept in await first_successes(attempts, 1, 1.5 * self._hedge_s(request)):
             self.offer(record)
-            return holders
+            return kept
         return None
 
+    def _suffices(self, kept: Kept) -> bool:
+        held = len(kept.holders)
+        return 2 * held > len(self._ctx.config.staying) if kept.is_short else held >= self._register.copies
+
     def offer(self, record: Record) -> None:
-        """Put forward as the best an entry that is known to have all its copies."""
+        """Put forward as the best an entry that is known to have all the copies that it can get."""
         score = record.fitness * self._ctx.sign + 0.0
         if (score, record.id) > self._register.run_state.best_rank:
             self._register.merge(RunState(best=Best(score, record.id, record.open().structure)))
@@ -106,24 +119,30 @@ class Writer:
                 holders.setdefault(id, []).append(peer)
         return holders
 
-    async def _coordinate(self, request: Coordinate, sender: int) -> list[int]:
+    async def _coordinate(self, request: Coordinate, sender: int) -> Kept:
         if not self._ctx.config.members:  # damage has taken the config, and it has not been fetched again
-            return []
+            return Kept([])
         record = request.record
         keep = Keep(record, Retention.PINNED if request.submitted else Retention.LEADER, request.commit_delay_s)
 
+        answers: dict[int, bool | None] = {}
+
         async def keep_on(peer: int) -> int | None:
-            return peer if await self._ctx.rpc.call(peer, keep, transfer_timeout_s(len(record.body))) else None
+            call = self._ctx.rpc.call(peer, keep, timeout_s := transfer_timeout_s(len(record.body)))
+            # A call to itself has no limit, and this peer's disk may have stalled.
+            answers[peer] = await (within(timeout_s, asyncio.shield(call)) if peer == self._ctx.me else call)
+            return peer if answers[peer] else None
 
         copies = self._register.copies
         attempts = (self._ctx.spawn(keep_on(peer)) for peer in list(self.nearest(record.id, SPARE_HOLDERS)))
         holders = await first_successes(attempts, copies, self._hedge_s(request))
         if len(holders) < copies:
-            return []
+            have_all_answered = all(answers.get(peer) is not None for peer in self._ctx.config.staying)
+            return Kept(sorted(holders), is_short=True) if have_all_answered else Kept([])
         self.offer(record)
         if request.submitted:
             await self.raise_retention([record.id], holders, Retention.ARCHIVED, HEDGE_S)
-        return sorted(holders)
+        return Kept(sorted(holders))
 
     async def _keep(self, request: Keep, sender: int) -> bool:
         record = request.record

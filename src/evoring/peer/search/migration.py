@@ -102,22 +102,29 @@ class Migration:
     async def _deliver(self, record: Record) -> None:
         outbox, id, began = self._outbox, record.id, now()
         submitted, size_bytes = id in outbox.submitted, charge(len(record.body))
-        if not (holders := await self._writer.write(record, submitted, others_wait=len(outbox) > MOST_ENTRIES)):
+        kept = await self._writer.write(record, submitted, others_wait=len(outbox) > MOST_ENTRIES)
+        if kept is None or (submitted and kept.is_short):
             await asyncio.sleep(RETRY_S)
         # Slow disks must not pass for a full link. This peer's own stands for the holders'.
         self._window.leave(id, now() - began - 2 * self._ctx.store.write_s)
         outbox.posted.set()
-        if not holders:
+        if kept is None:
             return
-        self._ctx.log("archived" if submitted else "replicated", id=id.hex(), fitness=record.fitness, holders=holders)
+        is_archived = submitted and not kept.is_short
+        if not kept.is_short:
+            event = "archived" if submitted else "replicated"
+            self._ctx.log(event, id=id.hex(), fitness=record.fitness, holders=kept.holders)
         self._index.announce(
-            Label(*outbox.rank(record), size_bytes, Retention.ARCHIVED if submitted else Retention.LEADER)
+            Label(*outbox.rank(record), size_bytes, Retention.ARCHIVED if is_archived else Retention.LEADER)
         )
         if outbox.records.get(id) is record and submitted == (id in outbox.submitted):
-            outbox.note_delivered(record)
+            if submitted and not is_archived:
+                outbox.unacknowledged.add(id)
+            else:
+                outbox.note_delivered(record)
             self.on_delivered()
-            if receipt := self._receipts.pop(id, None):
-                resolve(receipt, holders)
+            if is_archived and (receipt := self._receipts.pop(id, None)):
+                resolve(receipt, kept.holders)
 
     @property
     def _group(self) -> range | None:

@@ -185,7 +185,7 @@ class Termination:
         is_importing = (
             self._state.is_importing or self._register.owes_imports
         ) and not self._register.run_state.stop_asked
-        return bool(self._state.outbox) or self._breeder.in_flight or is_importing
+        return self._state.outbox.holds_up_the_finish or self._breeder.in_flight or is_importing
 
     def may_work(self) -> bool:
         return not self.reason() and self._ctx.members.stays(self._ctx.me)
