@@ -217,7 +217,8 @@ async def test_the_workers_surroundings(tmp_path):
             "Result(len(os.sched_getaffinity(0)))",
         )
     assert nice.record.fitness == min(os.nice(0) + 10, 19)
-    assert (leads.record.fitness, peer.record.fitness, threads.record.fitness) == (1, 7, 1)
+    assert (leads.record.fitness, peer.record.fitness) == (1, 7)
+    assert threads.record.fitness == 2, "the worker's own and its spool's, and none of BLAS"
     assert cores.record.fitness == len(os.sched_getaffinity(0))
 
 
@@ -401,7 +402,7 @@ async def test_sigkill_ends_the_workers_and_loses_only_the_job_in_flight(tmp_pat
         assert [each.record.fitness for _, each in await pool.salvage()] == [0, 1, 2, 3, 4]
         await evaluate(pool, "Result(9)")
     assert [each.record.fitness for each in Spool(tmp_path / "spool").salvage()] == [9]
-    assert len(list((tmp_path / "spool").iterdir())) == 1
+    wait_for(lambda: len(list((tmp_path / "spool").iterdir())) == 1)
 
 
 @on_uvloop

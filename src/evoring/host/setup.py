@@ -10,6 +10,7 @@ from evoring.host.evaluator import devices, protocol
 from evoring.host.evaluator.child import WorkerProcess
 from evoring.host.folder import LAUNCHER_LOCK, TRIALS, DataFolder
 from evoring.host.network.sockets import Endpoint, listen_on, open_endpoint
+from evoring.host.relay import Relay
 from evoring.model import limits
 from evoring.model.errors import InvalidInput, Unsure
 from evoring.model.search import Run
@@ -47,6 +48,7 @@ class Setup:
     http: socket
     workers: list[WorkerProcess]
     trials: Path
+    relay: Relay
 
 
 def set_up(run: Run, options: PeerOptions, held: ExitStack) -> Setup:
@@ -65,14 +67,16 @@ def set_up(run: Run, options: PeerOptions, held: ExitStack) -> Setup:
         "EVORING_PEER_PID": str(os.getpid()),
         protocol.TRIALS: str(trials),
     }
-    workers = []
+    relay, workers = Relay(), []
+    held.callback(relay.close)
     for slot in range(options.first_slot, options.first_slot + options.evaluators):
+        own = devices.environment_of(slot, run.problem.gpus)
         try:
-            workers.append(WorkerProcess(run.problem, environment | devices.environment_of(slot, run.problem.gpus)))
+            workers.append(WorkerProcess(run.problem, environment | own, relay.inlet))
         except OSError as error:
             raise Unsure(f"cannot start an evaluator process: {error.strerror}") from None
         held.callback(workers[-1].close)
-    return Setup(folder, endpoint, http, workers, trials)
+    return Setup(folder, endpoint, http, workers, trials, relay)
 
 
 def _trials_folder(run: Run, data: Path) -> Path:

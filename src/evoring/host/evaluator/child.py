@@ -17,6 +17,7 @@ import msgspec
 from evoring.host.evaluator import protocol
 from evoring.host.evaluator.spawn import start_worker
 from evoring.host.framing import Deframer, FrameTooLong
+from evoring.host.relay import STANDARD_ERROR
 from evoring.model import limits
 from evoring.model.errors import InvalidInput, Unsure
 from evoring.model.search import ProblemSettings
@@ -36,9 +37,10 @@ class WorkerProcess:
     and its children end with us however we die, even while they spin in native code.
     """
 
-    def __init__(self, settings: ProblemSettings, environment: Mapping[str, str]) -> None:
+    def __init__(self, settings: ProblemSettings, environment: Mapping[str, str], output: int = STANDARD_ERROR) -> None:
         self.settings = settings
         self.environment = environment
+        self.output = output
         self.hung_up = False
         self.loaded = protocol.Loaded({}, (), False)
         self._outgoing = bytearray()
@@ -64,7 +66,7 @@ class WorkerProcess:
             self.doorbell.setblocking(False)
             descriptors = (their_stream.fileno(), their_doorbell.fileno(), shared, their_lifeline)
             threads = dict.fromkeys(ONE_THREAD, str(settings.threads))
-            self._process = start_worker(descriptors, {**threads, **environment})
+            self._process = start_worker(descriptors, {**threads, **environment}, output)
             fcntl.fcntl(their_lifeline, fcntl.F_SETOWN, -self._process.pid)
             fcntl.fcntl(their_lifeline, fcntl.F_SETSIG, signal.SIGKILL)
             fcntl.fcntl(their_lifeline, fcntl.F_SETFL, os.O_ASYNC)
@@ -148,11 +150,11 @@ class WorkerProcess:
             return None
         return f"was killed by signal {-code} ({signal.strsignal(-code)})" if code < 0 else f"exited with status {code}"
 
-    def close(self) -> None:
+    def close(self, wait_s: float = 2.0) -> None:
         self.kill()
         self._resources.close()
         with contextlib.suppress(subprocess.TimeoutExpired):  # a process stuck on a dead mount does not die
-            self._process.wait(timeout=2)
+            self._process.wait(timeout=wait_s)
 
     def wait_until_loaded(self) -> dict[str, str]:
         """Block until the problem is loaded, and give its identity."""

@@ -148,6 +148,7 @@ class Raised(Message, frozen=True):
     previous: int = 0
     pruned: Metrics | None = None
     is_interrupted: bool = False
+    blames_machine: bool = False  # like the last, no outcome of the structure
 
 
 Request = Load | Start | Reproduce | Hash | Resume

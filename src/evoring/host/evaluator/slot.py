@@ -29,6 +29,8 @@ T = TypeVar("T")
 BARREN_STARTS = 3  # workers in a row that may end with nothing to show before the peer is told
 RESTART_PAUSE_S = 0.5
 REAP_POLL_S = 0.005
+REAP_S = 10.0
+STUCK = "is stuck in the kernel, as on a disk that hangs"
 
 
 @dataclass(frozen=True)
@@ -49,7 +51,7 @@ class Shared:
 class Slot:
     def __init__(self, loaded: WorkerProcess, pool: Shared) -> None:
         self._loop = asyncio.get_running_loop()
-        self._settings, self._environment = loaded.settings, loaded.environment
+        self._settings, self._environment, self._output = loaded.settings, loaded.environment, loaded.output
         self._pool, self._queue, self._check = pool, pool.queue, pool.check
         self._barren_starts = 0
         self._replacing: asyncio.Task[None] | None = None
@@ -243,13 +245,16 @@ class Slot:
         self._replacing = spawn(self._bury_and_restart(overdue))
 
     async def _bury_and_restart(self, overdue: Failed | None) -> None:
-        while (ending := self._process.reap()) is None:
+        deadline = self._loop.time() + REAP_S
+        while (ending := self._process.reap()) is None and self._loop.time() < deadline:
             await asyncio.sleep(REAP_POLL_S)
         self._collect()
-        self._process.close()
+        self._process.close(wait_s=0.0)
         self._loop.call_later(2 * KEEP_S, self._pool.spool.forget, self._stem)
-        error = self._load_error or f"the evaluator process {ending}"
+        error = self._load_error or f"the evaluator process {ending or STUCK}"
         failure = overdue or Failed(self._process.running_job, error, "", self._running_s)
+        if ending is None:  # the machine's fault, and no outcome of the job
+            failure = Failed(failure.job, error, "", failure.seconds, began=False)
         if failure.job == protocol.CHECK_JOB and self._check:
             self._check.complain(failure)
         self._finish(failure)
@@ -257,7 +262,7 @@ class Slot:
         while True:
             await self._back_off(error)
             try:
-                process = WorkerProcess(self._settings, self._environment)
+                process = WorkerProcess(self._settings, self._environment, self._output)
             except OSError as refusal:
                 error = f"cannot start an evaluator process: {refusal}"
                 continue
@@ -276,4 +281,6 @@ class Slot:
 def failure_of(raised: protocol.Raised) -> Failed:
     if raised.is_interrupted:
         return Failed(raised.job, WITHDRAWN, "", raised.seconds)
+    if raised.blames_machine:
+        return Failed(raised.job, raised.error, raised.traceback, raised.seconds, began=False)
     return Failed(raised.job, raised.error, raised.traceback, raised.seconds, raised.infeasible, pruned=raised.pruned)

@@ -19,15 +19,15 @@ import msgspec
 
 FORK_SERVER = "EVORING_FORK_SERVER"  # the path of its socket
 NUMBER = struct.Struct("i")
-_STANDARD_ERROR = 2
 
 
 class Interpreter(subprocess.Popen[bytes]):
-    def __init__(self, descriptors: Sequence[int], environment: Mapping[str, str]) -> None:
+    def __init__(self, descriptors: Sequence[int], environment: Mapping[str, str], output: int) -> None:
         super().__init__(
             [sys.executable, "-P", "-u", "-m", "evoring.host.evaluator.worker", *map(str, descriptors)],
             stdin=subprocess.DEVNULL,
-            stdout=_STANDARD_ERROR,
+            stdout=output,
+            stderr=output,
             pass_fds=descriptors,
             process_group=0,
             env={**os.environ, **environment},
@@ -41,12 +41,12 @@ class Interpreter(subprocess.Popen[bytes]):
 class Fork:
     """As much of `Interpreter` as is used."""
 
-    def __init__(self, server: str, descriptors: Sequence[int], environment: Mapping[str, str]) -> None:
+    def __init__(self, server: str, descriptors: Sequence[int], environment: Mapping[str, str], output: int) -> None:
         self.returncode: int | None = None
         with ExitStack() as attempt:
             self._connection = attempt.enter_context(socket.socket(socket.AF_UNIX, socket.SOCK_SEQPACKET))
             self._connection.connect(server)
-            socket.send_fds(self._connection, [msgspec.json.encode(environment)], [_STANDARD_ERROR, *descriptors])
+            socket.send_fds(self._connection, [msgspec.json.encode(environment)], [output, *descriptors])
             if not (answer := self._connection.recv(NUMBER.size)):
                 raise ConnectionResetError(0, "the calling program could not be forked")
             self.pid: int = NUMBER.unpack(answer)[0]
@@ -68,8 +68,8 @@ class Fork:
         return self.returncode
 
 
-def start_worker(descriptors: Sequence[int], environment: Mapping[str, str]) -> Interpreter | Fork:
-    """`environment` adds to the one that the worker inherits."""
+def start_worker(descriptors: Sequence[int], environment: Mapping[str, str], output: int) -> Interpreter | Fork:
+    """`environment` adds to the one that the worker inherits. All that it prints goes to `output`."""
     if server := os.environ.get(FORK_SERVER):
-        return Fork(server, descriptors, environment)
-    return Interpreter(descriptors, environment)
+        return Fork(server, descriptors, environment, output)
+    return Interpreter(descriptors, environment, output)

@@ -2,7 +2,8 @@
 
 A result waits a moment for the ring process to pick it up, and another for its commit. The worker therefore first
 writes it to a file, unsynced: the page cache outlives the process. Only the next process on this disk reads that file,
-so a write that fails, on a full disk say, costs only this protection.
+so a write that fails, on a full disk say, costs only this protection. So does one that hangs: the worker goes on, and
+says by a mark in memory that the spool lacks its latest results.
 
 Each worker overwrites two files in turn, and changes over once the one in use is KEEP_S old. An entry is a header and
 an encoded `Scored` or `Raised`. Entries of an earlier lap may follow those of the current one;
@@ -10,11 +11,15 @@ the lap number tells them apart.
 """
 
 import contextlib
+import errno
+import hashlib
 import os
+import queue
 import re
 import struct
+import threading
 import time
-from collections.abc import Iterator
+from collections.abc import Iterable, Iterator
 from pathlib import Path
 
 import msgspec
@@ -24,12 +29,43 @@ from evoring.host.evaluator.protocol import Raised, Scored, decode_reply
 VERSION = 1
 KEEP_S = 5.0
 FILE_BYTES = 32 * 1024 * 1024  # change over early at this size; the last entry may stick out
+STALLED_S = 2.0
+MARKS = Path("/dev/shm")
 _HEADER = struct.Struct(">BIQI")  # version, lap, monotonic nanoseconds, length
 _NAME = re.compile(r"(\d+)-\d+\.[01]", re.ASCII)  # process, worker, file
 
 
+class Spooler:
+    """The worker's end. It waits for each write, on a thread, unless the disk has stalled."""
+
+    def __init__(self, stem: bytes) -> None:
+        self._writer = SpoolWriter(stem)
+        self._mark = _mark_of(Path(os.fsdecode(stem)))
+        self._entries: queue.SimpleQueue[bytes] = queue.SimpleQueue()
+        self._written = threading.Lock()  # released once for each entry
+        self._written.acquire()
+        self._is_stalled = False
+        threading.Thread(target=self._write_all, name="spool", daemon=True).start()
+
+    def append(self, entry: bytes | memoryview) -> None:
+        if self._is_stalled and not self._written.acquire(blocking=False):
+            return
+        self._entries.put(bytes(entry))
+        was_stalled, self._is_stalled = self._is_stalled, not self._written.acquire(timeout=STALLED_S)
+        if self._is_stalled:
+            with contextlib.suppress(OSError):
+                self._mark.touch(0o600, exist_ok=False)
+        elif was_stalled:  # from here on, the entries themselves show the gap
+            _remove([self._mark])
+
+    def _write_all(self) -> None:
+        while True:
+            self._writer.append(self._entries.get())
+            self._written.release()
+
+
 class SpoolWriter:
-    """The worker's end."""
+    """One worker's files. Everything here blocks."""
 
     def __init__(self, stem: bytes) -> None:
         self._stem = stem
@@ -73,6 +109,7 @@ class Spool:
         self._earlier = {path: int(match[1]) for path, match in named if match}
         self._process = max(self._earlier.values(), default=0) + 1
         self._workers = 0
+        self._marks = list(MARKS.glob(_mark_of(self._folder / "*").name))
 
     def new_stem(self) -> Path:
         self._workers += 1
@@ -87,17 +124,18 @@ class Spool:
                     entries += read_entries(path.read_bytes())
                 except OSError as error:
                     self._error = error
+        if self._marks:
+            raise OSError(errno.EIO, "the disk had stalled")
         if self._error is not None:
             raise self._error
         return [scored for _, scored in sorted(entries, key=lambda entry: entry[0])]
 
     def forget_earlier(self) -> None:
-        while self._earlier:
-            _remove(self._earlier.popitem()[0])
+        _remove_soon([*self._marks, *self._earlier])
+        self._marks, self._earlier = [], {}
 
     def forget(self, stem: Path) -> None:
-        _remove(stem.with_suffix(".0"))
-        _remove(stem.with_suffix(".1"))
+        _remove_soon([_mark_of(stem), stem.with_suffix(".0"), stem.with_suffix(".1")])
 
 
 def read_entries(content: bytes) -> Iterator[tuple[int, Scored | Raised]]:
@@ -118,6 +156,16 @@ def read_entries(content: bytes) -> Iterator[tuple[int, Scored | Raised]]:
             yield written_ns, entry
 
 
-def _remove(path: Path) -> None:
-    with contextlib.suppress(OSError):
-        path.unlink()
+def _mark_of(stem: Path) -> Path:
+    return MARKS / f"evoring-stalled-{hashlib.sha256(bytes(stem.parent)).hexdigest()[:16]}-{stem.name}"
+
+
+def _remove_soon(paths: list[Path]) -> None:
+    """On a thread, as the disk may hang."""
+    threading.Thread(target=_remove, args=(paths,), daemon=True).start()
+
+
+def _remove(paths: Iterable[Path]) -> None:
+    for path in paths:
+        with contextlib.suppress(OSError):
+            path.unlink()

@@ -1,4 +1,4 @@
-"""The worker process: one thread that takes jobs from the queue, and never waits for the peer while there are any."""
+"""The worker process: a loop that takes jobs from the queue, and never waits for the peer while there are any."""
 
 import gc
 import os
@@ -9,6 +9,7 @@ from functools import partial
 from typing import NoReturn, TypeVar
 
 from evoring.host.evaluator import problem, protocol
+from evoring.host.evaluator.blame import PAUSE_S, Blame
 from evoring.host.evaluator.channel import Channel, Taker
 from evoring.host.evaluator.inputs import Inputs
 from evoring.host.evaluator.problem import Parent
@@ -22,7 +23,7 @@ from evoring.host.evaluator.protocol import (
     RUNNING_JOB,
     URGENT,
 )
-from evoring.host.evaluator.spool import SpoolWriter
+from evoring.host.evaluator.spool import Spooler
 from evoring.host.evaluator.trial import Interrupted, Trials
 from evoring.model.candidate import Infeasible, Origin, Problem, Pruned
 from evoring.model.record import Record
@@ -66,9 +67,10 @@ class Worker:
         self._problem = loaded
         self._peer: int | None = None
         self._previous = 0
+        self._blame = Blame()
         self._trials = Trials(settings, channel.words)
         start = self._answer_until(protocol.Start)
-        self._taker, self._spool, self._workers = Taker(channel, start), SpoolWriter(start.stem), start.workers
+        self._taker, self._spool, self._workers = Taker(channel, start), Spooler(start.stem), start.workers
 
     def work(self) -> None:
         """Returns when this process had better be replaced."""
@@ -145,7 +147,7 @@ class Worker:
                 if trials.current:
                     trials.finish(keep=inputs == self._passed_inputs)
             except BaseException as error:
-                reply = _raised(job, trials.fail(error, keep=True), began, self._previous)
+                reply = self._blame.judge(id, error, _raised(job, trials.fail(error, keep=True), began, self._previous))
             trials.subject = None
             channel.words[RUNNING_JOB] = NO_JOB
             if channel.is_fork:
@@ -158,10 +160,12 @@ class Worker:
                 if kept is not None:
                     is_loser = kept.checksum == record.checksum and score < bar
                     reply = protocol.Scored(job, kept, seconds, (), None, self._previous, is_loser)
-            elif reply.is_interrupted:
+            elif reply.is_interrupted or reply.blames_machine:
                 channel.tell(reply)
+                time.sleep(PAUSE_S * reply.blames_machine)
                 return reply.seconds
         self._previous = job
+        self._blame.successes += isinstance(reply, protocol.Scored)
         start = protocol.append_frame(channel.outgoing, reply)
         self._spool.append(memoryview(channel.outgoing)[start:])
         channel.flush()
