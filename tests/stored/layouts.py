@@ -2,6 +2,7 @@
 
 import msgspec
 
+from evoring.host.owner import Owner
 from evoring.model.record import Body, Record
 from evoring.peer.membership.config import Config
 from evoring.peer.membership.members import MemberState
@@ -27,6 +28,7 @@ META_TYPES = {
     "leaders": list[tuple[float, bytes]],
     "ledger": ProgressSnapshot,
     "members": list[MemberState],
+    "owner": Owner,
     "register": RunState,
     "slots/": bytes,
 }

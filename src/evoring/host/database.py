@@ -1,4 +1,8 @@
-"""One SQLite file and its one connection. Everything here blocks, and runs on the thread of `disk.ThreadedDisk`."""
+"""One SQLite file and its one connection. Everything here blocks, and runs on the thread of `disk.ThreadedDisk`.
+
+A commit counts only if the next process would find it. SQLite does not see to that in two cases: it goes on writing to
+files that have lost their names, and it builds on a log that the kernel has in its cache but failed to write.
+"""
 
 import contextlib
 import os
@@ -39,17 +43,32 @@ class Outcome(NamedTuple):
     error: Exception | None = None
 
 
+class Hooks(NamedTuple):
+    """`check` may refuse a file that has just been opened. `sign` ends each transaction."""
+
+    check: Work = lambda connection: None
+    sign: Work = lambda connection: None
+
+
+NO_HOOKS = Hooks()
+
+
 class Database:
     """Opens the file at first use, and tries again at each use until that succeeds."""
 
-    def __init__(self, path: Path, prepare: Callable[[], None], row_bytes: int = 0) -> None:
+    def __init__(self, path: Path, prepare: Callable[[], None], row_bytes: int = 0, hooks: Hooks = NO_HOOKS) -> None:
         """Each page costs five system calls in its life, so a new file for large rows gets the largest pages."""
         self._settings = (*_SETTINGS, f"page_size = {65536 if row_bytes >= _LARGE_ROW_BYTES else 4096}")
         self._path = path
+        self._log = path.with_name(path.name + "-wal")
         self._draft = path.with_name(path.name + ".draft")
         self._rebuilt = path.with_name(path.name + ".rebuilt")
         self._prepare = prepare
         self._connection: sqlite3.Connection | None = None
+        self._hooks = hooks
+        self._files: dict[Path, os.stat_result] = {}  # that the connection has open
+        self.loss = ""  # why they cannot be found. The connection is then all that can still read them
+        self._trusts_log = False
         self._shares_transactions = True
         self._next_checkpoint = 0.0
         self._has_existed = False
@@ -74,6 +93,10 @@ class Database:
             outcomes += self._transact(works[start:] if self._shares_transactions else works[start : start + 1])
         if len(works) > 1 and all(outcome.error is None for outcome in outcomes):
             self._shares_transactions = True
+        try:
+            self._put_back_if_lost()
+        except (OSError, DiskDamaged) as error:
+            return [Outcome(error=_translated(error))] * len(works)
         return self._diagnosed(outcomes)
 
     def rebuild(self, salvage: Salvage) -> Outcome:
@@ -82,14 +105,16 @@ class Database:
         What a failing disk withholds would be left out of the draft, so the disk must be sound before and after.
         """
         try:
-            self.close()
             self._prepare()
-            self._finish_rebuild()
-            self._create()
+            if (lost := self._lost_connection()) is None:
+                self.close()
+                self._finish_rebuild()
+                self._create()
+            self._draft.unlink(missing_ok=True)
             _create_private(self._draft)
             self._require_sound_disk()
             with (
-                contextlib.closing(_open(self._path, ())) as old,
+                contextlib.nullcontext(lost) if lost else contextlib.closing(_open(self._path, ())) as old,
                 contextlib.closing(_open(self._draft, (*self._settings, "journal_mode = MEMORY"))) as new,
             ):
                 with contextlib.suppress(sqlite3.Error, UnicodeDecodeError):
@@ -100,6 +125,7 @@ class Database:
             self._require_sound_disk()
             self._draft.rename(self._rebuilt)
             sync(self._path.parent)
+            self.close()
             self._connect()
         except Exception as error:
             with contextlib.suppress(OSError):
@@ -109,20 +135,57 @@ class Database:
 
     def close(self) -> None:
         connection, self._connection = self._connection, None
+        self._files, self.loss, self._trusts_log = {}, "", False
         if connection is not None:
             connection.close()
+
+    def _put_back_if_lost(self) -> None:
+        """If that fails, the database counts as damaged, so the peer answers nothing until a rebuild succeeds."""
+        if not self.loss:
+            try:
+                self._require_in_place()
+            except DiskDamaged:
+                if self._lost_connection() is None or self.rebuild(_copy).error:
+                    raise
+
+    def _lost_connection(self) -> sqlite3.Connection | None:
+        """Unless another file has taken the name, which is never overwritten unread, nor given this one's log."""
+        if not self.loss:
+            return None
+        if not self._path.exists() or self._is_in_place(self._path):
+            return self._connection
+        if self._log in self._files and self._is_in_place(self._log):
+            self._log.unlink()
+        return None
+
+    def _is_in_place(self, path: Path) -> bool:
+        try:
+            found = path.stat()
+        except (FileNotFoundError, NotADirectoryError):
+            return path not in self._files  # the log may appear only with the first commit
+        return os.path.samestat(self._files.setdefault(path, found), found)
+
+    def _require_in_place(self) -> None:
+        for path in (self._path, self._log) if self._connection else ():
+            if not self._is_in_place(path):
+                self.loss = f"{path} has been deleted, moved or replaced"
+                raise DiskDamaged(self.loss)
 
     def _transact(self, works: Sequence[Work]) -> list[Outcome]:
         """One transaction. Gives the outcomes of the first works, at least one, and leaves the others unrun."""
         outcomes: list[Outcome] = []
         try:
             connection = self._connect()
+            if not self._trusts_log:
+                _empty_the_log(connection)
+                self._trusts_log = True
             connection.execute("BEGIN")
             for work in works:
                 outcomes.append(_attempt(connection, work, is_first=not outcomes))
                 if not connection.in_transaction:
                     break
             else:
+                self._hooks.sign(connection)
                 connection.commit()
                 return outcomes
             # The last work ended the transaction. If it failed, or even if not, nothing vouches for those before it.
@@ -132,6 +195,7 @@ class Database:
         except Exception as error:
             lost = _translated(error)
             vouched_for = [] if outcomes else [Outcome(error=lost)]
+            self._trusts_log &= getattr(error, "sqlite_errorcode", 0) != sqlite3.SQLITE_IOERR_FSYNC
             self._abandon_transaction()
         if outcomes:
             self._shares_transactions = False
@@ -141,7 +205,7 @@ class Database:
 
     def _abandon_transaction(self) -> None:
         try:
-            if self._connection is not None:
+            if self._connection is not None and not self.loss:
                 self._connection.rollback()
                 self._make_room(self._connection)
         except sqlite3.Error:
@@ -156,13 +220,17 @@ class Database:
                 self._next_checkpoint = time.monotonic() + _CHECKPOINT_RETRY_S
 
     def _connect(self) -> sqlite3.Connection:
+        if self.loss:
+            raise DiskDamaged(self.loss)
         if self._connection is None:
             self._prepare()
             self._finish_rebuild()
             self._create()
             self._check_write_version()
-            self._connection = _open(self._path, self._settings + _WAL_SETTINGS)
+            self._files = {self._path: self._path.stat()}
+            self._connection = _open(self._path, self._settings + _WAL_SETTINGS, self._hooks.check)
             self._has_existed = True
+            self._require_in_place()
         return self._connection
 
     def _connect_to_read(self) -> sqlite3.Connection:
@@ -184,7 +252,7 @@ class Database:
 
     def _diagnosed(self, outcomes: list[Outcome]) -> list[Outcome]:
         """SQLite reports a read that failed as a malformed file."""
-        if any(isinstance(outcome.error, DiskDamaged) for outcome in outcomes):
+        if not self.loss and any(isinstance(outcome.error, DiskDamaged) for outcome in outcomes):
             self.close()
             try:
                 self._require_sound_disk()
@@ -208,7 +276,7 @@ class Database:
         Only while no connection is open, since closing any descriptor of a file drops this process's locks on it.
         """
         parts, unreadable, reason = 0, set(), ""
-        for path in (str(self._path), f"{self._path}-wal"):
+        for path in map(str, (self._path, self._log)):
             with contextlib.suppress(FileNotFoundError), open(path, "rb") as file:
                 for offset in range(0, os.fstat(file.fileno()).st_size, _SURVEY_BYTES):
                     parts += 1
@@ -243,7 +311,7 @@ def _size_bytes(path: Path) -> int:
         return 0
 
 
-def _open(path: Path, settings: Sequence[str]) -> sqlite3.Connection:
+def _open(path: Path, settings: Sequence[str], check: Work = NO_HOOKS.check) -> sqlite3.Connection:
     connection = sqlite3.connect(path, isolation_level=None, timeout=1.0, cached_statements=256)
     try:
         for setting in settings:
@@ -251,10 +319,22 @@ def _open(path: Path, settings: Sequence[str]) -> sqlite3.Connection:
         if settings:
             (page_bytes,) = connection.execute("PRAGMA page_size").fetchone()
             connection.execute(f"PRAGMA wal_autocheckpoint = {_CHECKPOINT_BYTES // page_bytes}").fetchall()
+        check(connection)
     except BaseException:
         connection.close()
         raise
     return connection
+
+
+def _copy(old: sqlite3.Connection, new: sqlite3.Connection) -> None:
+    """Unlike a salvage, it is whole or it fails."""
+    new.rollback()
+    old.backup(new)
+
+
+def _empty_the_log(connection: sqlite3.Connection) -> None:
+    """Linux takes the pages of a failed sync for written. A log with such a hole ends there after a power cut."""
+    connection.execute("PRAGMA wal_checkpoint(TRUNCATE)").fetchall()
 
 
 def _attempt(connection: sqlite3.Connection, work: Work, is_first: bool) -> Outcome:

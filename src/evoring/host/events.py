@@ -149,6 +149,10 @@ class EventFile:
     def _sync(self) -> None:
         if self._descriptor is not None and self._rotates:
             os.fsync(self._descriptor)
+            if not os.fstat(self._descriptor).st_nlink and self._path.parent.exists():  # it has been deleted
+                self._close_file()
+                self._is_new = True
+                return
             if self._is_new:
                 self._is_new = False
                 sync(self._path.parent)

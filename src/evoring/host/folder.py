@@ -41,6 +41,8 @@ class DataFolder:
         self.real_path = os.path.realpath(path)
         self.is_fresh = True
         self.peer = peer  # if none is given, the last that the folder has had
+        self.ids = frozenset(() if peer is None else (peer,))  # all that it has had
+        self.run_id = run_id
         self._run = quote(run_id, safe="")[:200]
         self._lock: int | None = None
         try:
@@ -54,18 +56,22 @@ class DataFolder:
 
     def claim(self) -> None:
         """Make the folder this peer's, and private. It may be repeated. Raises OSError, on a full disk for one."""
+        if self._lock is not None:
+            self._let_go_if_replaced(self._lock)
         if self._lock is None:
             self.path.mkdir(0o700, parents=True, exist_ok=True)
             self._lock_and_check()
         with contextlib.suppress(PermissionError):  # another user's folder, or a file system without modes
             self.path.chmod(self.path.stat().st_mode & ~0o077)
-        if not self._label(self.peer).exists():
+        if missing := [label for label in map(self._label, {self.peer, *self.ids}) if not label.exists()]:
             sync_name(self.path)
-            self._label(self.peer).touch(0o600)
+            for label in missing:
+                label.touch(0o600)
             sync(self.path)
 
     def note_id(self, peer: int) -> None:
         """For an id that the ring has given. The database has it too, so a failure does no harm."""
+        self.ids |= {peer}
         with contextlib.suppress(OSError):
             self._label(peer).touch(0o600)
             sync(self.path)
@@ -77,6 +83,19 @@ class DataFolder:
 
     def _label(self, peer: int | None) -> Path:
         return self.path / f"evoring-v{FORMAT_VERSION}.peer-{'new' if peer is None else peer}.run-{self._run}"
+
+    def _let_go_if_replaced(self, lock: int) -> None:
+        """A folder that was deleted is made again. One that was moved, or whose mount has gone, is waited for."""
+        is_deleted = False
+        with contextlib.suppress(OSError):
+            is_deleted = not (locked := os.fstat(lock)).st_nlink
+            if not is_deleted and os.path.samestat(locked, self.path.stat()):
+                return
+        if is_deleted and not self.path.parent.exists():
+            raise InvalidInput(f"{self.path.parent} has been deleted, with this peer's folder")
+        if not is_deleted and not self._label(self.peer).exists():
+            raise OSError(errno.ESTALE, f"{self.path} has gone away; put it back, or start the peer again")
+        self.close()
 
     def _lock_and_check(self) -> None:
         self._lock = os.open(self.path, os.O_RDONLY | os.O_DIRECTORY)  # closed on exec, so no worker holds it
@@ -90,6 +109,7 @@ class DataFolder:
                 self.peer = ids[-1] if self.peer is None else self.peer
                 if self.peer not in ids:
                     raise InvalidInput(f"the data folder {self.path} belongs to peer {ids[-1]}, not peer {self.peer}")
+                self.ids = self.ids.union(ids)
         except BlockingIOError:
             self.close()
             raise InvalidInput(f"the data folder {self.path} is in use by a peer that is running") from None

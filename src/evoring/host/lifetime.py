@@ -26,6 +26,7 @@ from evoring.host.history import HISTORY, HistoryLog
 from evoring.host.network.addresses import Address, parse_address
 from evoring.host.network.handshake import Handshake, Refused
 from evoring.host.network.transport import SocketNetwork, open_network
+from evoring.host.owner import owned
 from evoring.host.setup import LINGER_S, PeerOptions, Setup
 from evoring.host.sweeper import Sweeper
 from evoring.host.upkeep import compact_heap, watch_for_spinning
@@ -70,6 +71,7 @@ class Lifetime:
         async with contextlib.AsyncExitStack() as held:
             held.enter_context(compact_heap())
             held.enter_context(watch_for_spinning())
+            held.enter_context(self._setup.relay.running())
             network = await held.enter_async_context(
                 open_network(self._run, self._setup.endpoint, self._options.machine)
             )
@@ -83,7 +85,11 @@ class Lifetime:
             held.enter_context(watch_threads())
             folder = self._setup.folder
             disk = ThreadedDisk(
-                folder.path / DATABASE, folder.claim, self._log.wait_for_milestones, self._run.candidate_bytes
+                folder.path / DATABASE,
+                folder.claim,
+                self._log.wait_for_milestones,
+                self._run.candidate_bytes,
+                owned(folder),
             )
             held.push_async_callback(disk.close)
             await _first_of(self._refuse_if_locked(disk), self._told_to_exit.wait())
@@ -103,6 +109,7 @@ class Lifetime:
             gc.freeze()
             self._log("listening", peers=network.address, clients=str(http))
             await self._serve(peer, network, check, pool)
+            disk.require_in_place()
             return peer.has_left
 
     def _on_signal(self, number: int) -> None:
@@ -236,6 +243,7 @@ class Lifetime:
         loop.default_exception_handler(context)
         if "handle" in context or isinstance(context.get("protocol"), SocketNetwork):
             self._log.close()
+            self._setup.relay.drain()
             os._exit(1)
 
 

@@ -84,6 +84,12 @@ class Disk(Protocol):
     async def rebuild(self, salvage: Callable[[sqlite3.Connection, sqlite3.Connection], None]) -> None:
         """Replace the database, atomically, by a new one that `salvage(old, new)` fills in one transaction."""
 
+    def note(self, content: bytes, is_saved: bool) -> None:
+        """Replace a note of up to 100 bytes that is kept outside the database, and that a full disk still takes."""
+
+    async def last_note(self) -> bytes | None:
+        """None if there has never been one, and empty if it cannot be read."""
+
 
 class Breed(msgspec.Struct, array_like=True, tag=0, frozen=True):
     """Call the problem's `breed`, or its `random` if there are no parents, with `Random(seed)`."""

@@ -19,6 +19,7 @@ from evoring.peer.ports import DiskError, Evaluator
 from evoring.peer.restart.report import Evidence, Reporter
 from evoring.peer.restart.survey import Surveyor
 from evoring.peer.search.state import State
+from evoring.peer.snapshots import witness
 from evoring.peer.snapshots.manifest import Manifest, Session, Snapshot
 from evoring.peer.snapshots.store import SnapshotStore
 from evoring.peer.snapshots.transfer import GetManifest, pull_records
@@ -55,6 +56,7 @@ class Restart:
         self._detector = detector
         self._state = state
         self._evaluator = evaluator
+        self._noted: bytes | None = None
         self._merging = asyncio.Lock()
         self._answered: set[int] = set()  # likely holders
         self._torn: list[Snapshot] = []  # merged without some of their candidates
@@ -126,6 +128,7 @@ class Restart:
 
     def _report(self) -> None:
         self.evidence.disk_is_behind = self._detector.disk_is_behind
+        self.evidence.lacks_results |= not witness.is_covered_by(self._state.vector, self._ctx.me, self._noted)
         self.reporter.report()
 
     async def _survey_until_sure(self) -> None:
@@ -154,6 +157,7 @@ class Restart:
             self.evidence.add(surveyed)
 
     async def _read_disk(self, manifests: list[Manifest]) -> list[Snapshot]:
+        self._noted = await self._ctx.store.last_note()
         snapshots = []
         for manifest in manifests:
             records = await until_readable(

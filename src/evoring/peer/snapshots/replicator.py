@@ -24,6 +24,7 @@ from evoring.model.record import Record
 from evoring.peer.context import Context
 from evoring.peer.membership.placement import with_fallbacks
 from evoring.peer.rpc.calls import transfer_timeout_s
+from evoring.peer.snapshots import witness
 from evoring.peer.snapshots.manifest import Manifest, Session, Snapshot
 from evoring.peer.snapshots.store import SnapshotStore
 from evoring.peer.snapshots.transfer import Delta, Holding, Stored, Whole
@@ -75,6 +76,7 @@ class Replicator:
         self._take_snapshot = take_snapshot
         self._take_from = take_from
         self._committed: _Taken | None = None
+        self._tried: _Taken | None = None  # the last version whose commit has ended, one way or the other
         self._batches = self._saved_batches = 0
         self._saved_at = float("-inf")  # when the newest saved version was last the present one
         self._saved = asyncio.Event()
@@ -168,7 +170,10 @@ class Replicator:
             snapshot = taken.snapshot
             plan = self._snapshots.plan(me, snapshot.manifest)
             saved = await self._snapshots.save(plan, [snapshot.records[ref] for ref in sorted(plan.lacking)])
-            if saved:
+            self._tried = taken
+            if not saved:
+                self._tell_the_witness()
+            else:
                 self._committed = taken
                 self._note_saved(taken)
                 if self._ctx.members.size == 1:
@@ -197,6 +202,12 @@ class Replicator:
         self._saved_batches = max(self._saved_batches, taken.batches)
         self._saved_at = max(self._saved_at, taken.time if self.has_unsaved_results else now())
         self._saved.set()
+        self._tell_the_witness()
+
+    def _tell_the_witness(self) -> None:
+        if tried := self._tried:
+            is_saved = self._saved_at > float("-inf") and self._saved_batches >= tried.batches
+            witness.note(self._ctx, tried.snapshot.manifest.version, is_saved)
 
     def _awaited(self) -> int:
         """How many holders are down and may yet return before a new copy would pay."""

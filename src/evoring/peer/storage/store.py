@@ -76,6 +76,16 @@ class Store:
 
         return bool(await self.write(work, commit_delay_s))
 
+    def note(self, content: bytes, is_saved: bool) -> None:
+        self._disk.note(content, is_saved)
+
+    async def last_note(self) -> bytes | None:
+        """Empty if it cannot be read."""
+        try:
+            return await self._disk.last_note()
+        except (DiskError, DiskDamaged):
+            return b""
+
     async def _read(self, work: Callable[[sqlite3.Connection], T]) -> T:
         try:
             return await self._disk.read(work)

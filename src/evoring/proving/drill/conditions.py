@@ -167,6 +167,12 @@ class FaultyDisk:
     async def rebuild(self, salvage: Callable[[sqlite3.Connection, sqlite3.Connection], None]) -> None:
         await (self._refusal(writes=False) or self._refusal(writes=True) or self._real.rebuild(salvage))
 
+    def note(self, content: bytes, is_saved: bool) -> None:
+        self._real.note(content, is_saved)
+
+    async def last_note(self) -> bytes | None:
+        return await self._real.last_note()
+
     def _refusal(self, *, writes: bool) -> asyncio.Future[Any] | None:
         if not (error := disk_error(self._plight().disk_faults, self._rng, writes=writes, of_twin=self._is_twin)):
             return None

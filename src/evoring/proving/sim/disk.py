@@ -13,11 +13,12 @@ from dataclasses import dataclass, field
 from random import Random
 from typing import Any, TypeVar
 
+from evoring.host.disk import LOOK_S, STALLED_LOOKS
 from evoring.host.evaluator.check import Passes
 from evoring.host.evaluator.samples import Samples
 from evoring.peer.ports import DiskDamaged, DiskError, Spooled
 from evoring.peer.storage.errors import translate
-from evoring.proving.faults import DiskFault, SlowDisk, StalledDisk, disk_error
+from evoring.proving.faults import DiskFault, SlowDisk, StalledDisk, UnreadableDisk, disk_error
 from evoring.proving.sim.cpu import COMMIT_S
 from evoring.proving.sim.loop import Event, Loop
 
@@ -38,12 +39,13 @@ def _connect(image: bytes = b"") -> sqlite3.Connection:
 
 
 class Medium:
-    """One peer's data folder: the database, and the evaluator's unsynced spool and checks."""
+    """One peer's data folder: the database, the witness's note, and the evaluator's unsynced spool and checks."""
 
     def __init__(self, image: bytes = b"", *, of_twin: bool = False) -> None:
         self.connection = _connect(image)
         self.of_twin = of_twin
         self.spool: list[Spooled] = []
+        self.note: bytes | None = None
         self.checks = Passes(), Samples()
 
     def keep_check(self, value: Passes | Samples) -> None:
@@ -103,6 +105,7 @@ class Disk:
         self._due = float("inf")
         self._timer: Event | None = None
         self._busy = False
+        self._busy_since = 0.0
         self._cut = False
 
     def read(self, work: Callable[[sqlite3.Connection], T]) -> asyncio.Future[T]:
@@ -123,6 +126,18 @@ class Disk:
 
         await self.read(replace)
 
+    def note(self, content: bytes, is_saved: bool) -> None:
+        """It needs no room. A stalled disk takes none, nor does one that fails writes."""
+        faults = self._health.faults
+        refuses = any(
+            isinstance(it, StalledDisk) or (isinstance(it, UnreadableDisk) and it.writes_fail) for it in faults
+        )
+        if not (self._cut or refuses):
+            self._medium.note = content
+
+    async def last_note(self) -> bytes | None:
+        return self._medium.note
+
     def cut(self, *, keep_unsynced: bool) -> None:
         """The process has died. A transaction that was being synced is there afterwards, or it is not."""
         self._cut = True
@@ -133,12 +148,18 @@ class Disk:
 
     def _enqueue(self, work: Work, writes: bool, commit_delay_s: float) -> asyncio.Future[Any]:
         future = self._loop.create_future()
-        if not self._cut:
+        if writes and self._has_stalled():
+            self._loop.call_later(HAND_OVER_S, _settle, future, (None, DiskError("the disk has not answered")))
+        elif not self._cut:
             self._queue.append((work, writes, future))
             if (due := self._loop.clock.now + commit_delay_s + HAND_OVER_S) < self._due:
                 self._due = due
                 self._arm()
         return future
+
+    def _has_stalled(self) -> bool:
+        is_stalled = self._busy and any(isinstance(fault, StalledDisk) for fault in self._health.faults)
+        return is_stalled and not self._cut and self._loop.clock.now - self._busy_since > STALLED_LOOKS * LOOK_S
 
     def _arm(self) -> None:
         if self._queue and not self._busy:
@@ -157,7 +178,7 @@ class Disk:
         if not self._queue:
             self._due = float("inf")
         if batch:
-            self._busy = True
+            self._busy, self._busy_since = True, self._loop.clock.now
             self._loop.spend(COMMIT_S)
             outcomes = [(future, self._attempt(self._write, work)) for work, _, future in batch]
             slow_s = (fault.sync_s for fault in self._health.faults if isinstance(fault, SlowDisk))

@@ -1,0 +1,68 @@
+"""A short note beside the database, of how much work the peer has done and whether any disk has saved it.
+
+The database cannot show what it lacks: a full disk takes no commit, and SQLite drops a damaged log without a word. The
+note is overwritten in place, which needs no room. If even that fails it is left empty, which vouches for nothing.
+"""
+
+import contextlib
+import math
+import os
+import struct
+import time
+import zlib
+from pathlib import Path
+from typing import NamedTuple
+
+from evoring.model.syncing import sync
+
+WITNESS = "witness"
+SYNC_EVERY_S = 5.0
+_NOTE = struct.Struct(">?123p")  # then a CRC-32
+
+
+class Note(NamedTuple):
+    is_saved: bool
+    content: bytes
+
+
+UNREADABLE = Note(False, b"")
+
+
+class Witness:
+    """Everything here blocks."""
+
+    def __init__(self, folder: Path) -> None:
+        self._path = folder / WITNESS
+        self._written: Note | None = None
+        self._synced_at = -math.inf
+
+    def write(self, note: Note) -> None:
+        """A note of work that is not saved is synced at once, and others every few seconds."""
+        packed = _NOTE.pack(*note)
+        try:
+            is_new = not self._path.exists()
+            if is_new or note != self._written:
+                with open(os.open(self._path, os.O_WRONLY | os.O_CREAT, 0o600), "wb") as file:
+                    file.write(packed + zlib.crc32(packed).to_bytes(4))
+                if is_new or not note.is_saved or time.monotonic() - self._synced_at > SYNC_EVERY_S:
+                    sync(self._path)
+                    self._synced_at = time.monotonic()
+                if is_new:
+                    sync(self._path.parent)
+                self._written = note
+        except OSError:
+            self._written = None
+            with contextlib.suppress(OSError):
+                os.truncate(self._path, 0)
+                sync(self._path)
+
+    def read(self) -> Note | None:
+        """None if nothing was ever noted."""
+        try:
+            stored = self._path.read_bytes()
+        except FileNotFoundError:
+            return None
+        except OSError:
+            return UNREADABLE
+        packed, checksum = stored[: _NOTE.size], stored[_NOTE.size : _NOTE.size + 4]
+        return Note(*_NOTE.unpack(packed)) if checksum == zlib.crc32(packed).to_bytes(4) else UNREADABLE

@@ -1,0 +1,25 @@
+"""How much work this peer has done, noted outside its database (P2).
+
+The note follows each commit, whether that succeeded or not. A start that restores less than the note says has lost
+work, even if every peer that heard of that work has gone down too.
+"""
+
+import msgspec
+
+from evoring.peer.context import Context
+from evoring.peer.snapshots.manifest import Session, VersionVector
+
+
+def note(ctx: Context, version: Session, is_saved: bool) -> None:
+    """The last session's note stays until this one has either results or a saved report of its start."""
+    if is_saved or version.evaluations:
+        work = msgspec.structs.replace(version, step=0)  # a version without new results adds nothing
+        ctx.store.note(msgspec.msgpack.encode((ctx.me, work)), is_saved)
+
+
+def is_covered_by(vector: VersionVector, me: int, noted: bytes | None) -> bool:
+    """A note that cannot be read may have said anything. The work of an earlier id has been adopted by others."""
+    if not noted:
+        return noted is None
+    peer, work = msgspec.msgpack.decode(noted, type=tuple[int, Session])
+    return peer != me or not work.evaluations or vector.includes(work)

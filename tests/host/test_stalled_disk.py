@@ -1,0 +1,151 @@
+"""A disk that hangs or is full stops neither the evaluators nor the loop, and fails no structure.
+
+A named pipe that nobody reads stands for a file on a disk that hangs.
+"""
+
+import asyncio
+import errno
+import logging
+import os
+import re
+import subprocess
+import threading
+from concurrent.futures import ThreadPoolExecutor
+
+import pytest
+
+from evoring.host import disk as disk_module
+from evoring.host.evaluator import slot, spool
+from evoring.host.evaluator.child import WorkerProcess
+from evoring.host.evaluator.spool import Spool
+from evoring.peer.ports import DiskError, Evaluated
+from tests.host.support import on_uvloop, until, wait_for
+from tests.host.test_disk import a_disk, create, put, rows
+from tests.host.test_evaluator import a_pool, evaluate
+from tests.host.test_process import OnePeer, held  # noqa: F401
+
+PRINTING = """
+class Count(Count):
+    def evaluate(self, structure, parents):
+        print("x" * 50_000)
+        subprocess.run(["echo", "from a program"], check=True)
+        return super().evaluate(structure, parents)
+"""
+
+
+@on_uvloop
+async def test_evaluation_goes_on_while_the_spool_hangs_and_the_next_process_learns_of_it(tmp_path):
+    with a_pool(tmp_path) as pool:
+        (tmp_path / "spool").mkdir()
+        os.mkfifo(tmp_path / "spool" / "1-1.0")
+        outputs = await evaluate(pool, *(f"Result({n})" for n in range(20)))
+        assert [each.record.fitness for each in outputs] == list(range(20))
+    (tmp_path / "spool" / "1-1.0").unlink()
+    with a_pool(tmp_path) as pool:
+        with pytest.raises(DiskError, match="stalled"):
+            await pool.salvage()
+        await evaluate(pool, "Result(1)")
+        await until(lambda: not list(spool.MARKS.glob(spool._mark_of(tmp_path / "spool" / "*").name)))
+
+
+def test_spool_files_are_deleted_off_the_callers_thread(tmp_path, monkeypatch):
+    (tmp_path / "1-1.0").touch()
+    threads = []
+    monkeypatch.setattr("pathlib.Path.unlink", lambda path: threads.append(threading.current_thread()))
+    (files := Spool(tmp_path)).forget_earlier()
+    files.forget(files.new_stem())
+    wait_for(lambda: len(threads) >= 3)
+    assert threading.current_thread() not in threads
+
+
+@on_uvloop
+async def test_a_worker_that_cannot_be_killed_is_replaced_and_fails_no_structure(tmp_path, monkeypatch):
+    monkeypatch.setattr(slot, "REAP_S", 0.1, raising=False)
+    with a_pool(tmp_path) as pool:
+        with monkeypatch.context() as stuck:
+            stuck.setattr(WorkerProcess, "reap", lambda process: None)
+            (failure,) = await evaluate(pool, "os._exit(1)")
+        assert not failure.began and "stuck" in failure.error
+        assert isinstance((await evaluate(pool, "Result(1)"))[0], Evaluated)
+
+
+@on_uvloop
+async def test_a_full_disk_fails_a_structure_only_if_others_get_through(tmp_path):
+    fills = "open('/dev/full', 'wb', 0).write(b'x')"
+    with a_pool(tmp_path) as pool:
+        assert [each.began for each in await evaluate(pool, fills, fills, "1 / 0", fills)] == [
+            False,
+            False,
+            True,
+            False,
+        ]
+        _, failure = await evaluate(pool, "Result(1)", fills)
+        assert failure.began and os.strerror(errno.ENOSPC) in failure.error
+
+
+@pytest.mark.parametrize("log", ["is full", "hangs"])
+def test_a_problem_may_print_whatever_becomes_of_the_log(tmp_path, held, log):  # noqa: F811
+    one = OnePeer(tmp_path, held)
+    with (tmp_path / "problems.py").open("a") as module:
+        module.write(PRINTING)
+    output = held.enter_context(open("/dev/full", "wb")) if log == "is full" else subprocess.PIPE  # noqa: SIM115
+    process = held.enter_context(subprocess.Popen([*one.command, "--id", "0"], stderr=output))
+    held.callback(process.kill)
+    one.start()
+    wait_for(lambda: len(one.evaluations()) > 20 or process.poll() is not None)
+    assert one.ask("status")["failures"] == 0 and not one.events("evaluation_failed")
+    process.terminate()
+    assert process.wait(60) == 0
+
+
+def test_what_a_problem_prints_reaches_the_log_whole(tmp_path, held):  # noqa: F811
+    one = OnePeer(tmp_path, held)
+    with (tmp_path / "problems.py").open("a") as module:
+        module.write(PRINTING)
+    with (tmp_path / "log").open("ab") as log:
+        process = held.enter_context(subprocess.Popen([*one.command, "--id", "0"], stderr=log))
+    held.callback(process.kill)
+    one.start()
+    wait_for(lambda: len(one.evaluations()) > 5)
+    process.terminate()
+    assert process.wait(60) == 0
+    text, made = (tmp_path / "log").read_text(), len(one.evaluations())
+    assert text.count("x") >= 50_000 * made and text.count("from a program") >= made
+
+
+@on_uvloop
+async def test_writes_do_not_pile_up_behind_one_that_hangs(tmp_path, monkeypatch):
+    monkeypatch.setattr(disk_module, "LOOK_S", 0.001, raising=False)
+    mended = threading.Event()
+    async with a_disk(tmp_path) as disk:
+        try:
+            writes = [disk.write(create), disk.write(lambda connection: mended.wait())]
+            while not any(write.done() for write in writes[2:]):
+                assert len(writes) < 2000, "no write is refused"
+                writes.append(disk.write(put(len(writes))))
+                await asyncio.sleep(0.002)
+            read = disk.read(rows)
+        finally:
+            mended.set()
+        monkeypatch.undo()
+        outcomes = (await asyncio.gather(*writes, return_exceptions=True))[2:]
+        assert isinstance(outcomes[-1], DiskError)
+        assert await read == [each for each in outcomes if isinstance(each, int)]
+        assert await disk.write(put(5000)) == 5000
+
+
+def test_logging_waits_for_no_log_and_what_is_left_out_is_counted(monkeypatch):
+    from evoring.host import relay
+
+    monkeypatch.setattr(relay, "BACKLOG_BYTES", 100_000)
+    outlet, inlet = os.pipe()
+    with open(outlet, "rb") as log, open(inlet, "wb") as written, ThreadPoolExecutor(1) as thread:
+        with (output := relay.Relay(inlet)).running():
+            for _ in range(100):
+                logging.getLogger("asyncio").error("x" * 9_999)
+            told = thread.submit(log.read)
+        output.close()
+        written.close()
+        text = told.result().decode()
+    left_out = sum(map(int, re.findall(r"\[(\d+) bytes of output were left out", text)))
+    assert left_out > 0 and left_out + 10_000 * text.count("x" * 9_999) == 1_000_000
