@@ -18,7 +18,8 @@ from evoring.host.folder import id_in
 from evoring.launch.folder import PeerName, RingFolder
 from evoring.launch.slot import Slot
 from evoring.launch.takeover import await_vacancy
-from evoring.model.errors import EvoringError
+from evoring.launch.unsaved import unsaved
+from evoring.model.errors import EvoringError, Unsure
 
 EXIT_REFUSED = 2
 EXIT_LEFT = 4
@@ -79,6 +80,7 @@ class Supervisor:
 
         They are stopped when it ends, is interrupted or is refused. A launcher that fails in any other way, such as
         by losing its terminal, leaves them running, as one that is killed does.
+        Unless each peer that is stopped confirms that it has saved, the block ends in Unsure, interrupted or not.
         """
         _, most_files = resource.getrlimit(resource.RLIMIT_NOFILE)
         resource.setrlimit(resource.RLIMIT_NOFILE, (most_files, most_files))  # up to three for each peer
@@ -87,8 +89,14 @@ class Supervisor:
         try:
             with self._watching():
                 yield
-        except (KeyboardInterrupt, EvoringError):
+        except KeyboardInterrupt:
             self._stop_peers()
+            raise
+        except EvoringError:
+            try:
+                self._stop_peers()
+            except Unsure as failure:
+                self._report(str(failure))
             raise
         self._stop_peers()
 
@@ -216,13 +224,15 @@ class Supervisor:
         plan.folder.publish_target(slot.peer, plan.run_id, slot.where.http)
 
     def _stop_peers(self) -> None:
+        stopped = [slot for slot in self._slots if slot.child or slot.pid()]
         for slot in self._slots:
             slot.signal(self._stop_signal)
             slot.signal(signal.SIGCONT)  # a paused peer could not save
-        for slot in self._survivors(self._plan.grace_s):
+        for slot in (killed := self._survivors(self._plan.grace_s)):
             slot.signal(signal.SIGKILL)
             self._report(f"peer {slot.peer} did not stop within {self._plan.grace_s:g} s and was killed")
         self._survivors(KILLED_WITHIN_S)
+        failure = unsaved(stopped, killed)
         for slot in self._slots:
             self._relay(slot)
             if (slot.child and slot.child.poll() == EXIT_LEFT) or (not slot.ended and slot.has_ended_unseen("left")):
@@ -230,6 +240,8 @@ class Supervisor:
             slot.release()
         if any(slot.output.saw_finish() for slot in self._slots):
             self._plan.folder.withdraw_targets()
+        if failure:
+            raise failure
 
     def _survivors(self, patience_s: float) -> list[Slot]:
         deadline = time.monotonic() + patience_s

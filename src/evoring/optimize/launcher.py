@@ -31,7 +31,7 @@ from evoring.model.files import write_run
 from evoring.model.search import Reference, Run
 from evoring.model.views import Status
 from evoring.optimize import giving, inputs, outcome, randomness, sameness, shipping
-from evoring.optimize.reports import Note, Opened, Progress, Refusal, Report, Request, Trial, Tried
+from evoring.optimize.reports import EXIT_SAVED, Note, Opened, Progress, Refusal, Report, Request, Trial, Tried
 from evoring.peer.ports import Evaluated, Failed
 from evoring.results.finished import FinishedRing
 from evoring.results.reevaluate import evaluators, reevaluate
@@ -59,8 +59,9 @@ def main() -> None:
                 _open_and_search(request)
     except EvoringError as error:
         _send(Refusal(type(error).__name__, str(error).replace(*_NOISY_ADVICE)))
-    except KeyboardInterrupt:
         sys.exit(1)
+    except KeyboardInterrupt:
+        sys.exit(EXIT_SAVED)
 
 
 def _let_caller_interrupt() -> None:
@@ -118,8 +119,11 @@ def _open_and_search(request: Request) -> None:
                 giving.give(folder, run, request, _note)
                 _search(folder, run, request)
                 _reevaluate(folder, run, request)
-            finally:
-                _record_function(folder, request)
+            except BaseException:
+                with suppress(OSError):  # a full disk must not hide what the peers made of it
+                    _record_function(folder, request)
+                raise
+            _record_function(folder, request)
             return
 
 

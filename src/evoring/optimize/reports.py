@@ -7,6 +7,8 @@ import msgspec
 from evoring.model.candidate import Metrics
 from evoring.model.search import Search
 
+EXIT_SAVED = 130  # of a launcher that was interrupted, and whose peers have all saved
+
 
 class Trial(msgspec.Struct, frozen=True):
     structure: Any

@@ -14,12 +14,12 @@ from msgspec.structs import replace
 
 from evoring.model import errors
 from evoring.model.candidate import Candidate
-from evoring.model.errors import EvoringError, InvalidInput
+from evoring.model.errors import EvoringError, InvalidInput, Unsure
 from evoring.optimize import forking, shipping
 from evoring.optimize.doubts import LOOK_S, Doubt, Doubts
 from evoring.optimize.encoding import Encoding
 from evoring.optimize.progress import ProgressBar
-from evoring.optimize.reports import Note, Opened, Progress, Refusal, Report, Request, Trial, Tried
+from evoring.optimize.reports import EXIT_SAVED, Note, Opened, Progress, Refusal, Report, Request, Trial, Tried
 from evoring.optimize.task import Task
 
 TRIES = 4  # of a failure, which may be one that comes and goes
@@ -166,10 +166,30 @@ def _launcher(environment: Mapping[str, str], descriptor: int) -> Iterator["subp
     with process:
         try:
             yield process
+        except KeyboardInterrupt as interrupt:
+            last_words = _await_exit(process)
+            if process.returncode in (0, EXIT_SAVED):
+                raise
+            raise Unsure(_why_not_saved(last_words, process.returncode)) from interrupt
         finally:
-            while process.returncode is None:
-                with suppress(KeyboardInterrupt):
-                    process.communicate()
+            _await_exit(process)
+
+
+def _await_exit(launcher: "subprocess.Popen[bytes]") -> bytes:
+    """Gives the reports that had not been read."""
+    unread = b""
+    while launcher.returncode is None:
+        with suppress(KeyboardInterrupt):
+            unread, _ = launcher.communicate()
+    return unread
+
+
+def _why_not_saved(unread: bytes, status: int) -> str:
+    for line in unread.splitlines()[-1:]:
+        with suppress(msgspec.DecodeError):
+            if isinstance(report := msgspec.json.decode(line, type=Report), Refusal):
+                return report.message
+    return f"the ring's launcher ended with status {status}, so the latest results may be lost; the same call resumes"
 
 
 def _reports(launcher: "subprocess.Popen[bytes]", watch: Callable[[], None]) -> Iterator[Report]:
