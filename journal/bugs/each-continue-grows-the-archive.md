@@ -8,7 +8,7 @@
 
 **Fix.** `continue` asks every peer for its fullest segment. If another leaderboard could take that past twice its budget, it gets 507, with a value of `archive.disk_mb` that is enough. `minimize` has no such setting, so it raises the budget itself, and says so.
 
-**Test.** `tests/peer/test_submits.py`, `test_a_run_is_continued_only_while_its_disks_have_room_and_the_remedy_works`.
+**Test.** `tests/peer/test_submits.py`, `test_a_run_is_continued_only_while_its_disks_have_room_and_the_remedy_works`, and `tests/optimize/test_many_calls.py`.
 
 **Cost.** One poll for each `continue`. A ring that has shrunk below its archive's size needs more room before it is continued.
 

@@ -26,7 +26,7 @@ from evoring.launch.local import LocalRing
 from evoring.launch.supervisor import STOP_SIGNALS, Plan, Supervisor
 from evoring.model.candidate import structure_id
 from evoring.model.causes import cause_of
-from evoring.model.errors import EvoringError, InvalidInput
+from evoring.model.errors import EvoringError, InvalidInput, NoRoom, Unsure
 from evoring.model.files import write_run
 from evoring.model.search import Reference, Run
 from evoring.model.views import Status
@@ -140,7 +140,21 @@ def _search(folder: RingFolder, run: Run, request: Request) -> None:
     plan = Plan(folder, run.run_id, folder.remaining(run), evaluators=share, patience_s=0.0)  # someone is waiting
     supervisor = Supervisor(plan, _note_of_peers, _ignore)
     with _showing_failures(folder, peers), supervisor.running():
-        LocalRing(folder, run, supervisor, _note).follow(stop, _Follower().show, _ignore)
+        ring = LocalRing(folder, run, supervisor, _note)
+        while True:
+            try:
+                ring.follow(stop, _Follower().show, _ignore)
+                return
+            except NoRoom:
+                _double_the_room(ring, run)
+
+
+def _double_the_room(ring: LocalRing, run: Run) -> None:
+    """Each call leaves its leaders in the archive, and the caller has no setting for that."""
+    with suppress(Unsure), ring.connect() as client:
+        disk_mb = 2 * client.status().settings.get("archive.disk_mb", run.archive.disk_mb)
+        client.configure({"archive.disk_mb": disk_mb})
+        _note(f"the archive is full of earlier calls' results, so it may now take {disk_mb:,g} MB for each peer")
 
 
 def _reevaluate(folder: RingFolder, run: Run, request: Request) -> None:
