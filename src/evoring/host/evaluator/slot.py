@@ -1,11 +1,13 @@
 """Keeps one worker alive, and replaces it when it crashes, overruns or leaks.
 
-Only the job that was running when a worker died is failed. The rest of its order goes back into the queue.
+Only the job that was running when a worker died is failed, or put off if the machine has notice.
+The rest of its order goes back into the queue.
 """
 
 import asyncio
 import math
 import os
+import signal
 from collections.abc import Callable, Coroutine, Mapping
 from dataclasses import dataclass
 from pathlib import Path
@@ -19,6 +21,7 @@ from evoring.host.evaluator.jobs import JobQueue
 from evoring.host.evaluator.probe import check_identity
 from evoring.host.evaluator.samples import Sample
 from evoring.host.evaluator.spool import KEEP_S, Spool
+from evoring.host.evaluator.trial import SIGNAL_S
 from evoring.model.errors import InvalidInput
 from evoring.model.record import Record
 from evoring.model.views import InFlight
@@ -29,6 +32,7 @@ T = TypeVar("T")
 BARREN_STARTS = 3  # workers in a row that may end with nothing to show before the peer is told
 RESTART_PAUSE_S = 0.5
 REAP_POLL_S = 0.005
+BY_NOTICE = f"was killed by signal {signal.SIGTERM:d} "  # a library may have taken the worker's handler away
 REAP_S = 10.0
 STUCK = "is stuck in the kernel, as on a disk that hangs"
 
@@ -54,6 +58,7 @@ class Slot:
         self._settings, self._environment, self._output = loaded.settings, loaded.environment, loaded.output
         self._pool, self._queue, self._check = pool, pool.queue, pool.check
         self._barren_starts = 0
+        self._has_notice = False
         self._replacing: asyncio.Task[None] | None = None
         self._checks: set[asyncio.Task[Any]] = set()
         self._answer: asyncio.Future[Any] = self._loop.create_future()
@@ -91,6 +96,7 @@ class Slot:
             self._replace(Failed(running, f"timed out after {timeout_s:g} s", "", self._running_s))
 
     def give_notice(self, deadline: float, is_hurried: bool) -> None:
+        self._has_notice = True
         self._process.trial.is_hurried, self._process.trial.deadline = is_hurried, deadline
 
     @property
@@ -249,13 +255,17 @@ class Slot:
         while (ending := self._process.reap()) is None and self._loop.time() < deadline:
             await asyncio.sleep(REAP_POLL_S)
         self._collect()
+        if ending and ending.startswith(BY_NOTICE) and not self._has_notice:
+            await asyncio.sleep(SIGNAL_S)
         self._process.close(wait_s=0.0)
         self._loop.call_later(2 * KEEP_S, self._pool.spool.forget, self._stem)
         error = self._load_error or f"the evaluator process {ending or STUCK}"
         failure = overdue or Failed(self._process.running_job, error, "", self._running_s)
         if ending is None:  # the machine's fault, and no outcome of the job
             failure = Failed(failure.job, error, "", failure.seconds, began=False)
-        if failure.job == protocol.CHECK_JOB and self._check:
+        if self._has_notice:
+            failure = Failed(failure.job, WITHDRAWN, "", failure.seconds)
+        elif failure.job == protocol.CHECK_JOB and self._check:
             self._check.complain(failure)
         self._finish(failure)
         self._queue.post_again(self._process.words[protocol.ORDER])

@@ -7,6 +7,7 @@ report costs no message.
 import atexit
 import math
 import os
+import resource
 import shutil
 import tempfile
 import time
@@ -25,6 +26,8 @@ from evoring.model.search import ProblemSettings
 
 MEASURE_EVERY_S = 10.0
 SIGNAL_S = 0.5  # for the peer to pass on a signal that has already ended a process of the evaluation
+PROGRAM_S = 0.05  # the same, for one without checkpoints, which may be quick and fail often
+NOTICE_S = 5.0  # the same, once the signal has come here too
 SLOWER_STEP = 1.5  # than the slowest so far
 
 
@@ -131,9 +134,6 @@ class Trial:
     def _close(self, error: BaseException | None, keep: bool) -> BaseException | None:
         """What the evaluation has come to. Catching what `report` raises does not make a result of a part."""
         error = self._ending or error
-        if error is not None and self._ending is None:
-            time.sleep(SIGNAL_S if self._shared.saves and not isinstance(error, Pruned) else 0)
-            error = Interrupted("the machine has notice") if self._shared.deadline else error
         if isinstance(error, Pruned) and math.isfinite(self._step):
             error.last_report = {"step": self._step, "value": self._value if math.isfinite(self._value) else None}
         if error is None and self._rungs and self._subject.structure and math.isfinite(self._value):
@@ -151,13 +151,18 @@ class Trial:
 
 
 class Trials:
-    """A worker's end: it sets `subject` for each evaluation, and ends one that has made `current`."""
+    """A worker's end: it sets `subject` for each evaluation, and ends it with `fail` or `finish`.
+
+    A result needs no `finish` unless there is a `current` trial, or this process `was_signalled`.
+    """
 
     def __init__(self, settings: ProblemSettings, words: memoryview) -> None:
         global _worker
         _worker = self
         self.settings, self.shared = settings, protocol.trial_fields(words)
+        self.was_signalled = False
         self._pid = os.getpid()
+        self._loading_programs = _ended_programs()
         self.subject: tuple[bytes, bytes | None, str] | None = None  # id, structure and the suffix of its folder
         self.current: Trial | None = None
 
@@ -171,10 +176,39 @@ class Trials:
 
     def _close(self, error: BaseException | None, keep: bool) -> BaseException | None:
         current, self.current = self.current, None
-        return current._close(error, keep) if current and os.getpid() == self._pid else error
+        if os.getpid() != self._pid:
+            return error
+        if not (current and current._ending) and self._was_cut_short(error):
+            error = Interrupted("the machine has notice")
+        return current._close(error, keep) if current else error
+
+    def _was_cut_short(self, error: BaseException | None) -> bool:
+        """Slurm signals every process of a job, so the programs that an evaluation runs die of it.
+
+        Whatever it raises then says nothing of its structure, and nor does a result that it makes of their remains.
+        The notice may be a moment behind the signal, and this process's own signal behind a program's.
+        """
+        runs_programs = _ended_programs() != self._loading_programs
+        if error is None and not (self.was_signalled and runs_programs):
+            return False
+        wait_s = 0.0 if isinstance(error, Pruned) else SIGNAL_S if self.shared.saves else PROGRAM_S * runs_programs
+        began = time.monotonic()
+        while not self.shared.deadline and time.monotonic() < began + (NOTICE_S if self.was_signalled else wait_s):
+            time.sleep(PROGRAM_S / 10)
+        self.was_signalled = bool(self.shared.deadline)
+        return bool(self.shared.deadline)
 
 
 _worker: Trials | None = None
+
+
+def note_signal(*_: object) -> None:
+    if _worker:
+        _worker.was_signalled = True
+
+
+def _ended_programs() -> resource.struct_rusage:
+    return resource.getrusage(resource.RUSAGE_CHILDREN)
 
 
 def rungs() -> Rungs | None:

@@ -24,7 +24,7 @@ from evoring.host.evaluator.protocol import (
     URGENT,
 )
 from evoring.host.evaluator.spool import Spooler
-from evoring.host.evaluator.trial import Interrupted, Trials
+from evoring.host.evaluator.trial import Interrupted, Trials, note_signal
 from evoring.model.candidate import Infeasible, Origin, Problem, Pruned
 from evoring.model.record import Record
 from evoring.model.search import ProblemSettings
@@ -144,7 +144,7 @@ class Worker:
                 origin = Origin(peer, time.time(), self._inputs.code)
                 record = problem.evaluate(self._problem, id, structure, parents, origin, self._sign, bar)
                 inputs = self._inputs.fingerprints(origin.time)
-                if trials.current:
+                if trials.current or trials.was_signalled:
                     trials.finish(keep=inputs == self._passed_inputs)
             except BaseException as error:
                 reply = self._blame.judge(id, error, _raised(job, trials.fail(error, keep=True), began, self._previous))
@@ -221,7 +221,7 @@ def _leave_signals_to_the_peer() -> None:
     Unlike SIG_IGN, a handler does not pass to programs that user code starts, and forks get the default back.
     """
     for number in (signal.SIGTERM, signal.SIGINT):
-        default = signal.signal(number, lambda *_: None)
+        default = signal.signal(number, note_signal)
         os.register_at_fork(after_in_child=partial(signal.signal, number, default))
 
 
