@@ -23,6 +23,7 @@ from evoring.host.evaluator.probe import check_identity
 from evoring.host.events import EventFile, Listener
 from evoring.host.folder import DATABASE, EVENTS, SPOOL, WRONG_PATH
 from evoring.host.history import HISTORY, HistoryLog
+from evoring.host.lingering import Lingering
 from evoring.host.network.addresses import Address, parse_address
 from evoring.host.network.handshake import Handshake, Refused
 from evoring.host.network.transport import SocketNetwork, open_network
@@ -227,9 +228,10 @@ class Lifetime:
         linger_s = self._options.linger_s
         while True:
             await peer.finished.wait()
-            finished_at = time.monotonic()
+            finished_at, lingering = time.monotonic(), Lingering(linger_s)
             while peer.finished.is_set():  # until the run is continued
-                if time.monotonic() >= finished_at + linger_s and not self._scrapes.is_due_after(finished_at):
+                since_s, down = time.monotonic() - finished_at, peer.node.register.unretired - peer.node.ctx.members.up
+                if lingering.is_over(since_s, down) and not self._scrapes.is_due_after(finished_at):
                     return
                 await asyncio.sleep(LOOK_S)
             linger_s = LINGER_S

@@ -1,0 +1,27 @@
+"""How long a peer that exits at the finish stays, so that the others learn of it.
+
+A member may crash after its done report, and only a live peer can tell it of the finish. So those that are down then
+are waited for, as long as a launcher may take to start them again.
+"""
+
+from collections.abc import Iterable
+
+from evoring.host.setup import LINGER_S
+
+HEARD_S = LINGER_S / 2  # by then every live peer has heard, and none has exited
+ABSENT_S = 60.0
+
+
+class Lingering:
+    def __init__(self, linger_s: float) -> None:
+        """With less than the usual time, peers that have exited cannot be told from those that have crashed."""
+        self._until_s = linger_s
+        self._absent: set[int] | None = None if linger_s >= LINGER_S else set()
+
+    def is_over(self, since_s: float, down: Iterable[int]) -> bool:
+        """To be asked several times a second, with the time since the finish."""
+        if since_s >= HEARD_S:
+            self._absent = set(down) if self._absent is None else self._absent.intersection(down)
+        if self._absent:
+            self._until_s = max(self._until_s, min(since_s + HEARD_S, ABSENT_S))
+        return since_s >= self._until_s
