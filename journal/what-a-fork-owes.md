@@ -5,11 +5,11 @@ looked like one that was done.
 
 **The rule.** A fork owes the folder of every old member, and every other old folder that a peer has seen. It finishes only when each has been read or given up.
 
-- The run state holds three sets of old ids, which merge in any order: the members, the folders seen and the folders read (`peer/quorum/imports.py`). Any one old
+- The run state holds sets of old ids, which merge in any order: the members, and the folders seen, read and damaged (`peer/quorum/imports.py`). Any one old
   folder names the members. Until one has been seen, everything is owed.
 - Each peer's row in the progress table says which owed folders it can read, and which it has taken. Who imports the rest is a function of the members' rows
   (`peer/termination/importers.py`). Peers that disagree import a folder twice.
-- If no member can read a folder, the holders of its islands import their copies.
+- If no member can read a folder, or it is damaged, the holders of its islands import their copies.
 - `configure fork.without=[...]` gives folders up. It is an ordinary setting, so it needed no new command, route or agreement.
 
 The options fell to these arguments, not to measurements.
@@ -22,5 +22,5 @@ The options fell to these arguments, not to measurements.
 | `stop` as the only way to give a folder up | A run of three weeks would need attention throughout, and an operator at its end |
 | Import every copy at once | Four times the scoring, and each peer's islands would be mixed with its neighbours' |
 
-**Cost.** The run state grows by about 10 bytes, and in a fork by three bits for each old peer. A row grows by one byte, and by up to two bits for each old peer
+**Cost.** The run state grows by about 10 bytes, and in a fork by four bits for each old peer. A row grows by one byte, and by up to two bits for each old peer
 while folders are owed. A peer takes a folder other than its own only after it has every live member's row, which takes up to a lap of the token.

@@ -121,6 +121,15 @@ def test_a_dead_machine_is_imported_from_its_copies_and_owed_until_it_is_given_u
     follow(fork(3, 4, duration_s=40), script)
 
 
+def test_the_copies_make_up_for_a_folder_that_is_damaged(monkeypatch):
+    read = OldResults.read
+    monkeypatch.setattr(OldResults, "read", lambda old, id: read(old, id) if 2 in old.copies else None)
+    run = watch(fork(3, 3))
+    finished = min(each.time for each in events(run, "finished"))
+    copies = [each for each in events(run, "import_read") if each.fields["copy_of"] == 2 and each.time < finished]
+    assert {each.peer for each in copies} == {0, 1} and all(each.fields["kept"] for each in copies)
+
+
 def test_a_peer_is_drained_after_a_stop_and_the_others_take_its_folder_up():
     async def script(stage, machines):
         assert "importing" in await obstacles(machines[0])

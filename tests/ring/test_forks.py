@@ -173,9 +173,10 @@ def test_a_stop_puts_the_rest_off_until_the_run_is_continued(old, tmp_path, laun
 
 def test_what_one_peer_or_one_version_of_the_code_made_can_be_dropped(old, tmp_path):
     search, out, new = write_search(tmp_path / "project"), tmp_path / "new.toml", RingFolder(tmp_path / "ring")
-    evoring("fork", old.run_file, "--search", search, "--out", out, "--drop-peer", 1, "--drop-code", "0" * 12)
+    ((bad, _),) = Counter(each.origin.peer for each in everything(old, 3).values()).most_common(1)
+    evoring("fork", old.run_file, "--search", search, "--out", out, "--drop-peer", bad, "--drop-code", "0" * 12)
     evoring("run", out, "--from", old.path, "--dir", new.path)
-    dropped = {id for id, each in everything(old, 3).items() if each.origin.peer == 1}
+    dropped = {id for id, each in everything(old, 3).items() if each.origin.peer == bad}
     assert dropped and not dropped & everything(new, 3).keys()
     assert entries(old).keys() - dropped <= entries(new).keys()
     (code,) = {each.origin.code for each in entries(old).values()}

@@ -2,10 +2,9 @@
 
 The ring knows which folders it owes (`peer/quorum/imports.py`), and shares them out (`peer/termination/importers.py`).
 A peer begins with its own, so that it keeps its islands. A folder also holds copies of other old peers' islands. Such a
-copy is imported once no member can read that peer's own folder.
+copy is imported once no member can read that peer's own folder, or that has proved to be damaged.
 """
 
-import asyncio
 from collections.abc import Awaitable, Callable
 from typing import NamedTuple
 
@@ -15,7 +14,7 @@ from evoring.peer.membership import peerset
 from evoring.peer.membership.peerset import NOBODY, PeerSet
 from evoring.peer.node import Node
 from evoring.peer.quorum.imports import Imports, Reach
-from evoring.peer.waiting import now
+from evoring.peer.waiting import now, within
 
 IDLE_S = 0.5
 LOOK_AGAIN_S = (1.0, 30.0)  # at first, and at the most
@@ -62,15 +61,16 @@ class _Importer:
         if intake.is_open or not self._parts(done=True) or self._unfinished():
             await self._look()
         while True:
+            intake.set_importing(True)
             await self._report()
             if part := self._next_folder() or await self._next_copy():
-                intake.set_importing(True)
                 await self._import(part)
                 continue
             is_undecided = self._is_undecided()
             intake.set_importing(is_undecided)
             self._say_if_imported(is_undecided)
-            await (asyncio.sleep(IDLE_S) if intake.is_open or is_undecided else intake.until_open())
+            change = intake.until_it_opens_or_ends()
+            await (within(IDLE_S, change) if intake.is_open or is_undecided else change)
             if now() >= self._look_at and intake.is_open and not (self._folders and intake.owed == self._unread()):
                 await self._look()
 
@@ -95,7 +95,7 @@ class _Importer:
                 if where not in self._counts:  # an earlier process read it
                     intake.log("import_read", folder=where, copy_of=None, **NONE)
         for part in self._parts(done=False):
-            if part.copy_of is not None and part.copy_of in intake.read:
+            if part.copy_of is not None and part.copy_of in intake.read_whole:
                 del intake.progress[part.name]
         self._tell_reach(self._taken())
 
@@ -108,7 +108,7 @@ class _Importer:
 
     def _unfinished(self) -> list[Part]:
         """Without the copies that are not needed."""
-        read = self._intake.read
+        read = self._intake.read_whole
         return [part for part in self._parts(done=False) if part.copy_of is None or part.copy_of not in read]
 
     def _unread(self) -> PeerSet:
@@ -159,6 +159,8 @@ class _Importer:
                     intake.progress.setdefault(Part(part.folder, owner).name, UNBEGUN)
                 await intake.await_room(old.archive_bytes)
                 counts = await self._reader.take_in(old, part.name, where)
+                if part.copy_of is None and (old.is_damaged or counts["unreadable"]):
+                    intake.note(Imports(damaged=peerset.pack(peerset.of([part.folder]))))
         except MAY_PASS as error:
             intake.log("import_waits", error=f"{where}: {error}")
             del self._folders[part.folder]

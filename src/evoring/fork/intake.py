@@ -69,6 +69,10 @@ class Intake:
         return peerset.unpack(self._node.register.run_state.imports.read)
 
     @property
+    def read_whole(self) -> PeerSet:
+        return self.read - peerset.unpack(self._node.register.run_state.imports.damaged)
+
+    @property
     def given_up(self) -> PeerSet:
         return peerset.of(self._node.ctx.run.fork.without)
 
@@ -81,8 +85,9 @@ class Intake:
     def importers(self) -> Importers:
         return self._node.importers()
 
-    async def until_open(self) -> None:
-        await until(self._node.register.listeners, lambda: self.is_open)
+    async def until_it_opens_or_ends(self) -> None:
+        was_open = self.is_open
+        await until(self._node.register.listeners, lambda: self.is_open != was_open)
 
     async def await_room(self, archive_bytes: float) -> None:
         """For an old archive of this size. It was acknowledged, so no part of it may be left out."""

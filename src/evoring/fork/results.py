@@ -44,6 +44,7 @@ class OldResults:
         config = config or Config.of_roster(fork.peers)
         members = config.everyone - peerset.unpack(run_state.retired)
         manifests, refs = read_everything(connection)
+        self.is_damaged = me not in manifests
         self.members = config.epoch, peerset.pack(members)
         self.copies = sorted(owner for owner in manifests if owner != me and owner in members)
         self._blobs = {ref[:ID_BYTES]: (owner, ref) for owner in sorted(refs) for ref in sorted(refs[owner])}
@@ -130,4 +131,5 @@ def opened(folder: Path, fork: Fork, copy_of: int | None = None) -> Iterator[Old
         except (sqlite3.DatabaseError, UnicodeDecodeError):
             salvage(connection, rescued := held.enter_context(closing(sqlite3.connect(""))))
             results = OldResults(rescued, fork, me, copy_of)
+            results.is_damaged = True
         yield results

@@ -12,6 +12,10 @@ from evoring.model.search import CONFIGURABLE, Fork, Search
 T = TypeVar("T")
 
 
+class _Settings(Search, frozen=True):
+    fork: Fork = msgspec.field(default_factory=Fork)
+
+
 def convert(document: dict[str, Any], schema: type[T], source: str) -> T:
     try:
         return msgspec.convert(document, schema)
@@ -42,6 +46,5 @@ def check_settings(search: Search, settings: dict[str, Any]) -> None:
             )
         section, key = name.split(".")
         document.setdefault(section, {})[key] = value
-    convert(document.pop("fork", {}), Fork, "settings")
-    if refusal := convert(document, Search, "settings").islands.refusal:
+    if refusal := convert(document, _Settings, "settings").islands.refusal:
         raise InvalidInput(refusal)

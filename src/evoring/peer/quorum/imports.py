@@ -17,10 +17,11 @@ class Imports(Message, frozen=True):
     members: tuple[int, bytes] = (0, b"")  # with their epoch: the latest that a folder has named
     seen: bytes = b""
     read: bytes = b""
+    damaged: bytes = b""  # so the copies of their islands are imported too
 
     def merge(self, other: "Imports") -> "Imports":
         seen, read = peerset.union((self.seen, other.seen)), peerset.union((self.read, other.read))
-        return Imports(max(self.members, other.members), seen, read)
+        return Imports(max(self.members, other.members), seen, read, peerset.union((self.damaged, other.damaged)))
 
     def settled(self, fork: Fork) -> PeerSet:
         return peerset.unpack(self.read) | peerset.of(fork.without)

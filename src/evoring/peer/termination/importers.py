@@ -54,7 +54,8 @@ class Importers:
             yield views.Obstacle("not_imported", message, [], remedy)
         elif self.have_looked and not owed:
             message = "No peer has found an old folder to import, and the run cannot finish without them."
-            yield views.Obstacle("not_imported", message, [], f"{GIVE_FROM} `evoring stop` ends the run as it is.")
+            give_up = "If all are gone, giving up any one ends the wait: `evoring configure 'fork.without=[0]'`"
+            yield views.Obstacle("not_imported", message, [], f"{GIVE_FROM} {give_up}.")
         elif self.have_looked and missing:
             message = f"No peer can import {_folders(missing)}, and the run cannot finish until then."
             without = _listed(missing | peerset.of(fork.without))
