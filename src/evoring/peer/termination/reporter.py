@@ -65,12 +65,17 @@ class ProgressReporter:
         mine = own.evaluations if own and not self._is_restored else self._state.evaluations
         return self._progress.others_evaluations + mine
 
+    def _per_hour(self) -> int:
+        if self._termination.done:  # if the run is continued, the time until then is no part of its rate
+            self._rate = RateMeter()
+        return self._rate.per_hour(self._state.vector.current.evaluations)
+
     async def run(self) -> None:
         """From when the islands are restored."""
         progress = self._progress
         self._is_restored = True
         for turn in itertools.count(1):
-            self._rate.per_hour(self._state.vector.current.evaluations)
+            self._per_hour()
             await asyncio.sleep(self._ctx.tick_in(SAMPLE_EVERY_S))
             last = progress.history[-1] if progress.history else None
             if not (self._register.finished and last and last.best_score == self._token.best_score):
@@ -137,7 +142,7 @@ class ProgressReporter:
             sheltered_lineages=len(set(lineages)) - bool(lineages),
             successes=None if islands.success_share is None else round(1000 * islands.success_share),
             vitals=vitals,
-            per_hour=0 if self._termination.done else self._rate.per_hour(state.vector.current.evaluations),
+            per_hour=self._per_hour(),
             archive_percent=math.ceil(100 * pinned_bytes / submits_share_bytes(ctx, self._archive)),
             http=ctx.http,
             tally=own_tally(ctx, self._archive),
