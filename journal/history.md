@@ -104,7 +104,7 @@ the rows with each peer's count, and says how many are missing and why.
 |---|---|
 | A peer is killed | About its last 2 s |
 | Its machine vanishes, or its disk is wiped | At most its last 15 s |
-| It drains | Nothing: it spreads its files over the peers that stay, for as long as that makes progress |
+| It drains | Nothing: it [leaves only once](bugs/drain-gives-up-history-at-a-short-cut.md) peers that stay have its files |
 | Two machines vanish at once | The files that only those two had |
 | A peer's files and copies pass twice `history.disk_mb`, 200 by default | The oldest rows. A row of the pitch problem takes 165 bytes, so 1.2 million fit for each member. |
-| Its disk is full or hangs | What exceeds 4 MB of waiting rows. The search does not wait. |
+| Its disk is full or hangs | What exceeds 32 MB of waiting rows. The search does not wait. |

@@ -15,7 +15,6 @@ times since `b69b13e`, in both directions, so the fall from 1 in 1,000 and 1 in 
 | 42020300 | **P8:** an exact list lacks a result whose finder was down, after every other disk had been wiped or had left |
 | 42523432, 42026704 | **P5:** a peer evaluates after it was done |
 | 42520350, 42025143 | The budget is exceeded, by at least 3 and 24 |
-| 42025727, 42005902 | A peer with notice exits as a member and does not say so. In the first it was waiting for room to rebuild its database, and `Peer.run` then never tries to leave |
 | 42000873 | The count lacks 12 evaluations at the finish |
 | 42006716 | A retirement is logged on what the checker takes for the smaller side |
 | 42512890, 42521247, 42524312 | Too few ranks are exact in a run's first 13 s |

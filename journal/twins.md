@@ -12,3 +12,5 @@ after a takeover the launcher follows the newer folder, and the ring has used th
 on its holders and exits. For the archive that is one crash with a lost disk, which P1 allows.
 
 The rule for full disks stays, since a second process that can store nothing must not evict one that can.
+
+Treating the older process as a crash lost whatever it had found while it was cut off. It now [hands all of that over](bugs/replaced-peer-cannot-hand-over-after-a-cut.md), by the same paths as a leaver.

@@ -8,6 +8,6 @@
 
 **Fix.** With notice a peer goes on rebuilding and starting until its time is over, and leaves if it can. Every other way out logs `not_left`, or exits 3.
 
-**Test.** `tests/peer/test_notice_and_damage.py`.
+**Test.** `tests/peer/test_notice_and_damage.py`, `tests/cli/test_peer_exits.py`.
 
 **Cost.** Such a peer uses its notice, where it used to exit at once.

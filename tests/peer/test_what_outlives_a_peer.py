@@ -3,8 +3,10 @@
 import pytest
 
 from evoring.cli import words
-from evoring.model.search import IslandSettings
+from evoring.model.search import ArchiveSettings, IslandSettings
 from evoring.peer import status
+from evoring.peer.archive.index import Delivered
+from evoring.peer.rpc.calls import Rpc
 from evoring.proving.faults import Drain, Kill, Terminate
 from evoring.proving.history import Evaluation
 from evoring.proving.sim.evaluator import Logged
@@ -67,3 +69,18 @@ def test_an_orderly_exit_leaves_a_copy_of_the_latest_history(disks):  # noqa: F8
 
     watch(calm(4, SMALL, workload=Shape(cost_s=0.3, weights_bytes=100), duration_s=20, faults=faults), look, 0.2)
     assert seen["rows"][0] and seen["rows"][0] == seen["rows"][1]
+
+
+def test_every_majority_has_a_peer_that_knows_of_a_replicated_result(monkeypatch):
+    tell, told = Rpc.tell, {}
+
+    def note(rpc, peers, request):
+        if isinstance(request, Delivered):
+            told.setdefault(request.label.id.hex(), set()).update(peers := list(peers))
+        tell(rpc, peers, request)
+
+    monkeypatch.setattr(Rpc, "tell", note)
+    run = watch(calm(10, SMALL, ArchiveSettings(size=200), duration_s=5))
+    replicated = events(run, "replicated")
+    assert len(replicated) > 50
+    assert all(len({each.peer, *each.fields["holders"], *told[each.fields["id"]]}) >= 5 for each in replicated)

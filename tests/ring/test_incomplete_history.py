@@ -1,9 +1,11 @@
 """`history` and `failures` do not pass a part for the whole."""
 
 import json
+import shutil
 from dataclasses import replace
 
 from evoring.client import Client
+from evoring.host.history import HISTORY
 from evoring.model.errors import EvoringError
 from tests.ring.harness import evoring, until
 from tests.ring.test_history import gathered, search_of
@@ -33,3 +35,13 @@ def test_a_peer_that_has_not_joined_is_passed_over_and_lost_causes_are_counted(t
     told = json.loads(evoring("failures", *at, "--json").stdout)
     assert sum(each["count"] for each in told["causes"]) >= made.failures and not told["uncounted"]
     assert "no started ring" in evoring("history", *at[:3], "--out", tmp_path / "none.csv", code=1).stderr
+
+    for process in ring.processes.values():
+        process.terminate()
+    for process in ring.processes.values():
+        process.wait(60)
+    folders = [ring.command(peer).data for peer in ring.ids]
+    for folder in folders:
+        shutil.rmtree(folder / HISTORY)
+    done = evoring("failures", ring.run_file, *(word for folder in folders for word in ("--data", folder)))
+    assert "more evaluations failed" in done.stderr

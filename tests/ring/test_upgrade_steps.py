@@ -21,7 +21,7 @@ def edit(path, old, new):
 
 
 def evaluations(ring):
-    return progress_from_disks(RingFolder(ring).load_run(), RingFolder(ring).all_data())[1]
+    return progress_from_disks(RingFolder(ring).load_run(), RingFolder(ring).all_data())[1].evaluations
 
 
 def goes_further(search, ring):

@@ -291,6 +291,7 @@ class HistoryLog(History):
         self._version: str | None = None
         self._code: str | None = None
         self._peer = 0
+        self._was_refused = False  # the last write
         self._failures: list[Failure] = []
         self._failures_lock = threading.Lock()  # never held across a call to the disk
         self._timer: asyncio.TimerHandle | None = None
@@ -344,7 +345,11 @@ class HistoryLog(History):
         return await self._on_the_thread(lambda: self._files.find(pattern, offset))
 
     async def set_aside(self) -> None:
-        await self._on_the_thread(lambda: self._files.set_aside(self._peer, self._take_failures()))
+        def work() -> None:
+            if self._was_refused:  # or they have only just come
+                self._files.set_aside(self._peer, self._take_failures())
+
+        await self._on_the_thread(work)
 
     async def keep(self, name: str, offset: int, content: bytes) -> int:
         if not NAME.fullmatch(name):
@@ -402,13 +407,16 @@ class HistoryLog(History):
             self._files.close()
 
     def _flush(self) -> None:
+        self._was_refused = True
         with suppress(OSError):
             self._files.append()
+            self._was_refused = False
         failures = self._take_failures()
         try:
             if failures:
                 self._files.count(self._peer, failures)
         except OSError:
+            self._was_refused = True
             with self._failures_lock:
                 self._failures += failures
 

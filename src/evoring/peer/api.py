@@ -90,6 +90,8 @@ class PeerApi:
     def node(self) -> Node:
         """Raises Unsure until the disk has been read, since the peer would pass for one of a run that has not begun."""
         node = self._peer.node
+        if node.is_replaced:
+            raise Unsure("another process has this peer's id, and this one only hands over what it holds")
         if not node.loaded:
             raise Unsure(f"this peer has not read its disk yet: {node.ctx.store.trouble or 'it is starting'}")
         return node

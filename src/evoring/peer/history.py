@@ -107,6 +107,7 @@ class HistoryCopies:
     async def flush(self) -> None:
         """For a peer that exits and stays a member. Its disk may not come back with it."""
         with contextlib.suppress(Unsure):
+            await self._ctx.history.set_aside()
             sizes, failed = await self._ctx.history.sizes(), set[int]()
             for name in sorted(sizes, key=order_of, reverse=True):
                 if sizes[name] != self._placed.get(name):

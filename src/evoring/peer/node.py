@@ -112,6 +112,7 @@ class Node:
         self.loaded = False
         self.serving = False
         self.evolving = False
+        self.is_replaced = False
         self.evaluates_until = math.inf  # if it has notice. Later results are saved, but the hand-over does not wait
 
     def _wire_the_archive(self, scatter: ScatterGather) -> None:

@@ -64,7 +64,7 @@ class Peer:
         node.ctx.log("replaced", by=successor)
         courier = Courier(node, successor, self._ports)
         self._ports.evaluator.withdraw()
-        node.loaded = node.evolving = False
+        node.is_replaced, node.evolving = True, False
         if not (left := await courier.hand_over(self._shut_down)):
             return "This one has handed over its saved work."
         return (

@@ -28,6 +28,7 @@ from evoring.peer.archive import best_copy
 from evoring.peer.archive.leaderboard import exact_ranks
 from evoring.peer.archive.store import Label, Rank
 from evoring.peer.membership.config import Config
+from evoring.peer.membership.totals import Totals
 from evoring.peer.quorum import stored
 from evoring.peer.quorum.run_state import Floor, RunState
 from evoring.peer.search.lineages import LineageBest, best_of_each
@@ -257,17 +258,18 @@ def history_from_disks(run: Run, folders: Sequence[Path]) -> list[Sample]:
     return [Sample(s.elapsed_s, s.evaluations, None if s.best_score is None else s.best_score * sign) for s in longest]
 
 
-def progress_from_disks(run: Run, folders: Sequence[Path]) -> tuple[dict[int, int], int, list[Cause]]:
-    """Each member's count of evaluations, the run's, and the latest causes of failure."""
+def progress_from_disks(run: Run, folders: Sequence[Path]) -> tuple[dict[int, int], Totals, list[Cause]]:
+    """Each member's count of evaluations, the run's counts, and the latest causes of failure."""
     databases = _databases(run, folders)
     config, tables = _agreed(run, databases)[1], list(_progress_tables(databases))
-    counts = dict.fromkeys(config.by_id, 0)
+    totals = dict.fromkeys(config.by_id, Totals())
     for row in sorted((row for table in tables for row in table.rows), key=lambda row: (row.incarnation, row.tick)):
-        if row.peer in counts:
-            counts[row.peer] = row.evaluations
+        if row.peer in totals:
+            totals[row.peer] = row.totals
     headlines = latest(cause for table in tables for cause in table.causes)
     known = dict(sorted((each for table in tables for each in table.former.items()), key=lambda e: e[1].evaluations))
-    return counts, progress.former_total(config, known).evaluations + sum(counts.values()), headlines
+    counts = {peer: each.evaluations for peer, each in totals.items()}
+    return counts, Totals.sum([progress.former_total(config, known), *totals.values()]), headlines
 
 
 def _progress_tables(databases: Sequence[Path]) -> Iterator[progress.ProgressSnapshot]:

@@ -41,14 +41,14 @@ Writer = Callable[[History, Path], None]
 
 def history_of_disks(run: Run, folders: Sequence[Path]) -> History:
     counts, total, _ = progress_from_disks(run, folders)
-    return History(map(_store, folders), counts, total)
+    return History(map(_store, folders), counts, total.evaluations)
 
 
 def failures_of_disks(run: Run, folders: Sequence[Path]) -> Failures:
-    counts, _, headlines = progress_from_disks(run, folders)
+    counts, total, headlines = progress_from_disks(run, folders)
     tables = fullest_tables(_read(find, folder, f"*{FAILURES}") for folder in folders)
     unread = set(counts) - {order_of(name)[1] for folder in folders for name in _read(sizes, folder)}
-    return causes.gathered(tables, headlines, sorted(peer for peer in unread if counts[peer]))
+    return causes.gathered(tables, headlines, sorted(peer for peer in unread if counts[peer]), total.failures)
 
 
 def writer_for(out: Path) -> Writer:

@@ -19,7 +19,7 @@ from evoring.peer.storage.leaders import Coverage
 from evoring.peer.waiting import now
 
 LABEL_BYTES = 40
-PEERS_TOLD = 2
+PEERS_TOLD = (2, 4)  # of a new leader, at least and at most
 PARTS = 100  # on disk, before they are written again as one
 COMMIT_DELAY_S = 0.5
 
@@ -108,11 +108,18 @@ class Index:
         self._unsaved += added.values()
         return list(added.values())
 
-    def announce(self, label: Label) -> None:
-        """One that has all its copies. A submit goes to all at once, for its client's next `top`."""
+    def announce(self, label: Label, holders: list[int]) -> None:
+        """One that has all its copies. A submit goes to all at once, for its client's next `top`.
+
+        Others go to peers that hold no copy, and so do not crash with those that do. In a small ring they are so many
+        that no majority is without a peer that knows.
+        """
         members = self._ctx.members
         if not label.is_archived:
-            self._ctx.rpc.tell(members.others(PEERS_TOLD), Delivered(label))
+            knowing, (least, most) = {members.me, *holders}, PEERS_TOLD
+            count = min(max(least, (members.size + 1) // 2 - len(knowing)), most)
+            others = [peer for peer in members.others(count + len(holders)) if peer not in knowing]
+            self._ctx.rpc.tell(others[:count], Delivered(label))
         elif self.add([label]):
             self._ctx.rpc.tell(members.alive(), self.part([label]))
 

@@ -111,12 +111,11 @@ class Migration:
         if kept is None:
             return
         is_archived = submitted and not kept.is_short
+        retention = Retention.ARCHIVED if is_archived else Retention.LEADER
+        self._index.announce(Label(*outbox.rank(record), size_bytes, retention), kept.holders)
         if not kept.is_short:
             event = "archived" if submitted else "replicated"
             self._ctx.log(event, id=id.hex(), fitness=record.fitness, holders=kept.holders)
-        self._index.announce(
-            Label(*outbox.rank(record), size_bytes, Retention.ARCHIVED if is_archived else Retention.LEADER)
-        )
         if outbox.records.get(id) is record and submitted == (id in outbox.submitted):
             if submitted and not is_archived:
                 outbox.unacknowledged.add(id)
