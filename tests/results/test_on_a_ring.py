@@ -13,7 +13,7 @@ from evoring.pitch.baselines import ridge_regression
 from evoring.pitch.net.network import Network
 from evoring.pitch.net.training import score
 from tests.results.test_try import EXAMPLE
-from tests.ring.conftest import launch, new_ring  # noqa: F401
+from tests.ring.conftest import launch, new_ring, show_logs  # noqa: F401
 from tests.ring.harness import ask, contents, evoring, write_search
 
 PITCH = """

@@ -1,6 +1,7 @@
 """Real rings for tests: every peer is a process, driven as a user would, through the command line and HTTP."""
 
 import json
+import math
 import os
 import shutil
 import signal
@@ -161,7 +162,12 @@ class Ring:
         until(lambda: all(self.clients[peer].status() for peer in self.ids), "every peer to listen")
         evoring("start", *self.at)
         self.await_voting(*self.ids)
-        until(lambda: all(self.evaluations(peer) for peer in self.ids), "every peer to evaluate")
+        until(self._have_all_had_a_turn, "every peer to evaluate")
+
+    def _have_all_had_a_turn(self):
+        """The others may use up a ring-wide budget before a slow peer begins."""
+        counts = [self.evaluations(peer) for peer in self.ids]
+        return all(counts) or sum(counts) >= (self.run.stop.evaluations or math.inf)
 
     def await_voting(self, *peers):
         until(lambda: all(self.clients[peer].this_peer().voting for peer in peers), f"peers {peers} to vote")

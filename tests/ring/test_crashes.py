@@ -9,9 +9,12 @@ from contextlib import suppress
 from random import Random
 from threading import Event
 
+from evoring.host.folder import DATABASE
 from evoring.model.errors import Conflict, NotFound, Unsure
 from evoring.peer.membership.placement import ring_order
+from evoring.peer.snapshots.store import read_everything
 from evoring.pitch import PitchProblem
+from evoring.results.collect import untouched
 from tests.ring.harness import HOLD, ask, evoring, until, write_search
 
 # Real training, padded with sleep so that twelve peers fit on two cores.
@@ -59,9 +62,20 @@ def submit(ring, over):
         client = rng.choice(ring.clients)
         with suppress(Unsure, Conflict):
             answer = client.submit(problem.random(rng))
-            assert len(set(answer.holders)) == 3
+            assert len(set(answer.holders)) == len(answer.holders) >= 3  # a slow sync brings in a spare holder
             acknowledged[answer.id] = answer.fitness
     return acknowledged
+
+
+def saved_at(ring, peer):
+    """The time of the newest state on a dead peer's own disk."""
+    with untouched(ring.data(peer) / DATABASE) as connection:
+        return max(each.head.stamp.time for each in read_everything(connection)[0][peer].values())
+
+
+def has_logged_its_report(ring, peer):
+    said, logged = ring.clients[peer].this_peer().restart, ring.events(peer, "restart")
+    return said and logged and (said.life, said.message) == (logged[-1]["life"], logged[-1]["message"])
 
 
 def crash(ring, disks, old):
@@ -69,6 +83,7 @@ def crash(ring, disks, old):
     before = {peer: ring.evaluations(peer) for peer in disks}
     died = time.time()
     ring.kill(*disks)
+    saved = {peer: saved_at(ring, peer) for peer in disks}
     witness = ring.clients[min(set(ring.ids) - set(disks))]
     until(lambda: set(disks) <= set(witness.status().down), "the deaths to be noticed")
     for peer, disk in disks.items():
@@ -81,10 +96,14 @@ def crash(ring, disks, old):
     for peer, disk in disks.items():
         until(lambda peer=peer: ring.clients[peer].this_peer().restart, "a report")
         ring.await_evaluations(peer, 2)
+        until(lambda peer=peer: has_logged_its_report(ring, peer), "the report to be logged")
         reports = [report for report in ring.events(peer, "restart") if report["time"] > died]
         report = reports[-1]
-        assert died - 15 <= report["state_time"] <= report["time"], (disk, reports)
-        if disk == "intact":
+        assert all(died - 15 <= each["state_time"] <= each["time"] for each in reports), (disk, reports)
+        if disk == "intact" and report["source"] == "copy":  # a successor had synced a later state than this disk
+            assert (report["outcome"], report["state_time"] > saved[peer]) == ("recovered", True), reports
+            assert report["evaluations"] >= before[peer] - 1, reports
+        elif disk == "intact":
             assert (report["outcome"], report["source"]) == ("resumed", "disk"), reports
             assert report["evaluations"] >= before[peer] - 1, reports
         else:
@@ -93,11 +112,21 @@ def crash(ring, disks, old):
         assert len(ring.clients[peer].islands().islands[0]) == ring.run.islands.population
 
 
+def audit(ring, id, fitness):
+    entry = until(lambda: len((found := ring.anyone.get(id)).holders) >= 3 and found, "three copies")
+    weights = ring.anyone.weights(id)
+    assert entry.fitness == fitness
+    assert len(weights) > 100
+    copies = {hashlib.sha256(ring.clients[peer].weights(id, local=True)).digest() for peer in entry.holders}
+    assert copies == {hashlib.sha256(weights).digest()}
+
+
 def test_twelve_peers_finish_a_pitch_search_through_crashes(tmp_path, new_ring):
     (search := tmp_path / "search.toml").write_text(PITCH)
     (tmp_path / "pitch.py").write_text(HOLD + HELD)
     ring, order, over = new_ring(search, 12), ring_order(12), Event()
     ring.start()
+    until(lambda: all(has_logged_its_report(ring, peer) for peer in ring.ids), "the reports to be logged")
     assert [ring.events(peer, "restart")[-1]["outcome"] for peer in ring.ids] == ["new"] * 12
     with ThreadPoolExecutor() as threads:
         reads, submits = threads.submit(read_best, ring, over), threads.submit(submit, ring, over)
@@ -118,6 +147,7 @@ def test_twelve_peers_finish_a_pitch_search_through_crashes(tmp_path, new_ring):
         finally:
             over.set()
 
+    until(lambda: all(ring.events(peer, "finished") for peer in ring.ids), "the logs to reach the finish")
     bests = [*reads.result(), ask("best", *ring.at)["fitness"]]
     assert len(bests) > 50
     assert f"its {budget:,} evaluations" in ring.anyone.status().stop_reason
@@ -132,13 +162,8 @@ def test_twelve_peers_finish_a_pitch_search_through_crashes(tmp_path, new_ring):
     assert len(listed) == len(dict(listed)) > 50
     assert acknowledged.items() <= dict(listed).items()
     assert bests[-1] == max(acknowledged.values())
-    for id, fitness in acknowledged.items():
-        until(lambda id=id: len(ring.anyone.get(id).holders) >= 3, "three copies")
-        entry, weights = ring.anyone.get(id), ring.anyone.weights(id)
-        assert entry.fitness == fitness
-        assert len(weights) > 100
-        copies = {hashlib.sha256(ring.clients[peer].weights(id, local=True)).digest() for peer in entry.holders}
-        assert copies == {hashlib.sha256(weights).digest()}
+    with ThreadPoolExecutor(8) as threads:
+        list(threads.map(lambda each: audit(ring, *each), acknowledged.items()))
 
 
 def test_a_peer_whose_every_copy_is_gone_says_that_its_state_is_lost(tmp_path, new_ring):
