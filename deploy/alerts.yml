@@ -81,6 +81,14 @@ groups:
         annotations:
           summary: Run {{ $labels.run }} is close to losing its majority; bring peers back, retire them or add some.
 
+      - alert: EvoringDisksLost
+        expr: max by (run) (evoring_ring_obstacles{kind="lost_disks"}) > 0
+        for: 2m
+        labels:
+          severity: critical
+        annotations:
+          summary: Most disks of run {{ $labels.run }} are empty, damaged or copies, so it names no best; see `evoring status`.
+
       - alert: EvoringPeersUnheard
         # After most peers have restarted at once, the rest are needed however few they are.
         expr: min by (run) (evoring_ring_obstacles{kind="unheard"}) > 0

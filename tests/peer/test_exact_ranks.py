@@ -3,6 +3,7 @@
 import asyncio
 
 import msgspec
+import pytest
 from msgspec.structs import replace
 
 from evoring import Result
@@ -102,7 +103,8 @@ def test_a_floor_that_comes_from_a_smaller_side_without_its_leaders_shows_no_los
     assert [call.exact_to for call in run.history.all(Call) if call.operation == "top"][-1] == 7
 
 
-def test_a_poll_that_another_overtakes_is_still_exact(monkeypatch):
+@pytest.mark.parametrize("seed", [0, 5, 23, 34])
+def test_a_poll_that_another_overtakes_is_still_exact(monkeypatch, seed):
     poll, doubted = LeaderPoll._poll, []
 
     async def note(polls, *arguments):
@@ -117,7 +119,7 @@ def test_a_poll_that_another_overtakes_is_still_exact(monkeypatch):
                 spawn(stage, machines[peer], evolving(machines)[peer].leader_poll.poll(), after_s)
 
     monkeypatch.setattr(LeaderPoll, "_poll", note)
-    scenario = ring(5, ArchiveSettings(size=100), {"kind": "stop", "at_s": 7}, duration_s=8)
+    scenario = ring(5, ArchiveSettings(size=100), {"kind": "stop", "at_s": 7}, duration_s=8, seed=seed)
     watch(replace(scenario, machines=replace(scenario.machines, latency_s=0.02)), look, every_s=0.37)
     assert len(doubted) > 30 and not any(doubted)
 

@@ -63,7 +63,9 @@ def test_an_applicant_that_knows_of_the_ring_tells_the_wiped_members():
             machine.take_down("kill")
             machine.medium = Medium()
             machine.launch([machines[0].address], "empty")
-        await asyncio.sleep(12)
+        await asyncio.sleep(7)
+        assert (await ask(0, "recover", True)).lost_disks == [0, 1, 2]
+        await asyncio.sleep(5)
         return islands, await members(machines)
 
     scenario = ring(3, PowerLoss(at_s=2, victims=(1, 2)), Join(at_s=6, victims=(3,)), spare=1, seed=3)

@@ -95,7 +95,7 @@ def recover(run_file: RunFile = None, /, *, confirm: bool = False, target: Targe
     with target.connect(run_file, RECOVER_WAIT_S) as client:
         recovery = client.recover(confirm=confirm)
         print_json(recovery) if json else say(_account(recovery))  # first, as the losses cannot be counted again
-        if confirm and recovery.given_up:
+        if confirm and (recovery.given_up or recovery.lost_disks):
             with suppress(NotFound):  # an empty archive is an answer too
                 client.best()
             if not json:
@@ -104,6 +104,14 @@ def recover(run_file: RunFile = None, /, *, confirm: bool = False, target: Targe
 
 def _account(recovery: Recovery) -> str:
     given_up, lost = recovery.given_up, recovery.lost
+    disks = (
+        f"The disks of {words.named(recovery.lost_disks)} are empty, damaged or copies. What only the originals had is "
+        "missing, so the best may be worse than one that was read before."
+    )
+    if recovery.lost_disks and not given_up:
+        return disks + "\nNothing has changed. To go on from here, repeat this with --confirm." * (
+            not recovery.confirmed
+        )
     if not given_up:
         return f"The ring works, with {len(recovery.members)} members. Nobody is given up; `retire` takes single peers."
     counts = f"{len(given_up)} of {len(given_up) + len(recovery.members)} members"
@@ -112,6 +120,7 @@ def _account(recovery: Recovery) -> str:
         f"The ring {'goes on' if recovery.confirmed else 'would go on'} with {spell_ids(recovery.members)}.",
         f"Lost with them: {lost.leaders:,} leaders' weights, and about {lost.acknowledged:,} acknowledged entries.",
     ]
+    lines += [disks] * bool(recovery.lost_disks)
     if lost.first_rank:
         lines.append(
             f"The best of those leaders has rank {lost.first_rank:,}, and `top` is exact only above a lost one."

@@ -34,6 +34,7 @@ def peer(
     machine: str | None = None,
     old: Annotated[Path | None, Parameter(name="--from")] = None,
     exiting: Exiting = USUAL_EXIT,
+    local: Annotated[bool, Parameter(show=False)] = False,  # given by `run` and `minimize`
     left_status: Annotated[int, Parameter(show=False)] = 0,  # a launcher cannot count on the disk to tell it
 ) -> None:
     """Run one peer in the foreground.
@@ -82,6 +83,7 @@ def peer(
         evaluators=evaluators,
         first_slot=first_slot,
         machine=machine,
+        is_local=local,
     )
     _run_and_exit(load_run(run_file), exiting.applied_to(options), old, left_status)
 

@@ -106,7 +106,7 @@ def go_on(folder: RingFolder, changes: Mapping[str, float | None], evaluators: i
 def _plan(folder: RingFolder, run: Run, evaluators: int) -> Plan:
     if run.fork.run_id and not remembered(folder):
         raise InvalidInput(f"the run in {folder.path} is a fork; give --from, with the old run's folder")
-    return Plan(folder, run.run_id, folder.remaining(run), evaluators=evaluators)
+    return Plan(folder, run.run_id, folder.remaining(run), evaluators=evaluators, is_local=True)
 
 
 def _create(folder: RingFolder, search: Search | None, peers: int | None, evaluators: int) -> Run:

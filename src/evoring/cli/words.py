@@ -14,7 +14,7 @@ from evoring.model.views import Member, Obstacle, Ranked, Status
 
 IDS_SHOWN = 200  # characters
 IN_FLIGHT_SHOWN = 8
-UNSURE = ("no_majority", "unheard")
+UNSURE = ("no_majority", "unheard", "lost_disks")
 
 
 def report(status: Status, members: list[Member], link: str) -> str:

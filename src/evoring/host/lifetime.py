@@ -104,8 +104,10 @@ class Lifetime:
             http = Address(*self._setup.http.getsockname()[:2])
             is_on_own_host = http.is_wildcard or http.host == parse_address(network.address).host
             served_at = f":{http.port}" if is_on_own_host else str(http)
-            ports = Ports(check.network, disk, pool, Random(), time.time, self._log_and_label, seat, history)
-            ports = dataclasses.replace(ports, http=served_at, in_flight=pool.in_flight)
+            ports = Ports(check.network, disk, pool, Random(), time.time, self._log_and_label, seat, folder.mark)
+            ports = dataclasses.replace(
+                ports, is_local=self._options.is_local, history=history, http=served_at, in_flight=pool.in_flight
+            )
             peer = Peer(self._run, folder.peer, self._adapt(ports), self._options.join)
             gc.freeze()
             self._log("listening", peers=network.address, clients=str(http))

@@ -35,6 +35,7 @@ class PeerOptions:
     evaluators: int = 1
     first_slot: int = 0
     machine: str | None = None
+    is_local: bool = False  # see `Ports`
     exit_when_finished: bool = False
     linger_s: float = LINGER_S
     leave_within_s: float = 0.0  # after SIGTERM; 0: it stays a member

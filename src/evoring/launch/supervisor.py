@@ -45,6 +45,7 @@ class Plan:
     grace_s: float = 20.0
     patience_s: float = PATIENCE_S  # with peers that refuse to run from the first
     options: tuple[str, ...] = ()  # further ones for `evoring peer`
+    is_local: bool = False  # these peers are the whole ring
 
 
 class Supervisor:
@@ -216,6 +217,7 @@ class Supervisor:
             str(EXIT_LEFT),
             *plan.options,
         )
+        options += ("--local",) if plan.is_local else ()
         options += ("--exit-when-finished",) if plan.exit_when_finished else ()
         others = [address for peer, address in last_seen.items() if peer != slot.peer]
         for first in range(0, len(others), ADDRESSES_AN_ARGUMENT):

@@ -134,6 +134,7 @@ ObstacleKind = Literal[
     "forked",
     "leaving",
     "unheard",
+    "lost_disks",
     "down",
     "few_copies",
     "disk",
@@ -278,6 +279,7 @@ class Recovery(View, frozen=True):
     members: list[int]  # that remain
     confirmed: bool  # otherwise nothing has changed
     lost: Lost = Lost()
+    lost_disks: list[int] = []  # if most voters' disks are empty, damaged or copies: whose
 
 
 class Sample(View, frozen=True):

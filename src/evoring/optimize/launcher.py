@@ -137,7 +137,8 @@ def _search(folder: RingFolder, run: Run, request: Request) -> None:
     if evaluations:
         _note(f"resuming the search in {folder.path}, after {evaluations:,} evaluations")
     share = max(1, request.workers // run.peers)
-    plan = Plan(folder, run.run_id, folder.remaining(run), evaluators=share, patience_s=0.0)  # someone is waiting
+    # Someone is waiting, so it has no patience with peers that refuse.
+    plan = Plan(folder, run.run_id, folder.remaining(run), evaluators=share, patience_s=0.0, is_local=True)
     supervisor = Supervisor(plan, _note_of_peers, _ignore)
     with _showing_failures(folder, peers), supervisor.running():
         ring = LocalRing(folder, run, supervisor, _note)
@@ -200,7 +201,7 @@ def _resumed(folder: RingFolder, request: Request) -> Run:
     if (direction := saved.problem.direction) != request.search.problem.direction:
         raise InvalidInput(f"{folder.path} holds a search in the other direction, to {direction}. Give a new dir")
     if folder.any_running():  # their launcher was killed, and took the function with it
-        with Supervisor(Plan(folder, saved.run_id, folder.remaining(saved)), _ignore, _ignore).running():
+        with Supervisor(Plan(folder, saved.run_id, folder.remaining(saved), is_local=True), _ignore, _ignore).running():
             pass
         _let_caller_interrupt()
     run = replace(saved, problem=request.search.problem)

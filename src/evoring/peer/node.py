@@ -85,7 +85,9 @@ class Node:
 
         self.snapshots = SnapshotStore(ctx)
         surveyor = Surveyor(ctx, self.snapshots, scatter, self.progress.heard_of)
-        self.restart = Restart(ctx, self.snapshots, surveyor, self.detector, self.state, ports.evaluator)
+        self.restart = Restart(
+            ctx, self.snapshots, surveyor, self.detector, self.register, self.recovery, self.state, ports.evaluator
+        )
         self.replicator = Replicator(ctx, self.snapshots, self.state.snapshot, self.restart.take_from)
         self.replica = SnapshotReplica(ctx, self.snapshots, self.replicator, self._adopt)
 
@@ -127,7 +129,7 @@ class Node:
         self.lookup = Lookup(ctx, self.archive, self.register, scatter, self.repair, self.lineages.kept)
         self.room = Room(ctx, self.archive, self.writer, scatter)
         self.earlier = EarlierResults(ctx, self.state, self.archive, self.index, scatter)
-        self.listing = Listing(ctx, self.archive, scatter)
+        self.listing = Listing(ctx, self.archive, self.register, scatter)
         self.leader_poll = LeaderPoll(
             ctx,
             self.register,

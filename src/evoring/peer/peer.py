@@ -88,7 +88,9 @@ class Peer:
                 addresses = [row.address for row in ctx.members.table()]
                 id = admitted.id if admitted else ctx.me
                 self._ports.evaluator.withdraw(self.node.state.submitted)  # nobody would take their results
+                memory = self.node.register.memory() if admitted is None else None
                 self.node = Node(ctx.run_file, id, self._ports, [*self._join, *addresses[:16]])
+                self.node.register.remembered = memory
                 self.node.restart.evidence.lacks_results = has_lost_results
                 self._ports.evaluator.withdraw()
                 if ctx.store.damaged.is_set():

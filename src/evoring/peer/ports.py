@@ -240,6 +240,10 @@ class Ports:
     wall_clock: Callable[[], float]
     log: EventLog
     seat: str = ""  # names this machine and data folder, and outlasts the folder's contents
+    mark: Callable[[], str] = lambda: (
+        "original"
+    )  # another in a copy of that folder. It blocks: call it in `disk`'s work
+    is_local: bool = False  # one launcher runs the whole ring from one folder, so no other disk can know more
     history: History = field(default_factory=History)
     on_evolving: Callable[[Any], None] = lambda node: None  # given each `Node` once its state is restored
     http: str = ""  # where it serves clients: HOST:PORT, or :PORT on the host of its own address

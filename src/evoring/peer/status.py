@@ -9,7 +9,7 @@ from evoring.peer.change.founding import UNCHECKED
 from evoring.peer.membership import peerset
 from evoring.peer.membership.peerset import NOBODY
 from evoring.peer.node import Node
-from evoring.peer.quorum.register import BRING_BACK
+from evoring.peer.quorum.register import ACCEPT_THE_LOSS, BRING_BACK
 from evoring.peer.rpc.calls import ANYONE
 from evoring.peer.termination.finish import EXHAUSTED
 from evoring.peer.termination.progress import OUTCOMES
@@ -196,6 +196,9 @@ def _obstacles(node: Node, best_refused: bool) -> Iterator[views.Obstacle]:
     elif (best_refused or not node.register.caught_up) and (absent := node.register.absent()):
         message = "No best is read, and the run cannot finish, until the absent peers have answered."
         yield views.Obstacle("unheard", message, absent, BRING_BACK)
+    elif (best_refused or not node.register.caught_up) and node.register.has_lost_a_majority:
+        message = "Most peers' disks are empty, damaged or copies. No best is read, and the run cannot finish."
+        yield views.Obstacle("lost_disks", message, list(node.register.lost_disks), ACCEPT_THE_LOSS)
     else:
         unnamed = down
         if down and members.margin <= THIN_MARGIN * len(config.voters):

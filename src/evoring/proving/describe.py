@@ -34,6 +34,7 @@ def setup(scenario: Scenario, cost: history.Cost, skew_s: float = 0.0) -> histor
         stop=scenario.search.stop,
         retire_after_s=scenario.search.members.retire_after_s,
         old_folders=scenario.fork.peers,
+        restores_show=cost != "simulated" or machines.backups == "files",
     )
 
 

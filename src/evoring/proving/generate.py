@@ -109,6 +109,7 @@ class _Small:
             duration_s=self._duration_s,
             ring=RingSettings(peers=self._peers, hosts=self._hosts()),
             machines=Machines(
+                backups="files" if self._seed % 2 else "snapshots",
                 latency_s=rng.choice((0.0001, 0.0005, 0.005, 0.02)),
                 jitter_s=rng.choice((0.0001, 0.001, 0.01)),
                 sync_s=rng.choice((0.0005, 0.004, 0.004, 0.03)),

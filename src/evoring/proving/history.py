@@ -73,6 +73,7 @@ class Setup(Item, frozen=True, kw_only=True):
     cost_s: float = 0.0  # the most that an evaluation costs, if that is known beforehand
     space: int = 0  # how many structures there are; 0: no end
     old_folders: int = 0  # that a fork imports
+    restores_show: bool = True  # old disks are copies of files, which a peer can tell
 
 
 class Mark(Item, frozen=True):

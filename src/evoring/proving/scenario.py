@@ -75,6 +75,7 @@ class Machines(Section, frozen=True):
     launch_s: Time = 0.5  # from the launch of a process until the peer in it runs
     cores: PeerCount = 0  # that all the peers share; launches then burn `launch_s`. 0: work costs no CPU time
     burnt: bool = False  # evaluations use those cores too
+    backups: Literal["snapshots", "files"] = "snapshots"  # a peer can tell that files were copied back
 
 
 class Load(Section, frozen=True):

@@ -33,6 +33,8 @@ def test_wiped_peers_may_wait_for_a_voter_whose_removal_is_not_complete(joint):
     for peer in range(6):
         story.event(8, peer, "epoch", epoch=2, digest=config.version[1], members=6, joint=joint)
     story.add(h.Mark(60, "audit"))
+    assert "had no vote" not in story.evidence("progress")  # most disks are empty, so they also wait for an operator
+    story.add(h.Call(9, 10, 0, "recover", "True", h.OK))
     assert ("had no vote" in story.evidence("progress")) != joint
     story.event(50, 0, "peer_down", peer=1)
     assert "logged peer_down" in story.evidence("progress")

@@ -182,7 +182,9 @@ EXPECTED = {
     "wiped-ring": [waited_after_the_wipe],
     "old-disks-one-late": [lambda run: reads(run, 18, 31) == {503} and reads(run, 35, 40) == {200}],
     "wiped-but-one": [
-        lambda run: reads(run, 11, 24) == {503} and reads(run, 28, 40) == {200},
+        lambda run: reads(run, 11, 40) == {503},
+        lambda run: [call.status for call in run.history.all(Call) if call.operation == "recover"] == [200],
+        lambda run: last_top(run).status == 200,
         lambda run: "new" not in outcomes(run).values(),
     ],
     "mass-rejoin": [hardly_evaluated_twice, lambda run: "mass_rejoin" in [m.name for m in run.history.all(Mark)]],

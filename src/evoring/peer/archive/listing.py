@@ -14,7 +14,7 @@ from evoring.model.errors import Unsure
 from evoring.peer.archive.store import ArchiveStore, Label, Rank
 from evoring.peer.context import Context
 from evoring.peer.membership.peerset import PeerSet
-from evoring.peer.quorum.register import BRING_BACK
+from evoring.peer.quorum.register import BRING_BACK, Register
 from evoring.peer.rpc.scatter_gather import WAVES_S, Query, ScatterGather
 from evoring.peer.storage.archive import Retention
 
@@ -68,9 +68,10 @@ class AskPage(Query[list[Entry]], frozen=True):
 
 
 class Listing:
-    def __init__(self, ctx: Context, archive: ArchiveStore, scatter: ScatterGather) -> None:
+    def __init__(self, ctx: Context, archive: ArchiveStore, register: Register, scatter: ScatterGather) -> None:
         self._ctx = ctx
         self._archive = archive
+        self._register = register
         self._scatter = scatter
         ctx.rpc.serve(AskArchived, self._on_ask_archived)
         ctx.rpc.serve(AskPage, self._on_ask_page)
@@ -97,6 +98,7 @@ class Listing:
     def unreachable(self, silent: PeerSet) -> int:
         if not self._ctx.members.is_majority(self._ctx.members.counted - silent):
             raise Unsure(f"{len(silent)} peers did not answer, so a listing would miss too much. {BRING_BACK}")
+        self._register.require_the_present(silent)
         return len(silent)
 
     def _on_ask_archived(self, query: AskArchived, sender: int) -> list[Entry]:

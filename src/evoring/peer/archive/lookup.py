@@ -164,6 +164,7 @@ class Lookup:
             raise Unsure(f"peers {usual}, which would hold it, are down or still catching up; start or `retire` them")
         if record := await self.fetch(id, makers := list(peerset.unpack(replies.answer.makers))):
             return Found(_summary(record), False, makers)
+        self._register.require_the_present(replies.silent)
         raise NotFound(f"no reachable peer holds {id.hex()}", tuple(replies.silent))
 
     async def find_nearby(self, id: bytes) -> Found | None:

@@ -49,6 +49,7 @@ SPACING_S = 0.02
 PULL_S = 0.3
 SILENT_S = 4.0  # a dead peer is found out sooner. One that is up and silent for longer may hold any result
 SOURCES = 8
+ROUNDS_IF_OVERTAKEN = 2  # by another poll, whose news has reached some indexes and not others
 MISSING_NAMED = 16  # this and the next keep an outcome within a datagram
 NEWS_LABELS = 18
 
@@ -181,6 +182,11 @@ class LeaderPoll:
         if len(news) > NEWS_LABELS or (is_behind and index.digest != digest):
             ranking, _, replies = await self._round(news, awaited=replies.answered)
             news = []
+        for _ in range(ROUNDS_IF_OVERTAKEN):
+            if members.is_majority(replies.answered) and not members.is_majority(peerset.unpack(replies.answer.agreed)):
+                news += await self._learn_from(replies)
+                ranking, _, replies = await self._round(news, awaited=replies.answered)
+                news = []
         self.missing = missing = [each for each in _not_held(ranking, replies.answer) if index.get(each.id)]
         agreed = peerset.unpack(replies.answer.agreed)
         under_way = (entry[:2] for entry in first.entries if not index.has(entry[:2]))

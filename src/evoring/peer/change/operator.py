@@ -150,7 +150,8 @@ class Operator:
 
         An empty disk under an absent id would agree to every round and add nothing to it. So its vote is taken as
         given, and the change is an ordinary one. Like an empty disk, that can lose what only the absent knew. If they
-        are in fact alive the ring has forked, and is one again once the sides meet.
+        are in fact alive the ring has forked, and is one again once the sides meet. It also accepts that most of the
+        disks which are here are lost.
         """
         ctx, register = self._ctx, self._register
         works = await register.read_with_writeback(caught_up=True)
@@ -160,12 +161,13 @@ class Operator:
         config, absent = ctx.config, list(ctx.config.everyone - present)
         if any(await asyncio.gather(*map(self._detector.anyone_reaches, absent))):
             raise Unsure("some members are up that did not answer this peer; try again, or ask another peer")
+        lost_disks = list(register.lost_disks & present) if register.has_lost_a_majority else []
         lost = await self._losses.without(present, config)
         if confirmed:
             command.check(ctx.config)
             await self._reconfigurer.change(lambda committed: self._only(present, config, committed), present)
             ctx.log("recovered", given_up=absent, epoch=ctx.config.epoch)
-        return views.Recovery(absent, list(config.everyone & present), confirmed, lost)
+        return views.Recovery(absent, list(config.everyone & present), confirmed, lost, lost_disks)
 
     async def _revise(self, command: Command, propose: Propose) -> None:
         """For a change that another can undo. A member that leaves never comes back, so that is none."""

@@ -11,10 +11,15 @@ voter has answered.
 Answers add up over time, since a large ring is never all up at once. Meanwhile the value may move to a peer that has
 answered already, from one that then loses its disk. So unless all agreed to one quorum round, each has to answer twice.
 The first time it must agree, or it might yet complete a round that this peer voted in and has forgotten.
+
+Even all the voters' word is not enough if most of their disks are known to be lost: the value may be gone, or the ring
+may have grown past them. They then wait for a later member, or for an operator's `recover`. A snapshot of a whole disk
+cannot be told from the original, so peers that have all just started also give a later member time to reach them.
 """
 
 import asyncio
 import itertools
+import math
 
 from evoring.peer.context import Context
 from evoring.peer.membership import peerset
@@ -27,10 +32,11 @@ from evoring.peer.quorum.run_state import RunState
 from evoring.peer.rpc.calls import Message, Request
 from evoring.peer.rpc.hubs import Hub, ask_hub
 from evoring.peer.rpc.scatter_gather import DIRECT_PEERS, Replies
-from evoring.peer.waiting import AutoResetEvent, Batcher, now
+from evoring.peer.waiting import AutoResetEvent, Batcher, now, until, within
 
 RETRY_S = (0.05, 0.1, 0.2, 0.4, 0.5, 0.5, 0.5, 0.5, 1.0)
 LONGEST_WAIT_S = 60.0
+LISTEN_S = 3.5  # a ring probes its absent members each second, and those it has given up every third
 
 
 class RecoveryReply(Message, frozen=True):
@@ -41,6 +47,8 @@ class RecoveryReply(Message, frozen=True):
     config: Config | None  # if later than the asker's
     members: list[MemberState]  # where the asker's table differs
     incarnation: int  # the asker's, as the hub knew it
+    lost: bytes
+    is_all_new: bool  # none of those who answered has caught up
 
 
 class Recover(Request[RecoveryReply], frozen=True):
@@ -56,6 +64,7 @@ class Recovery:
         self._detector = detector
         self._answered = NOBODY  # in this pass
         self._changed = AutoResetEvent()
+        self._listens_until = math.inf
         self._batcher = Batcher(ctx.spawn, self._hold_round, lambda: 0.1 + ctx.members.size / 3000 + ctx.health.slack_s)
         ctx.rpc.serve(Recover, self._on_request)
         ctx.members.listeners.append(lambda peer: self._changed.set())
@@ -65,7 +74,14 @@ class Recovery:
     def _unheard(self) -> PeerSet:
         return self._register.run_state.must_answer(self._ctx.config) - self._answered
 
+    async def listen(self) -> None:
+        """Until a later member that is up would have been heard from."""
+        register = self._register
+        self._listens_until = min(self._listens_until, now() + (0.0 if self._ctx.is_local else LISTEN_S))
+        await within(self._listens_until - now(), until(register.listeners, lambda: register.caught_up))
+
     async def run(self) -> None:
+        self._ctx.spawn(self.listen())
         await self._detector.joined.wait()
         while True:
             if not self._register.caught_up:
@@ -81,7 +97,8 @@ class Recovery:
                 self._answered |= peerset.unpack(reply.answered if is_second_pass else reply.agreed)
                 all_agreed = not register.run_state.must_answer(members.config) - peerset.unpack(reply.agreed)
                 is_complete = all_agreed or (is_second_pass and not self._unheard)
-                if (reply.has_quorum or (is_complete and await self._is_latest())) and await register.sync():
+                is_complete = is_complete and not register.has_lost_a_majority
+                if (reply.has_quorum or (is_complete and await self._is_latest(reply))) and await register.sync():
                     register.admit(incarnation)
                 elif not (self._unheard or is_second_pass):
                     self._answered, is_second_pass, attempt = peerset.of([self._ctx.me]), True, 0
@@ -93,9 +110,11 @@ class Recovery:
                 await self._await_the_unheard(wait_s, must_agree=not is_second_pass)
             attempt += 1
 
-    async def _is_latest(self) -> bool:
-        """The ring may have grown past these voters, who have all lost that. Only a join address can then tell."""
+    async def _is_latest(self, reply: RecoveryReply) -> bool:
+        """The ring may have grown past these voters, who have all lost that. Only a later member can then tell."""
         version = self._ctx.config.version
+        if reply.is_all_new:
+            await self.listen()
         await self._detector.ask_seeds()
         return max(self._ctx.rpc.ahead[0], self._ctx.config.version) == version
 
@@ -116,6 +135,7 @@ class Recovery:
         if reply := await ask_hub(self._ctx, Hub.RECOVERY, request, 1.0 + members.size / 300, timeout_s=6.0):
             self._register.merge(reply.run_state, reply.config)
             members.merge(reply.members)
+            self._register.note_lost_disks(peerset.unpack(reply.answered), reply.lost)
         return (
             reply if reply and self._register.run_state.agreement.version >= reply.run_state.agreement.version else None
         )
@@ -127,8 +147,9 @@ class Recovery:
         replies, has_quorum = await self._batcher.join(None)
         config = members.config if members.config.version > request.version else None
         run_state, rows = self._register.run_state, members.differences(request.digests)
+        votes, answered = replies.answer, peerset.pack(replies.answered)
         return RecoveryReply(
-            peerset.pack(replies.answered), replies.answer.agreed, has_quorum, run_state, config, rows, incarnation
+            answered, votes.agreed, has_quorum, run_state, config, rows, incarnation, votes.lost, not votes.caught_up
         )
 
     async def _hold_round(self, wishes: list[None]) -> tuple[Replies[Votes], bool]:

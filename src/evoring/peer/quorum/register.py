@@ -13,6 +13,8 @@ The third rule is a crash vector compared by digest. Without it a peer could con
 from peers that the write had not reached yet, and still count. With it, those peers know the new incarnation and
 abstain.
 
+A vote also says whether the peer's disk is known to be *lost*: empty, damaged or a copy, and not caught up since.
+
 In a large ring a quorum must also have a few of the `committee`.
 
 Two rounds with a quorum share a voter, so the later one reads whatever the earlier one wrote; `agreement` says why
@@ -20,6 +22,7 @@ that holds across epochs. `read_with_writeback` reads and then writes back, so w
 anything that any peer returned before.
 """
 
+import sqlite3
 from collections.abc import Awaitable, Callable
 from dataclasses import dataclass
 
@@ -39,6 +42,7 @@ from evoring.peer.quorum.committee import committee, meets_every_read_quorum, re
 from evoring.peer.quorum.run_state import RunState
 from evoring.peer.rpc.calls import ANYONE, Message
 from evoring.peer.rpc.scatter_gather import Query, Replies, ScatterGather
+from evoring.peer.storage.meta import NO_MARK
 from evoring.peer.waiting import now
 
 READ_S = 3.0
@@ -46,6 +50,9 @@ ROUNDS_PER_READ = 8
 CONFIRM_S = 0.03
 NEW_INCARNATION_S = 1.0
 BRING_BACK = "Start them with their disks, or mend the network. If they are gone for good, run `evoring recover`."
+ACCEPT_THE_LOSS = (
+    "Start any peer that has its own folder. If none is left, `evoring recover` goes on with what is here."
+)
 
 
 class Votes(Message, frozen=True):
@@ -56,6 +63,7 @@ class Votes(Message, frozen=True):
     run_state: RunState | None = None  # if other than the quorum round's
     config: Config | None = None  # if later than the quorum round's
     news: list[MemberState] = msgspec.field(default_factory=list)
+    lost: bytes = b""  # their disks
 
     def voters(self, caught_up: bool) -> PeerSet:
         return peerset.unpack(self.caught_up if caught_up else self.agreed)
@@ -67,6 +75,7 @@ class QuorumRound(Query[Votes], frozen=True):
     news: list[MemberState]
     run_state: RunState | bytes  # or only their digest, when everyone is expected to have them
     registers_incarnations: bool
+    accepts_losses: bool = False  # an operator does
 
     def combine(self, answers: list[Votes]) -> Votes:
         run_state = None
@@ -81,6 +90,7 @@ class QuorumRound(Query[Votes], frozen=True):
             run_state,
             max((answer.config for answer in answers if answer.config), key=lambda each: each.version, default=None),
             list(dict.fromkeys(row for answer in answers for row in answer.news))[:NEWS_ROWS],
+            peerset.union(answer.lost for answer in answers),
         )
 
 
@@ -99,6 +109,9 @@ class Register:
         self.agreement_changed_at = now()
         self.forked_at = float("-inf")
         self.exiting = False
+        self.disk_is_lost = True
+        self.may_be_rolled_back = True  # it was lost at the start, and only an operator has vouched for the ring since
+        self.remembered: tuple[RunState, Config] | None = None  # by the node before, whose disk may have been rebuilt
         self._ctx = ctx
         self._scatter = scatter
         self._gossip = gossip
@@ -106,6 +119,8 @@ class Register:
         self._caught_up_incarnation: int | None = None
         self._saved = self.run_state
         self._saved_config: Config | None = None
+        self._saved_as_lost: bool | None = None
+        self._said_lost = NOBODY
         self._saved_digest = self.run_state.digest()
         self._only_me = peerset.pack(peerset.of([ctx.me])) if ctx.me != ANYONE else b""
         self._derive()
@@ -131,10 +146,32 @@ class Register:
     def required_voters(self) -> PeerSet:
         return self.run_state.required_voters(self._ctx.config)
 
+    @property
+    def lost_disks(self) -> PeerSet:
+        """As their votes last said."""
+        me = peerset.unpack(self._only_me)
+        return (self._said_lost | me if self.disk_is_lost else self._said_lost - me) & self._ctx.members.counted
+
+    @property
+    def has_lost_a_majority(self) -> bool:
+        """Then a value that was read, or a later config, may be on none of the disks that are here."""
+        return any(peerset.is_majority(self.lost_disks, (voters,)) for voters in self._ctx.members.electorates)
+
     async def load(self) -> None:
-        if saved := await self._ctx.store.read(lambda connection: stored.read(connection, self._ctx.run.peers)):
+        ctx = self._ctx
+        is_original = await ctx.store.read(lambda connection: stored.is_original(connection, ctx.mark))
+        if saved := await ctx.store.read(lambda connection: stored.read(connection, ctx.run.peers)):
             self.merge(*saved)
             self._saved, self._saved_digest = self.run_state, self.run_state.digest()
+        self._saved_as_lost = None if is_original is None else not is_original
+        self.may_be_rolled_back = not self.remembered and (is_original is False or not ctx.config.is_started)
+        self.disk_is_lost = self.may_be_rolled_back and not ctx.is_local
+        if self.remembered:
+            self.merge(*self.remembered)
+
+    def memory(self) -> tuple[RunState, Config] | None:
+        """For the next node of this process, which so has all that this one synced, whatever becomes of the disk."""
+        return self.remembered if self.disk_is_lost or self.may_be_rolled_back else (self.run_state, self._ctx.config)
 
     async def run(self) -> None:
         """Fetches any later config that a message has shown."""
@@ -147,7 +184,10 @@ class Register:
     def admit(self, incarnation: int) -> None:
         """This incarnation has caught up. Nothing comes of that if the peer has had to take another meanwhile."""
         if incarnation == self._ctx.members.mine.incarnation and not self.caught_up:
-            self._caught_up_incarnation = incarnation
+            self._caught_up_incarnation, self._said_lost = incarnation, NOBODY
+            if self.disk_is_lost:
+                self.disk_is_lost = self.may_be_rolled_back = False
+                self._ctx.spawn(self.sync())
             self._ctx.log("voting")
             self._ctx.log("sure")
             self._tell_listeners()
@@ -187,12 +227,20 @@ class Register:
 
     async def sync(self) -> bool:
         """Whether all that was known at the call is now on this disk."""
-        saved, config = self.run_state, self._ctx.config
-        if saved != self._saved:
-            changed = config if config is not self._saved_config and config.epoch else None
-            if not await self._ctx.store.write(lambda connection: stored.write(connection, saved, changed)):
+        saved, config, is_lost = self.run_state, self._ctx.config, self.disk_is_lost
+        changed = config if config is not self._saved_config and config.epoch else None
+        marks = config.is_started and is_lost != self._saved_as_lost
+
+        def write(connection: sqlite3.Connection) -> bool:
+            if marks:
+                stored.write_mark(connection, NO_MARK if is_lost else self._ctx.mark())
+            return stored.write(connection, saved, changed)
+
+        if saved != self._saved or marks:
+            if not await self._ctx.store.write(write):
                 return False
             self._saved, self._saved_digest, self._saved_config = saved, saved.digest(), config
+            self._saved_as_lost = is_lost if marks else self._saved_as_lost
         return True
 
     async def decide(self, decision: RunState | None = None) -> RunState:
@@ -208,7 +256,7 @@ class Register:
         """Run state that a majority has synced, and that cover all that were settled before. None without a majority.
 
         `thorough` also waits for the rest of the live peers. `caught_up` counts only caught-up voters. With `present`,
-        all of those peers must agree, and the votes of the others are taken as given.
+        all of those peers must agree, the votes of the others are taken as given, and lost disks count again.
         """
         deadline = now() + READ_S
         read: RunState | None = None
@@ -217,7 +265,9 @@ class Register:
             written, config, electorates = self.run_state, self._ctx.config, self._ctx.members.electorates
             is_known = written == self.last_committed and written.agreement.transferred
             by_digest = caught_up and not thorough and attempt == 0 and is_known
-            replies = await self.quorum_round(caught_up, by_digest=by_digest, thorough=thorough, retry=attempt > 0)
+            replies = await self.quorum_round(
+                caught_up, by_digest=by_digest, thorough=thorough, retry=attempt > 0, accepts_losses=bool(present)
+            )
             if present:
                 counted = self._ctx.members.counted
                 votes = b"" if counted & present - replies.answer.voters(caught_up=False) else peerset.pack(counted)
@@ -255,13 +305,14 @@ class Register:
         thorough: bool = False,
         retry: bool = False,
         registers_incarnations: bool = False,
+        accepts_losses: bool = False,
     ) -> Replies[Votes]:
         """Nobody counts as agreeing if the voters have changed meanwhile."""
         members = self._ctx.members
         news, electorates = members.new_incarnations(float("inf") if retry else NEW_INCARNATION_S), members.electorates
         run_state = self.run_state.digest() if by_digest else self.run_state
         quorum_round = QuorumRound(
-            members.config.version, members.incarnations_digest, news, run_state, registers_incarnations
+            members.config.version, members.incarnations_digest, news, run_state, registers_incarnations, accepts_losses
         )
 
         def enough(replies: Replies[Votes]) -> bool:
@@ -276,6 +327,7 @@ class Register:
         replies = await self._scatter.poll(quorum_round, enough, hasty=by_digest)
         self.merge(replies.answer.run_state or self.run_state, replies.answer.config)
         members.merge(replies.answer.news)
+        self.note_lost_disks(replies.answered, replies.answer.lost)
         if electorates is not members.electorates:
             replies.answer = replace(replies.answer, agreed=b"", caught_up=b"")
         return replies
@@ -291,7 +343,12 @@ class Register:
         if votes is not None and votes.run_state is not None:
             self.merge(votes.run_state, votes.config)
             members.merge(votes.news)
+        if votes is not None and peer != ANYONE:
+            self.note_lost_disks(peerset.of([peer]), votes.lost)
         return votes
+
+    def note_lost_disks(self, answered: PeerSet, lost: bytes) -> None:
+        self._said_lost = self._said_lost - answered | peerset.unpack(lost)
 
     def has_quorum(self, replies: Replies[Votes], caught_up: bool) -> bool:
         voters = replies.answer.voters(caught_up)
@@ -302,6 +359,11 @@ class Register:
         """Those who are down and whom a recovery would wait for."""
         return list(self.run_state.must_answer(self._ctx.config) - self._ctx.members.up)
 
+    def require_the_present(self, silent: PeerSet) -> None:
+        """Before an answer that says "this is all". Until it has caught up, this peer may not know every member."""
+        if not (silent or self.caught_up):
+            raise self.no_majority()
+
     def no_majority(self) -> Unsure:
         members = self._ctx.members
         if members.margin < 0:
@@ -311,6 +373,8 @@ class Register:
         if absent := self.absent():
             ids = ",".join(map(str, absent))
             return Unsure(f"the ring has yet to hear from peers {ids}, which may know more than the rest. {BRING_BACK}")
+        if self.has_lost_a_majority:
+            return Unsure(f"most peers' disks are empty, damaged or copies, and may lack the best. {ACCEPT_THE_LOSS}")
         if not all(meets_every_read_quorum(members.up, voters) for voters in members.electorates):
             return Unsure(f"nearly all of the peers that confirm reads are down. {BRING_BACK}")
         return Unsure("too few peers voted; some are still catching up after their start")
@@ -350,7 +414,9 @@ class Register:
             return self._vote(quorum_round, synced, same_run_state=synced and self.run_state == self._saved)
         self.merge(quorum_round.run_state)
         self._ctx.members.merge(quorum_round.news)
-        if self._saved.dominates(quorum_round.run_state) and not quorum_round.registers_incarnations:
+        if quorum_round.accepts_losses and quorum_round.incarnations_digest == self._ctx.members.incarnations_digest:
+            self.disk_is_lost = False
+        elif self._saved.dominates(quorum_round.run_state) and not quorum_round.registers_incarnations:
             return self._vote(quorum_round, True, same_run_state=self.run_state == quorum_round.run_state)
         return self._vote_once_synced(quorum_round, is_merged=self.run_state.dominates(quorum_round.run_state))
 
@@ -375,6 +441,7 @@ class Register:
             None if same_run_state else self.run_state,
             members.config if is_ahead else None,
             news,
+            me if self.disk_is_lost else b"",
         )
 
     def _tell_listeners(self) -> None:

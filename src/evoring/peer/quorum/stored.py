@@ -1,6 +1,11 @@
-"""The run state and the config on disk. Format 1 had no config, and kept the phase and the stop rules itself."""
+"""The run state and the config on disk. Format 1 had no config, and kept the phase and the stop rules itself.
+
+With them goes the *mark* of the folder in which they are known to be all that this peer has synced. A copy of the
+folder has another mark, so a backup that is put back does not pass for the original.
+"""
 
 import sqlite3
+from collections.abc import Callable
 
 from msgspec.structs import replace
 
@@ -23,6 +28,16 @@ def write(connection: sqlite3.Connection, run_state: RunState, config: Config | 
     if config is not None:
         meta.put(connection, CONFIG, config)
     return True
+
+
+def write_mark(connection: sqlite3.Connection, mark: str) -> None:
+    meta.put(connection, meta.MARK, mark)
+
+
+def is_original(connection: sqlite3.Connection, mark: Callable[[], str]) -> bool | None:
+    """None if no mark was ever written, as by formats 1 and 2."""
+    saved = meta.get(connection, meta.MARK, str)
+    return None if saved is None else saved == mark() != meta.NO_MARK
 
 
 def read(connection: sqlite3.Connection, peers: int) -> tuple[RunState, Config | None]:

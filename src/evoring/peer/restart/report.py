@@ -33,6 +33,7 @@ class Evidence:
         self.on_disk: list[Stamp] = []
         self.disk_was_damaged = False
         self.disk_is_behind = False
+        self.may_be_rolled_back = False
         self.lacks_results = False  # by the spool, which may also be unreadable, or by this process's last incarnation
         self.copies: list[Copy] = []  # of earlier sessions
         self.heard: list[Heard] = []
@@ -183,6 +184,8 @@ class Reporter:
             origin = (
                 "This peer's disk lacks its last work, and no newer copy was found. Its islands come from that disk"
             )
+        elif evidence.may_be_rolled_back:
+            origin = "This peer's folder is a copy, which may be an old one. Its islands come from that folder"
         elif not evidence.proves_current(newest.stamp):
             origin = "Too few peers answer to confirm that this peer's disk is current. Its islands come from that disk"
         else:

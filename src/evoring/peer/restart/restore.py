@@ -16,6 +16,8 @@ from evoring.model.record import Record
 from evoring.peer.context import Context
 from evoring.peer.membership.failure_detector import FailureDetector
 from evoring.peer.ports import DiskError, Evaluator
+from evoring.peer.quorum.recovery import Recovery
+from evoring.peer.quorum.register import Register
 from evoring.peer.restart.report import Evidence, Reporter
 from evoring.peer.restart.survey import Surveyor
 from evoring.peer.search.state import State
@@ -45,6 +47,8 @@ class Restart:
         snapshots: SnapshotStore,
         surveyor: Surveyor,
         detector: FailureDetector,
+        register: Register,
+        recovery: Recovery,
         state: State,
         evaluator: Evaluator,
     ) -> None:
@@ -54,6 +58,8 @@ class Restart:
         self._snapshots = snapshots
         self._surveyor = surveyor
         self._detector = detector
+        self._register = register
+        self._recovery = recovery
         self._state = state
         self._evaluator = evaluator
         self._noted: bytes | None = None
@@ -129,12 +135,15 @@ class Restart:
     def _report(self) -> None:
         self.evidence.disk_is_behind = self._detector.disk_is_behind
         self.evidence.lacks_results |= not witness.is_covered_by(self._state.vector, self._ctx.me, self._noted)
+        self.evidence.may_be_rolled_back = self._register.may_be_rolled_back
         self.reporter.report()
 
     async def _survey_until_sure(self) -> None:
         await self._detector.joined.wait()
         while True:
             await self._survey(by_myself=False)
+            if self.evidence.is_conclusive():
+                await self._recovery.listen()  # all who have answered may be of an earlier epoch
             if self.evidence.is_conclusive():
                 return
             await asyncio.sleep(ASK_AGAIN_S + self._ctx.health.slack_s)

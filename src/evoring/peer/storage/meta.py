@@ -6,6 +6,9 @@ from typing import Any
 
 import msgspec
 
+MARK = "mark"  # see `quorum.stored`
+NO_MARK = ""
+
 
 def put(connection: sqlite3.Connection, key: str, value: object) -> None:
     encoded = msgspec.msgpack.encode(value)

@@ -17,6 +17,7 @@ def salvage(old: sqlite3.Connection, new: sqlite3.Connection) -> None:
     for row in _readable(old, "key, checksum, value", "meta"):
         if meta.is_intact(*row):
             new.execute("REPLACE INTO meta VALUES (?, ?, ?)", row)
+    meta.put(new, meta.MARK, meta.NO_MARK)
     with contextlib.suppress(sqlite3.Error, UnicodeDecodeError):
         if format1.is_used_by(old):
             format1.upgrade_values(new)

@@ -4,7 +4,7 @@ from collections.abc import Iterator
 from itertools import pairwise
 
 from evoring.proving.check.facts import Facts
-from evoring.proving.check.quorum import can_read
+from evoring.proving.check.quorum import awaits_an_operator, can_read
 from evoring.proving.check.verdict import Breach
 from evoring.proving.history import OK
 
@@ -17,6 +17,7 @@ def lasting_overload(facts: Facts) -> Iterator[Breach]:
     changes += [time for each in facts.conditions.all for time in (each.begin, each.end)]
     changes += [event.time for name in ("boot", "started") for event in facts.events(name)]
     changes += [*facts.epochs.moves, *facts.retired.values()]  # until its retirement, a recovery waits for a peer
+    changes += [call.end for call in facts.answered("recover") if awaits_an_operator(facts, call.begin)]
     last = min(facts.mark("audit"), facts.ended)
     for changed, end in pairwise(sorted([*(time for time in changes if time < last), last])):
         begin = changed + RECOVERY_S
@@ -28,7 +29,7 @@ def lasting_overload(facts: Facts) -> Iterator[Breach]:
 def _abnormal(facts: Facts, begin: float, end: float) -> Iterator[Breach]:
     late = f"over {RECOVERY_S:g} s after the last fault"
     # Until a change is complete, a recovery also waits for the voters that it has removed.
-    can_catch_up = can_read(facts, begin)
+    can_catch_up = can_read(facts, begin) and not awaits_an_operator(facts, begin)
     for name in ("peer_down", "token_replaced", *["voting"] * can_catch_up):
         if events := [event for event in facts.events(name) if begin < event.time < end]:
             yield facts.breach(events[0].time, events[0].peer, f"logged {name} {late}, the first of {len(events)}")

@@ -152,6 +152,21 @@ def first_loss(facts: Facts) -> float:
     return inf
 
 
+def awaits_an_operator(facts: Facts, time: float) -> bool:
+    """Most voters have come back on disks that they can tell are lost, and no `recover` has been answered since."""
+    since = max(
+        (call.end for call in facts.answered("recover") if call.argument == "True" and call.end <= time), default=-inf
+    )
+    shown = ("empty", "damaged", *["old"] * facts.setup.restores_show)
+
+    def is_lost_then(lives: list[Process]) -> bool:
+        lost = max((each.begin for each in lives[1:] if each.launch.disk in shown and each.begin <= time), default=-inf)
+        return since < lost and all(each.first("sure") > time for each in lives if each.begin >= lost)
+
+    lost = [peer for peer, lives in enumerate(facts.machines.of_peer) if is_lost_then(lives)]
+    return any(voters and facts.is_majority(lost, time, [voters]) for voters in facts.epochs.electorates(time))
+
+
 def low_points(facts: Facts, since: float, until: float) -> list[float]:
     """When the ring may have held least. A disk from a backup can bring back what had been lost everywhere."""
     restored = (process.begin for process in facts.machines.processes if process.launch.disk == "old")

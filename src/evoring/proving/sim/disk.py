@@ -41,8 +41,9 @@ def _connect(image: bytes = b"") -> sqlite3.Connection:
 class Medium:
     """One peer's data folder: the database, the witness's note, and the evaluator's unsynced spool and checks."""
 
-    def __init__(self, image: bytes = b"", *, of_twin: bool = False) -> None:
+    def __init__(self, image: bytes = b"", *, of_twin: bool = False, mark: str = "original") -> None:
         self.connection = _connect(image)
+        self.mark = mark
         self.of_twin = of_twin
         self.spool: list[Spooled] = []
         self.note: bytes | None = None

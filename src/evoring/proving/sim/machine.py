@@ -61,7 +61,8 @@ class Machine:
             self.medium = Medium()
         elif crash.disk == "old":
             copied_at, image = self.backups.pop(episode)
-            self.medium = Medium(image)
+            is_snapshot = self._stage.scenario.machines.backups == "snapshots"
+            self.medium = Medium(image, mark=self.medium.mark if is_snapshot else f"copy {episode}")
         elif crash.disk == "damaged":
             self.medium.damage(self._rng)
         self.launch(join, "intact" if crash.disk == "full" else crash.disk, copied_at)

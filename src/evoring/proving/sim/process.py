@@ -83,7 +83,9 @@ class Process:
         stage, place = self._stage, self._place
         refused = self.loop.create_task(check.refused())
         rng, seat = stage.rng(f"peer/{self.pid}"), f"{place.host}:/data/{place.id}"
-        ports = Ports(check.network, self._disk, evaluator, rng, place.wall_clock, self._log, seat)
+        ports = Ports(
+            check.network, self._disk, evaluator, rng, place.wall_clock, self._log, seat, lambda: self.medium.mark
+        )
         if stage.old and self.address in stage.places:  # a stranger has no place, and so no folder
             source = OldFolders(stage.old, stage.run.fork, place.id)
             ports = dataclasses.replace(ports, on_evolving=functools.partial(begin_importing, source, evaluator.works))
