@@ -15,6 +15,7 @@ from concurrent.futures import ThreadPoolExecutor
 import pytest
 
 from evoring.host import disk as disk_module
+from evoring.host import relay
 from evoring.host.evaluator import slot, spool
 from evoring.host.evaluator.child import WorkerProcess
 from evoring.host.evaluator.spool import Spool
@@ -135,9 +136,8 @@ async def test_writes_do_not_pile_up_behind_one_that_hangs(tmp_path, monkeypatch
 
 
 def test_logging_waits_for_no_log_and_what_is_left_out_is_counted(monkeypatch):
-    from evoring.host import relay
-
     monkeypatch.setattr(relay, "BACKLOG_BYTES", 100_000)
+    monkeypatch.setattr(relay, "CLOSE_S", 60.0)
     outlet, inlet = os.pipe()
     with open(outlet, "rb") as log, open(inlet, "wb") as written, ThreadPoolExecutor(1) as thread:
         with (output := relay.Relay(inlet)).running():

@@ -8,6 +8,7 @@ import sys
 
 import pytest
 
+from evoring.client import Client
 from evoring.launch.folder import RingFolder
 from tests.ring.harness import PATIENCE_S, events, until, write_search
 
@@ -20,10 +21,16 @@ evoring.minimize(slow, {"x": evoring.Float(0, 1)}, dir="search", workers=1, eval
 """
 
 
-def fill_and_await_unsaved_results(pid, log, room_bytes=20_000):
-    """The event log still fits. The database's log has outgrown the limit."""
+def fill_and_await_unsaved_results(pid, run_file, http, room_bytes=20_000):
+    """The database has outgrown the limit."""
     resource.prlimit(pid, resource.RLIMIT_FSIZE, (room_bytes, resource.RLIM_INFINITY))
-    until(lambda: events(log, "evaluation_paused"), "results that no disk takes")
+    with Client(run_file, http) as peer:
+        until(lambda: "unsaved" in [each.kind for each in peer.status().obstacles], "results that no disk takes")
+
+
+def fill(folder):
+    where = until(lambda: (where := folder.whereabouts(0)) and where.pid and where, "the peer's process")
+    fill_and_await_unsaved_results(where.pid, folder.run_file, where.http)
 
 
 @pytest.mark.parametrize("how", ["run", "launch", "adopted", "killed"])
@@ -37,8 +44,12 @@ def test_a_launcher_fails_unless_its_peers_confirm_a_save(launch, tmp_path, how)
         options = "--host", "127.0.0.1", "--ids", 0, "--port", 0, "--http-port", 0, "--evaluators", 1
         launcher = launch("launch", folder / "run.toml", *options, "--grace-s", 60 * (how == "launch"), dir=folder)
         until(lambda: "Resumed" in launcher.output, "the peer")
+    if how == "killed":  # its disk hangs, so it cannot exit first
+        os.mkfifo(tmp_path / "hangs")
+        (tmp_path / "hangs").replace(folder / "peer-0" / "witness")
+    launcher.await_evaluations(0, launcher.await_evaluations(0, 1) + 1)
     if how != "killed":
-        fill_and_await_unsaved_results(launcher.pids()[0], folder / "peer-0" / "events.jsonl")
+        fill(launcher.folder)
     if how == "adopted":
         launcher.kill()
         launcher = launch("run", dir=folder)
@@ -54,7 +65,7 @@ def test_minimize_does_not_say_saved_unless_it_is(tmp_path):
     with subprocess.Popen([sys.executable, "-c", MINIMIZE], cwd=tmp_path, stderr=subprocess.PIPE, text=True) as caller:
         try:
             until(lambda: events(folder.data(0) / "events.jsonl", "replicated"), "a result")
-            fill_and_await_unsaved_results(folder.whereabouts(0).pid, folder.data(0) / "events.jsonl")
+            fill(folder)
             caller.send_signal(signal.SIGINT)
             output = caller.communicate(timeout=PATIENCE_S)[1]
         finally:
@@ -77,13 +88,12 @@ def test_a_database_that_silently_lacks_work_does_not_pass_for_resumed(new_ring,
 
     stop()
     assert restart() == "resumed"
-    ring.await_evaluations(0, 60)
+    ring.await_evaluations(0, 5)
+    notes = set()
+    until(lambda: notes.add((ring.data(0) / "witness").read_bytes()) or len(notes) > 2, "commits of that work")
     log = ring.data(0) / "peer.db-wal"
-    if fault == "a full disk":
-        fill_and_await_unsaved_results(ring.processes[0].pid, tmp_path / "events-0.jsonl")
-    elif fault == "no room for the note":
-        resource.prlimit(ring.processes[0].pid, resource.RLIMIT_FSIZE, (0, resource.RLIM_INFINITY))
-        until(lambda: "unsaved" in [each.kind for each in ring.anyone.status().obstacles], "the wait")
+    if (room_bytes := {"a full disk": 20_000, "no room for the note": 0}.get(fault)) is not None:
+        fill_and_await_unsaved_results(ring.processes[0].pid, ring.run_file, ring.http[0], room_bytes)
     ring.kill(0)
     if fault == "a flipped bit":
         with log.open("r+b") as file:

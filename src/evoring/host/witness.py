@@ -17,6 +17,7 @@ from evoring.model.syncing import sync
 
 WITNESS = "witness"
 SYNC_EVERY_S = 5.0
+SYNC_SHARE = 0.05  # of a slow disk's time, since commits wait meanwhile
 _NOTE = struct.Struct(">?123p")  # then a CRC-32
 
 
@@ -34,7 +35,7 @@ class Witness:
     def __init__(self, folder: Path) -> None:
         self._path = folder / WITNESS
         self._written: Note | None = None
-        self._synced_at = -math.inf
+        self._next_sync = -math.inf
 
     def write(self, note: Note) -> None:
         """A note of work that is not saved is synced at once, and others every few seconds."""
@@ -44,9 +45,10 @@ class Witness:
             if is_new or note != self._written:
                 with open(os.open(self._path, os.O_WRONLY | os.O_CREAT, 0o600), "wb") as file:
                     file.write(packed + zlib.crc32(packed).to_bytes(4))
-                if is_new or not note.is_saved or time.monotonic() - self._synced_at > SYNC_EVERY_S:
+                if is_new or not note.is_saved or time.monotonic() > self._next_sync:
+                    began = time.monotonic()
                     sync(self._path)
-                    self._synced_at = time.monotonic()
+                    self._next_sync = began + max(SYNC_EVERY_S, (time.monotonic() - began) / SYNC_SHARE)
                 if is_new:
                     sync(self._path.parent)
                 self._written = note
