@@ -139,6 +139,7 @@ class Lifecycle:
             node.register.merge(admitted.run_state, admitted.config)
         if (ctx.me in ctx.config.by_id or ctx.config.is_former(ctx.me)) and not ctx.members.is_displaced:
             return True
+        await until_readable(node.archive.load)
         node.loaded = node.serving = True
         await ctx.has_passed.wait()
         ctx.log("applying", life=ctx.session)

@@ -180,7 +180,7 @@ class Node:
     def _wire_the_changes(self, seeds: Sequence[str], seat: str) -> None:
         ctx, register, reconfigurer = self.ctx, self.register, self.reconfigurer
         coordinator = self.coordinator = Coordinator(ctx, register, reconfigurer, self.progress.totals)
-        self.joining = Joining(ctx, register, coordinator, seeds, seat)
+        self.joining = Joining(ctx, register, coordinator, self.repair.rescue, seeds, seat)
         self.wishes = Wishes(ctx, register, self.gossip, coordinator, self.repair, self._hand_over)
         self.standing_order = StandingOrder(ctx, register, self.gossip, self.detector, coordinator)
         self.operator = Operator(

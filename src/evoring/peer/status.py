@@ -23,7 +23,7 @@ FORK_SHOWN_S = 3600.0
 RESTART = "Start their ids on any machine, with `evoring launch --ids`."
 LET_IN = (
     "That needs a majority. If most members are gone for good, run `evoring recover` at one that is left. If none is, "
-    "launch the peers on new folders, and run `evoring start --anew`."
+    "launch the peers again, former members on new folders, and run `evoring start --anew`."
 )
 
 

@@ -80,7 +80,7 @@ class Repair:
         self._archive = archive
         self._register = register
         self._writer = writer
-        self._rescue = Rescue(ctx, archive)
+        self.rescue = Rescue(ctx, archive)
         self._confirmed: dict[tuple[Span, int], Confirmation] = {}  # by segment and peer
         self._offering: set[tuple[Span, int]] = set()
         self._refusing: dict[Span, set[int]] = {}  # by segment: peers whose disks are full, or too slow to answer
@@ -123,7 +123,7 @@ class Repair:
     async def run(self) -> None:
         self._ctx.spawn(self._make_room())
         while True:
-            self._rescue.forget_what_was_read()
+            self.rescue.forget_what_was_read()
             wanted = {(span, peer): None for span in self._archive.segments for peer in self.targets(span)}
             self._confirmed = {key: value for key, value in self._confirmed.items() if key in wanted}
             for span, peer in wanted:
@@ -234,7 +234,7 @@ class Repair:
             return 0
         if self._ctx.store.has_just_failed:
             return CANNOT_STORE
-        rescue = functools.partial(self._rescue.begin, offer.segment, buckets, sender)
+        rescue = functools.partial(self.rescue.begin, offer.segment, buckets, sender)
         if self._ctx.health.loss_s:
             rescue()
         listed = await self._ctx.rpc.call(sender, ListSegment(offer.segment, buckets), PULL_TURN_S)

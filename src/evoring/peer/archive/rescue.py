@@ -3,17 +3,21 @@
 Where a fifth of the packets are lost, a stream carries next to nothing, and what it does carry waits behind leaders and
 islands. So here every message fits a datagram, and is repeated by itself. No piece that has arrived is fetched again,
 and no time limit depends on what an entry weighs.
+
+A process that waits to be let in copies them in the same way from a member that has too few peers in reach. Without a
+majority it gets no id, but it can still outlive that member.
 """
 
 import asyncio
 import heapq
+import math
 from collections.abc import Iterator
 
 from evoring.model.record import Record
-from evoring.peer.archive.store import ArchiveStore, Label, Rank, Segment, bucket_of
+from evoring.peer.archive.store import BUCKETS, ArchiveStore, Label, Rank, Segment, bucket_of
 from evoring.peer.context import Context
 from evoring.peer.membership.config import Span
-from evoring.peer.rpc.calls import ANYONE, Message, Reply, Request
+from evoring.peer.rpc.calls import ANYONE, Message, Reply, Request, Stranger
 from evoring.peer.storage.archive import Retention
 from evoring.peer.waiting import now
 
@@ -24,6 +28,7 @@ ENTRIES_AT_ONCE = 8
 TRY_S = 0.1
 TRIES = 30
 KEPT_S = 5.0
+SHELTER_EVERY_S = 10.0
 
 
 class ListAcknowledged(Request[list[Label]], frozen=True):
@@ -55,6 +60,7 @@ class Rescue:
         self._entries = asyncio.Semaphore(ENTRIES_AT_ONCE)
         self._calls = asyncio.Semaphore(PIECES_AT_ONCE)
         self._read: dict[bytes, tuple[Record, float]] = {}  # that others are fetching, and when one last asked
+        self._shelters_at: dict[str, float] = {}  # by address: when to copy from it again
         ctx.rpc.serve(ListAcknowledged, self._on_list)
         ctx.rpc.serve(GetPiece, self._on_get_piece)
 
@@ -63,6 +69,16 @@ class Rescue:
         if (span, source) not in self._under_way and not self._ctx.health.is_overloaded:
             self._under_way.add((span, source))
             self._ctx.spawn(self._copy(span, buckets, source))
+
+    def shelter(self, address: str) -> None:
+        if self._ctx.is_applicant and now() >= self._shelters_at.get(address, 0.0):
+            self._shelters_at[address] = math.inf
+            self._ctx.spawn(self._shelter(address))
+
+    async def _shelter(self, address: str) -> None:
+        for span in self._ctx.config.spans:
+            await self._copy(span, list(range(BUCKETS)), Stranger(address))
+        self._shelters_at[address] = now() + SHELTER_EVERY_S
 
     def forget_what_was_read(self) -> None:
         self._read = {id: each for id, each in self._read.items() if now() - each[1] < KEPT_S}
@@ -89,7 +105,7 @@ class Rescue:
         return not self._is_wanted(label)
 
     def _is_wanted(self, label: Label) -> bool:
-        return self._archive.lacks(*label[:2]) and self._ctx.members.stays(self._ctx.me)
+        return self._archive.lacks(*label[:2]) and (self._ctx.is_applicant or self._ctx.members.stays(self._ctx.me))
 
     async def _fetch(self, label: Label, source: int) -> Record | None:
         pieces: dict[int, Piece] = {}

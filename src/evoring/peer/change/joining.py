@@ -13,6 +13,7 @@ from dataclasses import dataclass
 
 from msgspec.structs import replace
 
+from evoring.peer.archive.rescue import Rescue
 from evoring.peer.change.coordinator import Coordinator
 from evoring.peer.change.founding import ASK_S, Applicant, AskFounder, Election, Founding, KeepTicket
 from evoring.peer.change.next_config import Application
@@ -45,6 +46,7 @@ class ApplyReply(Message, frozen=True):
     welcome: Welcome | None = None
     election: Election | None = None  # from one that knows of no ring
     mine: MemberState | None = None  # from a member
+    lacks_holders: bool = False  # it reaches too few members for the copies of its entries
 
 
 class Apply(Request[ApplyReply], frozen=True):
@@ -80,11 +82,18 @@ def id_of(applicant: Applicant, config: Config) -> int | None:
 
 class Joining:
     def __init__(
-        self, ctx: Context, register: Register, coordinator: Coordinator, seeds: Sequence[str], seat: str
+        self,
+        ctx: Context,
+        register: Register,
+        coordinator: Coordinator,
+        rescue: Rescue,
+        seeds: Sequence[str],
+        seat: str,
     ) -> None:
         self._ctx = ctx
         self._register = register
         self._coordinator = coordinator
+        self._rescue = rescue
         address, host = ctx.members.mine.address, ctx.members.mine.host
         seat_hash = int.from_bytes(hashlib.blake2b((seat or address).encode(), digest_size=7).digest())
         self._seeds = [seed for seed in seeds if seed != address]
@@ -143,6 +152,8 @@ class Joining:
             self._on_welcome(welcome)
             if welcome.is_latest and _is_unknown(me, self._ctx.config):
                 raise PeerStopped(f"this ring has never had a peer {me.id}; leave out --id to join as a new one")
+            if answer.lacks_holders and self.id is None and welcome.config.ring == self._ctx.config.ring:
+                self._rescue.shelter(address)
             if answer.mine or self._ctx.config is not config:
                 self._informants = [address]
             if self._ctx.config is not config:
@@ -184,6 +195,7 @@ class Joining:
         return ApplyReply(
             Welcome(self._register.run_state, ctx.config, rows, is_latest),
             mine=None if ctx.is_applicant else ctx.members.mine,
+            lacks_holders=not ctx.is_applicant and len(ctx.members.up & ctx.config.staying) < self._register.copies,
         )
 
 

@@ -1,0 +1,30 @@
+"""Machines that are added to a ring without a majority keep its acknowledged entries (P1)."""
+
+import asyncio
+
+from evoring.model.errors import Unsure
+from evoring.proving.faults import Join, Leave
+from tests.peer.test_founding import insist, play
+from tests.peer.test_reunion import ring
+
+STRUCTURES = [{"kind": "new", "age": 0, "n": n} for n in range(30)]
+
+
+def test_added_machines_outlive_the_last_holder_and_bring_its_entries_into_a_new_ring():
+    async def script(ask, machines):
+        await asyncio.sleep(3)
+        acknowledged = await asyncio.gather(*(ask(0, "submit", each) for each in STRUCTURES))
+        await asyncio.sleep(36 - asyncio.get_running_loop().time())
+        assert not machines[0].processes and isinstance(await ask(3, "best"), Unsure)
+        for machine in machines[3:]:
+            machine.take_down("kill")
+        for machine in machines[3:]:
+            machine.launch([machines[3].address], "intact")
+        await asyncio.sleep(2)
+        await insist(ask, 3, 3)
+        await asyncio.sleep(3)
+        return acknowledged, [await ask(4, "get", each.id) for each in acknowledged]
+
+    faults = Leave(at_s=20, victims=(1, 2)), Join(at_s=22, victims=(3, 4, 5)), Leave(at_s=32, victims=(0,))
+    _, (acknowledged, found) = play(ring(3, *faults, spare=3), script, must_pass=False)
+    assert [(each.id, each.fitness, True) for each in acknowledged] == [(e.id, e.fitness, e.archived) for e in found]
