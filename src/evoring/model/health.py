@@ -17,7 +17,9 @@ class Health(View, frozen=True):
 
 def pressing(status: Status) -> list[Obstacle]:
     """What somebody should act on. Peers that are down are routine until the finish waits for them."""
-    is_blocked = status.stop_reason or set(status.not_done) <= set(status.down)
+    limit = status.stop.evaluations_without_improvement
+    has_stalled = limit and (status.evaluations_since_improvement or 0) >= limit
+    is_blocked = status.stop_reason or has_stalled or set(status.not_done) <= set(status.down)
     return [each for each in status.obstacles if each.kind not in ROUTINE or (each.kind == "down" and is_blocked)]
 
 

@@ -54,7 +54,7 @@ def of_ring(node: Node, best: views.Ranked | None, best_refused: bool) -> views.
     ctx, run_state, token = node.ctx, node.register.run_state, node.token
     members, config, rows = ctx.members, ctx.config, node.progress.snapshot().rows
     floor = run_state.floor.score * ctx.sign + 0.0 if run_state.floor.leaders else None
-    stall = run_state.best and node.progress.since_improvement(run_state.best.score, node.progress_reporter.evaluations)
+    stall = node.progress.stall
     live = [row for row in rows if members.is_alive(row.peer)]
     successes = [row.successes for row in live if row.successes is not None]
     election = node.joining.founding.view
@@ -91,8 +91,8 @@ def of_ring(node: Node, best: views.Ranked | None, best_refused: bool) -> views.
         joining=tuple(config.staying - config.voters),
         leaving=tuple(config.everyone - config.staying),
         settings=config.settings,
-        since_improvement_s=stall[1] if stall else None,
-        evaluations_since_improvement=stall[0] if stall else None,
+        since_improvement_s=stall.seconds(node.progress.elapsed_s) if run_state.best else None,
+        evaluations_since_improvement=stall.evaluations if run_state.best else None,
         lineages=len({row.open_lineage for row in live} - {0}) + sum(row.sheltered_lineages for row in live),
         success_share=sum(successes) / len(successes) / 1000 if successes else None,
         pruned=total.pruned,

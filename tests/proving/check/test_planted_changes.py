@@ -19,7 +19,7 @@ from evoring.peer.quorum.imports import Imports
 from evoring.peer.quorum.register import Register
 from evoring.peer.search.breeder import Breeder
 from evoring.peer.termination.importers import Importers
-from evoring.peer.termination.progress import ProgressTable
+from evoring.peer.termination.stall import Stall
 from evoring.proving.faults import BadNetwork, Drain, Join
 from evoring.proving.scenario import RingSettings, load
 from tests.proving.check.planted import Bugs
@@ -48,7 +48,7 @@ bug = Bugs(SCENARIOS)
 
 @bug("rules", "stall", "no rule was met")
 def counting_a_stall_from_the_start(patch):
-    patch(ProgressTable, "since_improvement", lambda table, best, evaluations: (evaluations, 0.0))
+    patch(Stall, "note_scores", lambda stall, best, found: False)
 
 
 @bug("rules", "calm", "still breeding new structures")

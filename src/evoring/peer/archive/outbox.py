@@ -32,6 +32,7 @@ class Outbox:
         self.unacknowledged: set[bytes] = set()  # submitted ones that are on every disk with room, which are too few
         self.delivered: dict[bytes, Record] = {}
         self.expected: dict[bytes, tuple[Rank, float]] = {}  # held by the evaluator's check, and since when
+        self.highest_score = -math.inf  # of all that were posted
         self.posted = AutoResetEvent()
         self._ctx = ctx
         self._register = register
@@ -76,6 +77,7 @@ class Outbox:
 
     def post(self, record: Record, submitted: bool = False, late: bool = False) -> None:
         """A result that ties with the floor is left out, or a plateau would go on replacing its leaders."""
+        self.highest_score = max(self.highest_score, self.rank(record)[0])
         if submitted:
             self.submitted.add(record.id)
         if submitted or self.rank(record)[0] > self.floor_score:

@@ -120,6 +120,13 @@ class Breeder:
         return self._repeats.stuck and not (self._evaluating or self._state.inherited or self.failures.to_retry)
 
     @property
+    def dryness(self) -> int:
+        """As that of `Repeats`, but a child that waits counts as found, and one to retry as not stuck."""
+        if self._state.inherited or self.failures.due:
+            return 0
+        return min(self._repeats.dryness, 1) if self.failures.to_retry else self._repeats.dryness
+
+    @property
     def rate(self) -> float:
         """Evaluations a second, if it lacks no work."""
         return self.slots / self._cost_s
@@ -309,7 +316,7 @@ class Breeder:
     def _on_bred(self, output: Bred | Evaluated | Failed) -> None:
         island, parents = self._breeding.pop(output.job)
         if isinstance(output, Failed) and output.infeasible:
-            self._repeats.note_repeat(island, at_random=not parents)
+            self._repeats.note_repeat(island, at_random=not parents, is_infeasible=True)
         elif isinstance(output, Failed):
             self.failures.note(None, output)
         elif isinstance(output, Bred):

@@ -3,6 +3,8 @@
 That need not mean that the search space has run out. `random` may give a single minimal structure, which another peer
 is evaluating, or these islands may have converged while others have not. So a peer that is *stuck* draws from the
 archive and tries again now and then. Only `Termination` sees whether every peer is stuck.
+
+A draw that raises `Infeasible` says far less than a repeat does, since an endless space may have few feasible points.
 """
 
 import asyncio
@@ -14,6 +16,7 @@ from evoring.peer.waiting import AutoResetEvent
 
 MANY = 100
 STUCK = 2000
+INFEASIBLE_PER_REPEAT = 25
 REST_S = 1.0
 
 
@@ -25,11 +28,18 @@ class Repeats:
         self._migration = migration
         self._wake = wake
         self._in_a_row = 0
+        self._infeasible = 0  # of those
         self._random_in_a_row = 0
+        self._drawing = False
 
     @property
     def stuck(self) -> bool:
-        return self._in_a_row >= (STUCK if self._islands.records else MANY)
+        return self._in_a_row - self._infeasible + self._infeasible // INFEASIBLE_PER_REPEAT >= STUCK
+
+    @property
+    def dryness(self) -> int:
+        """0 if it finds new structures, 1 if it has not lately, and 2 if it is stuck."""
+        return (self._in_a_row >= MANY) + self.stuck
 
     def parents_from(self, island: int) -> int | None:
         """The island to take the parents of this island's next child from, or None for a random structure."""
@@ -40,21 +50,22 @@ class Repeats:
         return island if islands.size(island) else max(range(islands.count), key=islands.size)
 
     def note_new(self, at_random: bool) -> None:
-        self._in_a_row = 0
+        self._in_a_row = self._infeasible = 0
         if at_random:
             self._random_in_a_row = 0
 
-    def note_repeat(self, island: int, at_random: bool) -> None:
+    def note_repeat(self, island: int, at_random: bool, is_infeasible: bool = False) -> None:
         if not at_random:
             self._islands.note_attempt(island)
         self._in_a_row += 1
         self._random_in_a_row += at_random
-        if self.stuck and self._in_a_row % MANY == 0 and not self.resting:
-            self.resting = True
-            self._ctx.spawn(self._rest())
+        self._infeasible += is_infeasible
+        if self._in_a_row % MANY == 0 and not self._drawing and (self.stuck or not self._islands.records):
+            self._drawing, self.resting = True, self.stuck
+            self._ctx.spawn(self._draw())
 
-    async def _rest(self) -> None:
+    async def _draw(self) -> None:
         await asyncio.sleep(REST_S)
         await self._migration.unstick()
-        self.resting = False
+        self._drawing = self.resting = False
         self._wake.set()

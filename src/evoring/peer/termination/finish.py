@@ -19,6 +19,7 @@ from evoring.model.search import StopRules
 from evoring.peer.context import Context
 from evoring.peer.membership import peerset
 from evoring.peer.membership.config import Config, Phase
+from evoring.peer.membership.peerset import NOBODY, PeerSet
 from evoring.peer.quorum.reconfigure import Reconfigurer
 from evoring.peer.quorum.register import Committed, Register
 from evoring.peer.quorum.run_state import RunState
@@ -26,6 +27,7 @@ from evoring.peer.search.breeder import Breeder
 from evoring.peer.search.migration import Migration
 from evoring.peer.search.state import State
 from evoring.peer.snapshots.replicator import Replicator
+from evoring.peer.termination.clock import TICK_S
 from evoring.peer.termination.progress import ProgressTable
 from evoring.peer.termination.shares import Shares
 from evoring.peer.termination.token import lap_s
@@ -60,6 +62,7 @@ class Termination:
         self._replicator = replicator
         self._shares = shares
         self._all_stuck_since = math.inf
+        self._counted = 0  # of this session's evaluations, for the stall
         self._announced: str | None = None
         self._reconfigurer = reconfigurer
         self._wake = AutoResetEvent()
@@ -90,9 +93,10 @@ class Termination:
         counts = (self._progress.evaluations_of(peer) for peer in self._ctx.config.by_id)
         if rules.evaluations_per_peer and min(counts) >= rules.evaluations_per_peer:
             return f"every peer has made {rules.evaluations_per_peer:,} evaluations"
-        return self._ring_wide_reason(rules) or self._stall_reason(rules)
+        return self._ring_wide_reason(rules) or self._stall_reason(rules, NOBODY)
 
     def look(self) -> None:
+        self._count_the_stall()
         self._apply_ring_wide_rules()
         self._shares.look()
         if self.reason() or self._announced:
@@ -117,12 +121,12 @@ class Termination:
     async def on_heartbeat(self) -> None:
         """Once the run is ending, gathers done reports, and finishes it if it can."""
         register = self._register
-        is_ending = register.run_state.done or register.run_state.stop_reason or self._stall_reason(self.rules)
-        if register.finished or not is_ending:
+        is_ending = register.run_state.done or register.run_state.stop_reason
+        if register.finished or not (is_ending or self._stall_reason(self.rules, register.awaited)):
             return
-        # Only after a majority has answered: a side that is cut off does not hear of improvements.
+        # Only after a majority has answered: a side that is cut off may not know who is awaited.
         if await register.read_with_writeback(thorough=True):
-            self._stop_for(self._stall_reason(self.rules))
+            self._stop_for(self._stall_reason(self.rules, register.awaited))
         for pause_s in PROMOTION_PAUSES_S:  # the peers have just learned that it is time to archive the leaders
             if (
                 register.finished
@@ -136,19 +140,23 @@ class Termination:
             await asyncio.sleep(pause_s)
 
     async def follow_the_phase(self, finished: asyncio.Event) -> None:
-        register = self._register
+        register, clock = self._register, self._progress.clock
         while True:
             while not register.finished:
-                await self._finished.wait(3600)
-            self._progress.set_running(False)
-            self._ctx.log("finished", declared=self._reconfigurer.last_decided == self._ctx.config.version)
+                await self._finished.wait(self._ctx.tick_in(TICK_S))
+                clock.tick()
+            clock.set_running(False)
             continuation = self._ctx.config.continuation
+            if declared := self._reconfigurer.last_decided == self._ctx.config.version:
+                clock.fixes = continuation + 1
+            self._ctx.log("finished", declared=declared)
             await within(FLUSH_S, register.sync())  # if no disk has it, a restarted ring finishes again
             finished.set()
             while register.finished and self._ctx.config.continuation == continuation:
                 await self._finished.wait(3600)
             finished.clear()
-            self._progress.set_running(True)
+            clock.fixes = max(clock.fixes, continuation + 1)  # in case the declarer's count comes only now
+            clock.set_running(True)
             self._ctx.log("continued")
             self._wake.set()
 
@@ -203,10 +211,21 @@ class Termination:
         if reason and config.phase == Phase.RUNNING and self._ctx.me in config.by_id and not run_state.stop_reason:
             self._register.merge(RunState(rules_version=run_state.rules_version, rule_met=reason))
 
-    def _stall_reason(self, rules: StopRules) -> str | None:
-        best, limit = self._register.run_state.best, rules.evaluations_without_improvement
-        made = self._progress.others_evaluations + self._state.evaluations
-        if best and limit and self._progress.since_improvement(best.score, made)[0] >= limit:
+    def _count_the_stall(self) -> None:
+        ctx, state, best = self._ctx, self._state, self._register.run_state.best
+        stall, clock, made = self._progress.stall, self._progress.clock, state.vector.current.evaluations
+        is_improved = stall.note_scores(best.score if best else -math.inf, state.outbox.highest_score)
+        if not is_improved and made > self._counted and ctx.me in ctx.members.positions:
+            stall.count(ctx.members.positions[ctx.me], made - self._counted)
+        self._counted, elapsed_s = made, clock.elapsed_s
+        if clock.is_current:
+            stall.note_time(elapsed_s)
+        if state.is_restored and (limit := self.rules.evaluations_without_improvement):
+            being_checked = (rank[0] for rank, _ in state.outbox.expected.values())
+            stall.confirm(ctx.me, limit, max(being_checked, default=-math.inf))
+
+    def _stall_reason(self, rules: StopRules, confirmed_by: PeerSet) -> str | None:
+        if (limit := rules.evaluations_without_improvement) and self._progress.stall.is_confirmed(limit, confirmed_by):
             return f"the best has not improved in {limit:,} evaluations"
         return None
 

@@ -4,7 +4,6 @@ Nothing here is needed for a right answer; what is (done, retired, the stop, the
 """
 
 import itertools
-import math
 import typing
 from collections.abc import Callable, Iterable, Mapping
 
@@ -20,6 +19,8 @@ from evoring.peer.quorum.imports import Reach
 from evoring.peer.restart.survey import Heard
 from evoring.peer.rpc.calls import Message
 from evoring.peer.snapshots.manifest import Losses, Session
+from evoring.peer.termination.clock import RunClock
+from evoring.peer.termination.stall import Improvement, Stall
 from evoring.peer.waiting import now
 
 KEY = "ledger"
@@ -76,14 +77,6 @@ class Row(Message, frozen=True, gc=False):
         return Totals(self.evaluations, self.failures, self.infeasible, self.pruned, losses.recovered, losses.lost)
 
 
-class Improvement(Message, frozen=True, order=True):
-    """When a token's holder first knew this best. Of two accounts the later wins, so no run is stopped early."""
-
-    score: float = -math.inf
-    evaluations: int = 0
-    elapsed_s: float = 0.0
-
-
 class Sample(Message, frozen=True):
     elapsed_s: float
     evaluations: int
@@ -108,6 +101,7 @@ class ProgressSnapshot(Message, frozen=True):
     improvement: Improvement = Improvement()
     former: dict[int, Totals] = msgspec.field(default_factory=dict)  # of former members, beyond the config's credit
     sharing: int = 0
+    fixes: int = 0  # of `elapsed_s`; see `clock`
 
 
 def former_total(config: Config, known: Mapping[int, Totals]) -> Totals:
@@ -119,7 +113,8 @@ class ProgressTable:
         self.rows: dict[int, Row] = {}
         self.history: list[Sample] = []
         self.others_evaluations = 0
-        self.improvement = Improvement()
+        self.clock = RunClock()
+        self.stall = Stall()
         self.sharing = 0  # the highest number of one; see `shares`
         self.causes: tuple[Cause, ...] = ()  # of the latest failures, newest first
         self.builds: dict[int, Build] = {}
@@ -129,14 +124,10 @@ class ProgressTable:
         self._ctx = ctx
         self._own_row = own_row
         self._on_merged = on_merged
-        self._elapsed_s = 0.0
-        self._running_since: float | None = None
-        self._is_current = False  # until it has heard from the ring, its clock lacks the time that it was down
 
     @property
     def elapsed_s(self) -> float:
-        """Counted by each peer's monotonic clock, so time during which the whole ring was down is left out."""
-        return self._elapsed_s + (0.0 if self._running_since is None else now() - self._running_since)
+        return self.clock.elapsed_s
 
     @property
     def evaluations_per_minute(self) -> float:
@@ -145,14 +136,7 @@ class ProgressTable:
         return sum(row.per_hour for row in live if row.incarnation == members.incarnation_of(row.peer)) / 60
 
     def set_running(self, running: bool) -> None:
-        self._elapsed_s, self._running_since = self.elapsed_s, now() if running else None
-
-    def since_improvement(self, best_score: float, evaluations: int) -> tuple[int, float]:
-        """Evaluations and seconds."""
-        last = self.improvement
-        if best_score > last.score:
-            return 0, 0.0
-        return max(0, evaluations - last.evaluations), max(0.0, self.elapsed_s - last.elapsed_s)
+        self.clock.set_running(running)
 
     def heard_of(self, peer: int) -> list[Heard]:
         rows = (self.rows.get(peer), *self._displaced.get(peer, {}).values())
@@ -203,7 +187,8 @@ class ProgressTable:
         self.builds = {key: build for key, build in self.builds.items() if key in named}
         displaced = tuple(row for sessions in self._displaced.values() for row in sessions.values() if with_history)
         history = list(self.history) if with_history else []
-        rest = self.causes, displaced, self.builds, self.improvement, dict(self._former), self.sharing
+        improvement = self.stall.snapshot(self._ctx.config.by_id)
+        rest = self.causes, displaced, self.builds, improvement, dict(self._former), self.sharing, self.clock.fixes
         return ProgressSnapshot(rows, self.elapsed_s, history, *rest)
 
     def merge(self, snapshot: ProgressSnapshot) -> None:
@@ -230,15 +215,18 @@ class ProgressTable:
         gone = list(filter(config.is_former, rows.keys() - config.by_id.keys()))
         self.note_former([*((peer, rows.pop(peer).totals) for peer in gone), *snapshot.former.items()])
         self._displaced = {peer: sessions for peer, sessions in self._displaced.items() if peer in rows}
-        self.others_evaluations = self.total.evaluations - self.totals().get(self._ctx.me, Totals()).evaluations
-        self._elapsed_s += max(0.0, snapshot.elapsed_s - self.elapsed_s)
-        self.improvement = max(self.improvement, snapshot.improvement)
+        made = self.total.evaluations
+        self.others_evaluations = made - self.totals().get(self._ctx.me, Totals()).evaluations
+        fixes = self.clock.fixes
+        self.clock.merge(snapshot.fixes, snapshot.elapsed_s)
+        self.stall.merge(snapshot.improvement, made)
         self.sharing = max(self.sharing, snapshot.sharing)
         if snapshot.causes != self.causes:
             self._merge_causes(snapshot.causes)
         if snapshot.history:
             self._merge_history(snapshot.history)
-        self._is_current = True
+        if snapshot.fixes != fixes:
+            self.history = [sample for sample in self.history if sample.elapsed_s <= self.elapsed_s]
         self._on_merged()
 
     def note_failure(self, error: str) -> None:
@@ -261,9 +249,9 @@ class ProgressTable:
         return self._ctx.members.is_alive(peer) and now() - self._displaced_at.setdefault(peer, now()) > REPORTED_S
 
     def record_sample(self, evaluations: int, best_score: float | None) -> None:
-        if not self._is_current:
-            return
         history, elapsed_s, per_minute = self.history, self.elapsed_s, self.evaluations_per_minute
+        if not self.clock.is_current:
+            return
         sample = Sample(elapsed_s, evaluations, best_score, per_minute)
         sample = sample.after(history[-1]) if history else sample
         if len(history) > 1 and (span_s := elapsed_s - history[-2].elapsed_s) < elapsed_s / HISTORY_SAMPLES:
@@ -277,7 +265,7 @@ class ProgressTable:
     async def load(self) -> None:
         if snapshot := await self._ctx.store.get(KEY, ProgressSnapshot):
             self.merge(snapshot)
-            self._is_current = False
+            self.clock.is_current = False
 
     async def save(self, commit_delay_s: float = 0.0) -> None:
         await self._ctx.store.put(KEY, self.snapshot(with_history=True), commit_delay_s)

@@ -16,7 +16,7 @@ from evoring.peer.search.known import KnownIds
 from evoring.peer.search.state import State
 from evoring.peer.snapshots.replicator import Replicator
 from evoring.peer.termination.finish import Termination
-from evoring.peer.termination.progress import OUTCOMES, SAMPLE_EVERY_S, Improvement, ProgressTable, Row
+from evoring.peer.termination.progress import OUTCOMES, SAMPLE_EVERY_S, ProgressTable, Row
 from evoring.peer.termination.throughput import RateMeter
 from evoring.peer.termination.token import TokenRing
 
@@ -109,9 +109,6 @@ class ProgressReporter:
         # Being stuck outlasts a restart, or under churn the peers would never all be stuck at once.
         last = self._progress.rows.get(ctx.me)
         was_stuck = last is not None and last.stuck and last.evaluations == state.evaluations
-        best = self._register.run_state.best
-        if self._token.held and best and best.score > self._progress.improvement.score:
-            self._progress.improvement = Improvement(best.score, self.evaluations, self._progress.elapsed_s)
         islands = state.islands
         lineages = [head.lineage for head in islands.heads()]
         vitals, build = ctx.history.vitals()

@@ -37,6 +37,7 @@ class Use(Message, frozen=True):
     per_second: float  # 0 if it has no use for a share
     submitted: int = 0  # of those begun
     sharing: int = 0  # the highest that it knows of
+    dryness: int = 0  # the higher, the less likely it is to find anything to evaluate
 
 
 class Freeze(Query[dict[int, Use]], frozen=True):
@@ -154,9 +155,8 @@ class Shares:
         is_unused = self._share.limit > state.evaluations and now() - self._used_at > UNUSED_S
         rate = breeder.rate if self._may_work() and not is_unused else 0.0
         begun = max(breeder.begun, breeder.advanced if self._may_work() else 0)
-        use = Use(
-            state.evaluations, begun + state.reserved, rate, breeder.submitted + state.reserved, self._progress.sharing
-        )
+        submitted = breeder.submitted + state.reserved
+        use = Use(state.evaluations, begun + state.reserved, rate, submitted, self._progress.sharing, breeder.dryness)
         return {self._ctx.me: use} if state.is_restored else {}
 
     async def _freeze(self, request: Freeze) -> dict[int, Use]:
@@ -204,7 +204,8 @@ class Shares:
 
 def share_out(left: int, uses: Mapping[int, Use], absent: Mapping[int, int]) -> dict[int, int]:
     """Each peer's limit, such that all end together. `left` includes what is begun, and `absent` has counts."""
-    rates = {peer: use.per_second for peer, use in uses.items() if use.per_second}
+    dryness = min((use.dryness for use in uses.values() if use.per_second), default=0)
+    rates = {peer: use.per_second for peer, use in uses.items() if use.per_second and use.dryness == dryness}
     limits = {**absent, **{peer: use.made + use.begun for peer, use in uses.items()}}
     if (free := left - sum(use.begun for use in uses.values())) < 0:
         # An import's submits are never refused. One beyond the budget must leave no room for a child if it is dropped.
