@@ -3,7 +3,7 @@ VENV ?= .venv
 DIR ?= runs/pitch
 BIN := $(VENV)/bin
 
-.PHONY: run test lint
+.PHONY: run test known-issues lint
 
 # Runs the built-in pitch search on a local ring. Run again, it resumes; `make run DIR=runs/other` begins anew.
 run: $(VENV)/.installed
@@ -11,6 +11,10 @@ run: $(VENV)/.installed
 
 test: $(VENV)/.installed-dev
 	$(BIN)/pytest --numprocesses auto --maxprocesses 24 --dist worksteal $(ARGS)
+
+# Each shows a bug that the README lists, and is expected to fail. They run apart, since some overload the machine.
+known-issues: $(VENV)/.installed-dev
+	$(BIN)/pytest --numprocesses auto --maxprocesses 8 -rxX tests/known_issues
 
 lint: $(VENV)/.installed-dev
 	$(BIN)/ruff check .

@@ -1,5 +1,7 @@
 import os
+import re
 
+import pytest
 from hypothesis import HealthCheck, settings
 
 os.environ["ORT_DISABLE_TELEMETRY"] = "1"  # before a test imports onnxruntime
@@ -7,3 +9,15 @@ os.environ["ORT_DISABLE_TELEMETRY"] = "1"  # before a test imports onnxruntime
 # No property is about speed, so a busy machine must not fail one.
 settings.register_profile("untimed", deadline=None, suppress_health_check=[HealthCheck.too_slow])
 settings.load_profile("untimed")
+
+
+def pytest_addoption(parser):
+    parser.addoption("--only-skips", metavar="REGEX", help="fail every test that skips for another reason")
+
+
+@pytest.hookimpl(wrapper=True)
+def pytest_runtest_makereport(item):
+    report, expected = (yield), item.config.getoption("--only-skips")
+    if report.skipped and expected and not hasattr(report, "wasxfail") and not re.search(expected, report.longrepr[2]):
+        report.outcome, report.longrepr = "failed", f"This skip is not expected. {report.longrepr[2]}"
+    return report

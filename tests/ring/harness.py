@@ -12,11 +12,14 @@ from contextlib import ExitStack, contextmanager, suppress
 from pathlib import Path
 
 from evoring.client import Client
+from evoring.host.folder import DATABASE
 from evoring.launch.addresses import reserve
 from evoring.launch.folder import RingFolder
 from evoring.launch.process import PeerCommand, spawn
 from evoring.model.errors import NotFound, Unsure
 from evoring.model.files import load_run
+from evoring.peer.snapshots.store import read_everything
+from evoring.results.collect import untouched
 
 PATIENCE_S = 90.0
 
@@ -103,6 +106,19 @@ def until(condition, what, patience_s=PATIENCE_S):
 def events(path, name):
     lines = path.read_text(errors="replace").splitlines(keepends=True) if path.exists() else []
     return [event for line in lines if line.endswith("}\n") and (event := json.loads(line))["event"] == name]
+
+
+def saved_at(data, peer):
+    """The time of the newest state on a dead peer's own disk."""
+    with untouched(data / DATABASE) as connection:
+        return max(each.head.stamp.time for each in read_everything(connection)[0][peer].values())
+
+
+def is_of_an_intact_disk(report, saved_at):
+    """After a slow sync a successor may have a later state than that disk, and the report rightly says so."""
+    if report["source"] == "copy":
+        return report["outcome"] == "recovered" and report["state_time"] > saved_at
+    return report["outcome"] == "resumed"
 
 
 def contents(folder):
@@ -205,6 +221,15 @@ class Ring:
         shutil.copytree(self.data(peer), copy)
         process.send_signal(signal.SIGCONT)
         return copy
+
+    def holders(self, id, among):
+        """Each is asked, as `get` leaves out a holder that is slower than the others."""
+
+        def holds(peer):
+            with suppress(NotFound):
+                return self.clients[peer].get(id, local=True)
+
+        return [peer for peer in among if holds(peer)]
 
     def events(self, peer, name):
         return events(self.folder / f"events-{peer}.jsonl", name)

@@ -54,7 +54,7 @@ def test_a_ring_starts_with_what_is_there_grows_and_outlives_all_its_first_machi
     status = ask("status", *ring.at)
     assert (status["members"], status["down"], status["margin"], status["leaving"]) == ([3, 4, 5], [], 1, [])
     assert "Members    3-5 (epoch" in evoring("status", *ring.at).stdout
-    assert all(sorted(ring.anyone.get(id).holders) == [3, 4, 5] for id in kept)
+    assert all(ring.holders(id, later) == [3, 4, 5] for id in kept)
     assert ring.anyone.best().fitness >= best.fitness
     evoring("stop", *ring.at)
     ring.await_finish(*later)
@@ -126,10 +126,10 @@ def test_launchers_share_one_command_and_a_folder_and_leave_in_three_ways(tmp_pa
     for _ in range(3):
         launch("launch", run_file, *ANYWHERE, "--exit-when-finished", dir=tmp_path / "ring")
     assert ask("get", kept, *at, "--wait", 60)["structure"] == {"x": 99}
+    assert ask("status", *at, "--wait", 30)["members"] == sorted(ids[2:])
     evoring("stop", *at, "--wait", 60)
-    until(lambda: ask("status", *at, "--wait", 30)["state"] == "finished", "the finish")
-    assert ask("status", *at)["members"] == sorted(ids[2:])
     until(lambda: not one.pids(), "the peers to exit")
+    assert all(one.events(f"m{n}", "finished") and one.events(f"m{n}", "epoch")[-1]["members"] == 3 for n in (2, 3, 4))
     assert sorted(ask("get", kept, *at)["holders"]) == sorted(ids[2:])  # from their disks
 
     again = [

@@ -9,13 +9,10 @@ from contextlib import suppress
 from random import Random
 from threading import Event
 
-from evoring.host.folder import DATABASE
 from evoring.model.errors import Conflict, NotFound, Unsure
 from evoring.peer.membership.placement import ring_order
-from evoring.peer.snapshots.store import read_everything
 from evoring.pitch import PitchProblem
-from evoring.results.collect import untouched
-from tests.ring.harness import HOLD, ask, evoring, until, write_search
+from tests.ring.harness import HOLD, ask, evoring, is_of_an_intact_disk, saved_at, until, write_search
 
 # Real training, padded with sleep so that twelve peers fit on two cores.
 PITCH = """
@@ -67,12 +64,6 @@ def submit(ring, over):
     return acknowledged
 
 
-def saved_at(ring, peer):
-    """The time of the newest state on a dead peer's own disk."""
-    with untouched(ring.data(peer) / DATABASE) as connection:
-        return max(each.head.stamp.time for each in read_everything(connection)[0][peer].values())
-
-
 def has_logged_its_report(ring, peer):
     said, logged = ring.clients[peer].this_peer().restart, ring.events(peer, "restart")
     return said and logged and (said.life, said.message) == (logged[-1]["life"], logged[-1]["message"])
@@ -83,7 +74,7 @@ def crash(ring, disks, old):
     before = {peer: ring.evaluations(peer) for peer in disks}
     died = time.time()
     ring.kill(*disks)
-    saved = {peer: saved_at(ring, peer) for peer in disks}
+    saved = {peer: saved_at(ring.data(peer), peer) for peer in disks}
     witness = ring.clients[min(set(ring.ids) - set(disks))]
     until(lambda: set(disks) <= set(witness.status().down), "the deaths to be noticed")
     for peer, disk in disks.items():
@@ -100,11 +91,8 @@ def crash(ring, disks, old):
         reports = [report for report in ring.events(peer, "restart") if report["time"] > died]
         report = reports[-1]
         assert all(died - 15 <= each["state_time"] <= each["time"] for each in reports), (disk, reports)
-        if disk == "intact" and report["source"] == "copy":  # a successor had synced a later state than this disk
-            assert (report["outcome"], report["state_time"] > saved[peer]) == ("recovered", True), reports
-            assert report["evaluations"] >= before[peer] - 1, reports
-        elif disk == "intact":
-            assert (report["outcome"], report["source"]) == ("resumed", "disk"), reports
+        if disk == "intact":
+            assert is_of_an_intact_disk(report, saved[peer]), reports
             assert report["evaluations"] >= before[peer] - 1, reports
         else:
             assert {each["outcome"] for each in reports} == {"recovered"}, (disk, reports)

@@ -102,7 +102,8 @@ def test_a_stall_a_partition_and_a_blocked_finish(ring, page):
     bests = [sample.best for sample in ring.clients[0].ring().history if sample.best is not None]
     assert bests == sorted(bests) and bests[0] < bests[-1] == 0
 
-    ring.kill(2)
+    ring.processes[2].terminate()  # after a kill, a copy may be newer than its disk
+    ring.processes[2].wait()
     until(lambda: ring.anyone.stop() is None, "the stop")
     expect(page.locator("#obstacles .attention", has_text="cannot finish")).to_contain_text("Peers: 2.")
     expect_agreement(page, ring, "attention")

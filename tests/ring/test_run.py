@@ -7,7 +7,7 @@ import signal
 import pytest
 
 from evoring.client import Client
-from tests.ring.harness import ask, contents, evoring, refusal, until, write_search
+from tests.ring.harness import ask, contents, evoring, is_of_an_intact_disk, refusal, saved_at, until, write_search
 
 
 @pytest.mark.parametrize("peers", [1, 2, 3])
@@ -38,7 +38,8 @@ def test_the_disks_of_a_finished_ring_answer_as_its_peers_did(tmp_path, launch):
         entry = ask("get", best["id"], "--weights", tmp_path / "weights", *at)
         return best, entry, (tmp_path / "weights").read_bytes(), ask("top", "-k", 20, *at)
 
-    served = answers()
+    # `get` leaves out a holder that is slower than the others.
+    served = until(lambda: len((given := answers())[1]["holders"]) == 3 and given, "an answer from every holder")
     addresses = [word for where in launcher.folder.all_whereabouts().values() for word in ("--at", where.http)]
     evoring("export", launcher.folder.run_file, *addresses, "--out", tmp_path / "asked")
     launcher.process.terminate()
@@ -73,6 +74,7 @@ def test_killing_the_whole_ring_and_running_the_same_command_resumes_it(tmp_path
     best = ask("best", "--dir", ring, "--wait", 10)
     first.kill()
     first.kill_peers()
+    saved = [saved_at(first.folder.data(peer), peer) for peer in range(4)]
     assert "is running" in evoring("best", "--dir", ring, code=1).stderr  # the disks cannot be sure before the finish
 
     second = launch(*command, dir=ring)
@@ -80,7 +82,7 @@ def test_killing_the_whole_ring_and_running_the_same_command_resumes_it(tmp_path
     assert ask("get", best["id"], "--dir", ring, "--wait", 30)["structure"] == best["structure"]
     for peer in range(4):
         second.await_evaluations(peer, before[peer] + 20)
-        until(lambda peer=peer: second.events(peer, "restart")[-1]["outcome"] == "resumed", "a resumed peer")
+        until(lambda peer=peer: is_of_an_intact_disk(second.events(peer, "restart")[-1], saved[peer]), "its report")
         assert second.events(peer, "restart")[-1]["evaluations"] >= before[peer] - 1
     evoring("stop", "--dir", ring)
     printed = second.wait()
