@@ -27,6 +27,8 @@ With half or fewer lost, every majority that ever synced a value includes a good
 
 Only `cp` over `peer.db` alone, with the rest of the folder left as it is, goes unseen. It is then as a snapshot.
 
+A running peer whose database is deleted writes it again, under a new inode. At first that made it a copy, and a lone peer refused reads after its next start. It now carries the mark over.
+
 ## Snapshots
 
 While the later members are silent, no protocol can help. Take a ring of three that loses power at the moment of a snapshot, and the same ring that instead grows to seven and is then put back to it.

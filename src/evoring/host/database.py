@@ -44,10 +44,14 @@ class Outcome(NamedTuple):
 
 
 class Hooks(NamedTuple):
-    """`check` may refuse a file that has just been opened. `sign` ends each transaction."""
+    """`check` may refuse a file that has just been opened. `sign` ends each transaction.
+
+    `adopt` is the first work in a file that has taken the place of a deleted one, with all that it held.
+    """
 
     check: Work = lambda connection: None
     sign: Work = lambda connection: None
+    adopt: Work = lambda connection: None
 
 
 NO_HOOKS = Hooks()
@@ -147,6 +151,7 @@ class Database:
             except DiskDamaged:
                 if self._lost_connection() is None or self.rebuild(_copy).error:
                     raise
+                self._transact([self._hooks.adopt])
 
     def _lost_connection(self) -> sqlite3.Connection | None:
         """Unless another file has taken the name, which is never overwritten unread, nor given this one's log."""

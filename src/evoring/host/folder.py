@@ -46,6 +46,7 @@ class DataFolder:
         self.is_fresh = True
         self.peer = peer  # if none is given, the last that the folder has had
         self.ids = frozenset(() if peer is None else (peer,))  # all that it has had
+        self.marks: set[str] = set()  # all that it has shown to this process
         self.run_id = run_id
         self._run = quote(run_id, safe="")[:200]
         self._lock: int | None = None
@@ -79,7 +80,9 @@ class DataFolder:
     def mark(self) -> str:
         """Empty if it cannot be told."""
         with contextlib.suppress(OSError):
-            return f"{(self.path / ORIGINAL).stat().st_ctime_ns} {(self.path / DATABASE).stat().st_ino}"
+            mark = f"{(self.path / ORIGINAL).stat().st_ctime_ns} {(self.path / DATABASE).stat().st_ino}"
+            self.marks.add(mark)
+            return mark
         return ""
 
     def note_id(self, peer: int) -> None:

@@ -25,7 +25,7 @@ def owner_of(connection: sqlite3.Connection) -> Owner | None:
 
 
 def owned(folder: DataFolder) -> Hooks:
-    return Hooks(partial(_check, folder), partial(_sign, folder))
+    return Hooks(partial(_check, folder), partial(_sign, folder), partial(_adopt, folder))
 
 
 def _check(folder: DataFolder, connection: sqlite3.Connection) -> None:
@@ -49,3 +49,9 @@ def _sign(folder: DataFolder, connection: sqlite3.Connection) -> None:
     owner = Owner(folder.run_id, folder.ids | before.ids if before else folder.ids)
     if owner != before and schema.is_current(connection):
         meta.put(connection, KEY, owner)
+
+
+def _adopt(folder: DataFolder, connection: sqlite3.Connection) -> None:
+    """A file that this process has written again is no backup, though the folder has another mark with it."""
+    if schema.is_current(connection) and meta.get(connection, meta.MARK, str) in folder.marks:
+        meta.put(connection, meta.MARK, folder.mark())
