@@ -47,6 +47,8 @@ def drill(
     *,
     variant: Annotated[Variant, Parameter(name="*")] = _AS_WRITTEN,
     cost: Cost = "slept",
+    # Keeps peers from taking each other's cores; the gain was not measured. It is off since it needs a core for each
+    # evaluator. Turn it on to measure with a burnt cost. See journal/six-hundred.md.
     pin: bool = False,
     bare_s: float = 0.0,
     dir: Path | None = None,

@@ -33,8 +33,13 @@ class Exiting:
         How long a peer has after SIGTERM, before it may be killed. Running evaluations may use most of it.
     """
 
+    # It gives a batch job's machines back, which needed no measuring. It is off so that a finished ring can be read and
+    # continued. Turn it on under a scheduler. See journal/launcher.md.
     exit_when_finished: bool = False
     linger_s: Seconds = LINGER_S
+    # A machine that goes for good then costs no copy and no vote: 252 of 252 left with notice, the slowest in 4.6 s. It
+    # is off since a restart or a requeue would move each peer's data away and back. Turn it on for spot machines.
+    # See journal/start-and-notice.md and journal/long-run.md.
     leave_on_exit: bool = False
     grace_s: Seconds = 20.0
 

@@ -30,7 +30,7 @@ def fork(
     out: Path,
     search: Path | None = None,
     peers: int | None = None,
-    rescore: bool = False,
+    rescore: bool = False,  # see `Fork.rescore`
     drop_peer: tuple[int, ...] = (),
     drop_code: tuple[str, ...] = (),
     folders_in: Old = None,

@@ -35,6 +35,8 @@ def predict(
     step_s: reading.StepS = None,
     where: reading.Where = None,
     encoding: reading.Encoding = None,
+    # Gives predictions for a log that lacks an input; their error was not measured. It is off since they would be worse
+    # without a word. Turn it on if a sensor is known to be absent. See journal/pitch-model.md.
     allow_missing: bool = False,
 ) -> None:
     """

@@ -45,6 +45,8 @@ def run(
     peers: int | None = None,
     dir: Path = Path("runs/default"),
     evaluators: Annotated[int, Parameter(validator=validators.Number(gte=1))] = 1,
+    # Keeps the dashboard and the API up after the finish; there is no gain to measure. It is off so that a script goes
+    # on. Turn it on to look at a short run. See journal/launcher.md.
     keep_serving: bool = False,
     old: fork.Old = None,
 ) -> None:

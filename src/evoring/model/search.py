@@ -30,12 +30,21 @@ class ProblemSettings(Section, frozen=True):
     # The problem's code runs in this folder and imports from it. It may differ between machines; empty: no folder.
     directory: str = ""
     threads: Annotated[int, Meta(ge=1, le=4096)] = 1  # of BLAS and OpenMP, in each evaluator
-    noisy: bool = False  # two evaluations of one structure may differ, so machines are compared only by their hashes
+    # On, two evaluations of one structure may differ, and machines are compared only by their hashes. That lets such a
+    # function run at all, and `minimize` then repeats its leaders, for a true loss about 30% lower. It is off since
+    # hashes find fewer wrong machines than a repeated score does. Turn it on only if the fitness varies.
+    # See journal/one-fitness.md and journal/noisy-winner.md.
+    noisy: bool = False
     tolerance: Annotated[float, Meta(ge=0, le=1e9)] = (
         1e-4  # by which they may differ otherwise, as a share of the fitness
     )
-    gpus: Annotated[float, Meta(ge=0, le=1024)] = 0.0  # for each evaluator; 0.5: two share one; 0: none is assigned
-    prune: bool = False  # `trial().report` may end an evaluation that lags behind
+    # For each evaluator; 0.5: two share one. It keeps evaluators from crowding one GPU, a gain that was never measured.
+    # At 0 none is assigned, as most problems need none. Set it if yours trains on one. See journal/long-evaluations.md.
+    gpus: Annotated[float, Meta(ge=0, le=1024)] = 0.0
+    # On, `trial().report` may end an evaluation that lags behind. About nine in ten then end early; the gain in loss
+    # over no pruning was not measured. It is off since it can drop a slow starter, and people also report only for the
+    # timeout. Turn it on if early reports foretell the last. See journal/long-evaluations.md.
+    prune: bool = False
     prune_after: Annotated[float, Meta(gt=0, le=1e18)] = 3.0  # the first step at which it may
     trials_dir: str = ""  # for checkpoints and rungs; empty: in the launcher's folder, or else in the peer's
     checkpoint_mb: Annotated[float, Meta(gt=0, le=1e12)] = 20_000.0  # for each evaluation
@@ -58,7 +67,10 @@ class IslandSettings(Section, frozen=True):
     exchange_every: Whole = 50  # has no effect, but every run file of 0.2.0 names it
     draw_every: Whole = 50  # the most evaluations between draws from the leaderboard; 0: never
     parents: Annotated[int, Meta(ge=2, le=1000)] = 2  # `breed` gets two tournament winners, then the island's best
-    lookahead: Whole = 0  # the most children under way for each evaluator; 0: no limit of its own
+    # The most children under way for each evaluator. Fewer have fresher parents: with `minimize`'s operators, the mean
+    # log10 of the best loss was -4.3 at 1, -2.1 at 4 and 0.3 at 16. At 0 there is no limit, so that quick evaluations
+    # never wait for a claim. Set it if `breed` fits a model to its parents. See journal/operators.md.
+    lookahead: Whole = 0
 
     @property
     def refusal(self) -> str | None:
@@ -78,7 +90,10 @@ class HistorySettings(Section, frozen=True):
 
 
 class MemberSettings(Section, frozen=True, omit_defaults=True):
-    retire_after_s: Annotated[float, Meta(ge=0, le=1e12)] = 0.0  # a standing order for peers that are down; 0: none
+    # A standing order to retire peers that are down for so long. With it and `--leave-on-exit`, 40 machines that were
+    # replaced in waves finished with no operator, in 3 runs of 3. At 0 there is none, since retiring a peer gives up
+    # its disk. Set it where machines vanish for good. See journal/next-config.md and journal/long-run.md.
+    retire_after_s: Annotated[float, Meta(ge=0, le=1e12)] = 0.0
 
 
 class StopRules(Section, frozen=True, omit_defaults=True):
@@ -105,7 +120,10 @@ class Fork(Section, frozen=True, omit_defaults=True, kw_only=False):
     peers: Annotated[int, Meta(ge=0, le=limits.PEERS)] = 0
     population: Count = 1
     sign: float = 1.0
-    rescore: bool = False  # the problem is known to differ
+    # On, every old result is scored again. That covers a change of data which the hashes and a sample of results miss;
+    # its gain was not measured. It is off since it costs an evaluation for each result. Turn it on if the problem is
+    # known to differ, or a stranger may have run a peer. See journal/forks.md.
+    rescore: bool = False
     drop_peers: tuple[int, ...] = ()
     drop_code: tuple[str, ...] = ()
     without: tuple[Annotated[int, Meta(ge=0, lt=limits.IDS)], ...] = ()  # old peers whose folders have been given up
