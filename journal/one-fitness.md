@@ -45,8 +45,8 @@ Choices that were not obvious:
 
 - **The worker holds a doubtful result, not the peer.** The worker takes no other job, so no order of results is disturbed. A result under which an input changed is
   not spooled, since the edit may be undone before the next start. A wild record is.
-- **Any one of several samples is enough, and one sample alone convicts nobody.** Selection gathers flukes at the top. The price is an edit that touches only the very best.
-- **`init` takes the median of up to five results.** The reference scales the tolerance. For a quadratic loss in float32, 7% of single draws are too near 0 for that.
+- **Any one of several samples is enough, and one sample alone convicts only after an edit.** Selection gathers flukes at the top. The price is an edit that touches only the very best.
+- **`init` takes the median of up to five results.** The reference scales the tolerance, up to a size of 1. For a quadratic loss in float32, 7% of single draws are too near 0 for that.
 - **The run file names the data files that its hash covers.** Otherwise a log that the source names, and that exists only after the first evaluation, would change the hash and stop a noisy run.
 - **A refusal is remembered,** or a restart would trust the unchanged fingerprint.
 
@@ -77,7 +77,7 @@ It is stopped right after. A wild record is in no list until it has passed, whic
 ## What is left
 
 A machine that goes wrong while it runs, with no file changed, is found by its first wide record or within 2,000 references' worth of time. Its scores count
-until then. With evaluations over 10 s, a difference that no hashed file shows, such as an environment variable, passes at the start. A run file with
+until then. With evaluations over 10 minutes, or noisy ones, a difference that no hashed file shows, such as an environment variable or data that only another program opens, passes at the start. So does one among the founders of a slow run, in a file that `init` did not see. A run file with
 neither reference nor hash takes its fitness from whoever founds the ring.
 
 ## When a machine is checked
@@ -85,10 +85,11 @@ neither reference nor hash takes its fitness from whoever founds the ring.
 | When | What is evaluated again |
 |---|---|
 | A restart with the same code, data, environment and machine | Nothing |
-| A new machine or data folder | The reference, once for all evaluators. Nothing, if that takes over 10 s and the hash of the code and data is the run's |
+| A new machine or data folder | The reference, once for all evaluators. If it comes out only nearly, one of the best results too. Nothing, if an evaluation takes over 10 minutes and the hash of the code and data is the run's |
 | The code or a data file has changed, also under a running peer | The reference, and one of the peer's three best results with its parents. A newcomer fetches those from the ring |
 | A record by 3 times the usual distance from the best, or the peer's first in 4,000 results | The reference, after the record has been handed over |
 | A *wild* record: by 30 times that distance, and by as much as the best itself | The record and the reference, before the record counts. It is in the spool meanwhile |
+| The best has become so small that the last repeat's error would not pass | One of the best results |
 | While running | The reference, for 0.05% of the time |
 
 These evaluations are in no count, budget or history, and have `EVORING_CHECK=1` in their environment. A score that differs is
@@ -97,5 +98,6 @@ tried again, so one fluke stops nobody. An evaluation that fails, say for a miss
 If an evaluation takes over 10 s, `init` records only the hash, and the run's first two results take the reference's place. They also do in
 a run file from before 0.3.0, and in `minimize`. Until those results exist, a machine with another hash waits for them.
 
-Files count if Python opens them, or if the source or an option names them. The hash leaves out comments, installed packages, and
-files that the problem writes. A machine that goes wrong with no such file changed is found by the last three rows, and its scores count until then.
+Files count if Python opens them, up to 1,000, or if the source or an option names them, and so on through the scripts and modules among those.
+In a noisy or slow run, peers note the files and the outputs that `init` did not see, and tell newcomers. The hash leaves out comments, installed packages, and
+files that the problem writes. A machine that goes wrong with no such file changed is found by the last four rows, and its scores count until then.

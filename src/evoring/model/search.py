@@ -138,6 +138,7 @@ class Reference(Section, frozen=True, omit_defaults=True, kw_only=False):
     structure: str = ""  # JSON; empty if there is no result that is known to repeat
     fitness: float = 0.0
     weights: bytes = b""  # only if the problem has `rescore`
+    files: dict[str, str] = {}  # digests of `data_files` and of data outside the problem's folder
 
     def record(self) -> Record | None:
         if not self.structure:

@@ -13,15 +13,18 @@ from pathlib import Path
 import msgspec
 from msgspec.structs import replace
 
+from evoring.host.evaluator.check import Repeat, Subject
 from evoring.host.evaluator.child import WorkerProcess
 from evoring.host.evaluator.devices import environment_of, within_gpus
+from evoring.host.evaluator.hashing import advice_for, hash_for
 from evoring.host.evaluator.pool import WorkerPool
 from evoring.host.evaluator.probe import check_identity
 from evoring.host.evaluator.seeding import without_seeds
 from evoring.host.resources import allowed_cores
-from evoring.model.candidate import Candidate, Structure, canonical
+from evoring.model.candidate import Candidate, Result, Structure, canonical
 from evoring.model.errors import EvaluationFailed, InvalidInput, NotFound
 from evoring.model.export import Reevaluated
+from evoring.model.record import seal
 from evoring.model.search import Run
 from evoring.peer.ports import Evaluate, Evaluated, Failed, Output
 from evoring.results.halving import field_for, measure, successive_halving
@@ -39,7 +42,8 @@ def reevaluate(
     leaders = leaders[: min(run.archive.size, field_for(budget - measuring))]
     _check(leaders)
     sign, errors = run.problem.sign, list[str]()
-    with evaluators(run, min(workers or max(1, allowed_cores() // run.problem.threads), budget)) as evaluate:
+    workers = min(workers or max(1, allowed_cores() // run.problem.threads), budget)
+    with evaluators(run, workers, leaders[0]) as evaluate:
 
         def sample(indices: list[int]) -> list[float | None]:
             report(f"{len(indices):,} evaluations of the best {len(set(indices)):,}")
@@ -78,11 +82,13 @@ def _check(leaders: Sequence[Candidate]) -> None:
 
 
 @contextmanager
-def evaluators(run: Run, workers: int) -> Iterator[Evaluator]:
-    """Of this machine, outside any ring."""
+def evaluators(run: Run, workers: int, leader: Candidate | None = None) -> Iterator[Evaluator]:
+    """Of this machine, outside any ring. With a `leader` of the run, they must have the run's fitness function."""
     numbers = itertools.count()
     with asyncio.Runner() as runner, ExitStack() as held:
         pool = runner.run(_pool(run, workers, held))
+        if leader and run.reference.hashes:
+            runner.run(_refuse_another_fitness(run, pool.first_worker, leader))
 
         def evaluate(structures: Sequence[tuple[bytes, Structure]]) -> list[Output]:
             jobs = [Evaluate(next(numbers), id, msgspec.json.encode(structure), ()) for id, structure in structures]
@@ -99,6 +105,20 @@ async def _pool(run: Run, workers: int, held: ExitStack) -> WorkerPool:
     for process in processes:
         check_identity(process.wait_until_loaded(), identity)
     return held.enter_context(closing(WorkerPool(processes, identity, spool)))
+
+
+async def _refuse_another_fitness(run: Run, worker: Subject, leader: Candidate) -> None:
+    """An evaluation shows which files are the problem's outputs, and, without noise, whether an edit matters."""
+    if (await hash_for(run.reference, {}, worker.hash)).hash in run.reference.hashes:
+        return
+    result = Result(leader.fitness, leader.weights)
+    again = await worker.repeat((seal(bytes.fromhex(leader.id), canonical(leader.structure), (), result),), 0.0)
+    if isinstance(again, Repeat) and again.agrees and not run.problem.noisy:
+        return
+    if not (found := await hash_for(run.reference, {}, worker.hash)).hash:
+        raise InvalidInput(f"cannot read {', '.join(sorted(set(found.data_files) - found.files.keys()))}")
+    if found.hash not in run.reference.hashes:
+        raise InvalidInput(f"the problem's code or data is not the run's. {advice_for(found.hash)}")
 
 
 async def _evaluate(pool: WorkerPool, jobs: list[Evaluate]) -> list[Output]:

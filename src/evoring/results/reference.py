@@ -8,10 +8,11 @@ from msgspec.structs import replace
 
 from evoring.host.evaluator.check import TRIES
 from evoring.host.evaluator.pool import WorkerPool
+from evoring.host.evaluator.protocol import Hash, Hashed
 from evoring.host.resources import peak_memory
 from evoring.model.errors import InvalidInput
 from evoring.model.search import SLOW_REFERENCE_S, ProblemSettings, Reference, Run
-from evoring.peer.ports import Bred, Breed, Evaluate, Evaluated, Failed
+from evoring.peer.ports import Bred, Breed, Evaluate, Evaluated, Failed, Output
 from evoring.results.trial import do, one_evaluator
 
 STRUCTURES = 5
@@ -27,16 +28,17 @@ def with_reference(run: Run) -> Run:
 async def _with_reference(run: Run) -> Run:
     async with one_evaluator(run.problem) as (pool, process):
         run = replace(run, identity=process.loaded.identity)
-        hashed = await pool.first_worker.hash(None)  # now, as the worker may be busy for hours
-        results, is_slow = await _some_results(pool)
-        if not results:  # a problem that only fails has yet to be mended, so its hash is not the run's
-            slow = Reference((hashed.hash,), hashed.data_files, SLOW_REFERENCE_S)
-            return replace(run, reference=slow) if is_slow else run
+        hashed = await pool.first_worker.hash(Hash(None))  # now, as the worker may be busy for hours
+        outputs, is_slow = await _some_outputs(pool)
+        hashed = hashed if is_slow else await pool.first_worker.hash(Hash(None))
+        if not (results := [each for each in outputs if isinstance(each, Evaluated)]):
+            # A problem that only fails has yet to be mended, so its hash is the run's only if nothing else can be.
+            is_sound = is_slow or run.problem.noisy or any(getattr(each, "infeasible", False) for each in outputs)
+            return replace(run, reference=_reference(hashed, SLOW_REFERENCE_S * is_slow)) if is_sound else run
         # The median, since the reference also gives the tolerance its scale.
         result = sorted(results, key=lambda each: abs(each.record.fitness))[len(results) // 2]
         run = replace(run, candidate_bytes=len(result.record.body), evaluator_bytes=peak_memory(process.pid))
-        hashed = hashed if is_slow else await pool.first_worker.hash(None)
-    reference, body = Reference((hashed.hash,), hashed.data_files, result.seconds), result.record.open()
+    reference, body = _reference(hashed, result.seconds), result.record.open()
     weights = body.weights if process.loaded.rescores else b""
     if not run.problem.noisy and await _repeats(run.problem, result) and len(weights) <= WEIGHTS_BYTES:
         structure = body.structure.decode()
@@ -44,20 +46,23 @@ async def _with_reference(run: Run) -> Run:
     return replace(run, reference=reference)
 
 
-async def _some_results(pool: WorkerPool) -> tuple[list[Evaluated], bool]:
+def _reference(hashed: Hashed, seconds: float) -> Reference:
+    return Reference((hashed.hash,), hashed.data_files, seconds, files=hashed.files)
+
+
+async def _some_outputs(pool: WorkerPool) -> tuple[list[Output], bool]:
     """Of random structures, and whether the time ran out."""
-    results: list[Evaluated] = []
+    outputs: list[Output] = []
     began = time.monotonic()
     with suppress(TimeoutError):
         async with asyncio.timeout(SLOW_REFERENCE_S):
             for seed in range(STRUCTURES):
-                if results and time.monotonic() - began > QUICK_S:
+                if any(isinstance(each, Evaluated) for each in outputs) and time.monotonic() - began > QUICK_S:
                     break
                 if isinstance(child := await do(pool, Breed(2 * seed, seed, ())), Bred):
-                    output = await do(pool, Evaluate(2 * seed + 1, child.id, child.structure, (), urgent=True))
-                    results += [output] if isinstance(output, Evaluated) else []
-        return results, False
-    return results, True
+                    outputs.append(await do(pool, Evaluate(2 * seed + 1, child.id, child.structure, (), urgent=True)))
+        return outputs, False
+    return outputs, True
 
 
 async def _repeats(settings: ProblemSettings, result: Evaluated) -> bool:

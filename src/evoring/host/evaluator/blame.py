@@ -19,7 +19,7 @@ class Blame:
 
     def judge(self, id: bytes, error: BaseException, raised: Raised) -> Raised:
         """A structure that meets the fault again, after another has got through, is its cause."""
-        if raised.infeasible or not _is_a_disk_fault(error):
+        if raised.infeasible or not is_a_disk_fault(error):
             return raised
         if self._failed_after.setdefault(id, self.successes) < self.successes:
             return raised
@@ -28,7 +28,7 @@ class Blame:
         return replace(raised, blames_machine=True)
 
 
-def _is_a_disk_fault(error: BaseException | None) -> bool:
+def is_a_disk_fault(error: BaseException | None) -> bool:
     """Libraries wrap it in errors of their own."""
     for _ in range(_CAUSES):
         if error is None:

@@ -4,7 +4,9 @@ It tests workers, and needs no other peer's opinion:
 
 - A worker with new inputs takes no job until it has reproduced the run's reference. If the code or the data has
   changed, it must reproduce one of the best results too. One worker passes for all that have the same inputs.
-- A result under which an input changed is still in flight until the worker has passed again.
+- An outcome under which an input changed is still in flight until the worker has passed again.
+- Where an evaluation cannot be the test, as it is noisy or slow, the hash is. Peers note the digests of files that
+  `init` did not see, and a machine on which one of those differs has another hash.
 - Now and then, and after a record by a wide margin, a worker reproduces the reference between two jobs.
 - The best never falls (P4), so a *wild* record, as when a loss drops to 0, is handed over only after that and a repeat.
   It is spooled at once, and the peer is told, as no list is exact without it.
@@ -23,18 +25,22 @@ from typing import NoReturn, Protocol
 
 import msgspec
 
-from evoring.host.evaluator.inputs import Fingerprints, changed
+from evoring.host.evaluator.hashing import Digests, advice_for, hash_for, with_news
+from evoring.host.evaluator.inputs import LATE_FILES, Fingerprints, changed, is_torn, last_states
 from evoring.host.evaluator.problem import is_close
-from evoring.host.evaluator.protocol import Hashed
+from evoring.host.evaluator.protocol import Hash, Hashed
 from evoring.host.evaluator.samples import Exchange, Sample, Samples
 from evoring.model.record import Record
 from evoring.model.search import SLOW_REFERENCE_S, Run
 from evoring.peer.ports import COMPLAINT, Evaluated, EventLog, Failed, Held, Network, PeerStopped
 
 TRIES = 3
-FINGERPRINTS = 64
+FINGERPRINTS = 64 + LATE_FILES
 HASHES = 16
 LONGEST_PAUSE_S = 30.0
+LARGEST_SCALE = 1.0  # a typical fitness may be a penalty, or a million times a good one
+ROUNDING_SCALE = 0.01  # of a typical fitness; the default tolerance makes that 8 steps of a float32
+AFFORDABLE_S = 600.0  # a newcomer with the run's hash repeats no longer evaluation
 WIDE_MARGIN = 3.0  # times the usual distance of a result from the best
 WILD_MARGIN = 30.0  # the same
 WILD_SHARE = 0.99  # and of the best itself
@@ -66,6 +72,7 @@ class Passes(msgspec.Struct, array_like=True, frozen=True):
     fingerprints: Fingerprints = ()
     hashes: tuple[str, ...] = ()
     standing: Standing = Standing.PASSED
+    files: Digests = {}  # that have been noted; see `hashing`
 
 
 class Repeat(msgspec.Struct, frozen=True):
@@ -77,7 +84,7 @@ class Repeat(msgspec.Struct, frozen=True):
 class Subject(Protocol):
     """One worker. If it dies, its pool cancels whatever awaits it."""
 
-    async def hash(self, data_files: tuple[str, ...] | None) -> Hashed: ...
+    async def hash(self, request: Hash) -> Hashed: ...
 
     async def repeat(self, sample: Sample, scale: float) -> Repeat | Failed: ...
 
@@ -99,9 +106,11 @@ class Check:
         self.pass_on: Callable[[Failed | Held], None] = lambda output: None  # the pool's way to the peer
         self._passes, self._samples = kept
         self._began_as = self._passes.standing
-        self.network = Exchange(network, seeds, lambda: (self._passes.hashes, self._samples))
+        self.network = Exchange(network, seeds, lambda: (self._passes.hashes, self._passes.files, self._samples))
         self._problem, self._sign, self._run = run.problem, run.problem.sign, run.reference
         self._reference = run.reference.record()
+        self._is_slow = run.reference.seconds >= SLOW_REFERENCE_S
+        self._notes_files = bool(run.reference.hashes) and (run.problem.noisy or self._is_slow)
         self._log = log
         self._keep = keep
         self._is_applicant = is_applicant
@@ -111,6 +120,7 @@ class Check:
         self._is_doubted = self._passes.standing != Standing.PASSED
         self._best = -math.inf
         self._usual_gap = 0.0
+        self._deviation = 0.0  # of the last repeat that agreed
         self._results = self._since_record = self._confirmed = 0
         self._unchecked_s = 0.0
         self._saved_at, self._is_saved = -math.inf, True
@@ -143,16 +153,23 @@ class Check:
             async with self._turn:
                 if not self.trusts(inputs):
                     inputs = await self._examine(worker, inputs)
+        if self._notes_files and not set(inputs) <= set(self._passes.fingerprints):
+            async with self._turn:
+                self._note_files((await worker.hash(Hash((), given=self._run.files | self._passes.files))).files)
         self._accept(inputs)
         self.has_passed.set()
+
+    async def vouches_for(self, worker: Subject, inputs: Fingerprints) -> bool:
+        """An outcome with these inputs. Not if they changed under it, or have changed once more."""
+        await self.admit(worker, inputs)
+        return self.trusts(inputs) and not is_torn(inputs)
 
     async def confirm(self, worker: Subject, sample: Sample, inputs: Fingerprints) -> Record | None:
         """What to hand over for a result that a worker has kept back. None: the job must be done again."""
         record, parents = sample[0], sample[1:]
-        await self.admit(worker, inputs)
-        if not self.trusts(inputs):  # they have changed once more
+        if not await self.vouches_for(worker, inputs):
             again = await self._repeat_in_turn(worker, sample)
-            if isinstance(again, Failed):
+            if isinstance(again, Failed) or is_torn(again.inputs):
                 return None
             record = again.record
         self._note_best(parents)
@@ -164,7 +181,7 @@ class Check:
         async with self._turn:
             if confirmed != self._confirmed:  # one record that passes releases all that have waited for it
                 return record
-            found = await self._repeats(worker, (record, *parents), insist=False)
+            found = await self._repeats(worker, (record, *parents), self._scale, insist=False)
             await self._reproduce(worker, self._typical(), suspects_results=True)
             self._stand(Standing.PASSED)
             self._confirmed += 1
@@ -185,13 +202,15 @@ class Check:
         self._note_best((record,))
         self._usual_gap += (gap - self._usual_gap) / min(self._results, 16)
         had_enough = self._samples.are_enough
-        self._is_saved &= result.is_loser or not self._samples.add((record, *parents), self._sign)
+        self._is_saved &= result.is_loser or not self._samples.add((record, *parents), self._sign, result.seconds)
         if not self._is_saved and (not had_enough or self._now() - self._saved_at > SAVE_EVERY_S):
             self.save()
         self._unchecked_s += result.seconds
         if self._reference is None and not had_enough and self._results == 1 and result.seconds < SLOW_REFERENCE_S:
             return True  # nobody has seen yet whether this fitness function repeats itself
         cost_s = self._run.seconds if self._reference else result.seconds
+        if self._hides_a_difference(self._best) and not self._turn.locked():
+            self._unchecked_s = math.inf
         if is_due := self._unchecked_s > max(RECHECK_AFTER_S, cost_s / RECHECK_SHARE):
             self._unchecked_s = 0.0
         return is_due
@@ -199,6 +218,9 @@ class Check:
     async def recheck(self, worker: Subject) -> None:
         async with self._turn:
             await self._reproduce(worker, self._typical(), insist=False, suspects_results=True)
+            if self._hides_a_difference(self._best):
+                await self._reproduce(worker, self._samples.best, insist=False, suspects_results=True)
+                self._deviation = 0.0
 
     async def works(self, worker: Subject) -> bool:
         """Whether a structure that has been evaluated before still can be."""
@@ -214,43 +236,72 @@ class Check:
     def save(self) -> None:
         if not self._is_saved:
             self._saved_at, self._is_saved = self._now(), True
-            self._keep(Samples(self._samples.first, self._samples.best))
+            self._keep(msgspec.structs.replace(self._samples))
 
     async def _examine(self, worker: Subject, inputs: Fingerprints) -> Fingerprints:
-        hash, passes = await self._hash(worker), self._passes
-        is_same = bool(hash) and hash in (*self._run.hashes, *passes.hashes)
+        found, passes = await self._hash(worker), self._passes
+        if self._notes_files and not (passes.hashes and found.hash in passes.hashes):
+            await self._fetch_samples(found.hash, self._problem.noisy or self._is_known(found.hash))
+            found = await self._hash(worker)
+        # The hash cannot cover every file that is first opened during an evaluation.
+        has_new_data = changed(inputs[1:], passes.fingerprints) and inputs[0] in passes.fingerprints
+        hash, hashes, inputs = found.hash, passes.hashes, found.inputs or inputs
+        is_same = self._is_known(hash) and not has_new_data
+        is_new_and_can_pay = not passes.hashes and 0 < self._samples.seconds < AFFORDABLE_S
         if self._problem.noisy:
             if self._run.hashes and hash not in self._run.hashes:
-                await self._refuse(
-                    "its code or data has changed, and noisy scores cannot show whether that matters",
-                    f'Restore them, or `evoring fork` the run. If the fitness is as it was, add "{hash}" to '
-                    "`hashes` under [reference] in the run file",
-                )
-        else:
-            # The hash cannot cover a file that is first opened during an evaluation.
-            is_same &= not (changed(inputs[1:], passes.fingerprints) and inputs[0] in passes.fingerprints)
-            is_slow = self._run.seconds >= SLOW_REFERENCE_S
-            if self._is_doubted or not (is_same and is_slow):
-                self._log("fitness_checking")
-                if not self._samples.are_enough and not (self._reference and is_same):
-                    await self._fetch_samples(hash, is_same)
-                for samples in (self._typical(), [] if is_same else self._samples.best):
-                    inputs = await self._reproduce(worker, samples) or inputs
-        hashes = (*(each for each in passes.hashes if each != hash), hash)[-HASHES:]
-        self._passes, self._is_doubted = Passes(passes.fingerprints, hashes), False
+                await self._refuse_hash(hash, "noisy scores cannot show")
+        elif self._is_doubted or is_new_and_can_pay or not (is_same and self._is_slow):
+            self._log("fitness_checking")
+            inputs = await self._test(worker, hash, is_same) or inputs
+            if not self._typical() and not self._is_known(hash):
+                was_running = self.has_passed.is_set() or self._is_doubted
+                if was_running and self._run.hashes and hash not in self._run.hashes:
+                    await self._refuse_hash(hash, "there is no result yet to show")
+                hashes = ()  # the run's fitness begins here, and may not be theirs
+                self._passes = Passes()
+        hashes = (*(each for each in hashes if each != hash), hash)[-HASHES:]
+        self._passes, self._is_doubted = Passes(self._passes.fingerprints, hashes, files=self._passes.files), False
+        self._note_files(found.files)
         self._accept(inputs)
-        self._keep(self._passes)
         self._log("fitness_verified", id=next((each[0].id.hex() for each in self._typical()), ""), hash=hash)
         return inputs
 
-    async def _hash(self, worker: Subject) -> str:
+    async def _test(self, worker: Subject, hash: str, is_same: bool) -> Fingerprints:
+        """Gives the inputs with which it passed, if there was anything to reproduce."""
+        if not (self._samples.are_enough or self._notes_files or (self._reference and is_same)):
+            await self._fetch_samples(hash, is_same)
+        inputs = await self._reproduce(worker, self._typical(), is_edited=not is_same)
+        if is_same and not self._hides_a_difference(0.0):
+            return inputs
+        if is_same and not self._samples.best:
+            await self._fetch_samples(hash, is_same)
+        scale = max(self._scale, ROUNDING_SCALE * self._typical_size * is_same)
+        inputs = await self._reproduce(worker, self._samples.best, scale=scale) or inputs
+        self._deviation *= not self._samples.best
+        return inputs
+
+    def _is_known(self, hash: str) -> bool:
+        return bool(hash) and hash in (self._passes.hashes or self._run.hashes)
+
+    def _hides_a_difference(self, fitness: float) -> bool:
+        """Whether the last repeat, which agreed, was further off than a result of that fitness may be."""
+        return self._deviation > self._problem.tolerance * max(abs(fitness), self._scale)
+
+    def _note_files(self, seen: Digests) -> None:
+        if self._notes_files:
+            self._passes = msgspec.structs.replace(self._passes, files=with_news(self._run, self._passes.files, seen))
+        self._keep(self._passes)
+
+    async def _hash(self, worker: Subject) -> Hashed:
         for failures in itertools.count(1):
-            found = await worker.hash(self._run.data_files if self._run.hashes else None)
+            found = await hash_for(self._run, self._passes.files, worker.hash)
             if found.hash or not self._problem.noisy:
                 break
-            self.complain(Failed(COMPLAINT, f"cannot read all of {', '.join(found.data_files)}", "", 0.0))
+            missing = [name for name in found.data_files if name not in found.files]
+            self.complain(Failed(COMPLAINT, f"cannot read {', '.join(missing or found.data_files)}", "", 0.0))
             await asyncio.sleep(min(failures**2 / 2, LONGEST_PAUSE_S))
-        return found.hash
+        return found
 
     async def _fetch_samples(self, hash: str, is_same: bool) -> None:
         """Gives up only if the run seems to have no results yet.
@@ -261,10 +312,13 @@ class Check:
         is_unproven = bool(self._run.hashes) and not (self._reference or is_same or self._passes.hashes)
         while exchange.seeds:
             asked_at, answers = self._now(), await exchange.survey(SURVEY_S + min(self._now() - began, 10) / 2)
+            for answer in answers if self._notes_files else ():
+                self._note_files(answer.files)
             holders = [answer.asked for answer in answers if answer.has_samples]
             if holders and (samples := await exchange.fetch(holders[-1])):
-                self._samples, self._is_saved = samples, False
-                self.save()
+                if len(samples.first) > len(self._samples.first):
+                    self._samples, self._is_saved = samples, False
+                    self.save()
                 return
             waited_s, passed = self._now() - began, {each for answer in answers for each in answer.hashes}
             all_answer = len(answers) == len(exchange.seeds)
@@ -272,7 +326,8 @@ class Check:
                 is_futile = all_answer and waited_s > FOUNDERS_PATIENCE_S and passed.isdisjoint(self._run.hashes)
                 gives_up = is_futile or hash in passed
             else:
-                is_futile = waited_s > PATIENCE_S and not (self._is_applicant and self._reference is None)
+                has_proof = self._reference is not None or (is_same and self._notes_files)
+                is_futile = waited_s > PATIENCE_S and (has_proof or not self._is_applicant)
                 gives_up = is_futile or bool(passed) or all_answer
             if gives_up and not holders:
                 return
@@ -285,37 +340,49 @@ class Check:
         return [(self._reference,)] if self._reference else self._samples.first
 
     @property
-    def _scale(self) -> float:
-        """A loss that has converged to 0 has the rounding errors of a typical one."""
+    def _typical_size(self) -> float:
         return min((abs(sample[0].fitness) for sample in self._typical()), default=0.0)
 
+    @property
+    def _scale(self) -> float:
+        """A loss that has converged to 0 has the rounding errors of a larger one."""
+        return min(self._typical_size, LARGEST_SCALE)
+
     async def _reproduce(
-        self, worker: Subject, samples: list[Sample], insist: bool = True, suspects_results: bool = False
+        self,
+        worker: Subject,
+        samples: list[Sample],
+        insist: bool = True,
+        suspects_results: bool = False,
+        is_edited: bool = False,
+        scale: float = 0.0,
     ) -> Fingerprints:
         """One of them must come out again. Gives the inputs with which it did."""
         misses: list[tuple[Record, str]] = []
         for sample in samples:
-            found = await self._repeats(worker, sample, insist)
+            found = await self._repeats(worker, sample, scale or self._scale, insist)
             if not found and not insist:
                 return ()
             if found and found[-1].agrees:
+                self._deviation = abs(found[-1].record.fitness - sample[0].fitness)
                 return found[-1].inputs
             misses.append((sample[0], f"gives {found[-1].record.fitness!r}" if found else "finds it infeasible"))
-        if len(misses) > 1 or (misses and misses[0][0] is self._reference):  # one sample alone may be a fluke
+        # One sample alone may be a fluke. But after an edit, the edit is the likelier cause.
+        if len(misses) > 1 or (misses and (is_edited or misses[0][0] is self._reference)):
             if suspects_results:
-                self._keep(Samples(self._samples.first))
+                self._keep(msgspec.structs.replace(self._samples, best=[]))
             await self._refuse(_finding(*misses[0]))
         return ()
 
-    async def _repeats(self, worker: Subject, sample: Sample, insist: bool) -> list[Repeat]:
+    async def _repeats(self, worker: Subject, sample: Sample, scale: float, insist: bool) -> list[Repeat]:
         """Until the last agrees with the sample or with an earlier one. Empty if it could not be evaluated."""
         found: list[Repeat] = []
         failures = itertools.count(1)
         while True:
-            output = await worker.repeat(sample, self._scale)
+            output = await worker.repeat(sample, scale)
             if isinstance(output, Repeat):
                 scores = (each.record.fitness for each in found)
-                close = (is_close(each, output.record.fitness, self._problem.tolerance, self._scale) for each in scores)
+                close = (is_close(each, output.record.fitness, self._problem.tolerance, scale) for each in scores)
                 if output.agrees or any(close):
                     return [*found, output]
                 found.append(output)
@@ -331,6 +398,9 @@ class Check:
     async def _repeat_in_turn(self, worker: Subject, sample: Sample) -> Repeat | Failed:
         async with self._turn:
             return await worker.repeat(sample, self._scale)
+
+    async def _refuse_hash(self, hash: str, why: str) -> NoReturn:
+        await self._refuse(f"its code or data has changed, and {why} whether that matters", advice_for(hash))
 
     async def _refuse(self, finding: str, advice: str = ADVICE) -> NoReturn:
         """Never ends, and so keeps the turn from every other worker."""
@@ -348,9 +418,9 @@ class Check:
                 self._best, self._since_record = score, 0
 
     def _accept(self, inputs: Fingerprints) -> None:
-        known = self._passes.fingerprints
-        if any(each not in known for each in inputs):
-            fingerprints = (*(each for each in known if each not in inputs), *inputs)[-FINGERPRINTS:]
+        known, latest = self._passes.fingerprints, dict.fromkeys(last_states(inputs))
+        if latest.keys() - known:
+            fingerprints = (*(each for each in known if each not in latest), *latest)[-FINGERPRINTS:]
             self._passes = msgspec.structs.replace(self._passes, fingerprints=fingerprints)
             self._keep(self._passes)
 

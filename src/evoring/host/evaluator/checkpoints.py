@@ -1,6 +1,7 @@
 """The folders in which evaluations keep checkpoints. Any number of machines may share them.
 
     ID/lock      locked by the evaluation that uses the folder; holds its highest step, and whether it has ended
+    ID/inputs    the code and data that its files were made with; see `provenance`
     ID/files/    the evaluation's own
     removed-*    a folder that is being deleted
 
@@ -33,15 +34,34 @@ class Checkpoints:
         assert lock is not None
         self._lock, self.files = lock, self._folder / "files"
         self.step, _ = _state(lock)
+        self.is_open = True
         if number and not os.listdir(self.files):
             with suppress(OSError):  # the other may replace a file meanwhile
                 shutil.copytree(folder / "files", self.files, dirs_exist_ok=True)
+            with suppress(OSError):
+                shutil.copy(folder / "inputs", self._folder)
         self.note(self.step)
 
     def note(self, step: float, has_ended: bool = False) -> None:
         self.step = step
         with suppress(OSError):
             os.pwrite(self._lock, _STATE.pack(step, has_ended), 0)
+
+    def inputs(self) -> bytes:
+        with suppress(FileNotFoundError):
+            return (self._folder / "inputs").read_bytes()
+        return b""
+
+    def add_input(self, entry: bytes) -> None:
+        with suppress(OSError), open(self._folder / "inputs", "ab") as file:
+            file.write(entry)
+
+    def clear(self) -> None:
+        """The record of the inputs goes last, so that a kill leaves no files without it."""
+        shutil.rmtree(self.files)
+        self.files.mkdir()
+        self.note(-math.inf)
+        (self._folder / "inputs").unlink()
 
     def size_bytes(self) -> int:
         size = 0
@@ -52,6 +72,7 @@ class Checkpoints:
         return size
 
     def close(self, keep: bool) -> None:
+        self.is_open = False
         if not keep:
             _delete(self._folder)
         fcntl.flock(self._lock, fcntl.LOCK_UN)  # the user's forks have the descriptor too

@@ -3,28 +3,29 @@
 A *fingerprint* is 8 bytes: 4 name an input, and 4 its state. The first stands for the machine, the environment and
 every file that was read while the problem loaded. The others are for files that it first read later, and for
 those that its source or its options name, since what native code opens is not seen. A change only ever leads to a
-check, so a needless one costs an evaluation or two.
+check, so a needless one costs an evaluation or two. A file that changed under one evaluation has two fingerprints.
 
 The *hash* is of contents, so it is the same on every machine that has the same code, comments apart, and the same data.
 """
 
-import hashlib
 import importlib.util
-import io
 import math
 import os
-import re
 import sys
-import tokenize
-from collections.abc import Sequence
+import time
+from collections import Counter
+from collections.abc import Callable
 from contextlib import suppress
 from pathlib import Path
 
-from evoring.host.evaluator.protocol import SCRATCH_PREFIX, TRIALS
-from evoring.model.record import FINGERPRINT_BYTES, SETUP
+from evoring.host.evaluator import contents
+from evoring.host.evaluator.contents import State, digest, state_of
+from evoring.host.evaluator.protocol import OUTPUT, SCRATCH_PREFIX, TRIALS, Hash, Hashed
+from evoring.model.record import SETUP
 from evoring.model.search import ProblemSettings
 
-LATE_FILES = 32
+LATE_FILES = 1000
+RESTLESS_AFTER = 4  # tries of one job under which a file changes; then a program of theirs writes it
 FILE_EVENTS = ("open", "os.rename")  # of audit hooks
 FILE_CLOCK_S = 0.01  # by which the times of files lag
 _VOLATILE = (  # differ from one launch to the next
@@ -33,19 +34,35 @@ _VOLATILE = (  # differ from one launch to the next
     "OLDPWD", "PWD", "SHLVL", "INVOCATION_ID", "JOURNAL_STREAM", "SYSTEMD_", "_",
 )  # fmt: skip
 _PYTHON = tuple(os.path.join(prefix, "") for prefix in (sys.prefix, sys.base_prefix))
-_FILE_NAME = re.compile(rb"""["']([\w./-]+)["']""")
 _OURS = os.path.join(Path(__file__).parents[2], "")  # an upgrade is no change to the problem
 _OUTPUT = b"\xff" * len(SETUP)  # the state of a file that the problem names or reads, but also writes
 _SYSTEM = ("/proc/", "/sys/", "/dev/")
+_MACHINES = ("/etc/", "/usr/", "/lib/", "/run/", *_PYTHON, _OURS)  # may differ where the fitness does not
 
 Fingerprints = tuple[bytes, ...]
 
 
 def changed(inputs: Fingerprints, known: Fingerprints) -> bool:
     """A file that is read for the first time is no change, and nor is one that the problem writes."""
-    new = [each[: len(SETUP)] for each in inputs if each not in known and not each.endswith(_OUTPUT)]
-    names = {SETUP, *(each[: len(SETUP)] for each in known)}
-    return any(name in names and name + _OUTPUT not in known for name in new)
+    passed = set(known)
+    new = [each[: len(SETUP)] for each in inputs if each not in passed and not each.endswith(_OUTPUT)]
+    names = {SETUP, *(each[: len(SETUP)] for each in passed)}
+    return any(name in names and name + _OUTPUT not in passed for name in new) or bool(new and is_torn(inputs))
+
+
+def last_states(inputs: Fingerprints) -> Fingerprints:
+    return tuple({each[: len(SETUP)]: each for each in inputs}.values())
+
+
+def is_torn(inputs: Fingerprints) -> bool:
+    """Whether a file changed under the evaluation."""
+    return len(last_states(inputs)) < len(inputs)
+
+
+def portable_name(path: str) -> str:
+    """A file in or near the problem's folder moves with it."""
+    near = os.path.relpath(path)
+    return path if near.startswith("../../../") else near
 
 
 def is_checkpoint(path: str) -> bool:
@@ -55,7 +72,7 @@ def is_checkpoint(path: str) -> bool:
 def file_use(event: str, arguments: tuple[object, ...]) -> tuple[str, bool] | None:
     """The path, and whether it is written. So it is when a draft is renamed to it."""
     name, flags = (arguments[0], arguments[2]) if event == "open" else (arguments[1], os.O_WRONLY)
-    if isinstance(name, str | bytes | os.PathLike):
+    if isinstance(name, str | bytes | os.PathLike) and not isinstance(name, contents.Unwatched):
         with suppress(OSError, ValueError):
             return os.path.abspath(os.fsdecode(name)), isinstance(flags, int) and flags & os.O_ACCMODE != os.O_RDONLY
     return None
@@ -66,14 +83,23 @@ class Inputs:
 
     def __init__(self) -> None:
         self.code = ""  # a hash of the problem's own source, the same on every machine that has it
+        self.hash_of_code = ""  # the same, without comments
         self._environment = sorted(item for item in os.environ.items() if not item[0].startswith(_VOLATILE))
-        self._opened: dict[str, tuple[int, int]] = {}  # size and time, as they were before the read
+        self._opened: dict[str, State] = {}  # as they were before the last read
+        self._torn: dict[str, State] = {}  # and before the first, where that differs
+        self._tears = Counter[str]()
         self._written: set[str] = set()
-        self._fingerprints: dict[bytes, bytes] = {}
+        self._setup = b""
+        self._late: dict[str, State] = {}  # as last read
+        self._fingerprints: dict[str, bytes] = {}
         self._latest: Fingerprints = ()
-        self._sources: list[bytes] = []
-        self._data: dict[str, tuple[int, int]] = {}
+        self._sources: dict[str, bytes] = {}  # their digests
+        self._scripts: set[str] = set()  # which another process reads
+        self._data: dict[str, State] = {}  # as first read
         self._outputs: set[str] = set()
+        self._digests: dict[tuple[str, State | None], str] = {}
+        self._follower: Callable[[str, State | None], None] | None = None
+        self.began = math.inf  # the evaluation; a new file that was written since is its output
         sys.addaudithook(self._audit)
 
     def loaded(self, settings: ProblemSettings) -> Fingerprints:
@@ -81,94 +107,133 @@ class Inputs:
         package = sys.modules[settings.factory.partition(":")[0].partition(".")[0]]
         home = tuple(getattr(package, "__path__", [package.__file__ or ""]))
         own = [path for path in files if path.startswith(home) or not path.startswith(_PYTHON)]
-        sources = {path: Path(path).read_bytes() for path in own if path.endswith(".py") and os.path.exists(path)}
-        self._sources = [source for path, source in sources.items() if not path.startswith(_OURS)]
-        self._data = {path: files[path] for path in own if path.startswith(os.path.join(os.getcwd(), ""))}
-        self.code = _digest(sorted(_digest(source, 8) for source in sources.values()), 6).hex()
+        sources = {path: contents.read(path) for path in own if path.endswith(".py")}
+        users = {path: source for path, source in sources.items() if not path.startswith(_OURS)}
+        self._sources = {path: contents.source_digest(source) for path, source in users.items()}
+        self._data = {path: files[path] for path in own}
+        self.code = digest(sorted(digest(source, 8) for source in sources.values()), 6).hex()
+        self.hash_of_code = digest(sorted(self._sources.values()), 8).hex()
         state = (os.uname(), sys.version, self._environment, settings.threads, self.code, sorted(files.items()))
-        self._fingerprints[SETUP] = SETUP + _digest(state)
-        self._latest = (self._fingerprints[SETUP],)
-        self._take()
-        for name in _FILE_NAME.findall(b"".join([ascii(settings.options).encode(), *sources.values()])):
-            if os.path.isfile(name) and (path := os.path.abspath(name.decode())) not in written:
-                if path in files:
-                    self._data[path] = files[path]
-                else:
-                    self._audit("open", (path, None, os.O_RDONLY))
-        return self.fingerprints(math.inf)
+        self._latest = (setup := SETUP + digest(state),)
+        self._setup, options = setup, ascii(settings.options).encode()
+        scripts = contents.scripts_of([options, *users.values()]) - files.keys() - written
+        for path in sorted({*contents.quoted_files(b"".join([options, *sources.values()])), *scripts} - written):
+            if path in files:
+                self._data[path] = files[path]
+            else:
+                self._note(path, writes=False)
+        inputs, self._scripts = self.fingerprints(), scripts
+        return inputs
 
-    def data_files(self) -> tuple[str, ...]:
-        """Those that have been read or named, and that nothing has written since."""
-        read = {path for path, state in self._data.items() if path[-3:] != ".py" and _state(path) == state}
-        return tuple(sorted(path.removeprefix(os.path.join(os.getcwd(), "")) for path in read - self._outputs))
+    def follow(self, follower: Callable[[str, State | None], None]) -> None:
+        """It is told of the data that has been read, and then of each file before its use: None, if that writes it."""
+        self._follower = follower
+        for path, state in [*(self._data | self._late | self._torn).items(), *self._opened.items()]:
+            self._tell(path, state)
+        for path in tuple(self._written):
+            self._tell(path, None)
 
-    def hash(self, data_files: Sequence[str]) -> str:
-        """Empty if a file cannot be read. This reads all the data, so it is asked for only if a fingerprint is new."""
-        digests = [_digest(_without_comments(source), 8) for source in self._sources]
-        try:
-            for path in data_files:
-                with open(path, "rb") as file:
-                    digests.append(hashlib.file_digest(file, "sha256").digest())
-        except OSError:
-            return ""
-        finally:
-            self._take()
-        return _digest(sorted(digests), 8).hex()
+    def outputs(self) -> set[str]:
+        return set(map(portable_name, filter(self._is_data, self._outputs)))
 
-    def fingerprints(self, began: float) -> Fingerprints:
-        """After an evaluation. A new file that was written since it began is its output."""
+    def hash(self, request: Hash) -> Hashed:
+        """This reads all the data, so it is asked for only if a fingerprint is new."""
+        now = {path: state_of(path) for path in self._data}
+        read = [path for path in now.keys() - self._outputs if self._is_data(path) and now[path] == self._data[path]]
+        names = sorted(map(portable_name, read))
+        inside = tuple(name for name in names if not name.startswith(("../", "/")))
+        data_files = inside if request.data_files is None else request.data_files
+        wanted = dict.fromkeys([*data_files, *request.others, *names[:LATE_FILES]])
+        files = {name: found for name in wanted if (found := request.given.get(name) or self._digest(name))}
+        digests = [*self._sources.values(), *(bytes.fromhex(files.get(name, "")) for name in data_files)]
+        states = (_fingerprint(path, state) for path in self._late.keys() - self._outputs if (state := now[path]))
+        return Hashed(
+            digest(sorted(digests), 8).hex() if all(digests) else "",
+            data_files,
+            files | dict.fromkeys(self.outputs(), OUTPUT),
+            (self._setup, *states, *(self._fingerprints[path] for path in self._outputs & self._fingerprints.keys())),
+        )
+
+    def begin(self, is_repeat: bool) -> float:
+        """An evaluation. Gives the time."""
+        if self._tears and not is_repeat:
+            self._tears.clear()
+        self.began, self._follower = time.time(), None
+        self._look_at_scripts()
+        return self.began
+
+    def fingerprints(self) -> Fingerprints:
+        """After an evaluation."""
+        self._look_at_scripts()
         if not (self._opened or self._written):
             return self._latest
-        for path, state in self._take().items():
-            name = _digest(path)
-            is_input = state[1] < (began - FILE_CLOCK_S) * 1e9 and not path.startswith(_PYTHON)
-            if name in self._fingerprints or (is_input and len(self._fingerprints) <= LATE_FILES):
-                self._fingerprints[name] = name + _digest(state)
-                self._data.setdefault(path, state)
-        for name in map(_digest, self._outputs):
-            self._fingerprints[name] = name + _OUTPUT
-        self._latest = tuple(self._fingerprints.values())
-        return self._latest
+        torn, self._torn = self._torn, {}
+        for path, state in (opened := self._take()).items():
+            first = torn.get(path, state)
+            if self._is_input(path, first):
+                self._data.setdefault(path, first)
+                if self._late.get(path) != state:
+                    self._late[path], self._fingerprints[path] = state, _fingerprint(path, state)
+        torn = {path: first for path, first in torn.items() if path in opened and path in self._late}
+        self._tears.update(torn.keys())
+        self._outputs |= {path for path, count in self._tears.items() if count >= RESTLESS_AFTER}
+        self._fingerprints |= {path: digest(path) + _OUTPUT for path in self._outputs}
+        self._latest = (self._setup, *self._fingerprints.values())
+        earlier = [_fingerprint(path, torn[path]) for path in torn.keys() - self._outputs]
+        return (self._setup, *earlier, *self._latest[1:]) if earlier else self._latest
 
-    def _take(self) -> dict[str, tuple[int, int]]:
+    def _is_input(self, path: str, state: State) -> bool:
+        is_old = state[1] < (self.began - FILE_CLOCK_S) * 1e9
+        return path in self._late or (is_old and not path.startswith(_PYTHON) and len(self._late) < LATE_FILES)
+
+    def _is_data(self, path: str) -> bool:
+        """Whether every machine must have the same. Hidden folders hold settings and caches."""
+        is_inside = path.startswith(os.path.join(os.getcwd(), "")) and not path.startswith((_OURS, *_PYTHON))
+        is_shared = is_inside or not (path.startswith(_MACHINES) or "/." in path)
+        return is_shared and path not in self._sources and path.isprintable()
+
+    def _digest(self, name: str) -> str:
+        """Empty if it cannot be read."""
+        if (key := (name, state_of(name))) not in self._digests:
+            with suppress(OSError):
+                self._digests[key] = contents.file_digest(name).hex()
+        return self._digests.get(key, "")
+
+    def _look_at_scripts(self) -> None:
+        for path in tuple(self._scripts):
+            self._note(path, writes=False)
+
+    def _take(self) -> dict[str, State]:
         opened, written, self._opened, self._written = self._opened, self._written, {}, set()
         self._outputs |= written & self._data.keys()
         return {path: state for path, state in opened.items() if path not in written}
 
     def _audit(self, event: str, arguments: tuple[object, ...]) -> None:
-        if event in FILE_EVENTS and (use := file_use(event, arguments)):
+        if event in FILE_EVENTS and (use := file_use(event, arguments)) and not is_checkpoint(path := use[0]):
             with suppress(OSError, ValueError):
-                self._note(*use)
+                path = importlib.util.source_from_cache(path) if path.endswith(".pyc") and not use[1] else path
+                self._scripts.discard(path)  # what is imported stays as it was
+                self._note(path, use[1])
 
     def _note(self, path: str, writes: bool) -> None:
-        if is_checkpoint(path):
-            return
         if writes:
             self._written.add(path)
-        elif not path.startswith(_SYSTEM):
-            path = importlib.util.source_from_cache(path) if path.endswith(".pyc") else path
-            if state := _state(path):
-                self._opened[path] = state
+            self._tell(path, None)
+        elif not path.startswith(_SYSTEM) and (state := state_of(path)) and (before := self._opened.get(path)) != state:
+            self._opened[path] = state
+            if before:
+                self._torn.setdefault(path, before)
+            self._tell(path, state)
+
+    def _tell(self, path: str, state: State | None) -> None:
+        first = self._torn.get(path) or self._opened.get(path)
+        is_input = self._follower and (path in self._data or (first and self._is_input(path, first)))
+        if self._follower and is_input and self._is_data(path):
+            self._follower(path, None if path in self._outputs else state)
 
 
-def _state(path: str) -> tuple[int, int] | None:
-    with suppress(OSError):
-        found = os.stat(path)
-        return found.st_size, found.st_mtime_ns
-    return None
+def _fingerprint(path: str, state: State) -> bytes:
+    return digest(path) + digest(state)
 
 
-def _without_comments(source: bytes) -> list[str]:
-    lines = importlib.util.decode_source(source).split("\n")
-    with suppress(tokenize.TokenError, SyntaxError):  # a file that was read as text
-        for token in tokenize.tokenize(io.BytesIO(source).readline):
-            if token.type == tokenize.COMMENT:
-                lines[token.start[0] - 1] = lines[token.start[0] - 1][: token.start[1]]
-    return [line.rstrip() for line in lines if line.strip()]
-
-
-def _digest(value: object, size: int = FINGERPRINT_BYTES // 2) -> bytes:
-    return hashlib.blake2b(ascii(value).encode(), digest_size=size).digest()
-
-
-BUILT_IN_HASH = _digest([], 8).hex()  # of a problem that is part of this package, and has no data
+BUILT_IN_HASH = digest([], 8).hex()  # of a problem that is part of this package, and has no data

@@ -148,12 +148,13 @@ def reproduces(problem: Problem, claimed: Record, found: Record, tolerance: floa
     rescore = getattr(problem, "rescore", None)
     return is_close(claimed.fitness, found.fitness, tolerance, scale) or (
         rescore is not None
+        and bool(claimed.open().weights) == bool(found.open().weights)  # a sample may have been too large for them
         and all(is_close(rescore(r.candidate()).fitness, r.fitness, tolerance, scale) for r in (claimed, found))
     )
 
 
 def is_close(one: float, other: float, tolerance: float, scale: float = 0.0) -> bool:
-    """`scale` is the size of a typical fitness."""
+    """A smaller fitness may differ by as much as one of the size `scale`."""
     return math.isclose(one, other, rel_tol=tolerance, abs_tol=tolerance * max(scale, NEAR_ZERO))
 
 

@@ -37,6 +37,7 @@ NO_JOB = -1
 CHECK_JOB = -2
 CHECKING = "EVORING_CHECK"  # in the environment while an evaluation only repeats an earlier one
 TRIALS = "EVORING_TRIALS"  # in the environment of a peer's workers: the folder of checkpoints and rungs
+OUTPUT = ""  # in place of the digest of a file that the problem writes
 SCRATCH_PREFIX = "evoring-trial-"  # of the temporary folders that others get
 
 # The board, which all workers see. A priority's word changes when tickets are written to its pipe.
@@ -99,11 +100,14 @@ class Reproduce(Message, frozen=True):
 
 
 class Hash(Message, frozen=True):
-    data_files: tuple[str, ...] | None  # None: those that the worker has seen
+    data_files: tuple[str, ...] | None  # None: those that the worker has seen in the problem's folder
+    others: tuple[str, ...] = ()  # whose digests are wanted too
+    given: dict[str, str] = {}  # digests to take instead of reading those files
 
 
 class Resume(Message, frozen=True):
     record: Record | None  # to hand over as the result; None: the job is done again
+    stands: bool = False  # instead, for an evaluation that raised
 
 
 class Loaded(Message, frozen=True):
@@ -129,14 +133,17 @@ class Scored(Message, frozen=True):
 
 
 class Doubted(Message, frozen=True):
-    """A result whose inputs are new to its worker, or whose score is over the limit. No job runs until `Resume`."""
+    """An outcome whose inputs are new to its worker, or whose score is over the limit. No job runs until `Resume`."""
 
-    result: Scored
+    result: Scored | None  # None: the evaluation raised
+    inputs: tuple[bytes, ...]
 
 
 class Hashed(Message, frozen=True):
-    hash: str
+    hash: str  # empty if a data file cannot be read
     data_files: tuple[str, ...]
+    files: dict[str, str] = {}  # digests, by name: of those asked for that exist, and of all that the worker has seen
+    inputs: tuple[bytes, ...] = ()  # as they are now
 
 
 class Raised(Message, frozen=True):

@@ -10,7 +10,8 @@ from collections.abc import Callable, Sequence
 
 import msgspec
 
-from evoring.model.record import Record
+from evoring.model.candidate import Result
+from evoring.model.record import Record, seal
 from evoring.peer.ports import Network
 
 FIRST = 2
@@ -27,22 +28,35 @@ class Samples(msgspec.Struct, array_like=True):
 
     first: list[Sample] = []  # typical of the run
     best: list[Sample] = []  # best first
+    seconds: float = 0.0  # that the first took
 
     @property
     def are_enough(self) -> bool:
         return len(self.first) >= FIRST
 
-    def add(self, sample: Sample, sign: float) -> bool:
+    def add(self, sample: Sample, sign: float, seconds: float = 0.0) -> bool:
         """Whether it was kept."""
         score = sample[0].fitness * sign
         if len(self.best) == BEST and score <= self.best[-1][0].fitness * sign:
             return False
         is_known = any(each[0].id == sample[0].id for each in self.best)
-        if is_known or sum(len(record.body) for record in sample) > SAMPLE_BYTES:
+        if not is_known and _size(sample) > SAMPLE_BYTES:
+            sample = (_without_weights(sample[0]), *sample[1:])
+        if is_known or _size(sample) > SAMPLE_BYTES:
             return False
+        self.seconds = self.seconds or seconds
         self.first = [*self.first, sample][:FIRST]
         self.best = sorted([*self.best, sample], key=lambda each: -each[0].fitness * sign)[:BEST]
         return True
+
+
+def _size(sample: Sample) -> int:
+    return sum(len(record.body) for record in sample)
+
+
+def _without_weights(record: Record) -> Record:
+    body = record.open()
+    return seal(record.id, body.structure, body.parents, Result(record.fitness), body.origin)
 
 
 class Ask(msgspec.Struct, array_like=True, tag=0):
@@ -56,6 +70,7 @@ class Answer(msgspec.Struct, array_like=True, tag=1):
     hashes: tuple[str, ...]  # with which this peer has passed
     has_samples: bool
     samples: Samples | None = None
+    files: dict[str, str] = {}  # see `Passes`
 
 
 _decode = msgspec.msgpack.Decoder[Ask | Answer](Ask | Answer).decode
@@ -63,7 +78,10 @@ _decode = msgspec.msgpack.Decoder[Ask | Answer](Ask | Answer).decode
 
 class Exchange:
     def __init__(
-        self, network: Network, seeds: Sequence[str], known: Callable[[], tuple[tuple[str, ...], Samples]]
+        self,
+        network: Network,
+        seeds: Sequence[str],
+        known: Callable[[], tuple[tuple[str, ...], dict[str, str], Samples]],
     ) -> None:
         self.address, self.host, self.send = network.address, network.host, network.send
         self.seeds = [seed for seed in dict.fromkeys(seeds) if seed != network.address]
@@ -103,6 +121,6 @@ class Exchange:
             self._answers[message.asked] = message
             self._answered.set()
         else:
-            hashes, samples = self._known()
-            answer = Answer(message.asked, hashes, samples.are_enough, samples if message.for_samples else None)
+            hashes, files, samples = self._known()
+            answer = Answer(message.asked, hashes, bool(samples.first), samples if message.for_samples else None, files)
             self.send(message.asker, _MARK + msgspec.msgpack.encode(answer))

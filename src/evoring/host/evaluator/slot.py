@@ -121,8 +121,8 @@ class Slot:
             self._replacing.cancel()
         self._process.close()
 
-    async def hash(self, data_files: tuple[str, ...] | None) -> protocol.Hashed:
-        answer: protocol.Hashed = await self._ask(protocol.Hash(data_files))
+    async def hash(self, request: protocol.Hash) -> protocol.Hashed:
+        answer: protocol.Hashed = await self._ask(request)
         return answer
 
     async def repeat(self, sample: Sample, scale: float) -> Repeat | Failed:
@@ -185,7 +185,7 @@ class Slot:
                 self._on_loaded(reply)
             elif isinstance(reply, protocol.Doubted):
                 if self._replacing is None:
-                    self._spawn(self._confirm(reply.result))
+                    self._spawn(self._confirm(reply.result) if reply.result else self._judge(reply.inputs))
             elif isinstance(reply, protocol.Hashed) or reply.job == protocol.CHECK_JOB:
                 self._last_seen_job = protocol.NO_JOB
                 if not self._answer.done():
@@ -224,6 +224,9 @@ class Slot:
         if self._check and (job := self._queue.job(result.job)):
             record = await self._check.confirm(self, (result.record, *job.parents), result.inputs)
         self._send(protocol.Resume(record))
+
+    async def _judge(self, inputs: tuple[bytes, ...]) -> None:
+        self._send(protocol.Resume(None, not self._check or await self._check.vouches_for(self, inputs)))
 
     def _on_result(self, result: Evaluated) -> None:
         job = self._finish(result)

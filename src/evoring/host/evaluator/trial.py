@@ -11,6 +11,7 @@ import resource
 import shutil
 import tempfile
 import time
+from collections.abc import Callable
 from contextlib import suppress
 from pathlib import Path
 from typing import NamedTuple, SupportsFloat
@@ -34,6 +35,7 @@ SLOWER_STEP = 1.5  # than the slowest so far
 class Subject(NamedTuple):
     name: str  # of its folder
     structure: bytes | None = None  # None: it is never pruned
+    vet: Callable[[Checkpoints], None] = lambda checkpoints: None  # before they are used
 
 
 class Interrupted(Pruned):
@@ -93,6 +95,7 @@ class Trial:
             self._shared.has_folders = True
             root.mkdir(0o700, parents=True, exist_ok=True)
             self._checkpoints = Checkpoints(root / self._subject.name)
+            self._subject.vet(self._checkpoints)
             self._step = max(self._step, self._checkpoints.step)
         return self._checkpoints
 
@@ -105,7 +108,7 @@ class Trial:
             return None
         before, self._step, self._value = self._step, step, value
         self._shared.step, self._shared.value, self._shared.has_advanced = step, value, True
-        rungs, (id, structure) = self._rungs, self._subject
+        rungs, (id, structure, _) = self._rungs, self._subject
         if rungs and structure and rungs.rung_of(step) > rungs.rung_of(before):
             score = value * self._settings.sign
             if not (math.isfinite(score) and rungs.passes(id, structure, step, score)):
@@ -156,11 +159,11 @@ class Trials:
     A result needs no `finish` unless there is a `current` trial, or this process `was_signalled`.
     """
 
-    def __init__(self, settings: ProblemSettings, words: memoryview) -> None:
+    def __init__(self, settings: ProblemSettings, words: memoryview, vet: Callable[[Checkpoints], None]) -> None:
         global _worker
         _worker = self
         self.settings, self.shared = settings, protocol.trial_fields(words)
-        self.was_signalled = False
+        self.vet, self.was_signalled = vet, False
         self._pid = os.getpid()
         self._loading_programs = _ended_programs()
         self.subject: tuple[bytes, bytes | None, str] | None = None  # id, structure and the suffix of its folder
@@ -223,5 +226,5 @@ def trial() -> Trial:
         return Trial(ProblemSettings(), TrialFields(), Subject(""))
     if _worker.current is None:
         id, structure, suffix = _worker.subject
-        _worker.current = Trial(_worker.settings, _worker.shared, Subject(id.hex() + suffix, structure))
+        _worker.current = Trial(_worker.settings, _worker.shared, Subject(id.hex() + suffix, structure, _worker.vet))
     return _worker.current

@@ -9,9 +9,9 @@ from functools import partial
 from typing import NoReturn, TypeVar
 
 from evoring.host.evaluator import problem, protocol
-from evoring.host.evaluator.blame import PAUSE_S, Blame
+from evoring.host.evaluator.blame import PAUSE_S, Blame, is_a_disk_fault
 from evoring.host.evaluator.channel import Channel, Taker
-from evoring.host.evaluator.inputs import Inputs
+from evoring.host.evaluator.inputs import Fingerprints, Inputs
 from evoring.host.evaluator.problem import Parent
 from evoring.host.evaluator.protocol import (
     BREED_NS,
@@ -23,6 +23,7 @@ from evoring.host.evaluator.protocol import (
     RUNNING_JOB,
     URGENT,
 )
+from evoring.host.evaluator.provenance import follow
 from evoring.host.evaluator.spool import Spooler
 from evoring.host.evaluator.trial import Interrupted, Trials, note_signal
 from evoring.model.candidate import Infeasible, Origin, Problem, Pruned
@@ -32,6 +33,7 @@ from evoring.model.search import ProblemSettings
 T = TypeVar("T")
 
 NICENESS = 10
+RETRIES = 4  # of an evaluation that raises while its inputs keep changing
 LEAK_SLACK_BYTES = 64 * 1024 * 1024
 LEAK_CHECK_EVALUATIONS = 16
 LEAK_CHECK_S = 1.0
@@ -61,14 +63,14 @@ class Worker:
 
     def __init__(self, channel: Channel, loaded: Problem, inputs: Inputs, settings: ProblemSettings) -> None:
         self._inputs = inputs
-        self._passed_inputs = inputs.fingerprints(0)  # the peer sends `Start` once these have passed
+        self._passed_inputs = inputs.fingerprints()  # the peer sends `Start` once these have passed
         self._tolerance, self._sign = settings.tolerance, settings.sign
         self._channel = channel
         self._problem = loaded
         self._peer: int | None = None
         self._previous = 0
         self._blame = Blame()
-        self._trials = Trials(settings, channel.words)
+        self._trials = Trials(settings, channel.words, partial(follow, inputs=inputs))
         start = self._answer_until(protocol.Start)
         self._taker, self._spool, self._workers = Taker(channel, start), Spooler(start.stem), start.workers
 
@@ -106,8 +108,7 @@ class Worker:
 
     def _answer(self, request: protocol.Request) -> None:
         if isinstance(request, protocol.Hash):
-            files = self._inputs.data_files() if request.data_files is None else request.data_files
-            self._channel.tell(protocol.Hashed(self._inputs.hash(files), files))
+            self._channel.tell(self._inputs.hash(request))
         elif isinstance(request, protocol.Reproduce):
             self._channel.tell(self._reproduce(*request.sample, scale=request.scale))
 
@@ -136,18 +137,23 @@ class Worker:
         if peer != self._peer:  # the id may come late, or change
             self._peer, os.environ["EVORING_PEER"] = peer, str(peer)
         reply: protocol.Scored | protocol.Raised | None = None
+        tries = 0
         while reply is None:
-            began = time.monotonic()
+            began, tries = time.monotonic(), tries + 1
             channel.words[RUNNING_JOB] = job
             trials.subject = id, structure if may_prune else None, ""
+            inputs: Fingerprints = ()
             try:
-                origin = Origin(peer, time.time(), self._inputs.code)
+                origin = Origin(peer, self._inputs.begin(is_repeat=tries > 1), self._inputs.code)
                 record = problem.evaluate(self._problem, id, structure, parents, origin, self._sign, bar)
-                inputs = self._inputs.fingerprints(origin.time)
+                inputs = self._inputs.fingerprints()
                 if trials.current or trials.was_signalled:
                     trials.finish(keep=inputs == self._passed_inputs)
             except BaseException as error:
-                reply = self._blame.judge(id, error, _raised(job, trials.fail(error, keep=True), began, self._previous))
+                inputs = inputs or self._inputs.fingerprints()
+                # A second try that resumed behind the step that failed would give a fitness where there is none.
+                keep = is_a_disk_fault(error) or (isinstance(error, Pruned) and inputs == self._passed_inputs)
+                reply = self._blame.judge(id, error, _raised(job, trials.fail(error, keep), began, self._previous))
             trials.subject = None
             channel.words[RUNNING_JOB] = NO_JOB
             if channel.is_fork:
@@ -164,6 +170,8 @@ class Worker:
                 channel.tell(reply)
                 time.sleep(PAUSE_S * reply.blames_machine)
                 return reply.seconds
+            elif inputs != self._passed_inputs and not self._stands(inputs) and tries <= RETRIES:
+                reply = None
         self._previous = job
         self._blame.successes += isinstance(reply, protocol.Scored)
         start = protocol.append_frame(channel.outgoing, reply)
@@ -178,10 +186,17 @@ class Worker:
         if result.inputs == self._passed_inputs:  # a later entry for the same job replaces this one
             start = protocol.append_frame(frame := bytearray(), result)
             self._spool.append(memoryview(frame)[start:])
-        self._channel.tell(protocol.Doubted(result))
+        self._channel.tell(protocol.Doubted(result, result.inputs))
         if record := self._answer_until(protocol.Resume).record:
             self._passed_inputs = result.inputs
         return record
+
+    def _stands(self, inputs: Fingerprints) -> bool:
+        """The outcome of an evaluation that has raised. Wrong data can make a structure infeasible, or lag."""
+        self._channel.tell(protocol.Doubted(None, inputs))
+        if stands := self._answer_until(protocol.Resume).stands:
+            self._passed_inputs = inputs
+        return stands
 
     def _reproduce(self, claimed: Record, *parents: Record, scale: float) -> protocol.Scored | protocol.Raised:
         body, began = claimed.open(), time.monotonic()
@@ -190,13 +205,16 @@ class Worker:
         peer = os.environ.get("EVORING_PEER", "-1").replace("-1", os.uname().nodename)
         self._trials.subject = claimed.id, None, f".check-{peer}-{self._inputs.code}"  # no other's checkpoints will do
         try:
-            origin = Origin(body.origin.peer if body.origin else 0, time.time(), self._inputs.code)
+            origin = Origin(
+                body.origin.peer if body.origin else 0, self._inputs.begin(is_repeat=True), self._inputs.code
+            )
             found = problem.evaluate(self._problem, claimed.id, body.structure, [*map(Parent, parents)], origin)
-            inputs = self._inputs.fingerprints(origin.time)
+            inputs = self._inputs.fingerprints()
             self._trials.finish(keep=False)
             agrees = problem.reproduces(self._problem, claimed, found, self._tolerance, scale)
             return protocol.Scored(CHECK_JOB, found, time.monotonic() - began, inputs, agrees)
         except BaseException as error:
+            self._inputs.fingerprints()  # or what it has read would count for the next
             error = self._trials.fail(error, keep=False)
             while isinstance(error, Interrupted):  # that is no finding, and the peer is about to exit
                 signal.pause()

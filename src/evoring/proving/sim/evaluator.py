@@ -15,7 +15,7 @@ import msgspec
 from evoring.host.evaluator import problem as user_code
 from evoring.host.evaluator.check import Check, Repeat
 from evoring.host.evaluator.jobs import BREED_TOGETHER_S
-from evoring.host.evaluator.protocol import BREEDS, EVALUATIONS, LEADER_S, LONGEST_BATCH_S, URGENT, Hashed
+from evoring.host.evaluator.protocol import BREEDS, EVALUATIONS, LEADER_S, LONGEST_BATCH_S, URGENT, Hash, Hashed
 from evoring.host.evaluator.samples import Sample
 from evoring.host.evaluator.spool import KEEP_S
 from evoring.model.candidate import Candidate, Infeasible, Origin, Problem, Result, Structure, structure_id
@@ -295,7 +295,7 @@ class _Worker:
         self._unlogged: list[Evaluation] = []
         self._load()
 
-    async def hash(self, data_files: tuple[str, ...] | None) -> Hashed:
+    async def hash(self, request: Hash) -> Hashed:
         return Hashed(self._pool.installation.hash, ())
 
     async def repeat(self, sample: Sample, scale: float) -> Repeat | Failed:

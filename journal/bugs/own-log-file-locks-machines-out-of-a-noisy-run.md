@@ -1,0 +1,13 @@
+# A problem's own log locked every machine out of a slow, noisy run
+
+**Found by** a model that tested `minimize`, training jobs and the check of fitness.
+
+**How it showed.** `evaluate` appended to a `results.csv` that existed at `init`. Newcomers, and members that restarted on another host, stopped with "its code or data has changed".
+
+**Cause.** `init` had seen no evaluation end, so it could not tell a named output from data.
+
+**Fix.** The run file has each file's digest. Peers note which files the problem writes, keep that, and tell newcomers. Such a file then counts with the digest that `init` saw.
+
+**Test.** `tests/ring/test_noisy_inputs.py`: `test_the_problems_own_log_locks_nobody_out`.
+
+**Cost.** None. A log that grows before any evaluation has ended, or that only another program writes, is still taken for data.

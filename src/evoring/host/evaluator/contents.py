@@ -1,0 +1,82 @@
+"""Digests of a problem's files that are the same on every machine, and the files that its source names."""
+
+import hashlib
+import importlib.util
+import io
+import os
+import re
+import stat
+import tokenize
+from collections.abc import Iterable, Iterator
+from contextlib import suppress
+
+from evoring.model.record import FINGERPRINT_BYTES
+
+_QUOTED = re.compile(rb"""["']([\w./-]+)["']""")
+_SCRIPT = re.compile(rb"[\w./-]+\.(?:py|sh)\b")
+_MODULE = re.compile(rb"""(?:\b(?:import|from|-m)\s+|["'])([\w.]+)""")
+
+State = tuple[int, int]  # of a file: its size and time
+
+
+class Unwatched(str):
+    """A path that evoring opens, and not the problem."""
+
+    __slots__ = ()
+
+
+def state_of(path: str) -> State | None:
+    with suppress(OSError):
+        if stat.S_ISREG((found := os.stat(path)).st_mode):
+            return found.st_size, found.st_mtime_ns
+    return None
+
+
+def digest(value: object, size: int = FINGERPRINT_BYTES // 2) -> bytes:
+    return hashlib.blake2b(ascii(value).encode(), digest_size=size).digest()
+
+
+def source_digest(source: bytes) -> bytes:
+    return digest(_without_comments(source), 8)
+
+
+def file_digest(path: str) -> bytes:
+    with open(Unwatched(path), "rb") as file:
+        return source_digest(file.read()) if path.endswith(".py") else hashlib.file_digest(file, "sha256").digest()
+
+
+def read(path: str) -> bytes:
+    with suppress(OSError), open(Unwatched(path), "rb") as file:
+        return file.read()
+    return b""
+
+
+def quoted_files(text: bytes) -> Iterator[str]:
+    return _existing(name.decode() for name in _QUOTED.findall(text))
+
+
+def scripts_of(sources: Iterable[bytes]) -> set[str]:
+    """Those that the sources may run or import later, and so on from them."""
+    found: set[str] = set()
+    unread = list(sources)
+    while unread:
+        text = "\n".join(_without_comments(unread.pop())).encode()
+        modules = (name.decode().strip(".").replace(".", "/") + ".py" for name in _MODULE.findall(text))
+        new = set(_existing([*map(bytes.decode, _SCRIPT.findall(text)), *modules])) - found
+        found |= new
+        unread += map(read, new)
+    return found
+
+
+def _existing(names: Iterable[str]) -> Iterator[str]:
+    return map(os.path.abspath, filter(os.path.isfile, dict.fromkeys(names)))
+
+
+def _without_comments(source: bytes) -> list[str]:
+    lines = source.decode(errors="replace").split("\n")
+    with suppress(tokenize.TokenError, SyntaxError, UnicodeError):  # a file that is not Python
+        lines = importlib.util.decode_source(source).split("\n")
+        for token in tokenize.tokenize(io.BytesIO(source).readline):
+            if token.type == tokenize.COMMENT:
+                lines[token.start[0] - 1] = lines[token.start[0] - 1][: token.start[1]]
+    return [line.rstrip() for line in lines if line.strip()]
