@@ -143,7 +143,7 @@ class Inputs:
         names = sorted(map(portable_name, read))
         inside = tuple(name for name in names if not name.startswith(("../", "/")))
         data_files = inside if request.data_files is None else request.data_files
-        wanted = dict.fromkeys([*data_files, *request.others, *names[:LATE_FILES]])
+        wanted = dict.fromkeys([*data_files, *(names[:LATE_FILES] if request.others is None else request.others)])
         files = {name: found for name in wanted if (found := request.given.get(name) or self._digest(name))}
         digests = [*self._sources.values(), *(bytes.fromhex(files.get(name, "")) for name in data_files)]
         states = (_fingerprint(path, state) for path in self._late.keys() - self._outputs if (state := now[path]))

@@ -101,7 +101,7 @@ class Reproduce(Message, frozen=True):
 
 class Hash(Message, frozen=True):
     data_files: tuple[str, ...] | None  # None: those that the worker has seen in the problem's folder
-    others: tuple[str, ...] = ()  # whose digests are wanted too
+    others: tuple[str, ...] | None = None  # whose digests are wanted too; None: all that the worker has seen
     given: dict[str, str] = {}  # digests to take instead of reading those files
 
 
@@ -142,7 +142,7 @@ class Doubted(Message, frozen=True):
 class Hashed(Message, frozen=True):
     hash: str  # empty if a data file cannot be read
     data_files: tuple[str, ...]
-    files: dict[str, str] = {}  # digests, by name: of those asked for that exist, and of all that the worker has seen
+    files: dict[str, str] = {}  # digests, by name: of those asked for that exist, and of outputs
     inputs: tuple[bytes, ...] = ()  # as they are now
 
 
