@@ -40,21 +40,23 @@ class Hill:
 FILES = ("late.py", "train.py", "model.py", "data/45", "../sets/a")
 
 
-def project(tmp_path):
+def project(tmp_path, *others):
     home = tmp_path / "home" / "project"
     (home / "data").mkdir(parents=True)
     (home.parent / "sets").mkdir()
     search = write_search(home, problem="noisy = true")
-    for name in (*FILES, "results.csv", *(f"data/{n:02}" for n in range(50))):
+    for name in (*FILES, *others, *(f"data/{n:02}" for n in range(50))):
         (home / name).write_text("import model\n" if name == "train.py" else "1\n")
         os.utime(home / name, (1e9, 1e9))
     (home / "hill.py").write_text(PROBLEM)
     return search
 
 
-def slow_ring(tmp_path, new_ring, monkeypatch):
+def slow_ring(tmp_path, new_ring, monkeypatch, *others):
     """`init` has seen no evaluation end."""
-    ring = new_ring(search := project(tmp_path), 1)
+    ring = new_ring(search := project(tmp_path, *others), 1)
+    if not others:
+        (search.parent / "results.csv").unlink()
     with monkeypatch.context() as patch:
         patch.setattr(reference, "SLOW_REFERENCE_S", 0.1)
         patch.setenv("SLEEP", "3600")
@@ -86,7 +88,7 @@ def test_a_newcomer_with_another_file_is_refused(tmp_path, new_ring, monkeypatch
 
 
 def test_the_problems_own_log_locks_nobody_out(tmp_path, new_ring, monkeypatch):
-    ring = slow_ring(tmp_path, new_ring, monkeypatch)
+    ring = slow_ring(tmp_path, new_ring, monkeypatch, "results.csv")
     assert "results.csv" in ring.run.reference.data_files
     ring.kill(0)
     ring.boot(0, env=os.environ | {"HOSTNAME": "another"})
