@@ -17,6 +17,7 @@ from evoring.peer.waiting import now, within
 REBUILD_RETRY_S = 5.0
 HURRIED_RETRY_S = 0.5  # with notice
 LAST_TRY_S = 3.0
+SLOW_LAST_TRY_S = 8.0  # for a disk that has not failed
 
 
 class Unsaved(PeerStopped, Unsure):
@@ -139,7 +140,8 @@ class Peer:
         replicator = node.replicator
         node.breeder.takes_results = False  # or a wide peer would never have saved them all
         replicator.commit()
-        await within(LAST_TRY_S, replicator.until(lambda: not replicator.has_unsaved_results))
+        last_try_s = LAST_TRY_S if ctx.store.trouble else SLOW_LAST_TRY_S
+        await within(last_try_s, replicator.until(lambda: not replicator.has_unsaved_results))
         if (duplicate := node.detector.duplicate) is not None:
             message = f"a newer process runs as peer {ctx.me} at {duplicate.address}, so this one exits"
             raise Replaced(message, duplicate.address)

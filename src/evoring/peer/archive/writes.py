@@ -85,7 +85,7 @@ class Writer:
         request = Coordinate(record, submitted, 0.0 if submitted or others_wait else COMMIT_DELAY_S)
 
         async def through(peer: int) -> Kept | None:
-            kept = await self._ctx.rpc.call(peer, request, transfer_timeout_s(len(record.body)))
+            kept = await self._ctx.rpc.call(peer, request, self._timeout_s(record))
             return kept if kept and self._suffices(kept) else None  # it may know a smaller ring
 
         owner = self._ctx.members.owner_of(record.id)
@@ -128,7 +128,7 @@ class Writer:
         answers: dict[int, bool | None] = {}
 
         async def keep_on(peer: int) -> int | None:
-            call = self._ctx.rpc.call(peer, keep, timeout_s := transfer_timeout_s(len(record.body)))
+            call = self._ctx.rpc.call(peer, keep, timeout_s := self._timeout_s(record))
             # A call to itself has no limit, and this peer's disk may have stalled.
             answers[peer] = await (within(timeout_s, asyncio.shield(call)) if peer == self._ctx.me else call)
             return peer if answers[peer] else None
@@ -157,6 +157,9 @@ class Writer:
             for listener in self.listeners:
                 listener(record)
         return True
+
+    def _timeout_s(self, record: Record) -> float:
+        return transfer_timeout_s(len(record.body)) + self._ctx.store.patience_s
 
     def _hedge_s(self, request: Coordinate) -> float:
         """A hedge makes a spare copy, which a peer that is only as slow as all the others does not call for."""

@@ -16,6 +16,7 @@ from evoring.peer.quorum.run_state import RunState
 from evoring.peer.waiting import now
 
 CHANGE_S = 12.0
+CHANGE_WRITES = 4  # one after another
 BACK_OFF_S = 0.1
 ABANDONED_S = 2.0
 
@@ -53,7 +54,7 @@ class Reconfigurer:
         async with self._turn:
             mine: Config | None = None
             number, back_off_s = self._promise(), BACK_OFF_S * (1 + self._ctx.members.size / 100)
-            while now() < deadline:
+            while now() < deadline + CHANGE_WRITES * self._ctx.store.patience_s:
                 is_decided = mine is not None and self._ctx.config.descends_from(mine)
                 thorough = bool(present) or (register.run_state.agreement.is_at_rest and not is_decided)
                 committed = await register.read_with_writeback(thorough, caught_up=True, present=present)

@@ -85,6 +85,8 @@ class ScatterGather:
             wake.set()
 
         for wave, usual_s in enumerate((HASTY_WAVE_S, *WAVES_S) if hasty else WAVES_S, -hasty):
+            if usual_s == WAVES_S[-1]:  # a vote waits for a sync
+                usual_s += self._ctx.store.patience_s
             wait_s = usual_s + 2 * self._ctx.health.slack_s
             missing = [peer for peer in members.alive() if peer not in replies.answered]
             if not missing or (wave >= straggler_waves and members.is_majority(replies.answered)):

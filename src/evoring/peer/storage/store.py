@@ -18,6 +18,7 @@ T = TypeVar("T")
 
 RETRY_S = 2.0
 READ_RETRY_S = 0.5
+LONGEST_PATIENCE_S = 20.0
 
 
 class Unreadable(Unsure):
@@ -29,6 +30,7 @@ class Store:
         self.trouble: str | None = None  # why the disk last failed, until a write succeeds
         self.damaged = asyncio.Event()  # ends the incarnation, so that the database can be rebuilt
         self.write_s = 0.0  # how long the last write took, beyond its patience
+        self.patience_s = 0.0  # what a wait for a write allows beyond the usual. This disk stands for the others'
         self._disk = disk
         self._log = log
         self._has_tables = False
@@ -61,6 +63,7 @@ class Store:
             self._note(error)
             return None
         self.trouble, self.write_s = None, max(0.0, now() - due)
+        self.patience_s = min(max(2 * self.write_s, 0.9 * self.patience_s), LONGEST_PATIENCE_S)
         return result
 
     async def get(self, key: str, kind: type[T]) -> T | None:
