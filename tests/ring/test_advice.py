@@ -18,6 +18,7 @@ from tests.ring.test_changes import ANYWHERE, ids_of, listed, open_ring
 FOLLOWED_IN_VIRTUAL_TIME = {"no_room", "refilling", "lost_leaders"}  # by peer/test_configure.py and test_recover.py
 FOLLOWED_IN_VIRTUAL_TIME |= {"importing", "not_imported"}  # by peer/test_imports.py
 FOLLOWED_IN_VIRTUAL_TIME |= {"lost_disks"}  # by peer/test_lost_disks.py
+FOLLOWED_IN_VIRTUAL_TIME |= {"no_progress"}  # by peer/test_no_progress.py
 ASK_FOR_NOTHING = {"forked", "forgetting", "no_token"}  # they only tell what has happened, or mend themselves
 
 AILING = """

@@ -146,6 +146,7 @@ ObstacleKind = Literal[
     "lost_leaders",
     "unsaved",
     "no_token",
+    "no_progress",
     "not_done",
     "importing",
     "not_imported",

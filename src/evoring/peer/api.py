@@ -258,7 +258,7 @@ class PeerApi:
     async def status(self, read_best: bool = True, of_a_member: bool = False) -> views.Status:
         """An applicant tells what it knows, which is not the ring's counts. With `of_a_member` it refuses."""
         best = await within(STATUS_BEST_S, _caught(self.best())) if read_best else None
-        await within(FINAL_COUNTS_S, self.node.progress_reporter.await_final_counts())
+        await within(FINAL_COUNTS_S, self.node.last_counts.gather())
         ranked = views.Ranked(best.id, best.fitness) if isinstance(best, views.Best) else None
         return status.of_ring(self.member if of_a_member else self.node, ranked, best_refused=isinstance(best, Unsure))
 

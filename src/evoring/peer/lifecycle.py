@@ -68,6 +68,7 @@ class Lifecycle:
             keep_the_best(ctx, node.register, node.lookup, node.archive),
         ):
             ctx.spawn(work)
+        ctx.spawn(node.recent.run())
         await node.claims.run()
 
     async def leave(self, ends: float) -> None:
@@ -114,7 +115,7 @@ class Lifecycle:
             if not node.detector.duplicate:  # the holders would fetch from the other process
                 await asyncio.gather(within(FLUSH_S, node.replicator.flush()), within(DRAIN_S, node.history.flush()))
         if node.serving and not self._ctx.is_applicant:
-            saves = node.register.sync(), node.progress_reporter.close(), node.claims.save()
+            saves = node.register.sync(), node.progress_reporter.close(), node.recent.close(), node.claims.save()
             await within(DRAIN_S, asyncio.gather(*saves, node.gossip.save(with_downtimes=True)))
 
     async def _finish_evaluating(self) -> None:
@@ -155,7 +156,7 @@ class Lifecycle:
         if member := ctx.config.by_id.get(ctx.me):
             ctx.members.mine = replace(ctx.members.mine, granted=member.nonce)
         await until_readable(lambda: node.detector.load(self._is_newcomer))
-        for part in (node.archive, node.index, node.progress, node.claims, node.failures):
+        for part in (node.archive, node.index, node.progress, node.claims, node.recent, node.failures):
             await until_readable(part.load)
         ctx.log("boot", life=ctx.session, boot=ctx.members.mine.incarnation, peer=ctx.me)
         ctx.members.merge(self._admitted.rows if self._admitted else ())

@@ -41,6 +41,7 @@ from evoring.peer.search.earlier import EarlierResults
 from evoring.peer.search.failures import Failures
 from evoring.peer.search.lineages import Lineages
 from evoring.peer.search.migration import Migration
+from evoring.peer.search.recent import RecentResults
 from evoring.peer.search.state import State
 from evoring.peer.snapshots.manifest import Snapshot
 from evoring.peer.snapshots.replica import SnapshotReplica
@@ -48,10 +49,12 @@ from evoring.peer.snapshots.replicator import Replicator
 from evoring.peer.snapshots.store import SnapshotStore
 from evoring.peer.termination.finish import Termination
 from evoring.peer.termination.importers import Importers
+from evoring.peer.termination.last_counts import LastCounts
 from evoring.peer.termination.progress import ProgressTable
 from evoring.peer.termination.reporter import ProgressReporter
 from evoring.peer.termination.shares import Shares
 from evoring.peer.termination.token import TokenRing
+from evoring.peer.termination.watchdog import Watchdog
 from evoring.peer.waiting import AutoResetEvent, now
 
 
@@ -92,24 +95,12 @@ class Node:
         self.replica = SnapshotReplica(ctx, self.snapshots, self.replicator, self._adopt)
 
         self.claims = Claims(ctx, self.progress.settled_claims)
+        self.recent = RecentResults(ctx, self.state, self.replicator)
         self._wire_the_search(scatter, ports.evaluator)
         self.losses = LossCounter(ctx, self.archive, self.index, self.leader_poll, scatter, self.progress.tally_of)
         self._wire_the_changes(seeds, ports.seat)
         self.history = HistoryCopies(ctx, lambda: self.state.evaluations)
-        self.progress_reporter = ProgressReporter(
-            ctx,
-            self.progress,
-            self.token,
-            self.register,
-            self.state,
-            self.breeder,
-            self.replicator,
-            self.restart.reporter,
-            self.repair,
-            self.termination,
-            self.claims.known,
-            self.archive,
-        )
+        self._wire_the_reports(scatter)
 
         self.loaded = False
         self.serving = False
@@ -185,6 +176,27 @@ class Node:
         self.standing_order = StandingOrder(ctx, register, self.gossip, self.detector, coordinator)
         self.operator = Operator(
             ctx, register, reconfigurer, coordinator, self.detector, self.losses, self.room, self.termination.rule_met
+        )
+
+    def _wire_the_reports(self, scatter: ScatterGather) -> None:
+        ctx, register, progress, state = self.ctx, self.register, self.progress, self.state
+        self.last_counts = LastCounts(ctx, register, scatter, progress, self.token)
+        parts = self.breeder, self.migration, self.replicator, self.termination
+        self.watchdog = Watchdog(ctx, register, progress, state, *parts)
+        self.progress_reporter: ProgressReporter = ProgressReporter(
+            ctx,
+            progress,
+            self.token,
+            register,
+            state,
+            self.breeder,
+            self.replicator,
+            self.restart.reporter,
+            self.repair,
+            self.termination,
+            self.claims.known,
+            self.archive,
+            self.watchdog,
         )
 
     def importers(self) -> Importers:

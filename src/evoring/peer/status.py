@@ -234,6 +234,7 @@ def _obstacles(node: Node, best_refused: bool) -> Iterator[views.Obstacle]:
         message = "No peer in reach has the weights of some leaders, so `top` is exact only above them."
         remedy = "Start their holders with their disks. If those are gone, wait for better results to replace them."
         yield views.Obstacle("lost_leaders", message, [], remedy)
+    yield from node.watchdog.obstacles()
     if node.register.owes_imports:
         yield from node.importers().obstacles()
     if not node.register.finished:

@@ -116,6 +116,10 @@ class Breeder:
         return self.begun > 0
 
     @property
+    def awaits_the_evaluator(self) -> bool:
+        return self.begun + len(self._breeding) > len(self._unsent)
+
+    @property
     def is_stuck(self) -> bool:
         return self._repeats.stuck and not (self._evaluating or self._state.inherited or self.failures.to_retry)
 
@@ -225,7 +229,8 @@ class Breeder:
             if state.inherited[0] is not self._blamed and self._is_held_back():
                 break
             self._claim(state.inherited.pop(0))
-        room = 0 if self._is_held_back() else min(self._ahead(self._cost_s), allowance, self.failures.room)
+        is_held_back = self._is_held_back() or self._migration.is_behind
+        room = 0 if is_held_back else min(self._ahead(self._cost_s), allowance, self.failures.room)
         if room > 0 and self._repeats.stuck and not self._evaluating:
             self.failures.retry(self._evaluator.works)
         while self.failures.due and self._claimed < room:
@@ -404,6 +409,7 @@ class Breeder:
         id = child.waiting.id
         del self._state.children[id]
         self._tried.add(id)
+        self._state.note_finished(id)
         if child.parents:
             self._bred_cost_s = _blend(self._bred_cost_s, output.seconds)
         else:

@@ -65,6 +65,13 @@ class Granted(Request[None], frozen=True):
     grants: dict[bytes, Grant]
 
 
+class Known(Request[bool], frozen=True):
+    """Ids whose results the sender has saved."""
+
+    traffic = "repair"
+    ids: list[bytes]
+
+
 class Missed(Message, frozen=True):
     tails: Tails
     grants: dict[bytes, Grant]
@@ -94,6 +101,7 @@ class Claims:
         ctx.rpc.serve(Claim, self._on_claim)
         ctx.rpc.serve(Notice, self._on_notice)
         ctx.rpc.serve(Granted, lambda news, _: self._grants.update(news.grants))
+        ctx.rpc.serve(Known, self._on_known)
         ctx.rpc.serve(SyncClaims, self._on_sync)
 
     async def load(self) -> None:
@@ -122,6 +130,11 @@ class Claims:
             elif incarnation >= reported_incarnation and len(self._grants) <= GRANTS and not is_former(peer):
                 continue
             del self._grants[id]
+
+    def _on_known(self, news: Known, sender: int) -> bool:
+        for id in news.ids:
+            self.known.add(id)
+        return True
 
     def _on_claim(self, claim: Claim, sender: int) -> Verdict | Awaitable[Verdict]:
         self.last_claims[sender] = claim

@@ -3,10 +3,14 @@
 A result above the floor waits in the outbox, which is island state, until it has its copies. Its owner takes it into
 its open island. That reaches one peer in hundreds, so each also asks random peers for a leader better than its own.
 A peer of a sheltered group does neither: it draws from the open islands of its group.
+
+The finish waits for the outbox, so a peer that finds leaders faster than it delivers them slows down (P5). One that
+delivers nothing does not, since it may be cut off (P7).
 """
 
 import asyncio
 import math
+from collections import deque
 from collections.abc import Callable
 
 from evoring.model.record import Record
@@ -23,6 +27,9 @@ from evoring.peer.storage.archive import Retention
 from evoring.peer.waiting import now, resolve
 
 RETRY_S = 0.5
+SORTED_AT_ONCE = 1000  # a larger outbox is not sorted again for every delivery
+LEAST_BACKLOG = 1000
+BACKLOG_S = 5.0
 DRAW_BYTES = 2_000_000
 DRAW_WHEN_STUCK = 3
 REFILL_PEERS = 64
@@ -50,6 +57,7 @@ class Migration:
     ) -> None:
         self.on_delivered = on_delivered
         self.takes_migrants = False
+        self.deliveries = 0
         self._ctx = ctx
         self._state = state
         self._outbox = state.outbox
@@ -59,13 +67,22 @@ class Migration:
         self._cores = cores
         self._window = Window()
         self._receipts: dict[bytes, asyncio.Future[list[int]]] = {}
+        self._unsent: deque[Record] = deque()
+        self._sorted_at = -math.inf
+        self._delivered_at: deque[float] = deque()  # for the last BACKLOG_S
+        self._backlog = 0.0  # that is allowed
         self._drawing = False
         writer.listeners.append(lambda record: None if self._group else self._take_in(record))
         ctx.rpc.serve(Draw, self._on_draw)
 
+    @property
+    def is_behind(self) -> bool:
+        return len(self._unsent) > self._backlog and self._lately_delivered() > 0
+
     def send_with_receipt(self, record: Record) -> asyncio.Future[list[int]]:
         """Archive it whatever its rank. Ends, with the holders, when it is acknowledged."""
         self._outbox.post(record, submitted=True)
+        self._sorted_at = -math.inf
         return self._receipts.setdefault(record.id, asyncio.get_running_loop().create_future())
 
     def now_and_then(self) -> None:
@@ -87,17 +104,37 @@ class Migration:
     async def run(self) -> None:
         outbox = self._outbox
         while True:
-            if outbox.prune():
-                self.on_delivered()
-            if outbox and self._writer.has_enough_peers():
-                unsent = [record for record in outbox.to_send() if record.id not in self._window]
-                unsent.sort(key=lambda record: (record.id in outbox.submitted, outbox.rank(record)), reverse=True)
-                for record in unsent:
+            if len(outbox) + len(outbox.delivered) <= SORTED_AT_ONCE or now() - self._sorted_at >= RETRY_S / 2:
+                self._sort()
+            while self._unsent and self._writer.has_enough_peers():
+                record = self._unsent[0]
+                if outbox.records.get(record.id) is record:
                     if record.id not in self._receipts and not self._window.has_room(len(record.body)):
                         break
                     self._window.enter(record.id, len(record.body))
                     self._ctx.spawn(self._deliver(record))
+                self._unsent.popleft()
             await outbox.posted.wait(self._ctx.tick_in(RETRY_S) if outbox else 3600)
+
+    def _sort(self) -> None:
+        outbox = self._outbox
+        if outbox.prune():
+            self.on_delivered()
+        unsent = [record for record in outbox.to_send() if record.id not in self._window] if outbox else []
+        unsent.sort(key=lambda record: (record.id in outbox.submitted, outbox.rank(record)), reverse=True)
+        self._unsent, self._sorted_at = deque(unsent), now()
+
+    def _lately_delivered(self) -> int:
+        while self._delivered_at and self._delivered_at[0] < now() - BACKLOG_S:
+            self._delivered_at.popleft()
+        return len(self._delivered_at)
+
+    def _note_delivery(self) -> None:
+        """A backlog that a cut has left shrinks by one for every two, so that the search goes on meanwhile."""
+        lately = self._lately_delivered()
+        self._backlog = max(LEAST_BACKLOG, lately, (self._backlog if lately else len(self._unsent)) - 0.5)
+        self._delivered_at.append(now())
+        self.deliveries += 1
 
     async def _deliver(self, record: Record) -> None:
         outbox, id, began = self._outbox, record.id, now()
@@ -110,6 +147,7 @@ class Migration:
         outbox.posted.set()
         if kept is None:
             return
+        self._note_delivery()
         is_archived = submitted and not kept.is_short
         retention = Retention.ARCHIVED if is_archived else Retention.LEADER
         self._index.announce(Label(*outbox.rank(record), size_bytes, retention), kept.holders)

@@ -4,6 +4,7 @@ Random state is not part of it. Each incarnation draws a new stream, so no strea
 """
 
 import math
+from collections import deque
 from dataclasses import dataclass
 
 import msgspec
@@ -29,6 +30,7 @@ from evoring.peer.snapshots.manifest import (
 )
 
 JOB_BITS = 16
+MOST_FINISHED = 50_000  # while the disk takes no commit
 
 
 @dataclass(slots=True)
@@ -45,6 +47,7 @@ class State:
         self.children: dict[bytes, Child] = {}  # by id
         self.inherited: list[Child] = []  # children that wait to be claimed: those of earlier sessions, or put off
         self.submitted: set[int] = set()  # the jobs of clients that are under way
+        self.finished: deque[tuple[int, bytes]] = deque(maxlen=MOST_FINISHED)  # the session's count, and the id
         self.outbox = outbox
         self.to_retry = Retries()
         self.is_restored = False
@@ -83,6 +86,10 @@ class State:
         self.evaluations += 1
         if isinstance(output, Failed):
             self._count_failure(output)
+
+    def note_finished(self, id: bytes) -> None:
+        """Once it is counted. See `recent`."""
+        self.finished.append((self._made, id))
 
     def _count_failure(self, failure: Failed) -> None:
         self.infeasible += failure.infeasible
@@ -180,6 +187,7 @@ class State:
                 self._count_failure(output)
                 continue
             record, child = output.record, self.children.pop(output.record.id, None)
+            self.note_finished(record.id)
             if not output.is_loser:
                 self.islands.add_result(child.waiting.island if child else OPEN, record, child.parents if child else ())
                 self.outbox.post(record, late=True)

@@ -70,6 +70,7 @@ class Row(Message, frozen=True, gc=False):
     advanced: int = 0  # evaluations that a restart would take up again
     done_under: int = -1  # this version of the rules, so that these counts are its last
     reach: Reach | None = None
+    lacks: int = 0  # see `watchdog`
 
     @property
     def totals(self) -> Totals:

@@ -19,10 +19,9 @@ from evoring.peer.termination.finish import Termination
 from evoring.peer.termination.progress import OUTCOMES, SAMPLE_EVERY_S, ProgressTable, Row
 from evoring.peer.termination.throughput import RateMeter
 from evoring.peer.termination.token import TokenRing
+from evoring.peer.termination.watchdog import Watchdog
 
 SAMPLES_PER_SAVE = 10
-FINAL_COUNTS_EVERY_S = 0.02
-FINAL_COUNTS_ASKED = 8
 IN_FLIGHT_SHOWN = 64  # in the whole ring, as the token carries them
 
 
@@ -41,6 +40,7 @@ class ProgressReporter:
         termination: Termination,
         known: KnownIds,
         archive: ArchiveStore,
+        watchdog: Watchdog,
     ) -> None:
         self._ctx = ctx
         self._progress = progress
@@ -54,6 +54,7 @@ class ProgressReporter:
         self._termination = termination
         self._known = known
         self._archive = archive
+        self._watchdog = watchdog
         self._rate = RateMeter()
         self._ticks = itertools.count()
         self._is_restored = False
@@ -77,23 +78,12 @@ class ProgressReporter:
         for turn in itertools.count(1):
             self._per_hour()
             await asyncio.sleep(self._ctx.tick_in(SAMPLE_EVERY_S))
+            self._watchdog.look()
             last = progress.history[-1] if progress.history else None
             if not (self._register.finished and last and last.best_score == self._token.best_score):
                 progress.record_sample(self.evaluations, self._token.best_score)
             if turn % SAMPLES_PER_SAVE == 0 or (turn < SAMPLES_PER_SAVE and turn % 2 == 0):
                 self._ctx.spawn(progress.save(commit_delay_s=SAMPLE_EVERY_S))
-
-    async def await_final_counts(self) -> None:
-        """Those of the live peers. The token may be two laps behind the finish, so a few of them are asked."""
-        if behind := self._without_final_counts():
-            await self._token.exchange(behind[:FINAL_COUNTS_ASKED])
-        while self._without_final_counts():
-            await asyncio.sleep(FINAL_COUNTS_EVERY_S)
-
-    def _without_final_counts(self) -> list[int]:
-        ctx, rows = self._ctx, self._progress.rows
-        others = (peer for peer in ctx.members.up if peer != ctx.me and peer in rows) if self._register.finished else ()
-        return [peer for peer in others if rows[peer].done_under < ctx.config.rules_version]
 
     async def close(self) -> None:
         run_state = self._register.run_state
@@ -147,6 +137,7 @@ class ProgressReporter:
             lost_evaluations=self._reporter.lost_evaluations,
             pruned=state.pruned,
             reach=state.reach,
+            lacks=int(self._watchdog.lacks),
             done_under=-1 if ctx.me in self._register.awaited else ctx.config.rules_version,
             advanced=0 if self._termination.reason() else breeder.advanced,
             in_flight=tuple(ctx.in_flight()[: (IN_FLIGHT_SHOWN + ctx.me % ctx.members.size) // ctx.members.size]),

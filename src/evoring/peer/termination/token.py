@@ -9,6 +9,8 @@ a lost one can be replaced eagerly:
   that sits before it on the ring answers and so takes that on (the bully rule). Each asks only a few, so silence costs
   a peer a few calls, where a token of its own would cost a poll. The highest identity wins, and a lower token is merged
   into the progress table of the peer that stops it.
+- The token is alive only while it moves. A holder that cannot pass it to any live peer drops it. That peer is *mute*
+  until a void token of its own has got through: it takes no token, and makes one only if nobody else does.
 """
 
 import asyncio
@@ -36,7 +38,9 @@ DEFER_HEDGE_S = 0.1
 DEFER_TO_PEERS = 8
 DEFER_WITHIN_S = 6.0
 MAX_PASS_S = 2.0
+TRAPPED_S = 6.0  # with the last try and the silence, well under 20 s
 LAP = 1 << 16  # more positions than a ring has
+VOID = Mark((0, 0, 0), 0, 0, 0)
 
 
 class Token(Request[bool], frozen=True):
@@ -71,7 +75,7 @@ class TokenRing:
         on_heartbeat: Callable[[Heartbeat | None], None],
     ) -> None:
         self.on_heartbeat = on_heartbeat  # the holder's duty
-        self.seen = Mark((0, 0, 0), 0, 0, 0)  # the newest sign of the highest token
+        self.seen = VOID  # the newest sign of the highest token
         self.last_holder: int | None = None
         self.last_seen: float | None = None  # wall clock
         self.held: Mark | None = None
@@ -82,8 +86,9 @@ class TokenRing:
         self._best_score: float | None = None
         self._passed_to: int | None = None
         self._heard_at = self._heartbeat_at = self._visited_at = now()
+        self._moved_s = 0.0  # of time awake, when the token came from another peer or was made
         self._arrived = AutoResetEvent()
-        self._all_done = False
+        self._is_mute = self._all_done = False
         self._fast_laps = 0  # once all are done, so that every peer has the final counts at once
         register.listeners.append(self._on_run_state)
         ctx.members.listeners.append(self._on_change)
@@ -120,22 +125,37 @@ class TokenRing:
     async def _pass(self, mark: Mark, arrived: Mark) -> None:
         """Gives way if another token arrives meanwhile, or if this one turns out to have gone on."""
         members = self._ctx.members
-        tried = set[int]()
+        tried, refused = set[int](), set[int]()
         while self.held is arrived and mark.identity == self.seen.identity and not (tried and self._is_ahead(mark)):
+            if self._is_trapped(refused):
+                self._is_mute = True
+                break
             here = members.positions[self._ctx.me]
             willing = (p for p in members.clockwise(here + 1) if p not in tried and p not in members.suspects)
             peer = next(willing, self._ctx.me)
             there = members.positions[peer]
             laps = mark.travel // LAP + (there <= mark.travel % LAP)
             onward = Mark(mark.identity, laps * LAP + there, mark.hops + 1, mark.heartbeats)
-            token = Token(onward, self._progress.snapshot(), self._register.run_state, self.best_score)
-            if await self._ctx.rpc.call(peer, token, min(PASS_S * (1 + len(tried)), MAX_PASS_S)):
+            token = self._token(onward)
+            if is_taken := await self._ctx.rpc.call(peer, token, min(PASS_S * (1 + len(tried - refused)), MAX_PASS_S)):
                 self._passed_to, self._visited = peer, max(self._visited, mark, key=_progress)
                 break
             tried.add(peer)
+            if is_taken is False:
+                refused.add(peer)
             mark = self._heartbeat_if_due(mark)
         if self.held is arrived:
             self.held = None
+
+    def _token(self, mark: Mark) -> Token:
+        return Token(mark, self._progress.snapshot(), self._register.run_state, self.best_score)
+
+    def _is_trapped(self, refused: set[int]) -> bool:
+        """A holder that finds nobody to take it passes it to itself, so this goes by the time since it came."""
+        members, awake_s = self._ctx.members, self._progress.clock.awake_s
+        if len(members.alive()) <= len(refused) + 1:
+            self._moved_s = awake_s
+        return awake_s - self._moved_s > TRAPPED_S + 4 * self._ctx.health.slack_s
 
     def _is_ahead(self, mark: Mark) -> bool:
         return _progress(self.seen) > _progress(mark)
@@ -160,12 +180,15 @@ class TokenRing:
         self._register.merge(token.run_state)
         self._progress.merge(token.snapshot)
         self._best_score = _higher(self._best_score, token.best_score)
+        if self._is_mute and sender != self._ctx.me:
+            return False
         self._visited_at = now()
         if token.mark.identity >= self.seen.identity and _progress(token.mark) > _progress(self._visited):
-            self._take(token.mark)
+            self._take(token.mark, has_moved=sender != self._ctx.me)
         return True
 
-    def _take(self, mark: Mark) -> None:
+    def _take(self, mark: Mark, has_moved: bool = True) -> None:
+        self._moved_s = self._progress.clock.awake_s if has_moved else self._moved_s
         self._see(mark, self._ctx.me)
         self.held = self._visited = mark
         self._passed_to = None
@@ -199,7 +222,7 @@ class TokenRing:
 
     def _on_change(self, peer: int) -> None:
         if peer == self._passed_to and self.held is None and _progress(self.seen) <= _progress(self._visited):
-            self.held, self._passed_to = self._visited, None
+            self.held, self._passed_to, self._moved_s = self._visited, None, self._progress.clock.awake_s
             self._arrived.set()
 
     async def _watch(self) -> None:
@@ -208,7 +231,7 @@ class TokenRing:
             heard_at = self._heard_at
             if self.silence_s >= SILENCE_S - 1e-3 and self._ctx.config.is_started:
                 # Also lets a peer that was paused read the heartbeats that are waiting for it.
-                await asyncio.sleep(DEFER_HEDGE_S + self._ctx.health.slack_s)
+                await asyncio.sleep(DEFER_HEDGE_S + self._ctx.health.slack_s + SILENCE_S * self._is_mute)
                 if self._heard_at == heard_at and not await self._defer() and self._heard_at == heard_at:
                     self._make("token_replaced")
 
@@ -223,7 +246,7 @@ class TokenRing:
         return bool(await within(DEFER_WITHIN_S, first_successes(map(ctx.spawn, map(ask, peers)), 1, DEFER_HEDGE_S)))
 
     def _on_defer(self, request: Defer, sender: int) -> bool:
-        return self._ctx.config.is_started and self.seen.identity >= request.identity
+        return self._ctx.config.is_started and self.seen.identity >= request.identity and not self._is_mute
 
     def make_first(self) -> None:
         """For the peer that starts the run, so that the progress table need not wait for a timer."""
@@ -239,9 +262,13 @@ class TokenRing:
 
     def tell_everyone(self) -> None:
         """This peer's last row, before it leaves, so that whoever removes it credits it in full."""
+        self.tell(self._ctx.members.alive())
+
+    def tell(self, peers: Iterable[int]) -> None:
+        """This peer's row."""
         snapshot = self._progress.snapshot()
         own = [row for row in snapshot.rows if row.peer == self._ctx.me]
-        self._ctx.rpc.tell(self._ctx.members.alive(), Exchange(replace(snapshot, rows=own)))
+        self._ctx.rpc.tell(peers, Exchange(replace(snapshot, rows=own)))
 
     async def exchange(self, peers: Iterable[int]) -> bool:
         """Of the progress tables. Whether any answered."""
@@ -254,6 +281,8 @@ class TokenRing:
     async def _keep_in_touch(self) -> None:
         has_history = False
         while True:
+            for peer in self._ctx.members.others(1) if self._is_mute else ():
+                self._is_mute = await self._ctx.rpc.call(peer, self._token(VOID), MAX_PASS_S) is None
             if not has_history or now() - self._visited_at > 3 * self._lap_s:
                 has_history |= await self.exchange(self._ctx.members.others(1))
             await asyncio.sleep(self._ctx.tick_in(2 * self._lap_s if has_history else 1 + self._ctx.health.slack_s))
