@@ -30,4 +30,4 @@ run. It now wakes on the same events as the breeder.
 
 If something differs, it is named. The search then begins anew in another default folder; a `dir` of your own is refused. If the function names something that
 differs at each start, such as the time, give a `version`. The stored results are still evaluated again, unless the function keeps
-checkpoints or reports, and has taken 10 s or more.
+checkpoints or reports, they would take over 10 minutes, and nothing that it listed, opened as a database or named to a program has changed.

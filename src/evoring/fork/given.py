@@ -23,6 +23,7 @@ class Given(msgspec.Struct, frozen=True, omit_defaults=True):
     structure: Structure
     fitness: float | None = None  # None: it is to be evaluated
     metrics: Metrics = {}
+    weights: bytes = b""
 
 
 class Batch(msgspec.Struct, frozen=True):
@@ -65,7 +66,9 @@ async def _take(intake: Intake, name: str, share: list[Given], known: list[bytes
         id, structure = structure_id(given.structure), msgspec.json.encode(given.structure)
         intake.note_known([id])
         if given.fitness is not None:
-            await intake.add(seal(id, structure, (), Result(given.fitness, metrics=given.metrics)), 0, False, None)
+            await intake.add(
+                seal(id, structure, (), Result(given.fitness, given.weights, given.metrics)), 0, False, None
+            )
         elif isinstance(record := await intake.evaluate(id, structure, reserved=True), Record):
             await intake.add(record, 0, False, None)
 

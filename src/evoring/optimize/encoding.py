@@ -14,6 +14,7 @@ from evoring.model.candidate import Structure, canonical
 from evoring.model.errors import InvalidInput
 from evoring.optimize import constants
 from evoring.optimize.constants import Constant
+from evoring.optimize.namesakes import Option, tell_apart
 from evoring.optimize.parts import Fixed, Items, Number, OneOf, Part, Stepped, Table
 from evoring.optimize.space import MAX_PARAMETERS, Choice, Float, Int, List, Space
 
@@ -38,6 +39,7 @@ class Encoding:
         self.description: dict[str, str] = {}  # of each part, by its path
         self.objects: dict[str, object] = {}  # the constants that the description only names
         self._tables: list[Table] = []  # that can do without their keys
+        self._parts: list[tuple[str, Part]] = []  # with their paths
         self._root = self._compile(space, "space", None)
         if not self.axes:
             raise InvalidInput("the space has nothing to search; put a Float, an Int, a Choice or a List in it")
@@ -76,6 +78,10 @@ class Encoding:
         return self._root.outline()
 
     def _compile(self, space: Space, path: str, used_if: Condition | None) -> Part:
+        self._parts.append((path, part := self._part_for(space, path, used_if)))
+        return part
+
+    def _part_for(self, space: Space, path: str, used_if: Condition | None) -> Part:
         axis = len(self.axes)
         match space:
             case Float() | Int():
@@ -111,8 +117,9 @@ class Encoding:
         axis, tables, parts = len(self.axes), len(self._tables), list[Part]()
         index = self._number(Int(0, len(options) - 1), path, False, used_if)
         firsts: dict[bytes, Space] = {}
+        every, varying = list[Option](), list[Option]()
         for at, option in enumerate(options):
-            place = f"{path}.options[{at}]"
+            place, start = f"{path}.options[{at}]", len(self._parts)
             part = self._compile(option, place, Condition(axis, at, at))
             if part.is_fixed():
                 first = firsts.setdefault(canonical(part.decode(())), option)
@@ -122,6 +129,12 @@ class Encoding:
                         Constant(f"{label} #{at}" if canonical(label) in firsts else label, option), place
                     )
                     firsts[part.json] = option
+                    self._parts[start:] = [(place, part)]
+            new = Option(place, self._parts[start:])
+            for each in tell_apart(new, varying if isinstance(part, Fixed) else every):
+                self.description[each.path] = each.json.decode()
+            every.append(new)
+            varying += [] if isinstance(part, Fixed) else [new]
             parts.append(part)
         del self._tables[tables:]  # keys may be all that tells options apart
         return OneOf(index, parts)

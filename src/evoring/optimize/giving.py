@@ -4,35 +4,67 @@ import random
 from collections.abc import Callable
 from pathlib import Path
 
+from msgspec.structs import replace
+
 from evoring.fork import given
-from evoring.fork.given import Batch, Given
+from evoring.fork.given import Batch, Batches, Given
 from evoring.launch.folder import RingFolder
 from evoring.model.candidate import structure_id
 from evoring.model.search import Run
-from evoring.optimize import sameness
+from evoring.optimize import outcome, sameness
 from evoring.optimize.reports import Earlier, Request
+from evoring.results.held import weights_of
 
 SHARE_OF_THE_BUDGET = 4  # at most one in so many evaluations goes to earlier leaders
+WEIGHTS_BYTES = 64_000_000  # of kept results, the best first; every peer holds them in memory
 
 
 def give(folder: RingFolder, run: Run, request: Request, note: Callable[[str], None]) -> None:
     """Adds to the folder what it has not been given yet."""
     before = given.read(folder.path)
     batches = dict(before)
-    if (earlier := request.earlier) and earlier.run_id not in (run.run_id, *batches):
+    if earlier := _new_earlier(batches, run, request):
         batches[earlier.run_id] = _from_earlier(earlier, run, request, note)
-    had = {structure_id(each.structure) for batch in batches.values() for each in batch.given}
-    if points := {id: Given(point) for point in request.points if (id := structure_id(point)) not in had}:
-        batches[f"points-{len(batches)}"] = Batch(list(points.values()))
+    if points := _new_points(batches, request):
+        batches[f"points-{len(batches)}"] = Batch(points)
     if batches != before:
         given.write(folder.path, batches)
 
 
+def has_news(folder: RingFolder, run: Run, request: Request) -> bool:
+    if not (request.earlier or request.points):
+        return False
+    batches = given.read(folder.path)
+    return bool(_new_earlier(batches, run, request) or _new_points(batches, request))
+
+
+def _new_earlier(batches: Batches, run: Run, request: Request) -> Earlier | None:
+    return earlier if (earlier := request.earlier) and earlier.run_id not in (run.run_id, *batches) else None
+
+
+def _new_points(batches: Batches, request: Request) -> list[Given]:
+    had = {structure_id(each.structure) for batch in batches.values() for each in batch.given}
+    return list({id: Given(point) for point in request.points if (id := structure_id(point)) not in had}.values())
+
+
+def _kept(earlier: Earlier, count: int) -> list[Given]:
+    """If the best has lost its weights, as one far down an earlier ranking has, it is evaluated again."""
+    folder, size = RingFolder(Path(earlier.dir)), 0
+    kept = [Given(*each) for each in earlier.results[:count]]
+    if outcome.stored(folder).best.weights:
+        wanted = ((id, fitness) for id, (_, fitness, _) in zip(earlier.ids, earlier.results[:count], strict=False))
+        for at, weights in enumerate(weights_of(folder.all_data(), wanted)):
+            kept[at] = replace(kept[at], weights=weights) if weights or at else Given(kept[at].structure)
+            if (size := size + len(weights)) > WEIGHTS_BYTES:
+                break
+    return kept
+
+
 def _from_earlier(earlier: Earlier, run: Run, request: Request, note: Callable[[str], None]) -> Batch:
     if (reason := _why_not_kept(earlier, run, request)) is None:
-        kept, rest = earlier.results[: run.archive.size], earlier.results[run.archive.size :]
+        kept, rest = _kept(earlier, run.archive.size), earlier.results[run.archive.size :]
         note(f"keeping {len(earlier.results):,} results of {earlier.dir}")
-        return Batch([Given(*each) for each in kept], [structure_id(structure) for structure, _, _ in rest])
+        return Batch(kept, [structure_id(structure) for structure, _, _ in rest])
     budget = request.search.stop.evaluations
     leaders = earlier.leaders[: max(1, budget // SHARE_OF_THE_BUDGET) if budget else None]
     note(f"the scores in {earlier.dir} do not hold, as {reason}. Evaluating its best {len(leaders)} again")

@@ -9,7 +9,7 @@ import re
 import signal
 import sys
 import threading
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator
 from contextlib import contextmanager, suppress
 from pathlib import Path
 
@@ -110,20 +110,14 @@ def _open_and_search(request: Request) -> None:
             try:
                 run = _resumed(folder, request) if folder.run_file.exists() else _created(folder, request, reason)
             except _Changed as change:
-                reason = f"{folder.path} holds the search of another function: {change}"
+                reason, advice = change.args
                 if request.is_named:
-                    raise InvalidInput(f"{reason}. Give a new dir{_VERSION_ADVICE}") from None
+                    raise InvalidInput(f"{reason}. {advice}") from None
                 continue
-            _record_function(folder, request)
-            try:
+            with _recording_function(folder, request):
                 giving.give(folder, run, request, _note)
                 _search(folder, run, request)
                 _reevaluate(folder, run, request)
-            except BaseException:
-                with suppress(OSError):  # a full disk must not hide what the peers made of it
-                    _record_function(folder, request)
-                raise
-            _record_function(folder, request)
             return
 
 
@@ -131,7 +125,7 @@ def _search(folder: RingFolder, run: Run, request: Request) -> None:
     stop, peers = request.search.stop, list(range(run.peers))
     evaluations, _ = outcome.counts(folder.all_data())
     _send(Opened(str(folder.path), evaluations))
-    if (told := resume.told(folder)) and told.stop == stop and FinishedRing.open(run, folder):
+    if _has_finished(folder, run, request):
         return
     randomness.skip(Path(request.scratch), evaluations)
     if evaluations:
@@ -148,6 +142,11 @@ def _search(folder: RingFolder, run: Run, request: Request) -> None:
                 return
             except NoRoom:
                 _double_the_room(ring, run)
+
+
+def _has_finished(folder: RingFolder, run: Run, request: Request) -> bool:
+    told = resume.told(folder)
+    return bool(told and told.stop == request.search.stop and FinishedRing.open(run, folder))
 
 
 def _double_the_room(ring: LocalRing, run: Run) -> None:
@@ -171,11 +170,30 @@ def _reevaluate(folder: RingFolder, run: Run, request: Request) -> None:
         outcome.save_ranking(folder, outcome.Ranking(result.evaluations, budget, ranking))
 
 
-def _record_function(folder: RingFolder, request: Request) -> None:
-    known = outcome.saved_function(folder)
-    files = inputs.gathered(Path(request.scratch), known.files)
-    if (function := outcome.Function(request.outline, known.imported | request.imported, files)) != known:
-        outcome.save_function(folder, function)
+@contextmanager
+def _recording_function(folder: RingFolder, request: Request) -> Iterator[None]:
+    """Files are hashed soon after they are read, as this process may be killed."""
+    known = outcome.saved_function(folder).with_list_in(folder.path).with_list_in(Path(request.scratch))
+    hints = {path: inputs.time_of(path) for path in known.hints}  # the function has passed with them
+    function = outcome.Function(request.outline, known.imported | request.imported, known.files, hints)
+    size = -1
+
+    def record() -> None:
+        nonlocal function, size
+        if (grown := inputs.list_size(folder.path)) != size:
+            if (function := function.with_list_in(folder.path)) != outcome.saved_function(folder):
+                outcome.save_function(folder, function)
+            size = grown
+
+    def try_to_record() -> None:
+        with suppress(OSError):  # a full disk must not hide what the peers make of it
+            record()
+
+    record()
+    with inputs.listed_in(folder.path, Path(request.scratch)), _watching(try_to_record):
+        yield
+    record()
+    inputs.forget_list(folder.path)
 
 
 def _created(folder: RingFolder, request: Request, reason: str) -> Run:
@@ -189,7 +207,7 @@ def _created(folder: RingFolder, request: Request, reason: str) -> Run:
 
 
 class _Changed(Exception):
-    """The function is not the folder's."""
+    """The folder cannot serve this call. The arguments are why, and what a user who has named it can do."""
 
 
 def _resumed(folder: RingFolder, request: Request) -> Run:
@@ -206,13 +224,22 @@ def _resumed(folder: RingFolder, request: Request) -> Run:
         _let_caller_interrupt()
     run = replace(saved, problem=request.search.problem)
     run = replace(run, reference=Reference(seconds=sameness.training_s(folder, run)))
-    if difference := sameness.difference(folder, run, request):
-        raise _Changed(difference)
+    if giving.has_news(folder, run, request) and _is_spent(folder, run, request):
+        reason = f"the search in {folder.path} has finished without this start_from or these points"
+        raise _Changed(reason, "Raise its budget, or give a new dir")
+    if difference := sameness.difference(folder, run, request, _note):
+        reason = f"{folder.path} holds the search of another function: {difference}"
+        raise _Changed(reason, f"Give a new dir{_VERSION_ADVICE}")
     if request.peers not in (None, run.peers):
         _note(f"the ring in {folder.path} keeps its number of peers, {run.peers}; they share the workers")
     if run != saved:
         write_run(run, folder.run_file, update=True)
     return run
+
+
+def _is_spent(folder: RingFolder, run: Run, request: Request) -> bool:
+    budget = request.search.stop.evaluations
+    return _has_finished(folder, run, request) or bool(budget and budget <= outcome.counts(folder.all_data())[0])
 
 
 def _ignore(_text: str) -> None:
@@ -242,17 +269,28 @@ def _showing_failures(folder: RingFolder, peers: list[int]) -> Iterator[None]:
     """The first failed evaluation of each cause is reported as soon as a peer logs it."""
     logs = [_EventTail(folder.data(peer) / EVENTS) for peer in peers]
     causes: set[str] = set()
+
+    def show() -> None:
+        for event in (each for log in logs for each in log.read() if each.event == "evaluation_failed"):
+            cause = cause_of(str(event.error))
+            if cause not in causes and len(causes) < CAUSES_SHOWN:
+                causes.add(cause)
+                _note(f"an evaluation failed; others like it are only counted.\n{_users_part(event)}")
+
+    with _watching(show):
+        yield
+
+
+@contextmanager
+def _watching(look: Callable[[], None]) -> Iterator[None]:
+    """On a thread, until the block has ended, and once more then."""
     ended = threading.Event()
 
     def watch() -> None:
         is_last = False
         while not is_last:
             is_last = ended.wait(LOOK_S)
-            for event in (each for log in logs for each in log.read() if each.event == "evaluation_failed"):
-                cause = cause_of(str(event.error))
-                if cause not in causes and len(causes) < CAUSES_SHOWN:
-                    causes.add(cause)
-                    _note(f"an evaluation failed; others like it are only counted.\n{_users_part(event)}")
+            look()
 
     thread = threading.Thread(target=watch)
     thread.start()

@@ -18,10 +18,11 @@ from evoring.model.errors import Conflict, EvoringError, InvalidInput, NotFound
 from evoring.model.export import Reevaluated
 from evoring.model.files import write_private
 from evoring.optimize.encoding import Encoding, space_of
-from evoring.optimize.inputs import Seen
+from evoring.optimize.inputs import Read, Seen, gathered
 from evoring.peer.storage import meta
 from evoring.peer.termination import progress
 from evoring.results.collect import from_disks, untouched
+from evoring.results.held import held_records, weights_of
 from evoring.results.history import COLUMNS, history_of_disks
 
 if TYPE_CHECKING:
@@ -83,6 +84,11 @@ class Function(msgspec.Struct):
     outline: Any = None  # of the space
     imported: dict[str, str] = {}
     files: dict[str, Seen] = {}
+    hints: dict[str, int] = {}
+
+    def with_list_in(self, folder: Path) -> "Function":
+        read = gathered(folder, Read(self.files, self.hints))
+        return Function(self.outline, self.imported, read.files, read.hints)
 
 
 def saved_function(folder: RingFolder) -> Function:
@@ -122,7 +128,7 @@ def load(dir: str | os.PathLike[str]) -> SearchResult:
 def result_in(dir: str | os.PathLike[str], encoding: Encoding | None) -> SearchResult:
     """With its structures as the function gets them."""
     folder = RingFolder(Path(dir))
-    raw = stored(folder)
+    raw = stored(folder, with_held=True)
 
     def typed(each: Scored) -> Scored:
         return msgspec.structs.replace(each, structure=encoding.value(each.structure)) if encoding else each
@@ -130,7 +136,9 @@ def result_in(dir: str | os.PathLike[str], encoding: Encoding | None) -> SearchR
     top, best = list(map(typed, raw.top)), typed(raw.best)
     if raw.reevaluated:
         winner = raw.reevaluated[0]
-        best = msgspec.structs.replace(next(each for each in top if each.id == winner.id), fitness=winner.mean)
+        best = next(each for each in top if each.id == winner.id)
+        weights = best.weights or next(weights_of(folder.all_data(), [(best.id, best.fitness)]))
+        best = msgspec.structs.replace(best, fitness=winner.mean, weights=weights)
     elif folder.load_run().problem.noisy:
         warnings.warn(
             "no leader of this noisy search was evaluated again, so `best` is the luckiest draw", stacklevel=3
@@ -139,13 +147,17 @@ def result_in(dir: str | os.PathLike[str], encoding: Encoding | None) -> SearchR
     return SearchResult(best, raw.evaluations, raw.failures, raw.dir, top, leaders, structures, encoding)
 
 
-def stored(folder: RingFolder) -> SearchResult:
-    """As the ring has it."""
+def stored(folder: RingFolder, with_held: bool = False) -> SearchResult:
+    """As the ring has it, or also with the records that it has yet to confirm."""
     run, dir = folder.load_run(), folder.path
     if folder.any_running():
         raise Conflict(f"the search in {dir} is running; `evoring top --dir {dir}` asks its peers")
     disks = folder.all_data()
     ranked, notes, *_ = from_disks(run, disks, top=1)
+    listed = {each.id for each in ranked}
+    if held := [each.candidate() for each in held_records(disks if with_held else []) if each.id.hex() not in listed]:
+        ranked = sorted([*held, *ranked], key=lambda each: -each.fitness * run.problem.sign)
+        notes.append("the best stands far out, and was being evaluated again when the search stopped")
     for note in notes:
         warnings.warn(note, stacklevel=2)
     if not ranked:

@@ -1,5 +1,6 @@
 """The tree that an `Encoding` makes of a space. Its methods are those of `Encoding`, for one part."""
 
+import functools
 import math
 import reprlib
 from abc import ABC, abstractmethod
@@ -109,11 +110,14 @@ class Stepped(Part):
 
 class Fixed(Part):
     def __init__(self, constant: Constant, path: str) -> None:
-        self.json, self._constant, self._path = canonical(constant.label), constant, path
+        self.json, self._constant, self.path, self.object = canonical(constant.label), constant, path, constant.value
+
+    def relabel(self, label: str) -> None:
+        self.json, self._constant = canonical(label), Constant(label, self.object)
 
     def encode(self, structure: Structure, point: list[float] | dict[int, float]) -> None:
         if canonical(structure) != self.json:
-            raise _outside(structure, self._path, repr(self._constant.label))
+            raise _outside(structure, self.path, repr(self._constant.label))
 
     def decode(self, point: Sequence[float]) -> Structure:
         return self._constant.label
@@ -131,7 +135,7 @@ class Fixed(Part):
         """A folder restores an object as its label."""
         label = constants.labelled(value).label
         if canonical(label) not in (self.json, canonical(constants.labelled(self._constant.value).label)):
-            raise _outside(value, self._path, repr(self._constant.label))
+            raise _outside(value, self.path, repr(self._constant.label))
         return self._constant.label
 
     def is_fixed(self) -> bool:
@@ -141,8 +145,13 @@ class Fixed(Part):
 class OneOf(Part):
     def __init__(self, index: Number, options: list[Part]) -> None:
         self._index, self._options = index, options
-        self._fixed = {canonical(each.decode(())): at for at, each in list(enumerate(options))[::-1] if each.is_fixed()}
         self._varying = [at for at, each in enumerate(options) if not each.is_fixed()]
+
+    @functools.cached_property
+    def _fixed(self) -> dict[bytes, int]:
+        """Not before it is needed, as a choice around this one may change its labels."""
+        last_first = list(enumerate(self._options))[::-1]
+        return {canonical(each.decode(())): at for at, each in last_first if each.is_fixed()}
 
     def encode(self, structure: Structure, point: list[float] | dict[int, float]) -> None:
         at = self._option_of(structure)
@@ -172,7 +181,7 @@ class OneOf(Part):
                     found.append(structure)
         if not found:
             raise _outside(value, self._index.path, "one of the options")
-        return max(found, key=lambda each: repr(self.value(each)) == repr(value))
+        return max(found, key=lambda each: _likeness(self.value(each), value))
 
     def cells(self, structure: Structure, name: str) -> Cells:
         return self._options[self._option_of(structure)].cells(structure, name)
@@ -290,6 +299,16 @@ class Table(Part):
         if not self.is_keyed and isinstance(structure, list) and len(structure) == len(self.fields):
             return dict(zip(sorted(self.fields), structure, strict=True))
         raise _outside(structure, self.path, f"a dict with the keys {reprlib.repr(list(self.fields))}")
+
+
+def _likeness(one: Any, other: Any) -> int:
+    """Objects may be written alike, so it counts most to be the very same."""
+    if isinstance(one, Mapping) and isinstance(other, Mapping):
+        return sum(_likeness(one[key], other[key]) for key in one.keys() & other.keys())
+    is_written_alike = repr(one) == repr(other)
+    if isinstance(one, list | tuple) and isinstance(other, list | tuple):
+        return is_written_alike + sum(map(_likeness, one, other))
+    return is_written_alike + (one is other)
 
 
 def _most_bytes(space: Float | Int) -> int:

@@ -24,6 +24,7 @@ class Earlier(msgspec.Struct, frozen=True):
     leaders: list[Any]  # with a random value for each parameter that they lack
     is_same_code: bool
     has_defaults: bool
+    ids: list[str]  # that `results` had there
 
 
 class Request(msgspec.Struct, frozen=True):

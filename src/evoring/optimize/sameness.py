@@ -5,10 +5,12 @@ of any cause, but only at those structures. So both are done.
 """
 
 import itertools
+import math
 import random
-from collections.abc import Iterable, Sequence
+from collections.abc import Callable, Iterable, Sequence
 from contextlib import suppress
 
+from evoring.host.evaluator.check import AFFORDABLE_S
 from evoring.host.evaluator.problem import is_close
 from evoring.host.folder import TRIALS
 from evoring.launch.folder import RingFolder
@@ -16,7 +18,7 @@ from evoring.model.candidate import Structure, structure_id
 from evoring.model.errors import EvaluationFailed, InvalidInput, NotFound
 from evoring.model.history import Evaluation
 from evoring.model.search import SLOW_REFERENCE_S, Run
-from evoring.optimize import outcome
+from evoring.optimize import inputs, outcome
 from evoring.optimize.reports import Request
 from evoring.peer.ports import Evaluated, Failed
 from evoring.results.history import history_of_disks
@@ -29,12 +31,17 @@ NAMES_SHOWN = 5
 Sample = tuple[Structure, float]
 
 
-def difference(folder: RingFolder, run: Run, request: Request) -> str | None:
+def difference(folder: RingFolder, run: Run, request: Request, note: Callable[[str], None]) -> str | None:
     """In words. `run` has the request's settings."""
     if changed := changed_inputs(folder, request):
         return changed
     if run.reference.seconds:
-        return None
+        rounds = math.ceil(SAMPLES * (NOISY_REPEATS[0] if run.problem.noisy else 1) / request.workers)
+        hints = _function(folder).hints
+        if rounds * run.reference.seconds > AFFORDABLE_S and all(inputs.time_of(p) == hints[p] for p in hints):
+            note("the code and the files that it is seen to use are the same. Evaluating old results takes too long")
+            return None
+        note("evaluating some old results again, to see that the function is the same")
     rows = _rows(folder, run)
     if not (samples := _samples(folder, run, rows)):
         return _mended(run, rows[0]) if rows and _has_ended(folder, request) else None
@@ -42,7 +49,7 @@ def difference(folder: RingFolder, run: Run, request: Request) -> str | None:
 
 
 def training_s(folder: RingFolder, run: Run) -> float:
-    """The longest evaluation of a function that uses `trial`, if that is too long to repeat at every resume; or 0."""
+    """The longest evaluation of a function that uses `trial`, if that is slow; or 0."""
     rows = _rows(folder, run) if (folder.path / TRIALS).exists() else []
     longest_s = max((row.cost_s for row in rows), default=0.0)
     return longest_s if longest_s >= SLOW_REFERENCE_S else 0.0
@@ -52,7 +59,7 @@ def changed_inputs(folder: RingFolder, request: Request, code_too: bool = True) 
     """The modules and files whose hashes differ, in words."""
     if "version" in request.identity:
         return None
-    known = outcome.saved_function(folder)
+    known = _function(folder)
     changed = [name for name, hash in known.imported.items() if code_too and request.imported.get(name, hash) != hash]
     changed += [f"the file {path}" for path, seen in known.files.items() if not seen.holds_for(path)]
     more = f" and {len(changed) - NAMES_SHOWN} more" if len(changed) > NAMES_SHOWN else ""
@@ -70,6 +77,11 @@ def could_draw(fitness: float, draws: Sequence[float], tolerance: float) -> bool
     """Whether it lies within the draws' range, widened by as much again on each side."""
     low, high = min(draws), max(draws)
     return 2 * low - high <= fitness <= 2 * high - low or is_close(fitness, low, tolerance)
+
+
+def _function(folder: RingFolder) -> outcome.Function:
+    """A kill may have left the last of its files only in the list."""
+    return outcome.saved_function(folder).with_list_in(folder.path)
 
 
 def _rows(folder: RingFolder, run: Run) -> list[Evaluation]:

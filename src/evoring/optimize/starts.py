@@ -41,10 +41,11 @@ def earlier_search(
     for row in history_of_disks(run, folder.all_data()):
         if row.fitness is not None and row.id not in results:
             results[row.id] = row.fitness, row.structure, row.metrics
-    ranked = sorted(results.values(), key=lambda result: -result[0] * search.problem.sign)
+    ranked = sorted(results.items(), key=lambda item: -item[1][0] * search.problem.sign)
 
     carried, guessed = dict[bytes, Any](), dict[bytes, Structure]()
-    for fitness, structure, metrics in ranked:
+    old_ids: dict[bytes, str] = {}
+    for id, (fitness, structure, metrics) in ranked:
         with suppress(InvalidInput):  # a client may have submitted anything, and a range may be narrower now
             value = _with_defaults(old_encoding.value(structure), defaults)
             if len(guessed) < search.islands.founders:
@@ -52,11 +53,13 @@ def earlier_search(
                 guessed[structure_id(guess)] = guess
             same = encoding.structure(value)
             carried.setdefault(structure_id(same), (same, fitness, metrics))
+            old_ids.setdefault(structure_id(same), id)
     of_the_function = identity.keys() - {"seed"} - {k for k, v in encoding.description.items() if identity[k] == v}
     is_same_code = all(
         run.identity.get(key, key in encoding.objects and identity[key]) == identity[key] for key in of_the_function
     )
-    return Earlier(dir, run.run_id, list(carried.values()), list(guessed.values()), is_same_code, defaults is not None)
+    lists = list(carried.values()), list(guessed.values())
+    return Earlier(dir, run.run_id, *lists, is_same_code, defaults is not None, list(old_ids.values()))
 
 
 def _with_defaults(value: Any, defaults: Any) -> Any:

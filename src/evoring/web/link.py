@@ -9,11 +9,12 @@ import errno
 import functools
 import http.client
 import math
+import os
 import secrets
 import select
 import socket
 import ssl
-from collections import deque
+from collections import defaultdict, deque
 from contextlib import suppress
 from typing import NamedTuple, Self
 from urllib.parse import urlsplit
@@ -77,7 +78,12 @@ class Link:
         self._run = run
         self._timeout_s = timeout_s
         self._headers = {"Authorization": f"Bearer {run.api_token}".encode(), "Content-Type": b"application/json"}
-        self._idle: deque[http.client.HTTPConnection] = deque()
+        self._idle_by_pid = defaultdict[int, deque[http.client.HTTPConnection]](deque)
+
+    @property
+    def _idle(self) -> deque[http.client.HTTPConnection]:
+        """A fork that used its parent's connection could read the reply to another's request."""
+        return self._idle_by_pid[os.getpid()]
 
     def exchange(self, request: Request) -> tuple[int, bytes]:
         """Raises Unsure if the peer fails, and InvalidInput if it is not of this run."""

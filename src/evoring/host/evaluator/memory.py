@@ -18,6 +18,14 @@ CLOSE_S = 1.0
 _NAMES = {Passes: "check.passes", Samples: "check.samples"}
 
 
+def recall(folder: Path, kind: type[T]) -> T:
+    with contextlib.suppress(OSError, msgspec.DecodeError):
+        content = (folder / _NAMES[kind]).read_bytes()
+        if content[:4] == zlib.crc32(content[4:]).to_bytes(4):
+            return msgspec.msgpack.decode(content[4:], type=kind)
+    return kind()
+
+
 class Memory:
     """Writes on a thread of its own, as the disk may hang."""
 
@@ -29,7 +37,7 @@ class Memory:
         self._thread.start()
 
     def read(self) -> tuple[Passes, Samples]:
-        return self._read(Passes), self._read(Samples)
+        return recall(self._folder, Passes), recall(self._folder, Samples)
 
     def keep(self, value: Passes | Samples) -> None:
         self._latest[_NAMES[type(value)]] = value
@@ -38,13 +46,6 @@ class Memory:
     def close(self) -> None:
         self._wake.put(False)
         self._thread.join(CLOSE_S)
-
-    def _read(self, kind: type[T]) -> T:
-        with contextlib.suppress(OSError, msgspec.DecodeError):
-            content = (self._folder / _NAMES[kind]).read_bytes()
-            if content[:4] == zlib.crc32(content[4:]).to_bytes(4):
-                return msgspec.msgpack.decode(content[4:], type=kind)
-        return kind()
 
     def _write_all(self) -> None:
         while self._wake.get():

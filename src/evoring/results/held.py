@@ -1,0 +1,40 @@
+"""Single results on the disks of a ring that has stopped."""
+
+import sqlite3
+from collections.abc import Iterable, Iterator, Sequence
+from contextlib import ExitStack, suppress
+from pathlib import Path
+
+from evoring.host.evaluator.check import Passes, Standing
+from evoring.host.evaluator.memory import recall
+from evoring.host.evaluator.protocol import Scored
+from evoring.host.evaluator.spool import Spool
+from evoring.host.folder import DATABASE, SPOOL
+from evoring.model.record import Record
+from evoring.peer.storage import archive
+from evoring.results.collect import saved_records, untouched
+
+
+def held_records(folders: Sequence[Path]) -> Iterator[Record]:
+    """Wild records whose check was cut short. They are only in a spool, until their peer starts again."""
+    for folder in folders:
+        if recall(folder, Passes).standing == Standing.IN_DOUBT:
+            with suppress(OSError):
+                latest = {each.job: each for each in Spool(folder / SPOOL).salvage()}
+                yield from (each.record for each in latest.values() if isinstance(each, Scored) and each.inputs)
+
+
+def weights_of(folders: Sequence[Path], results: Iterable[tuple[str, float]]) -> Iterator[bytes]:
+    """Of each id with its fitness. Empty if no disk has them."""
+    databases, connections = [folder / DATABASE for folder in folders], []
+    unsent = [*held_records(folders), *(each for path in databases for each in saved_records(path, "outbox"))]
+    with ExitStack() as held:
+        for database in databases:
+            with suppress(OSError, sqlite3.Error):
+                connections.append(held.enter_context(untouched(database)))
+        for id, fitness in results:
+            copies: list[Record | None] = [each for each in unsent if each.id.hex() == id]
+            for connection in connections:
+                with suppress(sqlite3.Error):
+                    copies.append(archive.get(connection, bytes.fromhex(id)))
+            yield max((each.open().weights for each in copies if each and each.fitness == fitness), default=b"")

@@ -1,0 +1,148 @@
+"""What `minimize` and `load` return is neither stale nor short of anything."""
+
+import os
+import random
+import signal
+import sqlite3
+import subprocess
+import sys
+from contextlib import closing, suppress
+from pathlib import Path
+
+import msgspec
+import pytest
+
+import evoring
+from evoring import Float, Int, Result
+from evoring.launch.folder import RingFolder
+from evoring.model.errors import InvalidInput
+from evoring.model.search import Reference, Search
+from evoring.optimize import sameness
+from evoring.optimize.reports import Request
+from tests.host.support import is_alive, wait_for
+
+
+def search(function, space, **options):
+    return evoring.minimize(function, space, **{"evaluations": 10, "workers": 2, "progress": False} | options)
+
+
+def trained(n):
+    return Result(abs(n - 7.25), weights=b"model %d" % n)
+
+
+def test_kept_results_keep_their_weights():
+    first = search(trained, Int(0, 9), evaluations=200)
+    assert search(trained, Int(0, 99), start_from=first.dir).best.weights == b"model 7"
+    assert search(trained, Int(8, 99), start_from=first.dir).best.weights == b"model 8"
+
+
+def test_a_noisy_winner_that_was_not_the_luckiest_has_its_weights():
+    def loss(n):
+        return Result((n if "EVORING_TRIALS" in os.environ else -n) + random.random() / 9, weights=b"model %d" % n)
+
+    found = search(loss, Int(0, 3), evaluations=200, noisy=True, reevaluations=40)
+    assert (found.top[0].structure, found.best.structure) == (0, 3)
+    assert found.best.weights == evoring.load(found.dir).best.weights == b"model 3"
+
+
+@pytest.mark.parametrize("what", ["start_from", "points"])
+def test_a_finished_search_does_not_stand_for_one_that_is_given_more(what):
+    more = {"start_from": search(trained, Int(7, 8)).dir} if what == "start_from" else {"points": [7]}
+    plain = search(trained, Int(0, 10**9))
+    with pytest.raises(InvalidInput, match="has finished without this start_from or these points"):
+        search(trained, Int(0, 10**9), dir=plain.dir, **more)
+    given = search(trained, Int(0, 10**9), **more)
+    assert given.best.structure == 7 and search(trained, Int(0, 10**9), **more).dir == given.dir != plain.dir
+
+
+def query(sql):
+    with closing(sqlite3.connect("data.db", isolation_level=None)) as connection:
+        return connection.execute(sql).fetchall()
+
+
+USES = {
+    "folder": (lambda: list(Path("data").glob("*")), lambda: Path("data", "more").touch()),
+    "database": (lambda: query("select * from t"), lambda: query("insert into t values (1)")),
+    "script": (lambda: subprocess.run("sh train.sh", shell=True, check=True), lambda: Path("train.sh").write_text(":")),
+}
+
+
+@pytest.mark.parametrize("use", USES)
+def test_old_results_of_a_training_function_are_evaluated_again_if_that_is_cheap_or_called_for(monkeypatch, use):
+    Path("data").mkdir()
+    Path("train.sh").touch()
+    query("create table t(v)")
+    read, change = USES[use]
+    folder = RingFolder(search(lambda x: (read(), x)[1], Float(0, 1)).dir)
+    monkeypatch.setattr(sameness, "other_scores", lambda *_: "other scores")
+
+    def difference(seconds):
+        run = msgspec.structs.replace(folder.load_run(), reference=Reference(seconds=seconds))
+        request = Request("", False, "", Search(problem=run.problem), {}, {}, None, 1, 4)
+        return sameness.difference(folder, run, request, print)
+
+    assert (difference(11), difference(3600)) == ("other scores", None)
+    change()
+    assert difference(3600) == "other scores"
+
+
+SCRIPT = """
+import os, sys, time, evoring
+from pathlib import Path
+
+def loss(x):
+    with open("calls", "a") as calls:
+        calls.write(".")
+    if "EVORING_CHECK" in os.environ and os.path.isdir(repr(x)):
+        os.mkdir("held")
+        time.sleep(600)
+    if os.path.isdir("leap") and "EVORING_CHECK" not in os.environ:
+        os.rename("leap", repr(x))
+        return 0
+    time.sleep(0.02)
+    return float(Path("price").read_text()) + x / 100
+
+evoring.minimize(loss, evoring.Float(0, 1), evaluations=10**6, workers=1, dir="search", progress=False)
+"""
+
+
+def descendants(pid):
+    with suppress(FileNotFoundError):
+        for task in list(Path(f"/proc/{pid}/task").iterdir()):
+            for child in map(int, (task / "children").read_text().split()):
+                yield from (child, *descendants(child))
+
+
+@pytest.fixture
+def caller():
+    Path("price").write_text("1")
+    Path("calls").touch()
+    Path("go.py").write_text(SCRIPT)
+    with subprocess.Popen([sys.executable, "go.py"]) as process:
+        try:
+            wait_for(lambda: Path("calls").stat().st_size > 60)
+            yield process
+        finally:
+            process.kill()
+
+
+def test_a_kill_of_every_process_leaves_the_record_of_the_data(caller):
+    everyone = [caller.pid, *descendants(caller.pid)]
+    for number in (signal.SIGSTOP, signal.SIGKILL):
+        for pid in everyone:
+            with suppress(ProcessLookupError):
+                os.kill(pid, number)
+    wait_for(lambda: not any(map(is_alive, everyone)))
+    Path("price").write_text("22")
+    folder = RingFolder(Path("search"))
+    request = Request("", False, "", Search(problem=folder.load_run().problem), {}, {}, None, 1, 1)
+    assert sameness.changed_inputs(folder, request) == f"the file {Path('price').absolute()} changed"
+
+
+def test_load_has_a_wild_record_whose_check_was_interrupted(caller):
+    Path("leap").mkdir()
+    wait_for(Path("held").exists)
+    caller.send_signal(signal.SIGINT)
+    caller.wait(60)
+    with pytest.warns(UserWarning, match="was being evaluated again"):
+        assert evoring.load("search").best.fitness == 0
