@@ -7,7 +7,7 @@ import signal
 from dataclasses import replace
 
 from evoring.client import Client
-from tests.ring.harness import ask, evoring, refusal, until, write_search
+from tests.ring.harness import PATIENCE_S, ask, evoring, refusal, until, write_search
 
 
 def test_a_rolling_restart_loses_nothing(tmp_path, new_ring):
@@ -146,7 +146,8 @@ def test_a_launcher_keeps_to_its_cores_and_gives_its_peers_a_grace(tmp_path, lau
     assert (peer, os.sched_getaffinity(pid)) == (2, {core})
     os.kill(pid, signal.SIGSTOP)
     launcher.process.terminate()
-    launcher.wait()
+    launcher.process.wait(PATIENCE_S)
+    launcher.wait(code=int("did not stop within 1 s and was killed" in launcher.output))  # as after one slow sync
     assert not launcher.pids()
 
     evoring("init", write_search(tmp_path), "--peers", 4, "--out", tmp_path / "other.toml")

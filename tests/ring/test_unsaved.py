@@ -104,5 +104,6 @@ def test_a_database_that_silently_lacks_work_does_not_pass_for_resumed(new_ring,
         for spooled in (ring.data(0) / "spool").iterdir():  # a full disk does not take these either
             spooled.unlink()
     assert restart() == "recovered"
+    ring.await_evaluations(0, 1)  # until it has begun to work, it saves nothing, and would rightly say the same again
     stop()
     assert restart() == "resumed"
