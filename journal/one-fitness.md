@@ -77,7 +77,7 @@ It is stopped right after. A wild record is in no list until it has passed, whic
 ## What is left
 
 A machine that goes wrong while it runs, with no file changed, is found by its first wide record or within 2,000 references' worth of time. Its scores count
-until then. With evaluations over 10 minutes, or noisy ones, a difference that no hashed file shows, such as an environment variable or data that only another program opens, passes at the start. So does one among the founders of a slow run, in a file that `init` did not see. A run file with
+until then. With evaluations over 10 minutes, or noisy ones, a difference that no hashed file shows, such as an environment variable or data that only another program finds, passes at the start. Of founders that differ in a file that `init` did not see, the first to read it is taken to be right. A run file with
 neither reference nor hash takes its fitness from whoever founds the ring.
 
 ## When a machine is checked

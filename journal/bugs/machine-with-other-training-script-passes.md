@@ -6,10 +6,10 @@
 
 **Cause.** The hash took `.py` files only from the loading, data only from the problem's folder, and 32 files from evaluations. `init` hashes a slow problem before any evaluation has opened anything. A slow run took an equal hash for proof.
 
-**Fix.** The hash follows the scripts and modules that the source names, and the worker looks at those scripts at each evaluation. Up to 1,000 files are watched. In a noisy or slow run each peer notes the digests of what its evaluations read; a newcomer asks for them, and a file that differs changes its hash. A newcomer also repeats a result, unless that takes over 10 minutes. `init` records the hash unless a problem without noise only fails.
+**Fix.** The hash follows the scripts and modules that the source names, and the files that those name, and the worker looks at those scripts at each evaluation. Up to 1,000 files are watched. In a noisy or slow run each peer notes the digests of what its evaluations read; a newcomer asks for them, and a file that differs changes its hash. Founders compare a file when they first read it. A newcomer also repeats a result, unless that takes over 10 minutes. `init` records the hash unless a problem without noise only fails.
 
 **Test.** `tests/ring/test_noisy_inputs.py` and `tests/peer/test_check_blind_spots.py`.
 
-**Cost.** A newcomer to a run with evaluations of 10 s to 10 minutes pays one, and joins only then. One to a noisy or slower run waits up to 2 s for its seeds. The run file has a digest for each file. Data that only another program opens is still unseen in a noisy run, and founders do not compare what they note.
+**Cost.** A newcomer to a run with evaluations of 10 s to 10 minutes pays one, and joins only then. One to a noisy or slower run waits up to 2 s for its seeds. The run file has a digest for each file. The first result that has read a new file waits as long. Data that only another program opens, and that no script names, is still unseen in a noisy run. Two founders that first read a file within one round trip do not compare it.
 
 **Tried and failed.** Considered and rejected: a repeat for every newcomer, as a machine that is lent for less than one evaluation would never join; and hashing every folder that the source names, as some hold outputs.

@@ -6,8 +6,8 @@
 
 **Cause.** `init` had seen no evaluation end, so it could not tell a named output from data.
 
-**Fix.** The run file has each file's digest. Peers note which files the problem writes, keep that, and tell newcomers. Such a file then counts with the digest that `init` saw.
+**Fix.** The run file has each file's digest. Peers note which files the problem writes, keep that, and tell newcomers. A named file that Python never opens is an output once it changes under a worker; under both of its first evaluations, if the problem's own source names it. Such a file then counts with the digest that `init` saw.
 
 **Test.** `tests/ring/test_noisy_inputs.py`: `test_the_problems_own_log_locks_nobody_out`.
 
-**Cost.** None. A log that grows before any evaluation has ended, or that only another program writes, is still taken for data.
+**Cost.** A `stat` of each such file for each evaluation. A log is still taken for data until an evaluation has ended. Data that only a script names and reads, and that is edited under a running peer, is taken for an output.

@@ -27,8 +27,9 @@ import msgspec
 
 from evoring.host.evaluator.hashing import Digests, advice_for, hash_for, with_news
 from evoring.host.evaluator.inputs import LATE_FILES, Fingerprints, changed, is_torn, last_states
+from evoring.host.evaluator.margins import Margins
 from evoring.host.evaluator.problem import is_close
-from evoring.host.evaluator.protocol import Hash, Hashed
+from evoring.host.evaluator.protocol import OUTPUT, Hash, Hashed
 from evoring.host.evaluator.samples import Exchange, Sample, Samples
 from evoring.model.record import Record
 from evoring.model.search import SLOW_REFERENCE_S, Run
@@ -41,11 +42,6 @@ LONGEST_PAUSE_S = 30.0
 LARGEST_SCALE = 1.0  # a typical fitness may be a penalty, or a million times a good one
 ROUNDING_SCALE = 0.01  # of a typical fitness; the default tolerance makes that 8 steps of a float32
 AFFORDABLE_S = 600.0  # a newcomer with the run's hash repeats no longer evaluation
-WIDE_MARGIN = 3.0  # times the usual distance of a result from the best
-WILD_MARGIN = 30.0  # the same
-WILD_SHARE = 0.99  # and of the best itself
-USUAL_AFTER = 8  # results
-ANY_RECORD_AFTER = 4000  # results without one
 RECHECK_SHARE = 0.0005  # of the time spent on evaluations
 RECHECK_AFTER_S = 30.0  # of evaluations, at the least
 SAVE_EVERY_S = 10.0
@@ -118,20 +114,16 @@ class Check:
         self._turn = asyncio.Lock()
         self._refused = asyncio.Event()
         self._is_doubted = self._passes.standing != Standing.PASSED
-        self._best = -math.inf
-        self._usual_gap = 0.0
+        self._margins = Margins()
         self._deviation = 0.0  # of the last repeat that agreed
-        self._results = self._since_record = self._confirmed = 0
+        self._confirmed = 0
         self._unchecked_s = 0.0
         self._saved_at, self._is_saved = -math.inf, True
 
     @property
     def limit(self) -> float:
         """A worker asks before it hands over a result with a higher score."""
-        return max(self._beyond(WILD_MARGIN), self._best + WILD_SHARE * abs(self._best))
-
-    def _beyond(self, margin: float) -> float:
-        return math.inf if self._results < USUAL_AFTER else self._best + margin * self._usual_gap
+        return self._margins.limit
 
     def trusts(self, inputs: Fingerprints) -> bool:
         return not self._is_doubted and not changed(inputs, self._passes.fingerprints)
@@ -155,7 +147,8 @@ class Check:
                     inputs = await self._examine(worker, inputs)
         if self._notes_files and not set(inputs) <= set(self._passes.fingerprints):
             async with self._turn:
-                self._note_files((await worker.hash(Hash((), given=self._run.files | self._passes.files))).files)
+                if not await self._has_the_rings_files(worker):
+                    inputs = await self._examine(worker, inputs)
         self._accept(inputs)
         self.has_passed.set()
 
@@ -172,7 +165,7 @@ class Check:
             if isinstance(again, Failed) or is_torn(again.inputs):
                 return None
             record = again.record
-        self._note_best(parents)
+        self._margins.note_best(each.fitness * self._sign for each in parents)
         if record.fitness * self._sign <= self.limit:
             return record
         confirmed = self._confirmed
@@ -192,24 +185,20 @@ class Check:
         if self._problem.noisy:
             return False
         record = result.record
-        self._note_best(parents[:1])
-        margin = WIDE_MARGIN if self._since_record < ANY_RECORD_AFTER else 0.0
-        if self._beyond(margin) < record.fitness * self._sign <= self.limit:
+        if parents:
+            self._margins.note_best((parents[0].fitness * self._sign,))
+        if self._margins.note(record.fitness * self._sign):
             self._unchecked_s = math.inf
-        self._results += 1
-        self._since_record += 1
-        gap = abs(record.fitness * self._sign - self._best) if self._best > -math.inf else 0.0
-        self._note_best((record,))
-        self._usual_gap += (gap - self._usual_gap) / min(self._results, 16)
         had_enough = self._samples.are_enough
         self._is_saved &= result.is_loser or not self._samples.add((record, *parents), self._sign, result.seconds)
         if not self._is_saved and (not had_enough or self._now() - self._saved_at > SAVE_EVERY_S):
             self.save()
         self._unchecked_s += result.seconds
-        if self._reference is None and not had_enough and self._results == 1 and result.seconds < SLOW_REFERENCE_S:
+        is_first = not had_enough and self._margins.results == 1
+        if self._reference is None and is_first and result.seconds < SLOW_REFERENCE_S:
             return True  # nobody has seen yet whether this fitness function repeats itself
         cost_s = self._run.seconds if self._reference else result.seconds
-        if self._hides_a_difference(self._best) and not self._turn.locked():
+        if self._hides_a_difference(self._margins.best) and not self._turn.locked():
             self._unchecked_s = math.inf
         if is_due := self._unchecked_s > max(RECHECK_AFTER_S, cost_s / RECHECK_SHARE):
             self._unchecked_s = 0.0
@@ -218,7 +207,7 @@ class Check:
     async def recheck(self, worker: Subject) -> None:
         async with self._turn:
             await self._reproduce(worker, self._typical(), insist=False, suspects_results=True)
-            if self._hides_a_difference(self._best):
+            if self._hides_a_difference(self._margins.best):
                 await self._reproduce(worker, self._samples.best, insist=False, suspects_results=True)
                 self._deviation = 0.0
 
@@ -292,6 +281,16 @@ class Check:
         if self._notes_files:
             self._passes = msgspec.structs.replace(self._passes, files=with_news(self._run, self._passes.files, seen))
         self._keep(self._passes)
+
+    async def _has_the_rings_files(self, worker: Subject) -> bool:
+        """Notes those that an evaluation has read for the first time. Founders could not compare them before."""
+        known = self._run.files | self._passes.files
+        seen = (await worker.hash(Hash((), given=known))).files
+        within_s = SURVEY_S if self._passes.files else PATIENCE_S
+        for answer in await self.network.survey(within_s) if seen.keys() - known else ():
+            self._note_files(answer.files)
+        self._note_files(seen)
+        return all(self._passes.files.get(name, each) in (each, OUTPUT) for name, each in seen.items())
 
     async def _hash(self, worker: Subject) -> Hashed:
         for failures in itertools.count(1):
@@ -411,11 +410,6 @@ class Check:
         self._refused.set()
         while True:
             await asyncio.sleep(3600)
-
-    def _note_best(self, records: Sample) -> None:
-        for record in records:
-            if (score := record.fitness * self._sign) > self._best:
-                self._best, self._since_record = score, 0
 
     def _accept(self, inputs: Fingerprints) -> None:
         known, latest = self._passes.fingerprints, dict.fromkeys(last_states(inputs))

@@ -96,6 +96,8 @@ class Inputs:
         self._sources: dict[str, bytes] = {}  # their digests
         self._scripts: set[str] = set()  # which another process reads
         self._data: dict[str, State] = {}  # as first read
+        self._named: dict[str, State | None] = {}  # that Python has not opened; see `_look_at_named`
+        self._looks_left: dict[str, int] = {}  # at those that the problem's own source names
         self._outputs: set[str] = set()
         self._digests: dict[tuple[str, State | None], str] = {}
         self._follower: Callable[[str, State | None], None] | None = None
@@ -117,7 +119,12 @@ class Inputs:
         self._latest = (setup := SETUP + digest(state),)
         self._setup, options = setup, ascii(settings.options).encode()
         scripts = contents.scripts_of([options, *users.values()]) - files.keys() - written
-        for path in sorted({*contents.quoted_files(b"".join([options, *sources.values()])), *scripts} - written):
+        quoted = {*contents.quoted_files(b"".join([options, *sources.values()]))}
+        indirect = {*contents.quoted_files(b"".join(map(contents.read, scripts)))}
+        for path in (quoted | indirect) - scripts - files.keys() - written:
+            self._named[path] = state_of(path)
+        self._looks_left = dict.fromkeys(quoted, 2)
+        for path in sorted((quoted | indirect | scripts) - written):
             if path in files:
                 self._data[path] = files[path]
             else:
@@ -165,6 +172,8 @@ class Inputs:
     def fingerprints(self) -> Fingerprints:
         """After an evaluation."""
         self._look_at_scripts()
+        if self._named and self.began < math.inf:
+            self._look_at_named()
         if not (self._opened or self._written):
             return self._latest
         torn, self._torn = self._torn, {}
@@ -203,6 +212,20 @@ class Inputs:
         for path in tuple(self._scripts):
             self._note(path, writes=False)
 
+    def _look_at_named(self) -> None:
+        """What another program writes is not seen either. So a named file that changes is taken for an output.
+
+        One that the problem's own source names is more likely data, unless both of the first evaluations change it.
+        """
+        for path, state in tuple(self._named.items()):
+            now, left = state_of(path), self._looks_left.get(path, 0)
+            if now != state and left <= 1:
+                self._note(path, writes=True)
+            if now != state and left > 1:
+                self._named[path], self._looks_left[path] = now, left - 1
+            elif now != state or left:
+                self._named.pop(path, None)
+
     def _take(self) -> dict[str, State]:
         opened, written, self._opened, self._written = self._opened, self._written, {}, set()
         self._outputs |= written & self._data.keys()
@@ -213,6 +236,7 @@ class Inputs:
             with suppress(OSError, ValueError):
                 path = importlib.util.source_from_cache(path) if path.endswith(".pyc") and not use[1] else path
                 self._scripts.discard(path)  # what is imported stays as it was
+                self._named.pop(path, None)
                 self._note(path, use[1])
 
     def _note(self, path: str, writes: bool) -> None:

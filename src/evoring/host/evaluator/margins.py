@@ -1,0 +1,40 @@
+"""How far a record stands out from the results that a peer has seen. A score is a fitness times the run's sign."""
+
+import math
+from collections.abc import Iterable
+
+WIDE_MARGIN = 3.0  # times the usual distance of a result from the best
+WILD_MARGIN = 30.0  # the same
+WILD_SHARE = 0.99  # and of the best itself
+USUAL_AFTER = 8  # results
+ANY_RECORD_AFTER = 4000  # results without one
+
+
+class Margins:
+    def __init__(self) -> None:
+        self.best = -math.inf
+        self.results = self._since_record = 0
+        self._usual_gap = 0.0
+
+    @property
+    def limit(self) -> float:
+        """A higher score is wild."""
+        return max(self._beyond(WILD_MARGIN), self.best + WILD_SHARE * abs(self.best))
+
+    def note_best(self, scores: Iterable[float]) -> None:
+        for score in scores:
+            if score > self.best:
+                self.best, self._since_record = score, 0
+
+    def note(self, score: float) -> bool:
+        """Whether it is a record by a wide margin, but not wild."""
+        is_wide = self._beyond(WIDE_MARGIN if self._since_record < ANY_RECORD_AFTER else 0.0) < score <= self.limit
+        self.results += 1
+        self._since_record += 1
+        gap = abs(score - self.best) if self.best > -math.inf else 0.0
+        self.note_best((score,))
+        self._usual_gap += (gap - self._usual_gap) / min(self.results, 16)
+        return is_wide
+
+    def _beyond(self, margin: float) -> float:
+        return math.inf if self.results < USUAL_AFTER else self.best + margin * self._usual_gap
