@@ -60,9 +60,11 @@ class Repeats:
         self._in_a_row += 1
         self._random_in_a_row += at_random
         self._infeasible += is_infeasible
-        if self._in_a_row % MANY == 0 and not self._drawing and (self.stuck or not self._islands.records):
-            self._drawing, self.resting = True, self.stuck
-            self._ctx.spawn(self._draw())
+        if self._in_a_row % MANY == 0 and (self.stuck or not self._islands.records):
+            self.resting |= self.stuck  # until the draw ends, also if it began earlier
+            if not self._drawing:
+                self._drawing = True
+                self._ctx.spawn(self._draw())
 
     async def _draw(self) -> None:
         await asyncio.sleep(REST_S)
