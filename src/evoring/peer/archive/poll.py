@@ -281,7 +281,10 @@ class LeaderPoll:
         ranking, own = self._index.ranking, self._archive.ranking
         held = own[bisect.bisect_left(own, ranking[0][:2]) :] if ranking else ()
         listed = (known for label in held if (known := self._index.get(label.id)) and known.score <= label.score)
-        return sum(1 << len(ranking) - 1 - bisect.bisect_left(ranking, label) for label in listed)
+        bits = bytearray(b"0" * len(ranking))
+        for label in listed:
+            bits[bisect.bisect_left(ranking, label)] = ord("1")
+        return int(bits or b"0", 2)
 
     def _on_outcome(self, outcome: Outcome, sender: int) -> None:
         """The wall clocks can only make it older, as they do if it has waited for a paused peer."""
