@@ -375,8 +375,8 @@ class Breeder:
 
     def _begin(self, child: Child) -> None:
         waiting, child.turn = child.waiting, next(self._turns)
-        floor = self._state.outbox.floor_score
-        bar = min(self._state.islands.bar(waiting.island, child.parents), floor)
+        floor, saved = self._state.outbox.floor_score, self._replicator.committed
+        bar = min(self._state.islands.bar(waiting.island, child.parents, saved.bars if saved else ()), floor)
         order = Evaluate(waiting.number, waiting.id, waiting.structure, child.parents, False, self._ctx.me, bar, floor)
         self._evaluating[order.job] = order, child
         self._unsent.append(order)

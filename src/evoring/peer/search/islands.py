@@ -51,6 +51,10 @@ class Island:
     def best_score(self) -> float:
         return self.ranking[-1][0] if self.ranking else -math.inf
 
+    @property
+    def bar(self) -> float:
+        return self.ranking[0][0] if len(self.ranking) >= self.stats.size else -math.inf
+
 
 class Islands:
     def __init__(self, settings: IslandSettings, sign: float, rng: Random) -> None:
@@ -145,12 +149,21 @@ class Islands:
         winners = [one, other] if one > other else [other, one]
         return tuple([records[slots[slot]] for _, slot in winners + ranking[: 1 - settings.parents : -1]])
 
-    def bar(self, island: int, parents: Sequence[Record]) -> float:
-        """A child with a lower score would enter no island and lead no lineage."""
+    def bars(self) -> tuple[float, ...]:
+        """The score that it takes to enter each island."""
+        return tuple([each.bar for each in self._islands])
+
+    def bar(self, island: int, parents: Sequence[Record], saved_bars: Sequence[float]) -> float:
+        """A child with a lower score would enter no island and lead no lineage.
+
+        That must also hold after a crash, which takes away the migrants that came since the islands were saved.
+        """
+        if len(saved_bars) != self.count:
+            return -math.inf
         known = self.bests.get(parents[0].lineage) if parents else None
         bar = known.fitness * self._sign if known else self._least_best
-        for each in (self._islands[OPEN], self._islands[island % self.count]):
-            bar = min(bar, each.ranking[0][0] if len(each.ranking) >= each.stats.size else -math.inf)
+        for each in (OPEN, island % self.count):
+            bar = min(bar, self._islands[each].bar, saved_bars[each])
         return bar
 
     def add_result(self, island: int, record: Record, parents: Sequence[Record], is_loser: bool = False) -> bool:

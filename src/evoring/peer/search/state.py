@@ -129,7 +129,9 @@ class State:
             to_retry=tuple(to_retry),
         )
         settled = min([each.number for each in waiting], default=self._next_number + 1)
-        return Snapshot(Manifest(head, b"".join(self.islands.slots)), members | other_refs, settled)
+        return Snapshot(
+            Manifest(head, b"".join(self.islands.slots)), members | other_refs, settled, self.islands.bars()
+        )
 
     def merge(self, snapshot: Snapshot) -> None:
         """Take in a version of this peer's state: the one that it resumes from, or a fork."""

@@ -198,3 +198,4 @@ class Snapshot(msgspec.Struct, frozen=True):
     manifest: Manifest
     records: dict[bytes, Record]  # by ref
     settled_claims: int = 0  # this incarnation's claims with lower numbers have their results here, or were refused
+    bars: tuple[float, ...] = ()  # of the islands, if this process took it
