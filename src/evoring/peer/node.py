@@ -154,7 +154,14 @@ class Node:
         parts = self.replicator, self.migration, self.failures
         self.breeder: Breeder = Breeder(ctx, evaluator, state, *parts, wake, lambda: self.termination.allowance(), look)
         shares = Shares(
-            ctx, scatter, self.progress, self.claims, state, self.breeder, lambda: self.termination.may_work()
+            ctx,
+            scatter,
+            self.progress,
+            self.token,
+            self.claims,
+            state,
+            self.breeder,
+            lambda: self.termination.may_work(),
         )
         self.termination: Termination = Termination(
             ctx,

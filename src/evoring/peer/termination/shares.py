@@ -20,6 +20,7 @@ from evoring.peer.search.breeder import Breeder
 from evoring.peer.search.claims import Claims
 from evoring.peer.search.state import State
 from evoring.peer.termination.progress import ProgressTable
+from evoring.peer.termination.token import TokenRing
 from evoring.peer.waiting import AutoResetEvent, now, within
 
 ASK_AGAIN_S = 1.0
@@ -28,6 +29,7 @@ UNUSED_S = 0.5
 WITHDRAWAL_S = 0.02
 RIVAL_S = 0.05
 MEETING_S = 3.0
+PEERS_ASKED = 2  # about the absent
 FAR_S = 60.0  # from the end. Absent peers then get a share too, so that their return needs no new sharing
 
 
@@ -65,6 +67,7 @@ class Shares:
         ctx: Context,
         scatter: ScatterGather,
         progress: ProgressTable,
+        token: TokenRing,
         claims: Claims,
         state: State,
         breeder: Breeder,
@@ -73,6 +76,7 @@ class Shares:
         self._ctx = ctx
         self._scatter = scatter
         self._progress = progress
+        self._token = token
         self._claims = claims
         self._state = state
         self._breeder = breeder
@@ -140,10 +144,13 @@ class Shares:
         return self._is_valid, self._breeder.begun == 0
 
     def _even_share(self) -> Share:
-        """For a peer that no hub answers in time."""
+        """For a peer that no hub answers in time. What cannot be divided goes to the first of those that are up."""
         budget, made = self._ctx.run.stop.evaluations or 0, self._state.evaluations
         left = budget - made - self._progress.others_evaluations
-        return Share(self._progress.sharing, budget, made - -left // self._ctx.members.size)
+        members = self._ctx.members
+        each, rest = divmod(left, members.size)
+        before = sum(peer < self._ctx.me and members.stays(peer) for peer in members.alive())
+        return Share(self._progress.sharing, budget, made + each + (before < rest))
 
     async def _on_freeze(self, request: Freeze, sender: int) -> dict[int, Use]:
         breeder, state = self._breeder, self._state
@@ -171,12 +178,21 @@ class Shares:
 
     async def _count(self, budget: int, request: Freeze) -> tuple[int, dict[int, Use], dict[int, int]]:
         """The arguments of `share_out`."""
-        heard, members = await self._freeze(request), self._ctx.config.by_id
+        heard = await self._freeze(request)
+        await self._learn_of_the_absent(heard)
+        members = self._ctx.config.by_id
         uses = {peer: use for peer, use in heard.items() if peer in members}  # not the credited
         absent = {peer: self._made_by(peer) for peer in members if peer not in uses}
         made = self._progress.former_total.evaluations + sum(absent.values()) + sum(use.made for use in uses.values())
         rows = (row for peer, row in self._progress.rows.items() if peer in absent and row.advanced)
         return budget - made, uses | {row.peer: Use(absent[row.peer], row.advanced, 0.0) for row in rows}, absent
+
+    async def _learn_of_the_absent(self, heard: Mapping[int, Use]) -> None:
+        """A hub that has just joined or come back does not know what they have made."""
+        ctx, progress = self._ctx, self._progress
+        absent = ctx.config.by_id.keys() - heard.keys()
+        if absent - progress.rows.keys() or (absent and not progress.clock.is_current):
+            await self._token.exchange(sorted(heard.keys() - {ctx.me})[:PEERS_ASKED])
 
     async def _on_ask(self, ask: AskShare, sender: int) -> Share:
         async with self._sharing:
