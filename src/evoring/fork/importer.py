@@ -63,7 +63,7 @@ class _Importer:
         while True:
             intake.set_importing(True)
             await self._report()
-            if part := self._next_folder() or await self._next_copy():
+            if part := await self._next_folder() or await self._next_copy():
                 await self._import(part)
                 continue
             is_undecided = self._is_undecided()
@@ -120,19 +120,25 @@ class _Importer:
         begun = [part.folder for part in self._unfinished() if part.copy_of is None]
         return (peerset.of(own + begun) & peerset.of(self._folders)) - self._intake.given_up
 
-    def _next_folder(self) -> Part | None:
+    async def _next_folder(self) -> Part | None:
+        """A peer that has read a folder no longer names it, and that news may be ahead of the run state."""
         if taken := self._taken():
             return Part(min(taken))
-        for folder in self._intake.importers().share(unread) if (unread := self._unread()) else ():
+        if self._share():
+            await self._intake.catch_up()
+        for folder in self._share():
             self._tell_reach(peerset.of([folder]))
             return Part(folder)
         return None
+
+    def _share(self) -> list[int]:
+        return list(self._intake.importers().share(unread)) if (unread := self._unread()) else []
 
     def _copies(self) -> list[Part]:
         return [part for part in self._unfinished() if part.copy_of is not None and part.folder in self._folders]
 
     async def _next_copy(self) -> Part | None:
-        """A peer that has read a folder no longer names it, and that news may be ahead of the run state."""
+        """It catches up first, as `_next_folder` does."""
 
         def needed() -> Part | None:
             importers = self._intake.importers()
