@@ -6,6 +6,7 @@ it, so slow evaluations raise no alarm.
 
 import enum
 from collections.abc import Iterator
+from typing import NamedTuple
 
 from evoring.model import views
 from evoring.peer.context import Context
@@ -33,6 +34,11 @@ class Lack(enum.IntFlag):
     DELIVERIES = enum.auto()
 
 
+class Sign(NamedTuple):
+    value: object
+    since_s: float
+
+
 class Watchdog:
     def __init__(
         self,
@@ -55,7 +61,7 @@ class Watchdog:
         self._replicator = replicator
         self._termination = termination
         self._now_s = 0.0
-        self._signs: dict[str | int, tuple[object, float]] = {}  # by name, or by peer: the latest, and since when
+        self._signs: dict[str | int, Sign] = {}  # by name, or by peer
 
     def look(self) -> None:
         """Call every few seconds."""
@@ -123,6 +129,6 @@ class Watchdog:
 
     def _still_s(self, key: str | int, sign: object, is_fine: object) -> float:
         """For how long this sign has stayed the same, and not been fine."""
-        if is_fine or key not in self._signs or self._signs[key][0] != sign:
-            self._signs[key] = sign, self._now_s
-        return self._now_s - self._signs[key][1]
+        if is_fine or key not in self._signs or self._signs[key].value != sign:
+            self._signs[key] = Sign(sign, self._now_s)
+        return self._now_s - self._signs[key].since_s
