@@ -13,7 +13,7 @@ At 10,000 reads a second on 64 peers of 8 cores, a quarter timed out. Zipf sends
 | The shares follow the cores, up to 70% and 25% of the one loop | A wide peer has the cores to spare |
 | A full table gives up only as many places as the door can fill | Those inside go on at full speed |
 | A connection that has waited 2 s is closed before its handshake | It is the only refusal that is cheaper than an answer. The kernel says how long it has waited |
-| A `get` is answered from memory for 30 s, unless one of its nearest peers changes or restarts, or its label in the index changes | It was six messages. Only `holders` can be out of date |
+| A `get` of a leader is answered from memory for 30 s, unless one of its nearest peers changes or restarts, or its label in the index changes | It was six messages. Only `holders` can be out of date |
 
 `best` and `top` are not cached, so P4 and P8 are as strict as before.
 

@@ -24,7 +24,8 @@ PACKAGES = [
 ]  # fmt: skip
 PEER_PARTS = [
     "ports", "waiting", "storage", "membership.peerset", "membership.placement", "membership.totals",
-    "membership.config", "membership.members", "rpc.health", "rpc.calls", "context", "history", "rpc", "membership",
+    "membership.config", "membership.members", "rpc.health", "rpc.clock", "rpc.calls", "context", "history", "rpc",
+    "membership",
     "quorum", "archive", "snapshots", "search", "restart", "termination", "change", "node", "courier", "lifecycle",
     "status",
     "peer", "submits", "api",

@@ -213,9 +213,12 @@ def test_no_list_stays_exact_while_a_peer_that_is_up_answers_no_poll(monkeypatch
         answer = on_poll(polls, query, sender)
         return None if polls._ctx.me == 1 and 10 < polls._ctx.wall_clock() < 25 else answer
 
+    async def note_age(node, second):
+        ages[second] = node.ctx.ring_time() - node.leader_poll.outcome.began
+
     def look(stage, machines):
         if node := evolving(machines).get(0):
-            ages[round(stage.now())] = machines[0].processes[0].loop.time() - node.leader_poll.outcome.began
+            spawn(stage, machines[0], note_age(node, round(stage.now())))
 
     monkeypatch.setattr(LeaderPoll, "_on_poll", lose_the_answers)
     watch(ring(5, ArchiveSettings(size=10), duration_s=30), look)

@@ -105,6 +105,7 @@ def test_a_source_that_has_restarted_since_the_poll_does_not_vouch_for_the_index
         source, index = index_of([]), index_of([])
         source._began, index._register.merge = now() - began_ago_s, lambda run_state: None
         index._ctx = SimpleNamespace(rpc=SimpleNamespace(call=call), run=SimpleNamespace(archive=ArchiveSettings()))
+        index._ctx.ring_time = now
         return await index.pull(1, as_of=now() - 1)
 
     assert [asyncio.run(pull(began_ago_s)) for began_ago_s in (0.5, 60)] == [None, []]

@@ -106,7 +106,12 @@ class Lifetime:
             served_at = f":{http.port}" if is_on_own_host else str(http)
             ports = Ports(check.network, disk, pool, Random(), time.time, self._log_and_label, seat, folder.mark)
             ports = dataclasses.replace(
-                ports, is_local=self._options.is_local, history=history, http=served_at, in_flight=pool.in_flight
+                ports,
+                monotonic=time.monotonic,
+                is_local=self._options.is_local,
+                history=history,
+                http=served_at,
+                in_flight=pool.in_flight,
             )
             peer = Peer(self._run, folder.peer, self._adapt(ports), self._options.join)
             gc.freeze()

@@ -39,7 +39,8 @@ class Context:
         config = Config.unstarted(run.peers)
         self.members = Members(config, me, network.address, network.host, ports.rng, max(run.archive.copies, 2))
         self.health = Health()
-        self.rpc = Rpc(network, self.members, self.health, self.spawn, ports.rng)
+        self.rpc = Rpc(network, self.members, self.health, self.spawn, ports.rng, ports.monotonic)
+        self.ring_time = self.rpc.clock.read
 
     @property
     def config(self) -> Config:

@@ -1,7 +1,7 @@
 """Everything that a peer needs from the world. `evoring.host` has the real ones; the simulator has its own.
 
 The running event loop is the clock: protocol code waits and measures with asyncio alone. The wall clock
-only tells people when something happened, and sets the tick.
+only tells people when something happened, and sets the tick. `monotonic` drives the ring's clock (`rpc/clock.py`).
 """
 
 import asyncio
@@ -246,5 +246,6 @@ class Ports:
     is_local: bool = False  # one launcher runs the whole ring from one folder, so no other disk can know more
     history: History = field(default_factory=History)
     on_evolving: Callable[[Any], None] = lambda node: None  # given each `Node` once its state is restored
+    monotonic: Callable[[], float] = lambda: asyncio.get_running_loop().time()  # a real loop's lags by up to a turn
     http: str = ""  # where it serves clients: HOST:PORT, or :PORT on the host of its own address
     in_flight: Callable[[], list[InFlight]] = list  # the evaluations that have come further than ever before

@@ -18,7 +18,7 @@ OVERLOADED = "this peer is overloaded; try again"
 
 
 def now() -> float:
-    """Monotonic seconds. Only progress depends on this clock, never a right answer."""
+    """Monotonic seconds. It may stand still during a suspend, so the age of news is judged by `rpc/clock.py`."""
     return asyncio.get_running_loop().time()
 
 

@@ -130,10 +130,10 @@ class Index:
         return self._told
 
     async def pull(self, peer: int, as_of: float = math.inf) -> list[Label] | None:
-        """What was new. Unless that is None, this index now has all that the peer's had at that time."""
+        """What was new. Unless that is None, this index now has all that the peer's had at that ring time."""
         timeout_s = transfer_timeout_s(LABEL_BYTES * self._ctx.run.archive.size) / 4
         reply = await self._ctx.rpc.call(peer, PullLeaders(list(self._all.digests)), timeout_s, tries=2)
-        return self.merge(reply[0]) if reply and now() - reply[1] <= as_of else None
+        return self.merge(reply[0]) if reply and self._ctx.ring_time() - reply[1] <= as_of else None
 
     async def load(self) -> None:
         self._began = now()

@@ -1,4 +1,7 @@
-"""Answers `top` from this peer's own index, and says how many ranks are exact (P8)."""
+"""Answers `top` from this peer's own index, and says how many ranks are exact (P8).
+
+The list's age is judged after the read of the best, whose round trip to a quorum has set the ring's clock here.
+"""
 
 import bisect
 import contextlib
@@ -8,7 +11,7 @@ from evoring.model.errors import Unsure
 from evoring.peer.archive.budget import budget_of
 from evoring.peer.archive.index import Index
 from evoring.peer.archive.listing import Listing
-from evoring.peer.archive.poll import HIGHEST, LeaderPoll
+from evoring.peer.archive.poll import HIGHEST, LeaderPoll, Outcome
 from evoring.peer.archive.store import Label, Rank
 from evoring.peer.context import Context
 from evoring.peer.quorum.best import BestReader
@@ -43,23 +46,26 @@ class Leaderboard:
         """Its head is the register's best (P4). Raises Unsure, unless a `partial` list will do."""
         ctx, asked = self._ctx, now()
         epoch = ctx.config.epoch if self._register.finished else 0  # after the finish no earlier poll will do
-        is_slow = ctx.health.loss_s or (ctx.health.slack_s > SLOW_S and not self._polls.is_clock_ahead)
+        is_slow = ctx.health.loss_s or ctx.health.slack_s > SLOW_S
         may_poll = ctx.members.margin >= 0 and (self._register.finished or not is_slow)
-        if may_poll and not self._is_fresh(REFRESH_AFTER_S, asked, epoch):
+        if may_poll and not self._is_fresh(self._polls.outcome, REFRESH_AFTER_S, asked, epoch):
             refresh = ctx.spawn(self._polls.refresh())
             # While peers are falling silent a poll takes long, and its list would not be exact for long.
-            if not self._is_fresh(EXACT_FOR_S, asked, epoch) and (self._register.finished or not ctx.members.suspects):
+            is_worth_waiting = self._register.finished or not ctx.members.suspects
+            if is_worth_waiting and not self._is_fresh(self._polls.outcome, EXACT_FOR_S, asked, epoch):
                 await refresh
         outcome, ranking, floor = self._polls.outcome, self._index.ranking, self._register.run_state.floor
         if len(ranking) < floor.leaders:  # the floor has come before the leaders that raised it
             ranking = self._polls.ranking
-        unsure = outcome.unsure if self._is_fresh(EXACT_FOR_S, asked, epoch) else HIGHEST
+        unsure = outcome.unsure if self._is_fresh(outcome, EXACT_FOR_S, asked, epoch) else HIGHEST
         try:
             best = await self._best.best()
         except Unsure:
             if not partial:
                 raise
             best, unsure = self._register.run_state.best, HIGHEST
+        if unsure < HIGHEST and not self._is_fresh(outcome, EXACT_FOR_S, asked, epoch):
+            return await self.top(count, partial)  # time has passed that this peer did not see
         labels = ranking[: -count - 2 : -1]
         if floor.leaders and count > len(ranking):
             with contextlib.suppress(Unsure):
@@ -76,9 +82,9 @@ class Leaderboard:
         exact_to = exact_ranks(ranking, head[:2], floor.rank, unsure, budget_of(ctx).leaders)
         return Top(list(below.values())[:count], unreachable, exact_to)
 
-    def _is_fresh(self, within_s: float, asked: float, least_epoch: int) -> bool:
-        outcome = self._polls.outcome
-        return outcome.epoch >= least_epoch and asked - outcome.began < within_s
+    def _is_fresh(self, outcome: Outcome, within_s: float, asked: float, least_epoch: int) -> bool:
+        age_s = self._ctx.ring_time() - outcome.began - (now() - asked)
+        return outcome.epoch >= least_epoch and age_s < within_s
 
 
 def exact_ranks(ranking: list[Label], head: Rank, floor: Rank, unsure: Rank, most: int) -> int:

@@ -1,6 +1,7 @@
 """Finding one entry. The peers that should hold it are asked first; a miss is believed only after a poll.
 
-A client's find answers the next ones for a while, unless a holder restarts or changes, or its label in the index.
+A client's find of a leader answers the next ones for a while, unless a holder restarts or changes, or its label in the
+index. Nothing would show that any other entry has been archived, or replaced by a better result.
 """
 
 import asyncio
@@ -132,9 +133,8 @@ class Lookup:
         return found if then == (leader, self._nearest_processes(id)) and now() - when < REMEMBER_S else None
 
     async def find_and_remember(self, id: bytes, leader: Label | None) -> Found:
-        """The index would not show that an entry which is no leader has been archived."""
         asked, nearest, found = now(), self._nearest_processes(id), await self.find(id)
-        if set(found.holders) == set(nearest) and (leader or found.archived):
+        if leader and found.summary.fitness * self._ctx.sign >= leader.score and set(found.holders) == set(nearest):
             _cache(self._found, id, (found, (leader, nearest), asked), found.summary)
         return found
 

@@ -38,7 +38,7 @@ from evoring.peer.rpc.heartbeat import Heartbeat
 from evoring.peer.rpc.hubs import Hub, ask_hub
 from evoring.peer.rpc.scatter_gather import Query, Replies, ScatterGather
 from evoring.peer.storage.leaders import LOWEST, Coverage
-from evoring.peer.waiting import Batcher, now, within
+from evoring.peer.waiting import Batcher, within
 
 T = TypeVar("T")
 Ranked = TypeVar("Ranked", Label, Entry)
@@ -107,8 +107,7 @@ class Outcome(Request[None], frozen=True):
     is_complete: bool = False  # every peer that is believed to be up has answered
     committed: int | None = None  # the digest of an index that a majority has saved
     epoch: int = 0
-    age_s: float = 0.0
-    began: float = 0.0  # by the poller's wall clock; by this peer's own loop once it is taken in
+    began: float = -math.inf  # by the ring's clock
 
 
 class AskToPoll(Request[Outcome], frozen=True):
@@ -127,10 +126,9 @@ class LeaderPoll:
         in_islands: Callable[[], Iterable[Record]],
         hear: Callable[[Heartbeat], bool],
     ) -> None:
-        self.outcome = Outcome(began=-math.inf)  # the latest that holds for this peer's index
+        self.outcome = Outcome()  # the latest that holds for this peer's index
         self.ranking: list[Label] = []  # that index, when it was taken in
         self.missing: list[Label] = []  # at this peer's own last poll, best first
-        self.is_clock_ahead = False  # of the last poller's, so that broadcast outcomes seem old
         self._complete = self.outcome  # the latest outcome that every live peer answered for
         self._ctx = ctx
         self._register = register
@@ -161,14 +159,14 @@ class LeaderPoll:
         await self._refreshes.join(None)
 
     async def _refresh(self, wishes: list[None]) -> None:
-        asked, epoch, request = now(), self._ctx.config.epoch, AskToPoll(not self._register.awaited)
+        epoch, request = self._ctx.config.epoch, AskToPoll(not self._register.awaited)
         if outcome := await ask_hub(self._ctx, Hub.TOP, request, hedge_s=0.5, timeout_s=4.0):
             self._index.merge(outcome.news)
-            await self._take_in(replace(outcome, began=asked, epoch=epoch))
+            await self._take_in(replace(outcome, epoch=epoch))
 
     async def _poll(self, endings: list[bool], heartbeat: Heartbeat | None = None) -> Outcome:
         ctx, index, members = self._ctx, self._index, self._ctx.members
-        began, wall_s, epoch = now(), ctx.wall_clock(), ctx.config.epoch
+        began, epoch = ctx.ring_time(), ctx.config.epoch
         ranking, digest, replies = await self._round([], self._ctx.members.counted, heartbeat)
         answered = replies.answered
         if (first := replies.answer).wants_a_round:
@@ -207,11 +205,10 @@ class LeaderPoll:
             is_complete,
             committed,
             epoch,
-            now() - began,
-            wall_s,
+            began,
         )
         ctx.rpc.tell(members.alive(), outcome)
-        self._accept(replace(outcome, began=began))
+        self._accept(outcome)
         return outcome
 
     async def _round(
@@ -287,10 +284,6 @@ class LeaderPoll:
         return int(bits or b"0", 2)
 
     def _on_outcome(self, outcome: Outcome, sender: int) -> None:
-        """The wall clocks can only make it older, as they do if it has waited for a paused peer."""
-        age_s = max(outcome.age_s, self._ctx.wall_clock() - outcome.began)
-        self.is_clock_ahead = age_s > outcome.age_s + 1 + self._ctx.health.slack_s
-        outcome = replace(outcome, began=now() - age_s)
         self._index.merge(outcome.news)
         if outcome.digest == self._index.digest:
             self._accept(outcome)
@@ -298,8 +291,10 @@ class LeaderPoll:
             self._ctx.spawn(self._take_in(outcome))
 
     async def _take_in(self, outcome: Outcome) -> None:
+        """This peer is no source, even if it is named: that may be another process, which has taken over its id."""
         self._is_pulling = True
-        for peer in self._some(outcome.sources, 2):
+        others = [peer for peer in outcome.sources if peer != self._ctx.me]
+        for peer in self._some(others, 2):
             if outcome.digest == self._index.digest or await self._index.pull(peer, outcome.began) is not None:
                 self._accept(outcome)
                 break

@@ -22,6 +22,7 @@ from evoring.model.errors import Unsure
 from evoring.peer.membership.config import Version
 from evoring.peer.membership.members import Members
 from evoring.peer.ports import DATAGRAM_PAYLOAD_BYTES, Network
+from evoring.peer.rpc.clock import RingClock
 from evoring.peer.rpc.health import Health
 from evoring.peer.waiting import AutoResetEvent, Spawn, now, resolve
 
@@ -65,6 +66,7 @@ class Envelope(Message, frozen=True):
     version: Version
     sent_ms: int  # by the caller's clock; a reply adds the time that its handler took
     table: int  # a digest of the sender's table of members
+    ring_ms: int  # see `clock`
     body: msgspec.Raw
 
 
@@ -114,7 +116,16 @@ class _Call:
 
 
 class Rpc:
-    def __init__(self, network: Network, members: Members, health: Health, spawn: Spawn[None], rng: Random) -> None:
+    def __init__(
+        self,
+        network: Network,
+        members: Members,
+        health: Health,
+        spawn: Spawn[None],
+        rng: Random,
+        monotonic: Callable[[], float] = now,
+    ) -> None:
+        self.clock = RingClock(monotonic)
         self.kinds: dict[str, type[Request[Any]]] = {}
         self.sent_bytes: dict[str, int] = dict.fromkeys(typing.get_args(Traffic), 0)
         self.sent_messages = 0
@@ -250,8 +261,8 @@ class Rpc:
     def _wrap(self, kind: str, call: int, receiver: int, sent_ms: int, body: object) -> bytes:
         reply_to = self._network.address if kind and call else ""
         members, config = self._members, self._members.config
-        table = members.digest & 0xFFFF
-        return _encode((kind, call, members.me, receiver, reply_to, config.ring, config.version, sent_ms, table, body))
+        head = kind, call, members.me, receiver, reply_to, config.ring, config.version, sent_ms
+        return _encode((*head, members.digest & 0xFFFF, int(self.clock.read() * 1000), body))
 
     def _send(self, address: str, payload: bytes, traffic: Traffic) -> None:
         self.sent_bytes[traffic] += len(payload)
@@ -265,6 +276,7 @@ class Rpc:
         envelope = _decode_envelope(payload)
         if envelope.receiver not in (ANYONE, self._members.me) or not self._is_of_this_ring(envelope):
             return
+        self.clock.hear(envelope.ring_ms / 1000)
         if envelope.reply_to and envelope.version[0] and envelope.sender != ANYONE:
             self.last_caller = envelope.reply_to
         self.disagreements = 0 if envelope.table == self._members.digest & 0xFFFF else self.disagreements + 1

@@ -1,0 +1,21 @@
+"""The ring's clock, which tells how old news is. No peer's own clocks can: it may have been paused or suspended.
+
+It is a Lamport clock that also ticks. Every message carries the sender's reading, and a receiver that is behind moves
+up to it. So after a round trip to a quorum it has counted all the time that any of those peers has, and a stamp that
+was made by a clock that lagged only seems older. It starts from 0, and means nothing on a disk.
+"""
+
+from collections.abc import Callable
+
+
+class RingClock:
+    def __init__(self, monotonic: Callable[[], float]) -> None:
+        """A `monotonic` that is read late, as a real event loop's is, would gain that much from every message."""
+        self._monotonic = monotonic
+        self._offset_s = -monotonic()
+
+    def read(self) -> float:
+        return self._monotonic() + self._offset_s
+
+    def hear(self, time: float) -> None:
+        self._offset_s = max(self._offset_s, time - self._monotonic())
