@@ -4,7 +4,7 @@ from types import SimpleNamespace
 
 import pytest
 
-from evoring.cli.members import _await_leaving
+from evoring.cli.members import _await_leaving, drain
 from evoring.model.errors import Unsure
 
 
@@ -14,3 +14,11 @@ def test_a_peer_that_was_retired_in_mid_drain_has_not_left():
     _await_leaving(None, target, [3])
     with pytest.raises(Unsure, match=r"peer 4\. Keep their folders"):
         _await_leaving(None, target, [3, 4])
+
+
+def test_a_peer_that_was_retired_before_is_not_said_to_be_leaving():
+    status = SimpleNamespace(members=(0, 1, 2), down=[], retired=[4])
+    client = SimpleNamespace(status=lambda member: status, drain=lambda *ids: None)
+    target = SimpleNamespace(insist=lambda run_file, action, wait_s: action(client), dir=None)
+    with pytest.raises(Unsure, match=r"peer 4\. Keep their folders"):
+        drain("search.toml", "4", target=target)

@@ -27,7 +27,7 @@ def test_a_peer_that_is_killed_between_its_removal_and_its_exit_does_not_join_ag
 
 
 def test_a_drain_is_called_off_if_nobody_else_is_left(monkeypatch):
-    monkeypatch.setattr(Repair, "has_handed_over", lambda repair: False)
+    monkeypatch.setattr(Repair, "has_handed_over", lambda *_: False)
     faults = Drain(at_s=1, victims=(0, 1)), Leave(at_s=4, victims=(2, 3, 4)), Recover(at_s=12, victims=(0,))
     run = watch(calm(peers=5, duration_s=25, faults=faults), must_pass=False)
     assert {each.peer for each in run.history.all(Evaluation) if each.begin > run.zero_s + 18} == {0, 1}

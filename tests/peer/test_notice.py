@@ -57,7 +57,7 @@ def test_members_that_are_down_lose_their_votes_if_those_that_stay_would_be_too_
 
 
 def test_peers_that_cannot_hand_over_in_time_give_up_their_votes(monkeypatch):
-    monkeypatch.setattr(Repair, "has_handed_over", lambda repair: False)
+    monkeypatch.setattr(Repair, "has_handed_over", lambda *_: False)
     run, config, margin = outcome(calm(8, duration_s=32, faults=(notice(range(5)),)))
     assert (len(config.members), margin, len(events(run, "not_left"))) == (8, 1, 5)
 

@@ -61,21 +61,22 @@ def drain(
     """
     run_file, ids = _chosen(run_file, peer, host, target)
 
-    def drain_those_up(client: Client) -> list[int]:
+    def drain_those_up(client: Client) -> tuple[list[int], Status]:
         """In a large ring some peer is nearly always down, and that should not hold up the others."""
-        down = set(client.status(member=True).down)
-        client.drain(*(up := [each for each in ids if each not in down] or ids))
-        return up
+        status = client.status(member=True)
+        client.drain(*(up := [each for each in ids if each not in status.down] or ids))
+        return up, status
 
     members = (
         target.insist(run_file, lambda client: client.ring(member=True).members, USUAL_WAIT_S) if until_left else []
     )
-    asked, ids = ids, target.insist(run_file, drain_those_up, USUAL_WAIT_S)
+    asked, (ids, status) = ids, target.insist(run_file, drain_those_up, USUAL_WAIT_S)
     if until_left:
         _await_leaving(run_file, target, ids)
         with target.connect(run_file) as client:
             while client.answering([each for each in members if each.id in ids]):  # until they have exited
                 time.sleep(LOOK_S / 4)
+    _refuse_the_retired(ids, status)
     told = "Left: {}." if until_left else "Leaving: {}. They exit once they have handed everything over."
     print_json({"left" if until_left else "leaving": ids}) if json else say(told.format(spell_ids(ids)))
     if down := sorted(set(asked) - set(ids)):
@@ -115,10 +116,15 @@ def _account(recovery: Recovery) -> str:
     if not given_up:
         return f"The ring works, with {len(recovery.members)} members. Nobody is given up; `retire` takes single peers."
     counts = f"{len(given_up)} of {len(given_up) + len(recovery.members)} members"
+    entries = f"about {lost.acknowledged:,} acknowledged entries"
+    if lost.uncounted:
+        entries = "an unknown number of acknowledged entries" + f", about {lost.acknowledged:,} or more" * bool(
+            lost.acknowledged
+        )
     lines = [
         f"{'Gave' if recovery.confirmed else 'This would give'} up {counts}: {spell_ids(given_up)}.",
         f"The ring {'goes on' if recovery.confirmed else 'would go on'} with {spell_ids(recovery.members)}.",
-        f"Lost with them: {lost.leaders:,} leaders' weights, and about {lost.acknowledged:,} acknowledged entries.",
+        f"Lost with them: {lost.leaders:,} leaders' weights, and {entries}.",
     ]
     lines += [disks] * bool(recovery.lost_disks)
     if lost.first_rank:
@@ -126,7 +132,9 @@ def _account(recovery: Recovery) -> str:
             f"The best of those leaders has rank {lost.first_rank:,}, and `top` is exact only above a lost one."
         )
     if lost.uncounted:
-        lines.append(f"The acknowledged entries of {words.named(lost.uncounted)} could not be counted.")
+        lines.append(
+            f"The acknowledged entries of {words.named(lost.uncounted)} could not be counted, and may be many."
+        )
     lines.append(
         "Not counted: what they found or archived in their last seconds, or while cut off, and islands that have no "
         "copy here. Some leaders may yet come back from their finders' islands. A member that returns after all joins "
@@ -162,6 +170,11 @@ def _on_host(members: list[Member], host: str) -> list[int]:
     return ids
 
 
+def _refuse_the_retired(ids: list[int], status: Status) -> None:
+    if retired := sorted(set(ids) & set(status.retired)):
+        raise Unsure(f"retired, and may not have handed everything over: {words.named(retired)}. {KEEP}")
+
+
 def _await_leaving(run_file: str | None, target: Target, ids: list[int]) -> None:
     def status_since(client: Client) -> Status:
         client.drain(*ids)  # harmless by now, and it brings a peer that lags up to date
@@ -171,9 +184,7 @@ def _await_leaving(run_file: str | None, target: Target, ids: list[int]) -> None
     while True:
         status = target.insist(run_file, status_since, USUAL_WAIT_S)
         if not set(ids) & set(status.members):
-            if retired := sorted(set(ids) & set(status.retired)):
-                raise Unsure(f"retired, and may not have handed everything over: {words.named(retired)}. {KEEP}")
-            return
+            return _refuse_the_retired(ids, status)
         if (down := sorted(set(ids) & set(status.down))) and told != down:
             warn(f"waiting for {words.named(told := down)}, now down; start them again, or `retire` them")
         time.sleep(LOOK_S)

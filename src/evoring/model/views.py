@@ -272,7 +272,7 @@ class Lost(View, frozen=True):
     leaders: int = 0  # whose weights are gone; `top` still lists them
     first_rank: int | None = None  # of the best of those, from 1
     acknowledged: int = 0  # archived entries, as their owners last counted them, seconds before they went
-    uncounted: list[int] = []  # members that left no count for their present segment
+    uncounted: list[int] = []  # members that may have held more: they were leaving, moving entries or down early
 
 
 class Recovery(View, frozen=True):

@@ -86,7 +86,8 @@ class Lifecycle:
             await within(min(ends - now(), JOIN_S), self.is_over.wait())
             if node.register.finished and ctx.members.stays(ctx.me) and now() > began + LEAVE_FINISHED_S:
                 break
-        if may_be_a_member() and not self.is_over.is_set() and not ctx.config.is_former(ctx.me):
+        has_left = ctx.config.is_former(ctx.me) and ctx.me not in ctx.config.retired
+        if may_be_a_member() and not self.is_over.is_set() and not has_left:
             self.note_not_left(self._why_not_left())
 
     def note_not_left(self, why: str) -> None:
@@ -96,6 +97,8 @@ class Lifecycle:
         members = self._ctx.members
         if not self._node.loaded:
             return "it could not read its disk"
+        if members.me in self._ctx.config.retired:
+            return "it had been retired, and was not let in again in time; its work is in its folder"
         if self._ctx.is_applicant:
             return "it has had no answer to its application, which may have been granted"
         if members.margin < 0 or not self._node.register.caught_up:

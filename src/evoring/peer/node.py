@@ -8,7 +8,7 @@ from evoring.peer.archive.index import Index
 from evoring.peer.archive.leaderboard import Leaderboard
 from evoring.peer.archive.listing import Listing
 from evoring.peer.archive.lookup import Lookup
-from evoring.peer.archive.losses import LossCounter
+from evoring.peer.archive.losses import LossCounter, Tally
 from evoring.peer.archive.outbox import Outbox
 from evoring.peer.archive.poll import LeaderPoll
 from evoring.peer.archive.promotion import Promoter
@@ -25,6 +25,7 @@ from evoring.peer.context import Context
 from evoring.peer.history import HistoryCopies
 from evoring.peer.membership.failure_detector import FailureDetector
 from evoring.peer.membership.gossip import Gossip
+from evoring.peer.membership.peerset import PeerSet
 from evoring.peer.membership.totals import Totals
 from evoring.peer.ports import Evaluator, Ports
 from evoring.peer.quorum.best import BestReader
@@ -97,7 +98,7 @@ class Node:
         self.claims = Claims(ctx, self.progress.settled_claims)
         self.recent = RecentResults(ctx, self.state, self.replicator)
         self._wire_the_search(scatter, ports.evaluator)
-        self.losses = LossCounter(ctx, self.archive, self.index, self.leader_poll, scatter, self.progress.tally_of)
+        self.losses = LossCounter(ctx, self.archive, self.index, self.leader_poll, scatter, self._tally_of)
         self._wire_the_changes(seeds, ports.seat)
         self.history = HistoryCopies(ctx, lambda: self.state.evaluations)
         self._wire_the_reports(scatter)
@@ -217,6 +218,10 @@ class Node:
         self.state.adopt(snapshot)
         self.evaluates_until = max(self.evaluates_until, now())
 
+    def _tally_of(self, peer: int) -> tuple[Tally, int]:
+        row = self.progress.rows.get(peer)
+        return (row.tally, row.missing_copies) if row else ((0, 0), 0)
+
     def _on_progress_merged(self) -> None:
         self.claims.settle()
         self.termination.look()
@@ -229,16 +234,23 @@ class Node:
         self.ctx.spawn(self.termination.on_heartbeat())
         self.ctx.spawn(self.coordinator.on_heartbeat())
 
+    def _heirs(self) -> PeerSet:
+        """Those that stay. A peer with notice goes in any case, so it waits only a while for those that are down."""
+        members, staying = self.ctx.members, self.ctx.config.staying
+        return (staying & members.up if now() > self.evaluates_until and members.margin >= 0 else None) or staying
+
     def _hand_over(self) -> bool:
         """Stops the search. Whether peers that stay have confirmed all that this one holds."""
         if not self.evolving or (self.state.is_importing and not self.register.puts_imports_off):
             return False
         self.breeder.pause()
-        is_working = bool(self.outbox) or (self.breeder.is_evaluating and now() < self.evaluates_until)
-        behind = [part.hurry for part in (self.replica, self.repair) if not part.has_handed_over()]
+        heirs = self._heirs()
+        is_delivering = bool(self.outbox) and len(heirs) >= self.register.copies  # or else it goes with the islands
+        is_working = is_delivering or (self.breeder.is_evaluating and now() < self.evaluates_until)
+        behind = [part.hurry for part in (self.replica, self.repair) if not part.has_handed_over(heirs)]
         if not self.history.has_handed_over(self.evaluates_until):
             behind.append(self.history.hurry)
-        if not self.replicator.has_handed_over(self.evaluates_until):
+        if not self.replicator.has_handed_over(self.evaluates_until, heirs):
             behind.append(self.replicator.hurry)
             if self.replicator.has_unsaved_results and not is_working:
                 self.replicator.commit()

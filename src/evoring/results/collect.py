@@ -220,7 +220,8 @@ def _board(run: Run, databases: Sequence[Path], notes: list[str]) -> _Board:
     has_begun = any(agreed_on(run, each)[1] for each in databases)
     read = _of_members([each for each in databases if not (has_begun and each in blank)], config)
     unread = max(0, peers - read) + len(set(notes))
-    return _Board(ranking, held, floor, coverage.gap, run.archive.size, read, peers, unread, run.archive.copies)
+    gap = coverage.settled(ranking, run.archive).gap
+    return _Board(ranking, held, floor, gap, run.archive.size, read, peers, unread, run.archive.copies)
 
 
 def _index(run: Run, databases: Sequence[Path], notes: list[str]) -> tuple[leaders.Coverage, set[leaders.Leader]]:

@@ -506,7 +506,7 @@ def trusting_the_first_voters_without_asking_the_join_addresses(patch):
 
 @bug("P1", "drain-the-holders", "left the ring")
 def removing_before_copying(patch):
-    patch(Repair, "has_handed_over", lambda repair: True)
+    patch(Repair, "has_handed_over", lambda *_: True)
     is_due = Repair._is_due
     patch(
         Repair, "_is_due", lambda repair, *offer: repair._ctx.members.stays(repair._ctx.me) and is_due(repair, *offer)

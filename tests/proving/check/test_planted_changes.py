@@ -91,7 +91,7 @@ def counting_downtime_too_fast(patch):
 
 @bug("departures", "most-get-notice", "did not leave")
 def never_handing_over(patch):
-    patch(Repair, "has_handed_over", lambda repair: False)
+    patch(Repair, "has_handed_over", lambda *_: False)
 
 
 @bug("departures", "most-get-notice", "without saying so")

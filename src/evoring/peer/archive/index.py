@@ -15,7 +15,7 @@ from evoring.peer.quorum.run_state import Best, Floor, RunState
 from evoring.peer.rpc.calls import Request, transfer_timeout_s
 from evoring.peer.storage import leaders
 from evoring.peer.storage.archive import Retention
-from evoring.peer.storage.leaders import Coverage
+from evoring.peer.storage.leaders import LOWEST, Coverage
 from evoring.peer.waiting import now
 
 LABEL_BYTES = 40
@@ -59,6 +59,7 @@ class Index:
         self._parts = 0
         self._began = math.inf
         self._is_saving = False
+        self._floor = LOWEST
         register.listeners.append(self._follow_the_floor)
         ctx.rpc.serve(Leaders, self._on_leaders)
         ctx.rpc.serve(Delivered, lambda delivered, _: self._told.append(delivered.label))
@@ -158,7 +159,10 @@ class Index:
             self.saved_digest, self._saved_coverage = digest, coverage
 
     def _follow_the_floor(self) -> None:
-        if below := bisect.bisect_left(self.ranking, self._register.run_state.floor.rank):
+        before, self._floor = self._floor, self._register.run_state.floor.rank
+        if self._floor < before:  # it was a fork's, and that side has dropped the results below it
+            self.coverage = self.coverage.merge(Coverage(gap=before))
+        if below := bisect.bisect_left(self.ranking, self._floor):
             for label in self.ranking[:below]:
                 self._all.remove(label)
             self.ranking = self.ranking[below:]

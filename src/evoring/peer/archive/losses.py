@@ -1,7 +1,9 @@
 """Counts what only absent members hold.
 
 The index names every leader. Other archived entries are known only to their holders. But each member's row of the
-progress table says how many its own segment has, and that outlives it.
+progress table says how many its own segment has, and that outlives it. What the rest hold of that segment is taken
+from it. That is only a least number if the ring went on without the member, since later entries then make up for lost
+ones, or if entries were on their way to new holders. Such members are named.
 """
 
 from collections.abc import Callable
@@ -13,10 +15,13 @@ from evoring.peer.archive.index import Index
 from evoring.peer.archive.poll import LeaderPoll
 from evoring.peer.archive.store import ArchiveStore
 from evoring.peer.context import Context
+from evoring.peer.membership import peerset
 from evoring.peer.membership.config import Config, Span
-from evoring.peer.membership.peerset import PeerSet
+from evoring.peer.membership.peerset import NOBODY, PeerSet
 from evoring.peer.rpc.calls import Message
 from evoring.peer.rpc.scatter_gather import Query, ScatterGather
+
+WENT_ON_S = 3.0  # without a member, while it had a majority
 
 Tally = tuple[int, int]  # a segment's mark, and how many archived entries it has
 
@@ -44,8 +49,9 @@ class LossCounter:
         index: Index,
         polls: LeaderPoll,
         scatter: ScatterGather,
-        tally_of: Callable[[int], Tally],
+        tally_of: Callable[[int], tuple[Tally, int]],
     ) -> None:
+        """`tally_of` also gives how many of that peer's entries lacked copies."""
         self._ctx = ctx
         self._index = index
         self._polls = polls
@@ -62,16 +68,19 @@ class LossCounter:
         replies = await self._scatter.poll(AskHeld())
         if present & replies.silent or config is not self._ctx.config:
             raise Unsure("the members have just changed, or one has fallen silent; try again")
-        acknowledged, uncounted = 0, []
+        acknowledged, counted = 0, NOBODY
         for span, at in config.spans.items():
-            if (owner := config.members[at].id) not in present:
-                mark, count = self._tally_of(owner)
+            if (owner := config.members[at]).id not in present:
+                (mark, count), lacking_copies = self._tally_of(owner.id)
                 if mark == _mark(span):
                     acknowledged += max(0, count - replies.answer.archived.get(span[0], 0))
-                else:
-                    uncounted.append(owner)
+                    row = self._ctx.members.rows.get(owner.id)
+                    if owner.voter and not lacking_copies and row and row.down_s < WENT_ON_S:
+                        counted |= peerset.of([owner.id])
         acknowledged = max(acknowledged, sum(label.is_archived for label in self._polls.missing))
-        return views.Lost(len(leaders), min(leaders, default=None), acknowledged, sorted(uncounted))
+        return views.Lost(
+            len(leaders), min(leaders, default=None), acknowledged, list(config.everyone - present - counted)
+        )
 
 
 def _mark(span: Span) -> int:

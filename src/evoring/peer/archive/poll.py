@@ -188,11 +188,14 @@ class LeaderPoll:
         self.missing = missing = [each for each in _not_held(ranking, replies.answer) if index.get(each.id)]
         agreed = peerset.unpack(replies.answer.agreed)
         under_way = (entry[:2] for entry in first.entries if not index.has(entry[:2]))
-        unsure = max(first.overdue, index.coverage.gap, *under_way, *(label[:2] for label in missing[:1]))
+        coverage = index.coverage.settled(index.ranking, ctx.run.archive)
+        unsure = max(first.overdue, coverage.gap, *under_way, *(label[:2] for label in missing[:1]))
         if not (is_complete := not members.up & ctx.config.everyone - answered):
             unsure = max(unsure, self._complete.unsure if began - self._complete.began < SILENT_S else HIGHEST)
         is_short = len(index.ranking) < run_state.floor.indexed  # the floor has come first, or disks were lost
         is_sure = members.is_majority(agreed) and index.coverage.is_built and not is_short
+        if is_sure and unsure == coverage.gap:  # nothing above it is still to come
+            index.coverage = coverage
         lost = {label.id for label in missing}
         outcome = Outcome(
             replace(index.part(news), best=None),

@@ -22,6 +22,7 @@ from evoring.peer.archive.writes import Writer
 from evoring.peer.context import Context
 from evoring.peer.membership import peerset
 from evoring.peer.membership.config import Span
+from evoring.peer.membership.peerset import PeerSet
 from evoring.peer.membership.placement import with_fallbacks
 from evoring.peer.quorum.register import Register
 from evoring.peer.rpc.calls import Request, transfer_timeout_s
@@ -112,11 +113,12 @@ class Repair:
         refusing = peerset.of(set().union(*self._refusing.values()))
         return len(self._ctx.members.up & self._ctx.config.staying - refusing) >= self._register.copies
 
-    def has_handed_over(self) -> bool:
-        """Whether all that is here is confirmed on enough other peers."""
+    def has_handed_over(self, heirs: PeerSet | None = None) -> bool:
+        """Whether all that is here is confirmed on enough other peers, or on as many as there are heirs."""
+        enough = min(self._register.copies, len(heirs)) if heirs else self._register.copies
         for span, segment in self._archive.segments.items():
             confirmations = (self._confirmation(span, peer) for peer in self.targets(span) if peer != self._ctx.me)
-            if sum(each.digests == segment.digests for each in confirmations if each) < self._register.copies:
+            if sum(each.digests == segment.digests for each in confirmations if each) < enough:
                 return False
         return not self._archive.arriving
 

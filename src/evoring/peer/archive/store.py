@@ -265,6 +265,8 @@ class ArchiveStore:
         start, end = (bisect.bisect_left(self.ranking, rank) for rank in (before, self._floor))
         for label in filter(self.is_displaced, self.ranking[start:end]):
             self._add(label)
+        for label in list(self._displaced.values()) if self._floor < before else ():  # it was a fork's
+            self._add(label)
         if start < end:
             self._make_room()
 

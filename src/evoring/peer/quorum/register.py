@@ -81,7 +81,7 @@ class QuorumRound(Query[Votes], frozen=True):
         run_state = None
         for answer in answers:
             if answer.run_state is not None:
-                run_state = answer.run_state.merge(run_state or answer.run_state)
+                run_state = answer.run_state.merge_across_epochs(run_state or answer.run_state)
         return Votes(
             peerset.union(answer.agreed for answer in answers),
             peerset.union(answer.caught_up for answer in answers),
@@ -197,13 +197,16 @@ class Register:
         ctx, before = self._ctx, self.run_state.agreement
         if run_state.agreement.version <= before.version:
             config = ctx.config
-            if (0, 0) < run_state.agreement.version < before.version:  # in a fork, its ids may be other peers'
-                run_state = replace(run_state, retired=b"", done=b"")
+            if run_state.agreement.version < before.version and run_state.floor > self.run_state.floor:
+                run_state = replace(run_state, floor=run_state.floor.under(ctx.run.archive))  # an index names no epoch
         elif config is None or config.version != run_state.agreement.version:
             config = before.accepted.config if before.accepted else None
             if config is None or config.version != run_state.agreement.version:
                 return
-        merged = self._without_foreign_ids(config).merge(run_state)
+        if config is ctx.config:
+            merged = self.run_state.merge_across_epochs(run_state)
+        else:
+            merged = self._carried_over_to(config).merge(run_state)
         if merged == self.run_state:
             return
         if config is not ctx.config:
@@ -277,10 +280,10 @@ class Register:
                 read = None
             elif self.has_quorum(replies, caught_up):
                 if read is None or read.agreement.version != config.version:
-                    read = written.merge(replies.answer.run_state or written)
+                    read = written.merge_across_epochs(replies.answer.run_state or written)
                 if written.dominates(self._trimmed(read)):
                     if self.has_quorum(replies, caught_up=True):
-                        self.last_committed = self._trimmed(self.last_committed.merge(written))
+                        self.last_committed = self._trimmed(self.last_committed.merge_across_epochs(written))
                     return Committed(written, config, replace(replies.answer, busy=busy))
             elif now() > deadline or self._lacks_voters(replies, caught_up):
                 break
@@ -392,12 +395,9 @@ class Register:
             ctx.log("forked", epoch=ctx.config.epoch, replaced_by=config.epoch)
         ctx.run = replace(configured(ctx.run_file, config.settings), stop=config.stop or ctx.run_file.stop)
 
-    def _without_foreign_ids(self, config: Config) -> RunState:
-        """Those that this config, from the other branch of a fork, has granted to other peers."""
-        if config is self._ctx.config or config.descends_from(self._ctx.config):
-            return self.run_state
-        grants = {(member.id, member.nonce) for member in self._ctx.config.members}
-        return self.run_state.among(peerset.of(each.id for each in config.members if (each.id, each.nonce) in grants))
+    def _carried_over_to(self, config: Config) -> RunState:
+        before, settings = self._ctx.config, configured(self._ctx.run_file, config.settings).archive
+        return self.run_state.carried_over(before, config, settings)
 
     def _trimmed(self, run_state: RunState) -> RunState:
         return run_state.among(self._ctx.members.counted)

@@ -2,7 +2,8 @@
 
 A peer that has missed a change of the stop rules may conclude from the old ones that the run should stop, or that it is
 done. So such conclusions count only under the version of the rules that they were drawn from, and a stop only until the
-run is continued.
+run is continued. An earlier epoch may be of a fork's losing side, whose rules and settings are dropped. So what was
+concluded in it is taken from nobody: each peer carries its own over, if it finds that the later config follows its own.
 """
 
 import hashlib
@@ -10,6 +11,8 @@ import math
 
 import msgspec
 
+from evoring.model import limits
+from evoring.model.search import ArchiveSettings
 from evoring.peer.membership import peerset
 from evoring.peer.membership.config import Config, Phase
 from evoring.peer.membership.peerset import NOBODY, PeerSet
@@ -43,6 +46,10 @@ class Floor(Message, frozen=True, order=True):
     @property
     def rank(self) -> tuple[float, bytes]:
         return self.score, self.id
+
+    def under(self, settings: ArchiveSettings) -> "Floor":
+        """None, unless these settings would have raised it too."""
+        return self if self.leaders >= min(settings.size, limits.TOP_K) or self.disk_mb >= settings.disk_mb else Floor()
 
 
 class RunState(Message, frozen=True):
@@ -88,6 +95,31 @@ class RunState(Message, frozen=True):
             any(run_state.exhausted for run_state in same_continuation),
             self.imports.merge(other.imports),
         )
+
+    def merge_across_epochs(self, other: "RunState") -> "RunState":
+        earlier, later = sorted((self, other), key=lambda each: each.agreement.version)
+        if (0, 0) < earlier.agreement.version < later.agreement.version:
+            earlier = earlier.without_conclusions(later.continuation)
+        return later.merge(earlier)
+
+    def without_conclusions(self, continuation: int) -> "RunState":
+        """What holds under any rules, settings and ids."""
+        stop_asked = self.stop_asked and self.continuation == continuation
+        return RunState(
+            self.agreement, self.best, continuation=continuation, stop_asked=stop_asked, imports=self.imports
+        )
+
+    def carried_over(self, before: Config, config: Config, settings: ArchiveSettings) -> "RunState":
+        """To a later config. One from the other branch of a fork may have other rules, and other peers under an id."""
+        if config.descends_from(before):
+            return self
+        grants = {(member.id, member.nonce) for member in before.members}
+        kept = self.among(peerset.of(each.id for each in config.members if (each.id, each.nonce) in grants))
+        if not before.is_started:  # damage has taken it, so nothing is known of the branch
+            return kept
+        if any(getattr(before, name) != getattr(config, name) for name in ("rules_version", "stop", "continuation")):
+            kept = msgspec.structs.replace(kept.without_conclusions(config.continuation), retired=kept.retired)
+        return msgspec.structs.replace(kept, floor=self.floor.under(settings))
 
     def among(self, peers: PeerSet) -> "RunState":
         """Without what it says of other peers."""

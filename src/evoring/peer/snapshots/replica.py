@@ -17,6 +17,7 @@ from collections.abc import Awaitable, Callable, Container
 from evoring.model.record import Record
 from evoring.peer.context import Context
 from evoring.peer.membership import peerset
+from evoring.peer.membership.peerset import PeerSet
 from evoring.peer.membership.placement import with_fallbacks
 from evoring.peer.rpc.calls import transfer_timeout_s
 from evoring.peer.snapshots.manifest import Manifest, Session, Snapshot
@@ -71,11 +72,11 @@ class SnapshotReplica:
         former = filter(self._ctx.config.is_former, self._snapshots.manifests)
         return any((owner, each.version) not in self._adopted for owner in former for each in self._snapshots.of(owner))
 
-    def has_handed_over(self) -> bool:
-        """Whether each copy here is also on enough peers that stay."""
+    def has_handed_over(self, heirs: PeerSet) -> bool:
+        """Whether each copy here is also on enough of the heirs."""
         for owner in self._snapshots.manifests.keys() & self._ctx.config.by_id.keys() - {self._ctx.me}:
             keeps_its_own = self._ctx.members.is_alive(owner) and self._ctx.members.stays(owner)
-            enough = min(COPIES - keeps_its_own, len(self._ctx.config.staying - peerset.of([owner])))
+            enough = min(COPIES - keeps_its_own, len(heirs - peerset.of([owner])))
             passed = Counter(version for _, _, version in self._passed_on.get(owner, ()))
             unmerged = (each.version for each in self._snapshots.of(owner) if (owner, each.version) not in self._merged)
             if any(passed[version] < enough for version in unmerged):

@@ -22,6 +22,7 @@ from typing import NamedTuple
 
 from evoring.model.record import Record
 from evoring.peer.context import Context
+from evoring.peer.membership.peerset import PeerSet
 from evoring.peer.membership.placement import with_fallbacks
 from evoring.peer.rpc.calls import transfer_timeout_s
 from evoring.peer.snapshots import witness
@@ -126,13 +127,12 @@ class Replicator:
     def fresh_copies(self) -> int:
         return sum(now() - each.sent_at < LAGGING_S for each in self._confirmed.values())
 
-    def has_handed_over(self, until: float) -> bool:
-        """Whether enough peers that stay have every result, or all that had come by then."""
+    def has_handed_over(self, until: float, heirs: PeerSet) -> bool:
+        """Whether enough of the heirs have every result, or all that had come by then."""
         holders = [
             peer for peer, each in self._confirmed.items() if each.batches == self._batches or each.taken_at > until
         ]
-        enough = min(COPIES, len(self._ctx.config.staying))
-        return sum(map(self._ctx.members.stays, holders)) >= enough
+        return sum(map(self._ctx.members.stays, holders)) >= min(COPIES, len(heirs))
 
     def records_for(self, holder: int) -> dict[bytes, Record]:
         """The candidates of the version that this holder is being sent."""

@@ -1,5 +1,6 @@
 """Brings a database of format 1 up to date, or shows it as if it were."""
 
+import enum
 import sqlite3
 from typing import Any
 
@@ -9,9 +10,23 @@ from evoring.peer.storage.archive import Retention
 
 BAR = "bar"  # the sample of ranks whose lowest a result had to beat
 _SAMPLE = 64
+_OUTBOX = 256  # a peer kept only its best results while they waited for their copies
 _ARCHIVED = f"{Retention.ARCHIVED:d}"  # format 1 archived all that it kept
 _ROW_FILL = 9
 _LEDGER_FIELDS = 4  # later formats have more
+
+
+class Ancestry(enum.IntEnum):
+    NONE = 0
+    WITH_ITS_BAR = 1
+    WITHOUT_ITS_BAR = 2
+    SETTLED = 3  # the gap has been raised over all that may have been dropped
+
+    def sure_ranks(self, settings: ArchiveSettings) -> int | None:
+        """A dropped result has so many better ones. The bar was a sampled guess at the last leader."""
+        if self == Ancestry.WITHOUT_ITS_BAR and settings.size > _SAMPLE:
+            return min(_OUTBOX, settings.size // 2)
+        return None if self in (Ancestry.NONE, Ancestry.SETTLED) else _OUTBOX
 
 
 def is_used_by(connection: sqlite3.Connection) -> bool:
@@ -38,6 +53,11 @@ def note_ancestry(connection: sqlite3.Connection) -> None:
     defaults = [column[4] for column in connection.execute("PRAGMA table_info(archive)")]
     if _ARCHIVED in defaults and meta.get(connection, BAR, list[Any]) is None:
         meta.put(connection, BAR, [])
+
+
+def ancestry(connection: sqlite3.Connection) -> Ancestry:
+    sample = meta.get(connection, BAR, list[Any])
+    return Ancestry.NONE if sample is None else Ancestry.WITH_ITS_BAR if sample else Ancestry.WITHOUT_ITS_BAR
 
 
 def gap(

@@ -2,10 +2,11 @@
 
 import math
 import sqlite3
+from collections.abc import Sequence
 
 import msgspec
 
-from evoring.model.search import Run
+from evoring.model.search import ArchiveSettings, Run
 from evoring.peer.storage import format1, meta
 from evoring.peer.storage.archive import Retention
 
@@ -21,11 +22,19 @@ class Coverage(msgspec.Struct, array_like=True, frozen=True):
     """What the index can be trusted for. Each field only grows."""
 
     is_built: bool = False  # from the entries of a poll that reached a holder of every segment
-    gap: Rank = LOWEST  # leaders up to this rank may be unknown: 0.2.0 dropped them
+    gap: Rank = LOWEST  # leaders up to this rank may be unknown: 0.2.0 dropped them, or a fork's losing side
     most_segments: int = 0  # that the ring has had
+    ancestry: format1.Ancestry = format1.Ancestry.NONE
 
     def merge(self, other: "Coverage") -> "Coverage":
         return Coverage(*map(max, msgspec.structs.astuple(self), msgspec.structs.astuple(other)))
+
+    def settled(self, ranking: Sequence[Leader], settings: ArchiveSettings) -> "Coverage":
+        """No one disk of format 1 shows the gap. It takes the whole ranking, which is worst first."""
+        if (sure := self.ancestry.sure_ranks(settings)) is None:
+            return self
+        gap = (ranking[-sure][0], b"") if len(ranking) >= sure else LOWEST
+        return self.merge(Coverage(gap=gap, ancestry=format1.Ancestry.SETTLED))
 
 
 Part = tuple[Coverage, list[Leader]]
@@ -33,7 +42,7 @@ Part = tuple[Coverage, list[Leader]]
 
 def read(connection: sqlite3.Connection, run: Run, best: Rank) -> Part:
     """An id may be listed more than once."""
-    coverage = Coverage(gap=format1.gap(connection, run.archive, best) or LOWEST)
+    coverage = Coverage(gap=format1.gap(connection, run.archive, best) or LOWEST, ancestry=format1.ancestry(connection))
     ranks: list[Rank] = meta.get(connection, FORMAT_2, list[Rank]) or []
     leaders = [(score, id, 0, Retention.LEADER) for score, id in ranks]
     for more_coverage, more in meta.items(connection, PREFIX, Part).values():
