@@ -75,18 +75,16 @@ def test_a_request_that_is_never_answered_keeps_nobody_from_leaving(monkeypatch)
     assert len(events(watch(calm(5, duration_s=16, faults=(notice(range(3)),))), "left")) == 3
 
 
-def test_a_lost_reply_to_a_small_pull_keeps_nobody_from_leaving(monkeypatch):
+@pytest.mark.parametrize("seed", range(4))
+def test_a_lost_reply_to_a_small_pull_keeps_nobody_from_leaving(monkeypatch, seed):
     pull, lost = Repair._on_pull, set()
 
     def lose_the_first(repair, request, sender):
         return pull(repair, request, sender) if sender in lost else lost.add(sender)
 
     monkeypatch.setattr(Repair, "_on_pull", lose_the_first)
-    run = watch(
-        calm(
-            6, archive=ArchiveSettings(size=20), workload=Shape(weights_bytes=40), duration_s=16, faults=(notice([0]),)
-        )
-    )
+    archive, workload = ArchiveSettings(size=20), Shape(weights_bytes=40)
+    run = watch(calm(6, archive=archive, workload=workload, duration_s=16, faults=(notice([0]),), seed=seed))
     assert lost and events(run, "left")[0].time < run.zero_s + 3 + 5
 
 

@@ -16,6 +16,7 @@ import itertools
 from dataclasses import dataclass
 
 from evoring.model.record import Record
+from evoring.peer.archive.budget import LEAST_CHARGE_BYTES
 from evoring.peer.archive.rescue import Rescue
 from evoring.peer.archive.store import BUCKETS, ArchiveStore, Label, Rank, Segment, bucket_of
 from evoring.peer.archive.writes import Writer
@@ -269,7 +270,8 @@ class Repair:
     async def _pull(self, wanted: list[Label], sender: int) -> list[Record] | None:
         """A small reply is a datagram. Until a lost one is given up, no other peer is asked for these."""
         ids, sizes = [each.id for each in wanted], [each.size_bytes for each in wanted]
-        tries = 16 if sum(sizes) < SMALL_PULL_BYTES else 1
+        may_be_small = sum(sizes) < SMALL_PULL_BYTES or max(sizes) <= LEAST_CHARGE_BYTES  # a label gives no less
+        tries = min(16, 16 * SMALL_PULL_BYTES // sum(sizes)) if may_be_small else 1
         with self._archive.expecting(ids):
             return await self._ctx.rpc.call(
                 sender, Pull(ids), transfer_timeout_s(PULL_BYTES + max(sizes)) / tries, tries
