@@ -14,6 +14,7 @@ import pytest
 
 import evoring
 from evoring import Float, Int, Result
+from evoring.host.folder import EVENTS
 from evoring.launch.folder import RingFolder
 from evoring.model.errors import InvalidInput
 from evoring.model.search import Reference, Search
@@ -146,3 +147,16 @@ def test_load_has_a_wild_record_whose_check_was_interrupted(caller):
     caller.wait(60)
     with pytest.warns(UserWarning, match="was being evaluated again"):
         assert evoring.load("search").best.fitness == 0
+
+
+def test_a_refusal_counts_though_the_search_finishes_before_the_peer_exits():
+    """That takes a check which ends in the search's last moment, so the function logs it in the peer's place."""
+    events = RingFolder(Path("search").absolute()).data(0) / EVENTS
+
+    def loss(x):
+        with events.open("a") as log:
+            log.write('{"event": "fitness_differs", "message": "it differs"}\n')
+        return x
+
+    with pytest.raises(InvalidInput, match=r"it differs.*noisy=True"):
+        search(loss, Float(1, 2), dir="search")

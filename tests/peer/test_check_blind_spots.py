@@ -1,5 +1,7 @@
 """Wrong machines that a large typical fitness, or a run's want of results, could hide."""
 
+from random import Random
+
 import pytest
 
 from evoring import Result
@@ -40,12 +42,14 @@ def test_a_large_typical_loss_does_not_hide_an_offset(ring, files, has_penalty):
 
 
 def test_another_processor_may_round_a_small_loss_as_it_does_a_large_one(ring):  # noqa: F811
-    run, stopped = ring(lambda peer, *_: 0.125 * (peer == 2), problem=Steep(), **STEEP)
-    assert not stopped and evaluations(run, 2)
+    run, stopped = ring(lambda peer, *_: 0.125 * (peer == 2), problem=Steep(), **STEEP | {"duration_s": 260})
+    assert not stopped and evaluations(run, 2, 250)
 
 
-def test_a_large_typical_loss_does_not_hide_noise(ring, old_run):  # noqa: F811
-    _, stopped = ring(lambda _, time, __: time % 5, problem=Steep(), peers=1, direction="minimize", duration_s=20)
+@pytest.mark.parametrize("seed", range(6))
+def test_a_large_typical_loss_does_not_hide_noise(ring, old_run, seed):  # noqa: F811
+    rng = Random(seed)
+    _, stopped = ring(lambda *_: rng.gauss(0, 3), problem=Steep(), peers=1, direction="minimize", duration_s=20)
     assert stopped == {0}
 
 

@@ -17,6 +17,7 @@ import msgspec
 from msgspec.structs import replace
 
 from evoring.client import Client, dashboard_link
+from evoring.host.evaluator.check import ADVICE
 from evoring.host.evaluator.probe import check_identity
 from evoring.host.folder import EVENTS
 from evoring.launch import resume
@@ -260,18 +261,24 @@ class _Follower:
 
 class _Event(msgspec.Struct):
     event: str
+    message: str | None = None
     error: str | None = None
     traceback: str | None = None
 
 
 @contextmanager
 def _showing_failures(folder: RingFolder, peers: list[int]) -> Iterator[None]:
-    """The first failed evaluation of each cause is reported as soon as a peer logs it."""
+    """The first failed evaluation of each cause is reported as soon as a peer logs it.
+
+    Raises if a peer has failed its check, since the search may finish before that peer exits.
+    """
     logs = [_EventTail(folder.data(peer) / EVENTS) for peer in peers]
-    causes: set[str] = set()
+    causes, findings = set[str](), list[str | None]()
 
     def show() -> None:
-        for event in (each for log in logs for each in log.read() if each.event == "evaluation_failed"):
+        events = [each for log in logs for each in log.read()]
+        findings.extend(each.message for each in events if each.event == "fitness_differs")
+        for event in (each for each in events if each.event == "evaluation_failed"):
             cause = cause_of(str(event.error))
             if cause not in causes and len(causes) < CAUSES_SHOWN:
                 causes.add(cause)
@@ -279,6 +286,8 @@ def _showing_failures(folder: RingFolder, peers: list[int]) -> Iterator[None]:
 
     with _watching(show):
         yield
+    if findings:
+        raise InvalidInput(f"{findings[0]}. {ADVICE}")
 
 
 @contextmanager

@@ -116,6 +116,8 @@ class Check:
         self._is_doubted = self._passes.standing != Standing.PASSED
         self._margins = Margins()
         self._deviation = 0.0  # of the last repeat that agreed
+        self._own = Samples()  # of this process, so that no processor's rounding is in their repeats
+        self._noise_sought_at = math.inf  # the size of the best then
         self._confirmed = 0
         self._unchecked_s = 0.0
         self._saved_at, self._is_saved = -math.inf, True
@@ -198,7 +200,9 @@ class Check:
         if self._reference is None and is_first and result.seconds < SLOW_REFERENCE_S:
             return True  # nobody has seen yet whether this fitness function repeats itself
         cost_s = self._run.seconds if self._reference else result.seconds
-        if self._hides_a_difference(self._margins.best) and not self._turn.locked():
+        if not result.is_loser and self._deviation:
+            self._own.add((record, *parents), self._sign)
+        if self._deviation and self._may_hide_noise() and not self._turn.locked():
             self._unchecked_s = math.inf
         if is_due := self._unchecked_s > max(RECHECK_AFTER_S, cost_s / RECHECK_SHARE):
             self._unchecked_s = 0.0
@@ -207,9 +211,9 @@ class Check:
     async def recheck(self, worker: Subject) -> None:
         async with self._turn:
             await self._reproduce(worker, self._typical(), insist=False, suspects_results=True)
-            if self._hides_a_difference(self._margins.best):
-                await self._reproduce(worker, self._samples.best, insist=False, suspects_results=True)
-                self._deviation = 0.0
+            if self._may_hide_noise():
+                self._noise_sought_at = abs(self._own.best[0][0].fitness)
+                await self._reproduce(worker, self._own.best, insist=False, suspects_results=True)
 
     async def works(self, worker: Subject) -> bool:
         """Whether a structure that has been evaluated before still can be."""
@@ -266,9 +270,7 @@ class Check:
         if is_same and not self._samples.best:
             await self._fetch_samples(hash, is_same)
         scale = max(self._scale, ROUNDING_SCALE * self._typical_size * is_same)
-        inputs = await self._reproduce(worker, self._samples.best, scale=scale) or inputs
-        self._deviation *= not self._samples.best
-        return inputs
+        return await self._reproduce(worker, self._samples.best, scale=scale) or inputs
 
     def _is_known(self, hash: str) -> bool:
         return bool(hash) and hash in (self._passes.hashes or self._run.hashes)
@@ -276,6 +278,11 @@ class Check:
     def _hides_a_difference(self, fitness: float) -> bool:
         """Whether the last repeat, which agreed, was further off than a result of that fitness may be."""
         return self._deviation > self._problem.tolerance * max(abs(fitness), self._scale)
+
+    def _may_hide_noise(self) -> bool:
+        """It is sought again whenever the best has halved."""
+        size = abs(self._own.best[0][0].fitness) if self._own.best else math.inf
+        return 2 * size < self._noise_sought_at and self._hides_a_difference(size)
 
     def _note_files(self, seen: Digests) -> None:
         if self._notes_files:
