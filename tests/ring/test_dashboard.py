@@ -7,6 +7,7 @@ from dataclasses import dataclass, fields
 from pathlib import Path
 
 import pytest
+from msgspec.structs import asdict
 from playwright.sync_api import expect
 
 from evoring.client import Client, dashboard_link
@@ -16,7 +17,7 @@ from evoring.proving.drill.layout import on_this_machine
 from evoring.proving.faults import Partition
 from evoring.proving.scenario import RingSettings
 from evoring.proving.workload import PLACE
-from tests.ring.harness import Ring, evoring, until, write_search
+from tests.ring.harness import Ring, evoring, is_of_an_intact_disk, saved_at, until, write_search
 from tests.web.browser import chromium, heights, needs_chromium, new_page
 
 pytestmark = needs_chromium
@@ -102,14 +103,17 @@ def test_a_stall_a_partition_and_a_blocked_finish(ring, page):
     bests = [sample.best for sample in ring.clients[0].ring().history if sample.best is not None]
     assert bests == sorted(bests) and bests[0] < bests[-1] == 0
 
-    ring.processes[2].terminate()  # after a kill, a copy may be newer than its disk
-    ring.processes[2].wait()
+    ring.kill(2)
+    saved = saved_at(ring.data(2), 2)
     until(lambda: ring.anyone.stop() is None, "the stop")
     expect(page.locator("#obstacles .attention", has_text="cannot finish")).to_contain_text("Peers: 2.")
     expect_agreement(page, ring, "attention")
     ring.boot(2)
     expect_agreement(page, ring, "finished")
-    expect(page.locator("#restarts tbody tr")).to_contain_text("2resumednothing")
+    report = until(lambda: ring.clients[2].this_peer().restart, "its report")
+    assert is_of_an_intact_disk(asdict(report), saved), report
+    row = "2resumednothing" if report.outcome == "resumed" else "2recovered"
+    expect(page.locator("#restarts tbody tr")).to_contain_text(row)
 
 
 def test_a_reload_keeps_the_candidate_and_the_page_sees_evoring_run_finish(tmp_path, launch, page):

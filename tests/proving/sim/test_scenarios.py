@@ -221,7 +221,10 @@ def test_every_expectation_has_its_scenario():
 
 @pytest.mark.parametrize("seed", range(20))
 def test_random_scenario(seed):
-    passing(generate(seed, 1, 12))
+    """No peer can tell that a snapshot was put back, so old disks are always tried as snapshots too."""
+    passing(scenario := generate(seed, 1, 12))
+    if scenario.machines.backups == "files" and any(getattr(each, "disk", "") == "old" for each in scenario.faults):
+        passing(replace(scenario, machines=replace(scenario.machines, backups="snapshots")))
 
 
 @pytest.mark.parametrize("seed", range(12))

@@ -94,7 +94,7 @@ def _can_finish(facts: Facts, stopped: float, begin: float, end: float) -> bool:
         all(facts.serving(peer, begin, end) for peer in members)
         and all(each.fault.kind in ("full_disk", "full_twin_disk", *HARMLESS) for each in during)
         and len(full) <= MOST_FULL_DISKS
-        and 2 * len(with_room) > len(members)
+        and (len(with_room) >= facts.copies_due(begin) or 2 * len(with_room) > len(members))
         and is_sure(facts, begin, with_room)
         and not facts.may_have_forgotten(stopped, end)
     )
