@@ -94,7 +94,7 @@ def test_a_problem_may_print_whatever_becomes_of_the_log(tmp_path, held, log):  
     held.callback(process.kill)
     one.start()
     wait_for(lambda: len(one.evaluations()) > 20 or process.poll() is not None)
-    assert one.ask("status")["failures"] == 0 and not one.events("evaluation_failed")
+    assert wait_for(lambda: one.ask("status"))["failures"] == 0 and not one.events("evaluation_failed")
     process.terminate()
     assert process.wait(60) == 0
 

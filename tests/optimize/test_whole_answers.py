@@ -108,7 +108,7 @@ evoring.minimize(loss, evoring.Float(0, 1), evaluations=10**6, workers=1, dir="s
 
 
 def descendants(pid):
-    with suppress(FileNotFoundError):
+    with suppress(FileNotFoundError, ProcessLookupError):
         for task in list(Path(f"/proc/{pid}/task").iterdir()):
             for child in map(int, (task / "children").read_text().split()):
                 yield from (child, *descendants(child))

@@ -44,11 +44,11 @@ def test_a_launcher_fails_unless_its_peers_confirm_a_save(launch, tmp_path, how)
         options = "--host", "127.0.0.1", "--ids", 0, "--port", 0, "--http-port", 0, "--evaluators", 1
         launcher = launch("launch", folder / "run.toml", *options, "--grace-s", 60 * (how == "launch"), dir=folder)
         until(lambda: "Resumed" in launcher.output, "the peer")
+    launcher.await_evaluations(0, launcher.await_evaluations(0, 1) + 1)
     if how == "killed":  # its disk hangs, so it cannot exit first
         os.mkfifo(tmp_path / "hangs")
         (tmp_path / "hangs").replace(folder / "peer-0" / "witness")
-    launcher.await_evaluations(0, launcher.await_evaluations(0, 1) + 1)
-    if how != "killed":
+    else:
         fill(launcher.folder)
     if how == "adopted":
         launcher.kill()

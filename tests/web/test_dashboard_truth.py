@@ -2,8 +2,10 @@
 
 from playwright.sync_api import expect
 
+from evoring.launch.addresses import reserve
 from evoring.model import views
 from evoring.model.errors import Unsure
+from tests.host.test_process import held  # noqa: F401
 from tests.web.browser import heights, needs_chromium
 from tests.web.fakes import FakeApi, make_run, serving
 from tests.web.test_dashboard import browser, obstacle, page, refresh, small, visit  # noqa: F401
@@ -38,8 +40,8 @@ def test_a_run_that_is_begun_again_replaces_the_finished_one(page, small):
     expect(page.locator("#fitness .curve")).to_have_count(0)
 
 
-def test_a_finished_page_says_as_of_when_and_gives_way_to_another_run(page):
-    with serving(FakeApi(peers=3), make_run(3)) as served:
+def test_a_finished_page_says_as_of_when_and_gives_way_to_another_run(page, held):
+    with serving(FakeApi(peers=3), make_run(3), reserve("127.0.0.1", 0, held)) as served:
         served.api.changes = FINISHED
         visit(page, served)
     refresh(page)

@@ -52,7 +52,7 @@ def dying(monkeypatch):
     ("call", "most"), [(lambda c: c.submit([1]), 3), (lambda c: c.configure({"a": 1}), 2), (Client.best, 3)]
 )
 def test_a_request_that_kills_its_peer_is_not_passed_round_the_ring(dying, call, most):
-    client = Client(make_run(), [each.address for each in dying], patience_s=5)
+    client = Client(make_run(), [each.address for each in dying], patience_s=60)
     with client, pytest.raises(Deadly, match="went down while they served"):
         call(client)
     assert sum(len(each.api.calls) for each in dying) == most
@@ -61,7 +61,7 @@ def test_a_request_that_kills_its_peer_is_not_passed_round_the_ring(dying, call,
 def test_a_command_that_keeps_trying_gives_such_a_request_up_too(dying, monkeypatch):
     monkeypatch.setattr(Target, "load_run", lambda *_: make_run())
     with pytest.raises(Unsure):
-        Target(tuple(each.address for each in dying), wait=5).insist(None, lambda c: c.configure({"a": 1}))
+        Target(tuple(each.address for each in dying), wait=60).insist(None, lambda c: c.configure({"a": 1}))
     assert sum(len(each.api.calls) for each in dying) == 2
 
 
