@@ -5,6 +5,7 @@ from collections.abc import Sequence
 
 from evoring.model.search import Run
 from evoring.peer.archive.index import Index
+from evoring.peer.archive.index_heirs import IndexHeirs
 from evoring.peer.archive.leaderboard import Leaderboard
 from evoring.peer.archive.listing import Listing
 from evoring.peer.archive.lookup import Lookup
@@ -113,6 +114,7 @@ class Node:
         ctx = self.ctx
         self.archive = ArchiveStore(ctx, self.register)
         self.index = Index(ctx, self.register)
+        self.index_heirs = IndexHeirs(ctx, self.index)
         self.outbox = Outbox(ctx, self.register, self.index)
         self.writer = Writer(ctx, self.archive, self.index, self.register)
         self.repair = Repair(ctx, self.archive, self.register, self.writer)
@@ -256,6 +258,6 @@ class Node:
                 self.replicator.commit()
         for hurry in behind:
             hurry.set()
-        if not is_working and not behind:
+        if is_complete := self.index_heirs.hand_over() and not is_working and not behind:
             self.token.tell_everyone()
-        return not is_working and not behind
+        return is_complete
