@@ -64,6 +64,7 @@ class RunState(Message, frozen=True):
     stop_asked: bool = False
     exhausted: bool = False  # no peer could find a new structure
     imports: Imports = Imports()
+    ran_out: bytes = b""  # members that are about to be done for that reason, which they would forget in a crash
 
     @property
     def best_rank(self) -> tuple[float, bytes]:
@@ -94,6 +95,7 @@ class RunState(Message, frozen=True):
             any(run_state.stop_asked for run_state in same_continuation),
             any(run_state.exhausted for run_state in same_continuation),
             self.imports.merge(other.imports),
+            peerset.union(run_state.ran_out for run_state in same_rules),
         )
 
     def merge_across_epochs(self, other: "RunState") -> "RunState":
@@ -123,10 +125,10 @@ class RunState(Message, frozen=True):
 
     def among(self, peers: PeerSet) -> "RunState":
         """Without what it says of other peers."""
-        if not (self.retired or self.done):
+        if not any(sets := (self.retired, self.done, self.ran_out)):
             return self
-        retired, done = (peerset.pack(peerset.unpack(each) & peers) for each in (self.retired, self.done))
-        return msgspec.structs.replace(self, retired=retired, done=done)
+        retired, done, ran_out = (peerset.pack(peerset.unpack(each) & peers) for each in sets)
+        return msgspec.structs.replace(self, retired=retired, done=done, ran_out=ran_out)
 
     def dominates(self, other: "RunState") -> bool:
         return self.merge(other) == self

@@ -86,7 +86,9 @@ class Termination:
             return "this peer is done or retired"
         if limit is not None and self._state.evaluations >= limit:
             return f"this peer has made its {limit:,} evaluations"
-        return EXHAUSTED if run_state.exhausted and self._breeder.is_stuck else None
+        if run_state.exhausted and (self._breeder.is_stuck or self._ctx.me in peerset.unpack(run_state.ran_out)):
+            return EXHAUSTED
+        return None
 
     def rule_met(self, rules: StopRules) -> str | None:
         """Why these rules would end the run now."""
@@ -185,6 +187,11 @@ class Termination:
             return True
         await within(FLUSH_S, self._replicator.flush())
         # Some disk must know why, or after a power cut this peer would go back to work.
+        if self.reason() == EXHAUSTED:
+            if self._replicator.has_unsaved_results or self.is_busy():
+                return False
+            version, only_me = self._register.run_state.rules_version, peerset.pack(peerset.of([self._ctx.me]))
+            self._register.merge(RunState(rules_version=version, ran_out=only_me))
         if not (await within(FLUSH_S, self._register.sync()) or await self._register.read_with_writeback()):
             return False
         return not self._replicator.has_unsaved_results and self.reason() is not None and not self.is_busy()
