@@ -1,6 +1,6 @@
 """A peer leaves only once the next peers that stay have its index (P8).
 
-The index is safe while a majority has it. Leavers may be that majority, and the next poll may come after they have gone.
+The index is safe while a majority has it. Leavers may be that majority, and be gone before the next poll.
 """
 
 import itertools

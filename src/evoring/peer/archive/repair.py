@@ -17,6 +17,7 @@ from dataclasses import dataclass
 
 from evoring.model.record import Record
 from evoring.peer.archive.budget import LEAST_CHARGE_BYTES
+from evoring.peer.archive.read_back import ReadBack
 from evoring.peer.archive.rescue import Rescue
 from evoring.peer.archive.store import BUCKETS, ArchiveStore, Label, Rank, Segment, bucket_of
 from evoring.peer.archive.writes import Writer
@@ -40,6 +41,7 @@ SMALL_PULL_BYTES = 20_000
 PULL_ENTRIES = 32
 PULL_TURN_S = 4.0
 BEHIND_S = 15.0
+SAFE_HOLDERS = 3  # fewer read their copies back before a peer gives up its own
 SPARE_BUDGETS = 2  # spare copies go when all entries take this many times `archive.disk_mb`
 
 
@@ -49,6 +51,7 @@ class Offer(Request[int], frozen=True):
     traffic = "repair"
     segment: Span
     digests: list[int]
+    read_back: bool = False
 
 
 class ListSegment(Request[list[Label]], frozen=True):
@@ -66,6 +69,7 @@ class Pull(Request[list[Record]], frozen=True):
 
 CANNOT_STORE = -1
 OTHER_CONFIG = -2
+STILL_READING = -3
 
 
 @dataclass(frozen=True)
@@ -74,6 +78,7 @@ class Confirmation:
     digests: list[int]
     best: Rank
     time: float
+    is_read_back: bool
 
 
 class Repair:
@@ -83,6 +88,7 @@ class Repair:
         self._register = register
         self._writer = writer
         self.rescue = Rescue(ctx, archive)
+        self._read_back = ReadBack(archive)
         self._confirmed: dict[tuple[Span, int], Confirmation] = {}  # by segment and peer
         self._offering: set[tuple[Span, int]] = set()
         self._refusing: dict[Span, set[int]] = {}  # by segment: peers whose disks are full, or too slow to answer
@@ -155,7 +161,13 @@ class Repair:
 
     def _confirmation(self, span: Span, peer: int) -> Confirmation | None:
         confirmed = self._confirmed.get((span, peer))
-        return confirmed if confirmed and confirmed.incarnation == self._ctx.members.incarnation_of(peer) else None
+        if not confirmed or confirmed.incarnation != self._ctx.members.incarnation_of(peer):
+            return None
+        return confirmed if confirmed.is_read_back or not self._needs_reading_back(span) else None
+
+    def _needs_reading_back(self, span: Span, to_drop: bool = False) -> bool:
+        is_giving_up = to_drop or not self._ctx.members.stays(self._ctx.me)
+        return is_giving_up and len(set(self.targets(span)).difference(self._refusing.get(span, ()))) < SAFE_HOLDERS
 
     def _is_due(self, span: Span, peer: int) -> bool:
         confirmed = self._confirmation(span, peer)
@@ -189,13 +201,13 @@ class Repair:
             self.hurry.set()
         self._offering.discard((span, peer))
 
-    async def _supply(self, span: Span, peer: int) -> bool:
+    async def _supply(self, span: Span, peer: int, to_drop: bool = False) -> bool:
         """Whether the peer now has all that was in the segment at the call."""
         if (segment := self._archive.segments.get(span)) is None:
             return False
         best = max(segment.entries.values())[:2]
-        confirmation = Confirmation(self._ctx.members.incarnation_of(peer), list(segment.digests), best, now())
-        offer = Offer(span, confirmation.digests)
+        offer = Offer(span, list(segment.digests), self._needs_reading_back(span, to_drop))
+        confirmation = Confirmation(self._ctx.members.incarnation_of(peer), offer.digests, best, now(), offer.read_back)
         lacking = await self._ctx.rpc.call(peer, offer, PULL_TURN_S / 2, self._ctx.health.tries(4))
         if lacking == 0:
             self._confirmed[span, peer] = confirmation
@@ -224,12 +236,15 @@ class Repair:
                 is_spare = farthest < members.distance(members.config.spans[span], self._ctx.me)
                 if is_spare and len(targets) == self._register.copies and span in self._archive.segments:
                     labels = list(self._archive.segments[span].entries.values())
-                    if all(await asyncio.gather(*(self._ctx.spawn(self._supply(span, peer)) for peer in targets))):
+                    supplies = (self._ctx.spawn(self._supply(span, peer, to_drop=True)) for peer in targets)
+                    if all(await asyncio.gather(*supplies)):
                         await self._archive.drop(labels)
 
     async def _on_offer(self, offer: Offer, sender: int) -> int | None:
         if offer.segment not in self._ctx.config.spans or not self._ctx.members.stays(self._ctx.me):
             return OTHER_CONFIG
+        if offer.read_back and not await self._read_back.has_read(offer.segment):
+            return STILL_READING
         mine = self._archive.segments.get(offer.segment) or Segment()
         buckets = [bucket for bucket in range(BUCKETS) if mine.digests[bucket] != offer.digests[bucket]]
         self._behind_until[offer.segment] = now() + BEHIND_S * bool(buckets)
