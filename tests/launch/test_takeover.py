@@ -1,11 +1,13 @@
 """Locks that are held elsewhere. tests/ring/test_clusters.py has a whole takeover."""
 
+import shutil
 import subprocess
 import sys
 from threading import Event, Thread
 
 import pytest
 
+from evoring.host.mark import mark_of, prepare
 from evoring.launch import takeover
 from evoring.launch.folder import RingFolder
 from evoring.model.errors import Conflict
@@ -41,6 +43,16 @@ def test_each_takeover_gets_a_folder_of_its_own_and_leaves_the_last_alone(folder
             assert takeover.life_lock(old) is None
         assert folder.data(3).name == name
         assert [(each / "peer.db").read_text() for each in (old, folder.data(3))] == ["state", "state"]
+
+
+def test_a_takeover_keeps_the_mark_and_a_backup_of_its_folder_does_not(folder, tmp_path):
+    prepare(folder.data(3))
+    mark = mark_of(folder.data(3))
+    for _ in range(2):
+        with takeover.life_lock(folder.data(3)):
+            await_vacancy(folder)
+        assert mark_of(folder.data(3)) == mark != ""
+    assert mark_of(shutil.copytree(folder.data(3), tmp_path / "backup")) != mark
 
 
 def test_a_lock_on_the_database_alone_counts(folder):

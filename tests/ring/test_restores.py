@@ -1,11 +1,13 @@
 """Folders that were copied back are told from the originals."""
 
+import os
 import shutil
 
 import pytest
 
 from evoring.client import Client
 from evoring.host.folder import DATABASE, DataFolder
+from evoring.host.witness import WITNESS
 from evoring.model.errors import Unsure
 from tests.ring.harness import ask, evoring, until, write_search
 
@@ -25,11 +27,19 @@ def replace_the_database(folder):
     shutil.copy2(folder / DATABASE, folder / "new").replace(folder / DATABASE)
 
 
-@pytest.mark.parametrize("restore", [copy_back, copy_over, replace_the_database])
+def write_changed_files_in_place(folder):
+    """As `rsync -a --inplace` does, from a backup that is a minute old."""
+    then = (folder / WITNESS).stat().st_mtime - 60
+    (folder / WITNESS).write_text("earlier")
+    os.utime(folder / WITNESS, (then, then))
+
+
+@pytest.mark.parametrize("restore", [copy_back, copy_over, replace_the_database, write_changed_files_in_place])
 def test_a_restore_changes_the_mark_and_a_restart_or_a_rename_does_not(tmp_path, restore):
     def mark(path):
         (folder := DataFolder(path, "run", 0)).claim()
         (path / DATABASE).touch()
+        (path / WITNESS).write_text("now")
         folder.note_id(0)
         folder.close()
         return folder.mark()
@@ -38,7 +48,8 @@ def test_a_restore_changes_the_mark_and_a_restart_or_a_rename_does_not(tmp_path,
     assert first and mark(moved) == first
     until(lambda: (tmp_path / "tick").touch() or (tmp_path / "tick").stat().st_ctime > moved.stat().st_ctime, "a tick")
     restore(moved)
-    assert mark(moved) not in (first, "")
+    assert (second := mark(moved)) not in (first, "")
+    assert mark(moved) == second
 
 
 def test_a_restored_ring_refuses_reads_until_recover_and_a_restart_after_that_does_not(tmp_path, new_ring):
@@ -60,6 +71,23 @@ def test_a_restored_ring_refuses_reads_until_recover_and_a_restart_after_that_do
     ring.kill(*ring.ids)
     ring.boot(*ring.ids)
     ring.await_voting(*ring.ids)
+
+
+def test_a_lone_peer_whose_log_was_lost_shows_no_best(tmp_path, new_ring):
+    ring, notes = new_ring(write_search(tmp_path), 1), set()
+    ring.start()
+    until(lambda: (ring.data(0) / WITNESS).exists(), "a commit")
+    ring.kill(0)
+    ring.boot(0)  # which moves the config from the log into the database
+    ring.await_voting(0)
+    ring.await_evaluations(0, 5)
+    until(lambda: notes.add((ring.data(0) / WITNESS).read_bytes()) or len(notes) > 2, "commits of that work")
+    ring.kill(0)
+    (ring.data(0) / "peer.db-wal").unlink()
+    ring.boot(0)
+    until(lambda: ring.clients[0].this_peer().restart, "the report")
+    with pytest.raises(Unsure, match="evoring recover"):
+        ring.clients[0].best()
 
 
 def test_a_local_ring_goes_on_in_a_copy_of_its_folder_and_says_so(tmp_path, launch):

@@ -10,7 +10,7 @@ import pytest
 
 from evoring.client import Client
 from evoring.launch.folder import RingFolder
-from tests.ring.harness import PATIENCE_S, events, until, write_search
+from tests.ring.harness import PATIENCE_S, events, evoring, until, write_search
 
 MINIMIZE = """
 import time, evoring
@@ -104,6 +104,7 @@ def test_a_database_that_silently_lacks_work_does_not_pass_for_resumed(new_ring,
         for spooled in (ring.data(0) / "spool").iterdir():  # a full disk does not take these either
             spooled.unlink()
     assert restart() == "recovered"
+    evoring("recover", *ring.at, "--confirm")  # a log that is lost may have held votes
     ring.await_evaluations(0, 1)  # until it has begun to work, it saves nothing, and would rightly say the same again
     stop()
     assert restart() == "resumed"

@@ -4,9 +4,6 @@ The lock is a flock on the folder itself, so it ends with the process and leaves
 stands in the name of an empty file. Such a file appears atomically, needs no data block on a full disk, and has no
 content that damage could turn into somebody else's. A folder has one for each id that its peer has had, and one for
 `new` if it began without. The name also has the format, so once this release has used a folder, earlier ones refuse it.
-
-No tool that copies a file can give the copy its inode's time of change. That of one more empty file, and the database's
-inode, make the folder's *mark*, by which a backup that is put back is told from the original.
 """
 
 import contextlib
@@ -17,15 +14,15 @@ import re
 from pathlib import Path
 from urllib.parse import quote, unquote
 
+from evoring.host.mark import DATABASE as DATABASE
+from evoring.host.mark import mark_of, prepare
 from evoring.model.errors import InvalidInput
 from evoring.model.syncing import sync, sync_name
 
 FORMAT_VERSION = 3
-DATABASE = "peer.db"
 EVENTS = "events.jsonl"
 SPOOL = "spool"
 TRIALS = "trials"
-ORIGINAL = "original"
 GIVEN = "given.json"  # beside the folders of a local ring
 LAUNCHER_LOCK = "launcher.lock"  # in the folder above, if a launcher runs the peer
 OUT_OF_SPACE = (errno.ENOSPC, errno.EDQUOT, errno.EFBIG)
@@ -73,17 +70,12 @@ class DataFolder:
             for label in missing:
                 label.touch(0o600)
             sync(self.path)
-        if not (self.path / ORIGINAL).exists():
-            (self.path / ORIGINAL).touch(0o600)
-            sync(self.path)
+        prepare(self.path)
 
     def mark(self) -> str:
-        """Empty if it cannot be told."""
-        with contextlib.suppress(OSError):
-            mark = f"{(self.path / ORIGINAL).stat().st_ctime_ns} {(self.path / DATABASE).stat().st_ino}"
+        if mark := mark_of(self.path):
             self.marks.add(mark)
-            return mark
-        return ""
+        return mark
 
     def note_id(self, peer: int) -> None:
         """For an id that the ring has given. The database has it too, so a failure does no harm."""

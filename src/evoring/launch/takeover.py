@@ -19,6 +19,7 @@ from typing import BinaryIO
 
 from evoring.client import Client
 from evoring.host.folder import DATABASE, id_in
+from evoring.host.mark import pass_on
 from evoring.launch.folder import PeerName, RingFolder, lock_file, next_data, takeover_mark
 from evoring.model.errors import EvoringError
 from evoring.model.syncing import sync, sync_content
@@ -95,6 +96,7 @@ def _copy(data: Path, versions: dict[Path, tuple[int, int]]) -> bool:
             copy = draft / path.relative_to(data)
             copy.parent.mkdir(parents=True, exist_ok=True)
             shutil.copy(path, copy)
+        pass_on(data, draft)
         (draft / takeover_mark(successor).name).touch(0o600)
         sync_content(draft)
         if _versions(data) != versions:

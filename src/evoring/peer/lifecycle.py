@@ -11,6 +11,7 @@ from evoring.peer.change.joining import APPLICANTS_ANSWER, Admitted
 from evoring.peer.membership.members import MemberState
 from evoring.peer.node import Node
 from evoring.peer.quorum.run_state import RunState
+from evoring.peer.snapshots import witness
 from evoring.peer.storage import meta
 from evoring.peer.storage.store import until_readable
 from evoring.peer.waiting import now, until, within
@@ -139,6 +140,8 @@ class Lifecycle:
         ctx.members.mine = replace(ctx.members.mine, granted=granted)
         for part in (node.register, node.snapshots):
             await until_readable(part.load)
+        if witness.shows_a_rollback(node.snapshots.of(ctx.me), ctx.me, await ctx.store.last_note()):
+            node.register.distrust_the_disk()
         if admitted:
             node.register.merge(admitted.run_state, admitted.config)
         if (ctx.me in ctx.config.by_id or ctx.config.is_former(ctx.me)) and not ctx.members.is_displaced:
@@ -149,6 +152,8 @@ class Lifecycle:
         ctx.log("applying", life=ctx.session)
         ctx.rpc.open_only(*APPLICANTS_ANSWER)
         admitted = self._admitted = await node.joining.apply(has_islands=bool(node.snapshots.manifests))
+        if admitted.is_new and ctx.config.by_id[admitted.id].voter:  # a founder, which has promised nothing
+            node.register.trust_the_disk()
         if admitted.id != ctx.me:
             await asyncio.gather(within(FLUSH_S, node.register.sync()), asyncio.sleep(ANSWERS_S))
             self._go_on_as(admitted)

@@ -164,10 +164,18 @@ class Register:
             self.merge(*saved)
             self._saved, self._saved_digest = self.run_state, self.run_state.digest()
         self._saved_as_lost = None if is_original is None else not is_original
-        self.may_be_rolled_back = not self.remembered and (is_original is False or not ctx.config.is_started)
-        self.disk_is_lost = self.may_be_rolled_back and not ctx.is_local
+        self.trust_the_disk()
+        if is_original is False or not ctx.config.is_started:
+            self.distrust_the_disk()
         if self.remembered:
             self.merge(*self.remembered)
+
+    def trust_the_disk(self) -> None:
+        self.disk_is_lost = self.may_be_rolled_back = False
+
+    def distrust_the_disk(self) -> None:
+        self.may_be_rolled_back = not self.remembered
+        self.disk_is_lost = self.may_be_rolled_back and not self._ctx.is_local
 
     def memory(self) -> tuple[RunState, Config] | None:
         """For the next node of this process, which so has all that this one synced, whatever becomes of the disk."""
@@ -186,7 +194,7 @@ class Register:
         if incarnation == self._ctx.members.mine.incarnation and not self.caught_up:
             self._caught_up_incarnation, self._said_lost = incarnation, NOBODY
             if self.disk_is_lost:
-                self.disk_is_lost = self.may_be_rolled_back = False
+                self.trust_the_disk()
                 self._ctx.spawn(self.sync())
             self._ctx.log("voting")
             self._ctx.log("sure")

@@ -185,7 +185,7 @@ class Reporter:
                 "This peer's disk lacks its last work, and no newer copy was found. Its islands come from that disk"
             )
         elif evidence.may_be_rolled_back:
-            origin = "This peer's folder is a copy, which may be an old one. Its islands come from that folder"
+            origin = "This peer's folder is a copy, or was damaged before, and may be behind. Its islands come from it"
         elif not evidence.proves_current(newest.stamp):
             origin = "Too few peers answer to confirm that this peer's disk is current. Its islands come from that disk"
         else:

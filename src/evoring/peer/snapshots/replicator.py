@@ -43,6 +43,7 @@ AFTER_RESULTS_S = 0.002
 COMMIT_EVERY_S = 1.0
 COMMIT_WAIT_S = 0.5
 DELTA_BYTES = 8_000_000  # more than this is pulled in batches
+WHOLE_TRIES = 4  # a holder that is still starting drops what it is sent
 LAGGING_S = 6.0
 UNSAVED_S = 10.0
 
@@ -207,7 +208,7 @@ class Replicator:
     def _tell_the_witness(self) -> None:
         if tried := self._tried:
             is_saved = self._saved_at > float("-inf") and self._saved_batches >= tried.batches
-            witness.note(self._ctx, tried.snapshot.manifest.version, is_saved)
+            witness.note(self._ctx, tried.snapshot.manifest.version, is_saved, is_here=tried is self._committed)
 
     def _awaited(self) -> int:
         """How many holders are down and may yet return before a new copy would pay."""
@@ -276,7 +277,8 @@ class Replicator:
                     self._overdue[holder] = None
         if stored == Stored.SEND_WHOLE:
             size = sum(len(record.body) for record in snapshot.records.values())
-            stored = await rpc.call(holder, Whole(self._ctx.me, snapshot.manifest), transfer_timeout_s(size // 20))
+            whole = Whole(self._ctx.me, snapshot.manifest)
+            stored = await rpc.call(holder, whole, transfer_timeout_s(size // 20) / WHOLE_TRIES, WHOLE_TRIES)
         if stored == Stored.YES:
             self._confirmed[holder] = _Confirmed(snapshot.manifest, taken.time, began, taken.batches)
             self._note_saved(taken)

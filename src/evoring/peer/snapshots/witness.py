@@ -1,25 +1,37 @@
 """How much work this peer has done, noted outside its database (P2).
 
 The note follows each commit, whether that succeeded or not. A start that restores less than the note says has lost
-work, even if every peer that heard of that work has gone down too.
+work, even if every peer that heard of that work has gone down too. If it finds less than this very disk had
+committed, the database has been rolled back, and may lack votes as well (P4).
 """
+
+from collections.abc import Iterable
 
 import msgspec
 
 from evoring.peer.context import Context
-from evoring.peer.snapshots.manifest import Session, VersionVector
+from evoring.peer.snapshots.manifest import Manifest, Session, VersionVector
+
+Note = tuple[int, Session, bool]  # the peer, its work, and whether its own disk has taken that
 
 
-def note(ctx: Context, version: Session, is_saved: bool) -> None:
+def note(ctx: Context, version: Session, is_saved: bool, is_here: bool) -> None:
     """The last session's note stays until this one has either results or a saved report of its start."""
     if is_saved or version.evaluations:
         work = msgspec.structs.replace(version, step=0)  # a version without new results adds nothing
-        ctx.store.note(msgspec.msgpack.encode((ctx.me, work)), is_saved)
+        ctx.store.note(msgspec.msgpack.encode((ctx.me, work, is_here)), is_saved)
 
 
 def is_covered_by(vector: VersionVector, me: int, noted: bytes | None) -> bool:
     """A note that cannot be read may have said anything. The work of an earlier id has been adopted by others."""
     if not noted:
         return noted is None
-    peer, work = msgspec.msgpack.decode(noted, type=tuple[int, Session])
+    peer, work, _ = msgspec.msgpack.decode(noted, type=Note)
     return peer != me or not work.evaluations or vector.includes(work)
+
+
+def shows_a_rollback(on_disk: Iterable[Manifest], me: int, noted: bytes | None) -> bool:
+    if not noted:
+        return False
+    peer, work, is_here = msgspec.msgpack.decode(noted, type=Note)
+    return peer == me and is_here and not any(each.head.stamp.vector.includes(work) for each in on_disk)
