@@ -46,6 +46,11 @@ def test_another_processor_may_round_a_small_loss_as_it_does_a_large_one(ring): 
     assert not stopped and evaluations(run, 2, 250)
 
 
+def test_a_large_typical_loss_does_not_hide_a_drift(ring, old_run):  # noqa: F811
+    _, stopped = ring(lambda _, time, __: time % 5, problem=Steep(), peers=1, direction="minimize", duration_s=20)
+    assert stopped == {0}
+
+
 @pytest.mark.parametrize("seed", range(6))
 def test_a_large_typical_loss_does_not_hide_noise(ring, old_run, seed):  # noqa: F811
     rng = Random(seed)
