@@ -8,23 +8,36 @@ import errno
 import logging
 import os
 import re
+import shutil
 import subprocess
 import threading
 from concurrent.futures import ThreadPoolExecutor
+from functools import partial
 
 import pytest
 
+from evoring.client import Client
 from evoring.host import disk as disk_module
 from evoring.host import relay
-from evoring.host.evaluator import slot, spool
+from evoring.host.evaluator import blame, slot, spool
 from evoring.host.evaluator.child import WorkerProcess
+from evoring.host.evaluator.protocol import Raised
 from evoring.host.evaluator.spool import Spool
+from evoring.host.history import Backlog, Files
+from evoring.model.errors import Unsure
 from evoring.peer.ports import DiskError, Evaluated
 from tests.host.support import on_uvloop, until, wait_for
 from tests.host.test_disk import a_disk, create, put, rows
 from tests.host.test_evaluator import a_pool, evaluate
 from tests.host.test_process import OnePeer, held  # noqa: F401
 
+FILLING = """
+class Count(Count):
+    def evaluate(self, structure, parents):
+        if structure < 0:
+            open("/dev/full", "wb", 0).write(b"x")
+        return super().evaluate(structure, parents)
+"""
 PRINTING = """
 class Count(Count):
     def evaluate(self, structure, parents):
@@ -71,17 +84,60 @@ async def test_a_worker_that_cannot_be_killed_is_replaced_and_fails_no_structure
 
 
 @on_uvloop
-async def test_a_full_disk_fails_a_structure_only_if_others_get_through(tmp_path):
+async def test_a_disk_error_fails_a_structure_at_its_third_try_if_the_machine_is_sound(tmp_path):
     fills = "open('/dev/full', 'wb', 0).write(b'x')"
     with a_pool(tmp_path) as pool:
-        assert [each.began for each in await evaluate(pool, fills, fills, "1 / 0", fills)] == [
-            False,
-            False,
-            True,
-            False,
-        ]
-        _, failure = await evaluate(pool, "Result(1)", fills)
-        assert failure.began and os.strerror(errno.ENOSPC) in failure.error
+        failures = await evaluate(pool, fills, fills, "1 / 0", fills)
+        assert [each.began for each in failures] == [False, False, True, True]
+        assert os.strerror(errno.ENOSPC) in failures[-1].error
+
+
+def test_a_machine_that_cannot_write_fails_no_structure_until_its_patience_ends(monkeypatch):
+    def full(**options):
+        return open("/dev/full", "wb")
+
+    monkeypatch.setattr("tempfile.TemporaryFile", full)
+    judge = partial(blame.Blame().judge, b"id", OSError(errno.ENOSPC, "full"), Raised(1, "full", "", 0.0))
+    assert all(judge().blames_machine for _ in range(20))
+    monkeypatch.setattr(blame, "PATIENCE_S", -1.0, raising=False)
+    assert not judge().blames_machine
+
+
+def test_a_submit_that_the_disk_fails_is_not_called_a_failure(tmp_path, held):  # noqa: F811
+    one = OnePeer(tmp_path, held)
+    with (tmp_path / "problems.py").open("a") as module:
+        module.write(FILLING)
+    one.launch()
+    one.start()
+    wait_for(lambda: one.ask("best"))
+    with Client(one.run, one.http) as client, pytest.raises(Unsure, match="No space"):
+        client.submit(-1)
+
+
+def test_the_mark_of_a_stall_goes_once_the_disk_has_worked_for_a_while(tmp_path, monkeypatch):
+    mended = threading.Event()
+    monkeypatch.setattr(spool, "MARKS", tmp_path)
+    monkeypatch.setattr(spool, "STALLED_S", 0.0)
+    monkeypatch.setattr(spool, "KEEP_S", 0.5)
+    (spooler := spool.Spooler(bytes(tmp_path / "1-1")))._writer.append = lambda entry: mended.wait()
+    spooler.append(b"a result")
+    spooler._mark.touch()  # in case the thread had looked before it took the entry
+    mended.set()
+    wait_for(lambda: not list(tmp_path.iterdir()))
+
+
+def test_the_spool_and_the_history_go_on_in_new_files_once_theirs_are_deleted(tmp_path):
+    writer = spool.SpoolWriter(bytes(tmp_path / "spool" / "1-1"))
+    history = Files(tmp_path / "history", 1e6, backlog := Backlog())
+    for row in (b"earlier\n", b"later\n"):
+        for folder in tmp_path.iterdir():
+            shutil.rmtree(folder)
+        writer.append(row)
+        backlog.add(0, row)
+        history.append()
+    history.close()
+    assert [path.read_bytes()[-6:] for path in tmp_path.glob("*/*")] == [b"later\n"] * 2
+    assert list(history.sizes.values()) == [6]
 
 
 @pytest.mark.parametrize("log", ["is full", "hangs"])

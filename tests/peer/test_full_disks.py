@@ -39,3 +39,15 @@ def test_a_ring_of_three_finishes_with_its_true_best_though_one_disk_takes_nothi
     sign = scenario.search.problem.sign
     assert bests[0] == max(each.fitness * sign for each in run.history.all(Evaluation) if each.fitness is not None)
     assert not [each for each in events(run, "archived") if run.zero_s + 5 < each.time < run.zero_s + 60]
+
+
+def test_leaders_that_a_full_disk_has_refused_count_as_missing_copies():
+    missing = {}
+
+    def look(stage, machines):
+        if node := evolving(machines).get(0):
+            missing[stage.now()] = node.repair.missing_copies()
+
+    run = watch(calm(peers=3, islands=SMALL, duration_s=100, faults=(FullDisk(at_s=10, for_s=60, victims=(1,)),)), look)
+    at = {round(time - run.zero_s): count for time, count in missing.items()}
+    assert (at[8], at[65] > 0, at[98]) == (0, True, 0)

@@ -147,6 +147,9 @@ class Files:
 
     def append(self) -> None:
         """Takes the backlog's lines as they are written. What a full disk refuses is left for the next try."""
+        if self._segment is not None and not os.fstat(self._segment).st_nlink:  # deleted, and perhaps the rest too
+            self.close()
+            self.sizes = {name: self.sizes[name] for name in self._aside} | sizes(self._folder)
         while lines := self._backlog.lines:
             peer, is_full = lines[0][0], self.sizes.get(self._segment_name, 0) >= self._segment_bytes
             if self._segment is None or self._writes_for != peer or is_full:

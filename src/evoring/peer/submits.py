@@ -80,6 +80,8 @@ class Submit:
             result = await self._node.breeder.submit(self._id, self._structure, is_clients=True)
             if not isinstance(result, Failed):
                 return result
+            if not result.began:
+                raise Unsure(f"this machine cannot evaluate it just now; try another: {result.error}")
             if result.error != WITHDRAWN:
                 raise EvaluationFailed(result.error if result.infeasible else f"the evaluation failed: {result.error}")
         raise Unsure("the client has gone")

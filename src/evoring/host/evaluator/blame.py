@@ -1,30 +1,41 @@
-"""An evaluation that a full or failing disk has ended is no outcome of its structure, and is made again."""
+"""An evaluation that a full or failing disk has ended is no outcome of its structure, and is made again.
+
+The structure may be the cause, as when it needs more room than there is. So that is done only a few times, unless a
+small write of the worker's own fails too, and even then not for ever.
+"""
 
 import errno
+import os
+import tempfile
+import time
+from pathlib import Path
 
 from msgspec.structs import replace
 
-from evoring.host.evaluator.protocol import Raised
+from evoring.host.evaluator.protocol import TRIALS, Raised
 
 DISK_FAULTS = (errno.ENOSPC, errno.EDQUOT, errno.EIO, errno.ESTALE, errno.EROFS)
 PAUSE_S = 0.25  # or a disk that fails at once would keep the peer busy with nothing
+TRIES = 3
+PATIENCE_S = 300.0
+PROBE_BYTES = 1024 * 1024
 REMEMBERED = 10_000
 _CAUSES = 10
 
 
 class Blame:
     def __init__(self) -> None:
-        self.successes = 0
-        self._failed_after: dict[bytes, int] = {}  # by id: so many successes
+        self._faults: dict[bytes, tuple[int, float]] = {}  # by id: how many, and when the first was
 
     def judge(self, id: bytes, error: BaseException, raised: Raised) -> Raised:
-        """A structure that meets the fault again, after another has got through, is its cause."""
         if raised.infeasible or not is_a_disk_fault(error):
             return raised
-        if self._failed_after.setdefault(id, self.successes) < self.successes:
+        before, since = self._faults.pop(id, (0, time.monotonic()))
+        if before + 1 >= TRIES and (time.monotonic() - since > PATIENCE_S or not _disk_fails()):
             return raised
-        if len(self._failed_after) > REMEMBERED:
-            del self._failed_after[next(iter(self._failed_after))]
+        self._faults[id] = before + 1, since
+        if len(self._faults) > REMEMBERED:
+            del self._faults[next(iter(self._faults))]
         return replace(raised, blames_machine=True)
 
 
@@ -36,4 +47,17 @@ def is_a_disk_fault(error: BaseException | None) -> bool:
         if isinstance(error, OSError) and error.errno in DISK_FAULTS:
             return True
         error = error.__cause__ or error.__context__
+    return False
+
+
+def _disk_fails() -> bool:
+    """That of the checkpoints, or that of temporary files."""
+    for name in filter(None, (os.environ.get(TRIALS), os.environ.get("TMPDIR", "/tmp"))):
+        path = Path(name).absolute()
+        try:
+            with tempfile.TemporaryFile(dir=next(filter(Path.is_dir, (path, *path.parents)))) as file:
+                file.write(bytes(PROBE_BYTES))
+        except OSError as error:
+            if error.errno in DISK_FAULTS:
+                return True
     return False

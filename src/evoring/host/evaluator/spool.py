@@ -60,8 +60,13 @@ class Spooler:
 
     def _write_all(self) -> None:
         while True:
-            self._writer.append(self._entries.get())
-            self._written.release()
+            try:
+                entry = self._entries.get(timeout=KEEP_S)
+            except queue.Empty:  # the disk has worked for long enough to save what the spool lacks
+                _remove([self._mark])
+            else:
+                self._writer.append(entry)
+                self._written.release()
 
 
 class SpoolWriter:
@@ -81,6 +86,9 @@ class SpoolWriter:
         header = _HEADER.pack(VERSION, self._lap, now_ns, len(scored))
         side = self._lap & 1
         try:
+            if side in self._descriptors and not os.fstat(self._descriptors[side]).st_nlink:  # it has been deleted
+                os.close(self._descriptors.pop(side))
+                self._offset = 0
             if side not in self._descriptors:
                 self._descriptors[side] = self._create(side)
             written = os.pwritev(self._descriptors[side], (header, scored), self._offset)

@@ -173,7 +173,6 @@ class Worker:
             elif inputs != self._passed_inputs and not self._stands(inputs) and tries <= RETRIES:
                 reply = None
         self._previous = job
-        self._blame.successes += isinstance(reply, protocol.Scored)
         start = protocol.append_frame(channel.outgoing, reply)
         self._spool.append(memoryview(channel.outgoing)[start:])
         channel.flush()

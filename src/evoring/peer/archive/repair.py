@@ -108,7 +108,8 @@ class Repair:
         missing = 0
         for span, segment in self._archive.segments.items():
             others = [peer for peer in self.targets(span) if peer != self._ctx.me]
-            if sum(self._confirmation(span, peer) is not None for peer in others) + 1 < self._register.copies:
+            willing = [peer for peer in others if peer not in self._refusing.get(span, ())]  # the rest lack new entries
+            if sum(self._confirmation(span, peer) is not None for peer in willing) + 1 < self._register.copies:
                 missing += len(segment.entries)
         return missing
 
