@@ -403,7 +403,7 @@ class Breeder:
             self._on_result(child, output)
         elif isinstance(output, Failed):
             state.inherited.append(child)
-            self.failures.note(None, output)
+            self.failures.note_vain_try(order.id, output)
 
     def _on_result(self, child: Child, output: Evaluated | Failed) -> None:
         id = child.waiting.id

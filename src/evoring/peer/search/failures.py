@@ -9,6 +9,7 @@ A structure that failed counts as known. That is a loss only if the search space
 
 import asyncio
 import math
+from collections import Counter
 from collections.abc import Awaitable, Callable
 
 from evoring.peer.context import Context
@@ -40,6 +41,7 @@ class Failures:
         self._has_ever_worked = has_ever_worked
         self._publish = publish
         self._last: Failed | None = None
+        self._vain_tries: Counter[bytes] = Counter()  # by id: those in `in_a_row` that had no outcome
         self._rests = 0
         self._resting = self._retrying = False
 
@@ -64,6 +66,7 @@ class Failures:
         if failure.error == WITHDRAWN:
             return
         self.log(waiting, failure)
+        self.in_a_row -= self._vain_tries.pop(waiting.id, 0) if waiting else 0
         if waiting and self._keep_for_retry(waiting):
             return  # it failed before, so it says nothing new about the problem
         self.in_a_row += 1
@@ -74,7 +77,14 @@ class Failures:
             self._resting = True
             self._ctx.spawn(self._rest())
 
+    def note_vain_try(self, id: bytes, failure: Failed) -> None:
+        """It counts as the machine's failure, unless the structure fails in the end, which then counts once."""
+        if failure.error != WITHDRAWN:
+            self._vain_tries[id] += 1
+            self.note(None, failure)
+
     def note_success(self, id: bytes) -> None:
+        self._vain_tries.clear()
         self.in_a_row = 0
         self.to_retry.pop(id)
 
