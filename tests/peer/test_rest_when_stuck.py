@@ -1,10 +1,13 @@
 """A peer that finds no new structure does not breed flat out."""
 
 import asyncio
+from collections import Counter
 from types import SimpleNamespace
 
 from evoring.peer.search.repeats import MANY, STUCK, Repeats
 from evoring.peer.waiting import AutoResetEvent
+from evoring.proving.workload import Shape
+from tests.peer.watched import calm, watch
 
 
 def test_a_peer_that_gets_stuck_while_it_draws_for_its_empty_islands_rests():
@@ -16,3 +19,15 @@ def test_a_peer_that_gets_stuck_while_it_draws_for_its_empty_islands_rests():
             assert repeats.resting == (count >= STUCK)
 
     asyncio.run(repeat())
+
+
+def test_peers_whose_first_evaluations_cover_the_space_wait_for_a_result(monkeypatch):
+    note_repeat, repeats = Repeats.note_repeat, Counter()
+
+    def count(self, *arguments, **named):
+        repeats[self] += not self._islands.records
+        note_repeat(self, *arguments, **named)
+
+    monkeypatch.setattr(Repeats, "note_repeat", count)
+    watch(calm(3, workload=Shape(cost_s=4, fill_cost_s=4, space=2), warm_up=0, duration_s=3))
+    assert MANY <= max(repeats.values()) <= 6 * MANY  # a round a second

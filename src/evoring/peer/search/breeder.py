@@ -328,7 +328,7 @@ class Breeder:
             state, id = self._state, output.id
             self._structure_bytes = max(self._structure_bytes, len(output.structure))
             if id in state.children or id in state.islands or self._tried.touch(id):
-                self._repeats.note_repeat(island, at_random=not parents)
+                self._repeats.note_repeat(island, at_random=not parents, is_in_progress=id in state.children)
             else:
                 waiting = Waiting(state.new_number(), id, output.structure, tuple(each.ref for each in parents), island)
                 self._claim(state.add_child(waiting, parents))
@@ -368,7 +368,8 @@ class Breeder:
                 self._state.inherited.append(child)
             else:
                 del self._state.children[id]
-                self._repeats.note_repeat(child.waiting.island, at_random=not child.parents)
+                is_in_progress = verdict == Verdict.IN_PROGRESS
+                self._repeats.note_repeat(child.waiting.island, not child.parents, is_in_progress=is_in_progress)
             if verdict == Verdict.KNOWN:
                 self._tried.add(id)
             self._on_progress()

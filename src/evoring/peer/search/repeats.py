@@ -5,6 +5,7 @@ is evaluating, or these islands may have converged while others have not. So a p
 archive and tries again now and then. Only `Termination` sees whether every peer is stuck.
 
 A draw that raises `Infeasible` says far less than a repeat does, since an endless space may have few feasible points.
+A peer with empty islands that keeps drawing what is being evaluated rests too, since it waits for a first result.
 """
 
 import asyncio
@@ -29,6 +30,7 @@ class Repeats:
         self._wake = wake
         self._in_a_row = 0
         self._infeasible = 0  # of those
+        self._in_progress = 0  # of the latest MANY
         self._random_in_a_row = 0
         self._drawing = False
 
@@ -50,18 +52,24 @@ class Repeats:
         return island if islands.size(island) else max(range(islands.count), key=islands.size)
 
     def note_new(self, at_random: bool) -> None:
-        self._in_a_row = self._infeasible = 0
+        self._in_a_row = self._infeasible = self._in_progress = 0
         if at_random:
             self._random_in_a_row = 0
 
-    def note_repeat(self, island: int, at_random: bool, is_infeasible: bool = False) -> None:
+    def note_repeat(
+        self, island: int, at_random: bool, is_infeasible: bool = False, is_in_progress: bool = False
+    ) -> None:
         if not at_random:
             self._islands.note_attempt(island)
         self._in_a_row += 1
         self._random_in_a_row += at_random
         self._infeasible += is_infeasible
-        if self._in_a_row % MANY == 0 and (self.stuck or not self._islands.records):
-            self.resting |= self.stuck  # until the draw ends, also if it began earlier
+        self._in_progress += is_in_progress
+        if self._in_a_row % MANY:
+            return
+        is_waiting, self._in_progress = self._in_progress > MANY // 2, 0
+        if self.stuck or not self._islands.records:
+            self.resting |= self.stuck or is_waiting  # until the draw ends, also if it began earlier
             if not self._drawing:
                 self._drawing = True
                 self._ctx.spawn(self._draw())
