@@ -94,14 +94,19 @@ class _Importer:
             for where in (self._folders.get(folder, str(folder)) for folder in done):
                 if where not in self._counts:  # an earlier process read it
                     intake.log("import_read", folder=where, copy_of=None, **NONE)
+        copied = peerset.of(part.copy_of for part in self._parts(done=True) if part.copy_of is not None)
+        if copied - intake.copied:
+            await intake.save()
+            intake.note(Imports(copied=peerset.pack(copied)))
         for part in self._parts(done=False):
             if part.copy_of is not None and part.copy_of in intake.read_whole:
                 del intake.progress[part.name]
         self._tell_reach(self._taken())
 
     def _tell_reach(self, taken: PeerSet) -> None:
-        unread = self._unread()
-        self._intake.set_reach(Reach(peerset.pack(unread), peerset.pack(unread & taken)))
+        """A folder with copies to come stays taken, as it may be owed again."""
+        unread, with_copies = self._unread(), peerset.of(part.folder for part in self._copies())
+        self._intake.set_reach(Reach(peerset.pack(unread), peerset.pack(unread & taken | with_copies)))
 
     def _parts(self, done: bool) -> list[Part]:
         return [Part.named(name) for name, (left, _) in self._intake.progress.items() if done == (not left)]
@@ -127,8 +132,11 @@ class _Importer:
         if self._share():
             await self._intake.catch_up()
         for folder in self._share():
-            self._tell_reach(peerset.of([folder]))
-            return Part(folder)
+            if folder not in self._intake.read:
+                self._tell_reach(peerset.of([folder]))
+                return Part(folder)
+            for part in (Part(*each) for each in self._intake.needed_copies if each[0] == folder):
+                self._intake.progress.setdefault(part.name, UNBEGUN)  # its reader has gone
         return None
 
     def _share(self) -> list[int]:
@@ -142,7 +150,7 @@ class _Importer:
 
         def needed() -> Part | None:
             importers = self._intake.importers()
-            awaited = set(importers.in_reach - self._intake.given_up)
+            awaited = set(importers.in_reach - self._intake.given_up - self._intake.read)
             return next(
                 (each for each in self._copies() if importers.have_looked and each.copy_of not in awaited), None
             )
@@ -160,9 +168,10 @@ class _Importer:
         intake, where = self._intake, self._folders[part.folder]
         try:
             async with self._reader.opened(where, part.copy_of) as old:
-                intake.note(Imports(members=old.members))
-                for owner in old.copies if part.copy_of is None else ():
-                    intake.progress.setdefault(Part(part.folder, owner).name, UNBEGUN)
+                copies = [(part.folder, owner) for owner in old.copies if part.copy_of is None]
+                intake.note(Imports(members=old.members, copies=tuple(copies)))
+                for each in copies:
+                    intake.progress.setdefault(Part(*each).name, UNBEGUN)
                 await intake.await_room(old.archive_bytes)
                 counts = await self._reader.take_in(old, part.name, where)
                 if part.copy_of is None and (old.is_damaged or counts["unreadable"]):

@@ -73,6 +73,14 @@ class Intake:
         return self.read - peerset.unpack(self._node.register.run_state.imports.damaged)
 
     @property
+    def copied(self) -> PeerSet:
+        return peerset.unpack(self._node.register.run_state.imports.copied)
+
+    @property
+    def needed_copies(self) -> list[tuple[int, int]]:
+        return self._node.register.run_state.imports.needed_copies(self._node.ctx.run.fork)
+
+    @property
     def given_up(self) -> PeerSet:
         return peerset.of(self._node.ctx.run.fork.without)
 

@@ -2,7 +2,8 @@
 
 A fork owes the folder of every old member, and every other old folder that a peer has seen. It learns who the members
 were from the first folder that it opens. A folder is owed until a peer has read all of it or an operator gives it up,
-so one that is missing never passes for one that is done.
+so one that is missing never passes for one that is done. If an old peer's folder is damaged or given up, the folders
+that hold copies of its islands are owed again, until one of those copies has been imported.
 """
 
 from evoring.model.search import Fork
@@ -18,16 +19,26 @@ class Imports(Message, frozen=True):
     seen: bytes = b""
     read: bytes = b""
     damaged: bytes = b""  # so the copies of their islands are imported too
+    copies: tuple[tuple[int, int], ...] = ()  # that may yet be needed: in which folder, and of whose islands
+    copied: bytes = b""  # a copy of their islands has been imported
 
     def merge(self, other: "Imports") -> "Imports":
         seen, read = peerset.union((self.seen, other.seen)), peerset.union((self.read, other.read))
-        return Imports(max(self.members, other.members), seen, read, peerset.union((self.damaged, other.damaged)))
+        damaged, copied = peerset.union((self.damaged, other.damaged)), peerset.union((self.copied, other.copied))
+        safe = (peerset.unpack(read) - peerset.unpack(damaged)) | peerset.unpack(copied)
+        copies = sorted({(folder, owner) for folder, owner in self.copies + other.copies if owner not in safe})
+        return Imports(max(self.members, other.members), seen, read, damaged, tuple(copies), copied)
+
+    def needed_copies(self, fork: Fork) -> list[tuple[int, int]]:
+        lost = peerset.unpack(self.damaged) | peerset.of(fork.without)
+        return [(folder, owner) for folder, owner in self.copies if owner in lost and folder not in fork.without]
 
     def settled(self, fork: Fork) -> PeerSet:
         return peerset.unpack(self.read) | peerset.of(fork.without)
 
     def owed(self, fork: Fork) -> PeerSet:
-        return (peerset.unpack(self.members[1]) | peerset.unpack(self.seen)) - self.settled(fork)
+        unread = (peerset.unpack(self.members[1]) | peerset.unpack(self.seen)) - self.settled(fork)
+        return unread | peerset.of(folder for folder, _ in self.needed_copies(fork))
 
     def is_open(self, fork: Fork) -> bool:
         """Before any folder has been seen, all are owed."""
