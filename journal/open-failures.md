@@ -6,20 +6,31 @@ on its commit: `evoring simulate --random 1 --seed SEED --timeline`, with `--ela
 ## The last campaign
 
 On `35cc440`, 9 of 29,827 seeds with a fixed roster fail (from 42500000), and 12 of 30,000 with `--elastic` (from 42000000). None is unjudged. The checker was corrected about 60
-times since `b69b13e`, in both directions, so the fall from 1 in 1,000 and 1 in 440 is not all the ring's. A cause below comes from one reading of the timeline.
+times since `b69b13e`, in both directions, so the fall from 1 in 1,000 and 1 in 440 is not all the ring's.
+
+These are traced on that code, and mended in the ring, each with a scripted test. No campaign of that size has run since.
+
+| Seeds | Promise | Cause |
+|---|---|---|
+| 42015525 | P1 | [Peers left on the word of a damaged copy](bugs/last-heir-confirms-a-damaged-copy.md) |
+| 42524569, 42517681 | P2 | [A result was dropped for unsaved migrants](bugs/result-dropped-for-unsaved-migrants.md) |
+| 42020300 | P8 | [A leaver took the last index with it](bugs/leaver-takes-the-index-with-it.md) |
+| 42523432, 42026704 | P5 | [That a peer had run out was on no disk](bugs/peer-that-ran-out-evaluates-after-done.md) |
+| 42025143 | The budget | [A new hub counted nothing for absent peers](bugs/new-hub-forgets-what-absent-peers-made.md) |
+| 42520350 | The budget | [Every peer rounded its share up](bugs/each-peer-takes-the-last-evaluation.md) |
+
+These are open:
 
 | Seeds | What |
 |---|---|
-| 42015525 | **P1:** an entry is missing after a ring shrank to one peer, which had just started on a damaged disk |
-| 42524569, 42517681 | **P2:** the islands lack a result that was reported as kept. Earlier failures of this kind were the checker's |
-| 42020300 | **P8:** an exact list lacks a result whose finder was down, after every other disk had been wiped or had left |
-| 42523432, 42026704 | **P5:** a peer evaluates after it was done |
-| 42520350, 42025143 | The budget is exceeded, by at least 3 and 24 |
-| 42000873 | The count lacks 12 evaluations at the finish |
-| 42006716 | A retirement is logged on what the checker takes for the smaller side |
-| 42512890, 42521247, 42524312 | Too few ranks are exact in a run's first 13 s |
-| 42009284, 42022121 | After the finish exactly half of the members are up, and `retire` is refused |
-| 42000125, 42000639, 42502938, 42507189 | A twin with a full disk wins; a stop under a rule that was replaced at that instant; a `top` is not answered; a lone peer shows an old epoch |
+| 42000873 | **The count lacks 13 evaluations at the finish.** Traced. A peer left with 125, came back on a disk with 24, and made 13 more under its former id while it was cut off. A former member is credited with the larger of two accounts, here 125 and 37. A fix needs credits by session |
+| 42006716 | A retirement is logged with 3 of 5 members in reach. One of the three had been retired and not yet removed. The ring counts it and the checker does not. No two sides can both have 3 of 5, so the check may be what is wrong |
+| 42000639 | A peer logs `stopping` under a rule that it replaces in the same instant, and goes on. The checker orders the two events by time alone, and so judges by the new rule |
+| 42009284, 42022121 | After the finish exactly half of the members are up, and `retire` is refused, as P7 has it. The refusal names `recover`. The simulated operator does not follow it, and the audit demands the retirement. Only the first was read |
+| 42507189 | A lone peer comes back on a disk from before two epochs. Nobody is left to know of them, and the checker demands them. From one reading of the timeline |
+| 42000125 | An applicant and its twin, whose disk is full, wait for the start together. The first exits in the instant that the ring is founded, and so loses nothing. `_incumbent` does not ask whether the other can store |
+| 42512890, 42521247, 42524312 | Too few ranks are exact in a run's first 13 s. Not traced |
+| 42502938 | A `top` is not answered in time under seven overlapping faults of the network, with up to 40% loss each. Not traced |
 
 Two things were tried last, and have only this campaign behind them: a pause when two hubs void each other's shares, which has no test of its own, and polls for a peer whose clock is ahead.
 
