@@ -10,6 +10,6 @@
 
 **Test.** `tests/web/test_failing_peers.py`, `test_a_request_that_kills_its_peer_is_not_passed_round_the_ring`.
 
-**Cost.** A harmless request that meets three crashes by chance is given up too. `failures` does not list the structure, and a program that repeats the submit by itself crashes more peers.
+**Cost.** A harmless request that meets three crashes by chance is given up too. At first [orderly exits](rolling-restart-calls-a-harmless-submit-deadly.md) counted as well. `failures` does not list the structure, and a program that repeats the submit by itself crashes more peers.
 
 **Tried and failed.** Rejected: counting crashes on the peers' disks, as for children. A peer cannot tell which of up to 64 queued submits killed it, and would bar harmless structures for good.

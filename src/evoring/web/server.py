@@ -13,7 +13,7 @@ from typing import TYPE_CHECKING, cast
 
 from aiohttp import web
 
-from evoring.model.errors import EvoringError
+from evoring.model.errors import EvoringError, Unsure
 from evoring.model.search import Run
 from evoring.web import dashboard, limits, scrapes
 from evoring.web.access import proof, proof_at, viewing_key
@@ -49,7 +49,8 @@ async def serve(
 
     door = Door(tls_for, Budget(min(cores * limits.DOOR_SHARE, limits.MOST_DOOR_SHARE), limits.BURST_S))
     budget = Budget(min(cores * limits.CLIENTS_SHARE, limits.MOST_CLIENTS_SHARE), limits.BURST_S)
-    server = web.Server(_Gate(api, run, door, budget, scraped or scrapes.Scrapes()).handle, handler_cancellation=True)
+    gate = _Gate(api, run, door, budget, scraped or scrapes.Scrapes())
+    server = web.Server(gate.handle, handler_cancellation=True)
     with sock:
         sock.setblocking(False)
         sock.listen(limits.BACKLOG)
@@ -59,6 +60,7 @@ async def serve(
                 yield
                 admitting.cancel()
         finally:
+            gate.close(_SHUTDOWN_S / 2)
             server.pre_shutdown()
             await server.shutdown(_SHUTDOWN_S)
             door.abort_all()
@@ -93,7 +95,14 @@ class _Gate:
         self._viewing_key = viewing_key(run.api_token).encode()
         self._budget = budget
         self._routes = Routes(api, run, self._budget)
-        self._in_flight = 0
+        self._in_flight: set[asyncio.Timeout] = set()
+        self._closes_at: float | None = None
+
+    def close(self, within_s: float) -> None:
+        """Calls that have not ended by then get 503, since a client takes a bare hang-up for a crash."""
+        self._closes_at = asyncio.get_running_loop().time() + within_s
+        for deadline in self._in_flight:
+            deadline.reschedule(self._closes_at)
 
     async def handle(self, request: web.BaseRequest) -> web.StreamResponse:
         if (connection := cast(Connection | None, request.transport)) is None:
@@ -116,8 +125,8 @@ class _Gate:
             await connection.turn()
         except Refused as no_turn:
             return refused or no_turn.with_traceback(None)
-        if refused is None and self._in_flight >= limits.REQUESTS_IN_FLIGHT:
-            return overloaded(f"this peer is serving {self._in_flight} requests, which is its limit")
+        if refused is None and len(self._in_flight) >= limits.REQUESTS_IN_FLIGHT:
+            return overloaded(f"this peer is serving {len(self._in_flight)} requests, which is its limit")
         return refused
 
     def _check_access(self, request: web.BaseRequest, connection: Connection) -> Refused | None:
@@ -157,15 +166,18 @@ class _Gate:
         return proof(self._viewing_key, challenge)
 
     async def _call(self, request: web.BaseRequest) -> web.StreamResponse:
-        self._in_flight += 1
+        self._in_flight.add(deadline := asyncio.timeout_at(self._closes_at))
         try:
-            return await self._routes.find(request)(request)
+            async with deadline:
+                return await self._routes.find(request)(request)
         except EvoringError as error:
             return refusal(error)
         except ConnectionError:
             raise
         except Exception:
+            if deadline.expired():
+                return refusal(Unsure("this peer is stopping"))
             _log.exception("%s %r failed", request.method, request.path)
             return refusal(Refused(500, "this peer met a bug, and has logged it; ask another"))
         finally:
-            self._in_flight -= 1
+            self._in_flight.remove(deadline)
