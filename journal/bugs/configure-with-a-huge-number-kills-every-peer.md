@@ -10,4 +10,4 @@
 
 **Test.** `tests/ring/test_bad_requests.py` sends four huge numbers as every setting, rule, peer and count.
 
-**Cost.** None.
+**Cost.** None. A [lower bound](configure-with-a-tiny-disk-budget-kills-the-ring-for-good.md) was missed.

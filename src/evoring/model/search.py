@@ -82,7 +82,7 @@ class IslandSettings(Section, frozen=True):
 class ArchiveSettings(Section, frozen=True):
     copies: Annotated[int, Meta(ge=1, le=9)] = 3
     size: Count = 1000
-    disk_mb: Annotated[float, Meta(gt=0, le=1e9)] = 200.0  # a peer's share; spare copies may take as much again
+    disk_mb: Annotated[float, Meta(ge=0.001, le=1e9)] = 200.0  # a peer's share; spare copies may take as much again
 
 
 class HistorySettings(Section, frozen=True):

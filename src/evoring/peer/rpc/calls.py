@@ -195,11 +195,11 @@ class Rpc:
                 future.set_result(None)
                 return future
             address = row.address
+        body = raw(request)
         self._last_call += 1
         call = self._calls[self._last_call] = _Call()
         call.peer, call.address, call.kind, call.future = peer, address, type(request), future
-        call.timeout_s, call.tries = timeout_s, tries
-        call.body = raw(request)
+        call.timeout_s, call.tries, call.body = timeout_s, tries, body
         self._try(self._last_call)
         return future
 
