@@ -10,4 +10,4 @@
 
 **Test.** `tests/peer/test_submits.py`, `test_one_large_result_leaves_room_for_small_ones`.
 
-**Cost.** None.
+**Cost.** None. But [18 large results](large-best-results-refuse-small-submits.md) brought the bug back, and the median is now of all leaders.

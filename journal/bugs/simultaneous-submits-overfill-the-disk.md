@@ -10,6 +10,6 @@
 
 **Test.** `tests/peer/test_submits.py`, `test_simultaneous_submits_stay_within_the_disks_budget`.
 
-**Cost.** Four round trips for a submit in place of one. A result that is larger than usual can get 507 after it was evaluated.
+**Cost.** Four round trips for a submit in place of one. A result that is larger than usual can get 507 after it was evaluated. At first, room that was [only reserved](submits-that-fail-make-a-good-one-get-507.md) gave 507 too.
 
 **Tried and failed.** Asking the three holders at once. Each gave its last room to other submits, and all 90 of the test were refused. The owner is now asked first.

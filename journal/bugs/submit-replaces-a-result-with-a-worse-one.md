@@ -12,4 +12,4 @@
 
 **Cost.** One poll of the ring for each new submit, which waits for silent peers. A large ring sheds it under overload, with 503. On 96 simulated peers with the `kestrel` load and churn, the median of 33 submits went from 1.13 to 1.22 s. That includes the reservation of room and other changes of the same time.
 
-**Tried and failed.** Rejected: the lookup of `get`, which does not see islands, and refuses on the smaller side of a partition. There a result that is out of reach and no leader is evaluated again, and the archive keeps the better after the heal.
+**Tried and failed.** Rejected: the lookup of `get`, which does not see islands, and refuses on the smaller side of a partition. There a result that is out of reach and no leader is evaluated again. At first the worse one then [stayed for good](submit-during-a-restart-replaces-a-result.md).

@@ -31,6 +31,7 @@ STRAGGLERS_S = 0.08
 ASK_S = 0.12
 FETCH_HEDGE_S = 0.3
 REFETCH_S = 2.0
+USUAL_BYTES = 2_000_000
 POLL_EVERY = 5
 REMEMBER_S = 30.0
 CACHED_SUMMARIES = 1000
@@ -50,6 +51,7 @@ class Summary(Message, frozen=True):
     metrics: Metrics
     parents: tuple[bytes, ...]
     origin: Origin | None
+    record_bytes: int  # with the weights
 
     @property
     def size_bytes(self) -> int:
@@ -190,9 +192,9 @@ class Lookup:
             size_bytes += sum(summary.size_bytes for summary in batch if summary)
         return found
 
-    async def fetch(self, id: bytes, holders: list[int]) -> Record | None:
+    async def fetch(self, id: bytes, holders: list[int], size_bytes: int = USUAL_BYTES) -> Record | None:
         async def fetch_from(peer: int) -> Record | None:
-            records = await self._ctx.rpc.call(peer, Fetch(id), transfer_timeout_s(2_000_000))
+            records = await self._ctx.rpc.call(peer, Fetch(id), transfer_timeout_s(max(size_bytes, USUAL_BYTES)))
             return records[0] if records and records[0].is_intact() else None
 
         attempts = (self._ctx.spawn(fetch_from(peer)) for peer in holders)
@@ -200,7 +202,7 @@ class Lookup:
         return records[0] if records else None
 
     async def fetch_found(self, id: bytes, found: Found) -> Record:
-        if record := await self.fetch(id, found.holders):
+        if record := await self.fetch(id, found.holders, found.summary.record_bytes):
             return record
         raise Unsure(f"the peers that hold {id.hex()} stopped answering")
 
@@ -293,7 +295,7 @@ class Lookup:
             if found is None and attempt % POLL_EVERY == 1:  # a spare copy may be the last
                 with contextlib.suppress(NotFound, Unsure):
                     found = await self.find(id)
-            record = await self.fetch(id, found.holders) if found else None
+            record = await self.fetch(id, found.holders, found.summary.record_bytes) if found else None
             if record and await self._archive.put([record], {id: label.retention}):
                 return
             await asyncio.sleep(REFETCH_S)
@@ -309,4 +311,4 @@ def _cache(cache: dict[bytes, T], id: bytes, value: T, summary: Summary) -> None
 
 def _summary(record: Record) -> Summary:
     body = record.open()
-    return Summary(record.fitness, body.structure, body.metrics, body.parents, body.origin)
+    return Summary(record.fitness, body.structure, body.metrics, body.parents, body.origin, len(record.body))

@@ -2,13 +2,16 @@
 
 A submit has its holders set room aside: the usual size before it is evaluated, and its own size before it is sent. Any
 holder's refusal is enough, since one that is being repaired sees too much room. A reservation is in memory, and ends
-when the entry is pinned, when it is given back, or after a while.
+when the entry is pinned, when it is given back, or after a while. A submit that only reservations keep out waits for
+them to end, and holds none meanwhile.
 
 Every finish archives all the leaders. So a run is continued only while there is room for as many again.
 """
 
 import asyncio
+import enum
 import math
+from collections.abc import Awaitable
 
 from evoring.model.errors import NoRoom, Unsure
 from evoring.peer.archive.budget import budget_of, charge
@@ -23,12 +26,22 @@ from evoring.peer.waiting import now
 ASK_S = 0.12
 PATIENCE_S = 5.0
 RESERVED_S = 60.0
+WAIT_S = 0.5
 SIZES_SAMPLED = 33
 MOST_BUDGETS = 2  # that a segment may take, leaders included
 RAISE_IT = "`evoring configure archive.disk_mb=MB` raises it"
 
 
-class Reserve(Request[bool], frozen=True):
+class Verdict(enum.IntEnum):
+    """Of several, the last in this order holds."""
+
+    SILENT = 0
+    GRANTED = 1
+    RESERVED_BY_OTHERS = 2
+    USED_UP = 3
+
+
+class Reserve(Request[Verdict], frozen=True):
     id: bytes
     size_bytes: int | None  # None: the usual size; 0 gives the room back
 
@@ -41,8 +54,9 @@ class Fullest(Query[int], frozen=True):
 
 
 def usual_bytes(ctx: Context, archive: ArchiveStore) -> int:
-    """The median size of the best entries here, which the next leaders will be like."""
-    best = archive.top(min(SIZES_SAMPLED, ctx.run.archive.size))
+    """The median size of the leaders here, which the next will be like. The very best may be a few large submits."""
+    count = min(max(archive.count_leaders(), SIZES_SAMPLED), ctx.run.archive.size)
+    best = archive.ranking[-count :: max(1, count // SIZES_SAMPLED)]
     return sorted(label.size_bytes for label in best)[(len(best) - 1) // 2] if best else charge(0)
 
 
@@ -61,22 +75,27 @@ class Room:
         ctx.rpc.serve(Fullest, self._on_fullest)
 
     async def reserve(self, id: bytes, size_bytes: int | None = None) -> None:
-        """Raises NoRoom or Unsure."""
-        ends = now() + PATIENCE_S
-        while (has_room := await self._ask_holders(Reserve(id, size_bytes))) is None:
-            if now() > ends:
-                raise Unsure(f"the peers that would hold {id.hex()} do not answer; try again")
-            await asyncio.sleep(ASK_S)
-        if not has_room:
+        """Raises NoRoom or Unsure. A result that has a size holds up the finish, so its wait is short."""
+        began = heard = now()
+        while (verdict := await self._ask_holders(Reserve(id, size_bytes))) not in (Verdict.GRANTED, Verdict.USED_UP):
+            if verdict == Verdict.SILENT:
+                if now() > heard + PATIENCE_S:
+                    raise Unsure(f"the peers that would hold {id.hex()} do not answer; try again")
+                await asyncio.sleep(ASK_S)
+                continue
+            await self.release(id)
+            if (heard := now()) > began + PATIENCE_S + (RESERVED_S if size_bytes is None else 0):
+                raise Unsure("the archive's last room is set aside for other submits; try again when they have ended")
+            await asyncio.sleep(self._ctx.rng.uniform(WAIT_S, 2 * WAIT_S))
+        if verdict == Verdict.USED_UP:
             what = "this candidate" if size_bytes is None else f"the {size_bytes:,} bytes of this candidate's result"
             raise NoRoom(
                 f"the archive has no room for {what}: what `archive.disk_mb` leaves beside the leaderboard is used up. "
                 + RAISE_IT
             )
 
-    def release(self, id: bytes) -> None:
-        for peer in self._writer.nearest(id):
-            self._ask(peer, Reserve(id, 0))
+    def release(self, id: bytes) -> Awaitable[object]:
+        return asyncio.gather(*(self._ask(peer, Reserve(id, 0)) for peer in self._writer.nearest(id)))
 
     async def fullest_bytes(self) -> int:
         return (await self._scatter.poll(Fullest())).answer
@@ -92,33 +111,34 @@ class Room:
                 f"{math.ceil(2 * disk_mb * pinned_bytes / most_bytes)}` makes room to continue"
             )
 
-    async def _ask_holders(self, request: Reserve) -> bool | None:
-        """The owner goes first, or each holder might give its last room to another submit. None if all are silent."""
+    async def _ask_holders(self, request: Reserve) -> Verdict:
+        """The owner goes first, or each holder might give its last room to another submit."""
         holders = list(self._writer.nearest(request.id))
-        verdicts: set[bool | None] = set()
+        verdict = Verdict.SILENT
         for peers in (holders[:1], holders[1:]):
-            verdicts.update(await asyncio.gather(*(self._ask(peer, request) for peer in peers)))
-            if False in verdicts:
-                return False
-        return True in verdicts or None
+            answers = await asyncio.gather(*(self._ask(peer, request) for peer in peers))
+            if (verdict := max([verdict, *filter(None, answers)])) > Verdict.GRANTED:
+                break
+        return verdict
 
-    def _ask(self, peer: int, request: Reserve) -> asyncio.Future[bool | None]:
+    def _ask(self, peer: int, request: Reserve) -> asyncio.Future[Verdict | None]:
         return self._ctx.rpc.call(peer, request, ASK_S, tries=3)
 
-    def _on_reserve(self, request: Reserve, sender: int) -> bool:
+    def _on_reserve(self, request: Reserve, sender: int) -> Verdict:
         id, archive, span_of = request.id, self._archive, self._ctx.config.span_of
         self._reserved = {
             of: each for of, each in self._reserved.items() if each[1] > now() and not self._is_pinned(of)
         }
         held_bytes, _ = self._reserved.pop(id, (0, 0.0))
         if request.size_bytes == 0 or self._is_pinned(id):
-            return True
+            return Verdict.GRANTED
         size_bytes = charge(request.size_bytes or usual_bytes(self._ctx, archive))
         others_bytes = sum(each[0] for of, each in self._reserved.items() if span_of(of) == span_of(id))
         free_bytes = submits_share_bytes(self._ctx, archive) - archive.segment_of(id).pinned_bytes
-        if has_room := size_bytes <= max(held_bytes, free_bytes - others_bytes):
-            self._reserved[id] = size_bytes, now() + RESERVED_S
-        return has_room
+        if size_bytes > max(held_bytes, free_bytes - others_bytes):
+            return Verdict.USED_UP if size_bytes > free_bytes else Verdict.RESERVED_BY_OTHERS
+        self._reserved[id] = size_bytes, now() + RESERVED_S
+        return Verdict.GRANTED
 
     def _on_fullest(self, query: Fullest, sender: int) -> int:
         return query.combine([segment.pinned_bytes for segment in self._archive.segments.values()])

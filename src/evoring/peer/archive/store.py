@@ -125,6 +125,9 @@ class ArchiveStore:
     def top(self, count: int) -> list[Label]:
         return self.ranking[: -count - 1 : -1]
 
+    def count_leaders(self) -> int:
+        return len(self.ranking) - bisect.bisect_left(self.ranking, self._floor)
+
     def settled_from(self, least: Rank) -> list[Label]:
         """Leaves out leaders that are so new that their other copies may be on the way."""
         self._arrived = {id: time for id, time in self._arrived.items() if time > now() - SETTLE_S}

@@ -1,7 +1,8 @@
 """The best result that a structure already has, wherever in the ring it is kept.
 
 A submit is evaluated without parents, so it may score far less than the same structure did as a child. It therefore
-takes that result if there is one: from an archive, an outbox, an island or the best of a lineage.
+takes that result if there is one: from an archive, an outbox, an island or the best of a lineage. For one that
+only a silent peer knows of, see `better`.
 """
 
 from evoring.model.errors import Unsure
@@ -14,9 +15,8 @@ from evoring.peer.rpc.scatter_gather import Query, ScatterGather
 from evoring.peer.search.state import State
 
 KEEPERS = 3
-USUAL_BYTES = 2_000_000
 
-Keeper = tuple[float, int]  # a score, and a peer
+Keeper = tuple[float, int, int]  # a score, a peer, and the size in bytes
 
 
 class WhoKeeps(Query[list[Keeper]], frozen=True):
@@ -44,11 +44,11 @@ class EarlierResults:
     async def find(self, id: bytes) -> Record | None:
         """Raises Unsure if a result is known of that cannot be fetched now."""
         replies = await self._scatter.search(WhoKeeps(id), lambda _: False)
-        scores = [score for score, _ in replies.answer]
+        scores = [score for score, *_ in replies.answer]
         if replies.silent and (leader := self._index.get(id)):
             scores.append(leader.score)
-        for _, peer in replies.answer:
-            for record in await self._ctx.rpc.call(peer, FetchKept(id), transfer_timeout_s(USUAL_BYTES)) or ():
+        for _, peer, size_bytes in replies.answer:
+            for record in await self._ctx.rpc.call(peer, FetchKept(id), transfer_timeout_s(size_bytes)) or ():
                 if record.is_intact() and self._score(record) >= max(scores):
                     return record
         if scores:
@@ -56,8 +56,9 @@ class EarlierResults:
         return None
 
     def _on_who_keeps(self, query: WhoKeeps, sender: int) -> list[Keeper]:
-        scores = [*map(self._score, self._in_the_state(query.id)), self._archive.score(query.id)]
-        return query.combine([[(score, self._ctx.me) for score in scores if score is not None]])
+        me, label = self._ctx.me, self._archive.label(query.id)
+        in_the_state = [(self._score(record), me, len(record.body)) for record in self._in_the_state(query.id)]
+        return query.combine([in_the_state, [(label.score, me, label.size_bytes)] if label else []])
 
     async def _on_fetch(self, request: FetchKept, sender: int) -> list[Record]:
         return sorted([*await self._archive.get([request.id]), *self._in_the_state(request.id)], key=self._score)[-1:]

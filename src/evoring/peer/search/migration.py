@@ -20,6 +20,7 @@ from evoring.peer.archive.store import ArchiveStore, Label
 from evoring.peer.archive.writes import Writer
 from evoring.peer.context import Context
 from evoring.peer.rpc.calls import Request, transfer_timeout_s
+from evoring.peer.search.better import BetterResults
 from evoring.peer.search.islands import OPEN
 from evoring.peer.search.state import State
 from evoring.peer.search.window import MOST_ENTRIES, Window
@@ -66,6 +67,7 @@ class Migration:
         self._index = index
         self._cores = cores
         self._window = Window()
+        self._better = BetterResults(ctx, state.islands, archive, writer)
         self._receipts: dict[bytes, asyncio.Future[list[int]]] = {}
         self._unsent: deque[Record] = deque()
         self._sorted_at = -math.inf
@@ -103,6 +105,7 @@ class Migration:
 
     async def run(self) -> None:
         outbox = self._outbox
+        self._ctx.spawn(self._better.run())
         while True:
             if len(outbox) + len(outbox.delivered) <= SORTED_AT_ONCE or now() - self._sorted_at >= RETRY_S / 2:
                 self._sort()

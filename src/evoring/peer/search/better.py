@@ -1,0 +1,56 @@
+"""The archive keeps the better of two results, also if one is the best of a lineage, which only its maker has.
+
+A submit does not wait for a maker that is down, and so may archive a worse result under the same id. Every peer
+therefore tells the owners of its lineages' bests what it has. An owner that holds a worse result fetches the better,
+and repair takes that to the other holders.
+"""
+
+import asyncio
+from collections import defaultdict
+
+from evoring.peer.archive.store import ArchiveStore
+from evoring.peer.archive.writes import Writer
+from evoring.peer.context import Context
+from evoring.peer.rpc.calls import Request, transfer_timeout_s
+from evoring.peer.search.earlier import FetchKept
+from evoring.peer.search.islands import Islands
+
+TELL_EVERY_S = 10.0
+
+Result = tuple[float, bytes, int]  # a score, an id, and a size in bytes
+
+
+class Keeps(Request[None], frozen=True):
+    results: list[Result]
+
+
+class BetterResults:
+    def __init__(self, ctx: Context, islands: Islands, archive: ArchiveStore, writer: Writer) -> None:
+        self._ctx = ctx
+        self._islands = islands
+        self._archive = archive
+        self._writer = writer
+        ctx.rpc.serve(Keeps, self._on_keeps)
+
+    async def run(self) -> None:
+        ctx = self._ctx
+        while True:
+            await asyncio.sleep(ctx.tick_in(TELL_EVERY_S))
+            by_owner = defaultdict[int, list[Result]](list)
+            for record in self._islands.bests.values():
+                owner = next(self._writer.nearest(record.id), ctx.me)
+                by_owner[owner].append((record.fitness * ctx.sign + 0.0, record.id, len(record.body)))
+            self._on_keeps(Keeps(by_owner.pop(ctx.me, [])), ctx.me)
+            for owner, results in by_owner.items():
+                ctx.rpc.tell([owner], Keeps(results))
+
+    def _on_keeps(self, request: Keeps, sender: int) -> None:
+        for score, id, size_bytes in request.results:
+            if (held := self._archive.label(id)) and held.score < score and id not in self._archive.arriving:
+                self._ctx.spawn(self._fetch(id, size_bytes, sender))
+
+    async def _fetch(self, id: bytes, size_bytes: int, maker: int) -> None:
+        with self._archive.expecting([id]):
+            records = await self._ctx.rpc.call(maker, FetchKept(id), transfer_timeout_s(size_bytes))
+            if records and (held := self._archive.label(id)):
+                await self._archive.put(records, {id: held.retention})

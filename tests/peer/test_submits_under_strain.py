@@ -1,0 +1,68 @@
+"""A submit beside a peer that is down, beside large results, and beside other submits."""
+
+from evoring.model.candidate import Infeasible
+from evoring.model.search import ArchiveSettings
+from evoring.proving.workload import Shape
+from tests.peer.test_configure import follow, sleep
+from tests.peer.test_submits import ISLANDS, QUICK, Inheriting, poor, submit_all
+from tests.peer.watched import calm, evolving
+
+
+class Choosy(Inheriting):
+    def evaluate(self, structure, parents):
+        if structure.get("bad"):
+            raise Infeasible("no")
+        return super().evaluate(structure, parents)
+
+
+def test_a_result_whose_maker_was_silent_during_a_submit_replaces_the_worse_one():
+    problem = Inheriting()
+
+    async def script(stage, machines):
+        await sleep(stage, 20)
+        nodes = evolving(machines)
+        for node in nodes.values():
+            node.breeder.pause()
+        await sleep(stage, 5)
+        maker, record = next(
+            (peer, each)
+            for peer, node in nodes.items()
+            for each in node.state.islands.bests.values()
+            if each.fitness > 1
+            and not any(other.archive.label(each.id) for other in nodes.values())
+            and sum(each.id in other.state.islands for other in nodes.values() if other is not node) == 0
+        )
+        asked = machines[(maker + 1) % len(machines)]
+        nodes[asked.id].breeder.resume()
+        nodes[maker].ctx.rpc._open = False
+        answer = await asked.request("submit", problem.structures[record.id.hex()])
+        assert answer.fitness < record.fitness
+        nodes[maker].ctx.rpc._open = True
+        await sleep(stage, 30)
+        for machine in machines:
+            entry = await machine.request("get", answer.id)
+            assert (entry.fitness, entry.archived) == (record.fitness, True)
+        assert sum(node.archive.score(record.id) == record.fitness for node in nodes.values()) >= 3
+
+    follow(calm(5, ISLANDS, ArchiveSettings(size=2, disk_mb=2), workload=QUICK, duration_s=80), script, problem)
+
+
+def test_large_results_at_the_top_leave_room_for_small_ones():
+    async def script(stage, machines):
+        await sleep(stage, 10)
+        large = await submit_all(machines, [{"f": 5 + n, "size": 1_200_000} for n in range(24)])
+        return large + await submit_all(machines, poor(10))
+
+    scenario = calm(3, ISLANDS, ArchiveSettings(), workload=QUICK, duration_s=40)
+    assert follow(scenario, script, Inheriting(2000))[1] == {"Acknowledged": 34}
+
+
+def test_a_submit_waits_for_room_that_others_have_only_reserved():
+    async def script(stage, machines):
+        await sleep(stage, 10)
+        others = stage.loop.create_task(submit_all(machines[:1], poor(40, bad=True)))
+        await sleep(stage, 0.5)
+        return await submit_all(machines[1:], [{"f": 0.5 + n / 10} for n in range(3)]), await others
+
+    scenario = calm(3, ISLANDS, ArchiveSettings(size=3, disk_mb=15), workload=Shape(cost_s=0.5), duration_s=70)
+    assert follow(scenario, script, Choosy(400_000))[1] == ({"Acknowledged": 3}, {"EvaluationFailed": 40})
