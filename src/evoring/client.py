@@ -3,6 +3,7 @@
 import itertools
 import numbers
 import os
+import secrets
 import time
 from collections.abc import Iterator, Mapping, Sequence
 from contextlib import suppress
@@ -59,6 +60,10 @@ def dashboard_link(run: Run, address: str) -> str:
     return f"{Endpoint.parse(address).url}/?key={viewing_key(run.api_token)}"
 
 
+def new_command_id() -> int:
+    return 1 + secrets.randbits(52)
+
+
 class Client:
     """Talks to whichever of `addresses` (each an HTTP HOST:PORT) answers, and stays with it. Threads may share one.
 
@@ -86,6 +91,7 @@ class Client:
         self._current = 0
         self._revision = 0  # any that the run has had is safe to name
         self._patience_s = patience_s
+        self.command_id: int | None = None  # for a caller that itself repeats one command, with new clients
 
     @property
     def address(self) -> str:
@@ -280,6 +286,8 @@ class Client:
 
     def _call(self, request: Request) -> bytes:
         deadline, dropped_by = time.monotonic() + self._patience_s, list[str]()
+        if request.commands:  # however often it is sent, it takes effect once
+            request = _with_query(request, "command", self.command_id or new_command_id())
         while True:
             try:
                 return self._ask_each(request, dropped_by)
@@ -293,8 +301,7 @@ class Client:
         if not request.commands:
             return link.exchange(request)
         while True:
-            path = f"{request.path}{'&' if '?' in request.path else '?'}revision={(named := self._revision)}"
-            status, body = link.exchange(request._replace(path=path))
+            status, body = link.exchange(_with_query(request, "revision", named := self._revision))
             if status != 412 or not isinstance(refusal := _refusal(status, body), Outdated):
                 return status, body
             if refusal.revision == named:
@@ -319,7 +326,9 @@ class Client:
                 return body
             refusal = _refusal(status, body)
             # A peer that is done refuses submits, and one that knows of no start refuses to stop. Another may not.
-            is_local = isinstance(refusal, Conflict) and (request.evaluates or request is _STOP)
+            is_local = isinstance(refusal, Conflict) and (
+                request.evaluates or request.path.startswith(f"{_STOP.path}?")
+            )
             if not isinstance(refusal, Unsure) and not is_local:
                 self._current = index
                 raise refusal
@@ -335,6 +344,10 @@ class _Refusal(msgspec.Struct):
 
 def _change(method: str, path: str, body: object) -> Request:
     return Request(method, path, _encode(body), commands=True)
+
+
+def _with_query(request: Request, name: str, value: int) -> Request:
+    return request._replace(path=f"{request.path}{'&' if '?' in request.path else '?'}{name}={value}")
 
 
 def _encode(body: object) -> bytes:

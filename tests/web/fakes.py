@@ -90,7 +90,7 @@ class FakeApi:
     async def start(self, min_peers=None, ticket=None):
         await self._note("start", min_peers)
 
-    async def stop(self, revision=None):
+    async def stop(self, revision=None, id=None):
         await self._note("stop")
 
     async def retire(self, *peers, revision=None):
@@ -103,16 +103,16 @@ class FakeApi:
         await self._note("recover", confirmed)
         return views.Recovery([], list(range(self.peers)), confirmed)
 
-    async def set_stop_rules(self, rules, confirmed=False, revision=None):
+    async def set_stop_rules(self, rules, confirmed=False, revision=None, id=None):
         await self._note("set_stop_rules", rules, confirmed)
 
-    async def change_stop_rules(self, patch, confirmed=False, revision=None):
+    async def change_stop_rules(self, patch, confirmed=False, revision=None, id=None):
         await self._note("change_stop_rules", patch, confirmed)
 
-    async def resume(self, patch, revision=None):
+    async def resume(self, patch, revision=None, id=None):
         await self._note("resume", patch)
 
-    async def configure(self, settings, revision=None):
+    async def configure(self, settings, revision=None, id=None):
         await self._note("configure", settings)
 
     async def best(self):

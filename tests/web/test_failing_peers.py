@@ -92,7 +92,7 @@ def test_a_submit_whose_connection_is_forgotten_is_sent_again(served, monkeypatc
 def test_a_command_names_a_revision_and_follows_the_rings(served, client):
     named = []
 
-    async def stop(revision):
+    async def stop(revision, id):
         named.append(revision)
         if revision != 6:
             raise Outdated(6)

@@ -14,7 +14,7 @@ from cyclopts import Parameter
 
 from evoring.cli.terminal import warn
 from evoring.cli.words import UNSURE
-from evoring.client import Client
+from evoring.client import Client, new_command_id
 from evoring.launch.folder import RingFolder
 from evoring.model.errors import Deadly, InvalidInput, Unsure
 from evoring.model.files import load_run
@@ -73,13 +73,14 @@ class Target:
                 raise
 
     def insist(self, run_file: str | None, action: Callable[[Client], T], usual_wait_s: float = 0.0) -> T:
-        """Repeat the whole of `action` while it is unsure, and say what it waits for."""
-        began, told = time.monotonic(), ""
+        """Repeat the whole of `action` while it is unsure, and say what it waits for. It may give one command."""
+        began, told, command_id = time.monotonic(), "", new_command_id()
         deadline, tell_at = began + (usual_wait_s if self.wait is None else self.wait), began + TELL_EVERY_S
         self._await_launch()
         while True:
             try:
                 with replace(self, wait=0.0).connect(run_file) as client:
+                    client.command_id = command_id
                     return action(client)
             except Unsure as error:
                 if time.monotonic() >= deadline or isinstance(error, Deadly):

@@ -117,45 +117,47 @@ class PeerApi:
             await asyncio.sleep(0.02)  # an applicant that is given an id goes on as another node
         await self._confirm_the_start()
 
-    async def stop(self, revision: int | None = None) -> None:
+    async def stop(self, revision: int | None = None, id: int | None = None) -> None:
         if not self.node.ctx.config.is_started and (await self.ticket()).ticket != USED_UP:
             raise Conflict("the run has not been started; `evoring start` begins it")
-        await self._command(revision, Operator.stop)
+        await self._command(Command(revision, id), Operator.stop)
 
     async def retire(self, *peers: int, revision: int | None = None) -> None:
-        await self._command(revision, Operator.retire, list(peers))
+        await self._command(Command(revision), Operator.retire, list(peers))
 
     async def drain(self, *peers: int, revision: int | None = None) -> None:
         """Answered once they have begun to leave."""
-        await self._command(revision, Operator.drain, list(peers))
+        await self._command(Command(revision), Operator.drain, list(peers))
 
     async def recover(self, confirmed: bool = False, revision: int | None = None) -> views.Recovery:
         """Changes nothing unless it is `confirmed`."""
         if self.member.ctx.me not in self.node.ctx.config.by_id:
             raise Unsure(f"this peer has been removed, and waits to be let in again. {status.LET_IN}")
-        return await self._command(revision, Operator.recover, confirmed)
+        return await self._command(Command(revision), Operator.recover, confirmed)
 
-    async def set_stop_rules(self, rules: StopRules, confirmed: bool = False, revision: int | None = None) -> None:
-        await self.change_stop_rules(msgspec.structs.asdict(rules), confirmed, revision)
+    async def set_stop_rules(
+        self, rules: StopRules, confirmed: bool = False, revision: int | None = None, id: int | None = None
+    ) -> None:
+        await self.change_stop_rules(msgspec.structs.asdict(rules), confirmed, revision, id)
 
-    async def change_stop_rules(self, patch: RulesPatch, confirmed: bool = False, revision: int | None = None) -> None:
-        await self._command(revision, Operator.change_rules, patch, confirmed)
+    async def change_stop_rules(
+        self, patch: RulesPatch, confirmed: bool = False, revision: int | None = None, id: int | None = None
+    ) -> None:
+        await self._command(Command(revision, id), Operator.change_rules, patch, confirmed)
 
-    async def resume(self, patch: RulesPatch, revision: int | None = None) -> None:
-        await self._command(revision, Operator.resume, patch)
+    async def resume(self, patch: RulesPatch, revision: int | None = None, id: int | None = None) -> None:
+        await self._command(Command(revision, id), Operator.resume, patch)
 
-    async def configure(self, settings: dict[str, Any], revision: int | None = None) -> None:
-        await self._command(revision, Operator.configure, settings)
+    async def configure(self, settings: dict[str, Any], revision: int | None = None, id: int | None = None) -> None:
+        await self._command(Command(revision, id), Operator.configure, settings)
 
     async def _command(
         self,
-        revision: int | None,
+        command: Command,
         action: Callable[Concatenate[Operator, Command, P], Awaitable[T]],
         *args: P.args,
         **kwargs: P.kwargs,
     ) -> T:
-        command = Command(revision)
-
         async def carry_out(api: PeerApi) -> T:
             command.refuse_if_behind(api.member.ctx.config)
             return await action(api.member.operator, command, *args, **kwargs)

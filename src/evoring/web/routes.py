@@ -188,25 +188,25 @@ class Routes:
         return as_json(await self._api.recover(_flag(request, "confirm"), _revision(request)))
 
     async def _stop(self, request: web.BaseRequest) -> web.StreamResponse:
-        await self._api.stop(_revision(request))
+        await self._api.stop(*_stamp(request))
         return as_json({})
 
     async def _set_stop_rules(self, request: web.BaseRequest) -> web.StreamResponse:
         rules = await _read_json(request, StopRules)
-        await self._api.set_stop_rules(rules, _flag(request, "confirm"), _revision(request))
+        await self._api.set_stop_rules(rules, _flag(request, "confirm"), *_stamp(request))
         return as_json({})
 
     async def _change_stop_rules(self, request: web.BaseRequest) -> web.StreamResponse:
         patch = await _read_json(request, dict[str, Any])
-        await self._api.change_stop_rules(patch, _flag(request, "confirm"), _revision(request))
+        await self._api.change_stop_rules(patch, _flag(request, "confirm"), *_stamp(request))
         return as_json((await self._api.status(read_best=False)).stop)
 
     async def _continue(self, request: web.BaseRequest) -> web.StreamResponse:
-        await self._api.resume(await _read_json(request, dict[str, Any], default=b"{}"), _revision(request))
+        await self._api.resume(await _read_json(request, dict[str, Any], default=b"{}"), *_stamp(request))
         return as_json((await self._api.status(read_best=False)).stop)
 
     async def _configure(self, request: web.BaseRequest) -> web.StreamResponse:
-        await self._api.configure(await _read_json(request, dict[str, Any]), _revision(request))
+        await self._api.configure(await _read_json(request, dict[str, Any]), *_stamp(request))
         return as_json((await self._api.status(read_best=False)).settings)
 
     async def _listing(
@@ -282,6 +282,12 @@ def _number(name: str, text: str, least: int, most: int) -> int:
 def _revision(request: web.BaseRequest) -> int | None:
     text = request.query.get("revision")
     return None if text is None else _number("revision", text, 0, 2**53)
+
+
+def _stamp(request: web.BaseRequest) -> tuple[int | None, int | None]:
+    """The revision and the id of a command that another can undo."""
+    text = request.query.get("command")
+    return _revision(request), None if text is None else _number("command", text, 0, 2**53)
 
 
 def _flag(request: web.BaseRequest, name: str) -> bool:

@@ -59,11 +59,14 @@ class Operator:
     async def stop(self, command: Command) -> None:
         register = self._register
         await register.decide()
+        if command.is_in(self._ctx.config):
+            return
         if register.finished:  # a `continue` may still be on its way
             await self._revise(command, lambda committed: committed.config)
         else:
             command.check(self._ctx.config)
-        await register.decide(RunState(continuation=register.run_state.continuation, stop_asked=True))
+        continuation = register.run_state.continuation
+        await register.decide(RunState(continuation=continuation, stop_asked=True, stop_ids=command.ids))
 
     async def change_rules(self, command: Command, patch: RulesPatch, confirmed: bool) -> None:
         """Peers that are done by now stay done."""
@@ -94,6 +97,7 @@ class Operator:
                 raise Conflict(f"the run would end again at once, since {reason}; raise or remove that rule")
             self._room.require_for_more_leaders(fullest_bytes)
             going_on = replace(config, phase=Phase.RUNNING, stop=rules, done=b"")
+            going_on = replace(going_on, command_ids=config.command_ids + run_state.stop_ids)
             return replace(going_on, rules_version=run_state.rules_version + 1, continuation=run_state.continuation + 1)
 
         fullest_bytes = await self._room.fullest_bytes()
@@ -173,8 +177,10 @@ class Operator:
         """For a change that another can undo. A member that leaves never comes back, so that is none."""
 
         def revised(committed: Committed) -> Config:
+            if command.is_in(committed.config):
+                return committed.config
             command.check(committed.config)
-            return replace(propose(committed), commands=committed.config.commands + 1)
+            return command.noted_in(propose(committed))
 
         await self._reconfigurer.change(revised)
 

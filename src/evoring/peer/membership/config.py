@@ -22,6 +22,7 @@ from evoring.peer.membership.totals import FormerTotals
 
 KEYS = 1 << 64
 ANCESTORS_KEPT = 32
+COMMANDS_KEPT = 256
 FIELDS_OF_FORMAT_2 = 16
 WIDEST_SHARES = 2.0  # a wider segment is evened out with its neighbours when a peer leaves
 EVER_WIDEST_SHARES = 3.0  # joins make the shares smaller, and must not set that off
@@ -72,6 +73,7 @@ class Config(msgspec.Struct, array_like=True, frozen=True, dict=True):
     founded_on_islands: bool = False  # some founders had those of an earlier ring, so all look for their own
     former: FormerTotals = FormerTotals()
     commands: int = 0  # of operators, so far; see `change.command`
+    command_ids: tuple[int, ...] = ()  # of the latest
 
     @classmethod
     def unstarted(cls, roster: int) -> "Config":

@@ -20,6 +20,8 @@ from evoring.peer.quorum.agreement import Agreement
 from evoring.peer.quorum.imports import Imports
 from evoring.peer.rpc.calls import Message
 
+STOPS_KEPT = 16
+
 
 class Best(Message, frozen=True, order=True):
     """The best entry that is known to have all its copies."""
@@ -65,6 +67,7 @@ class RunState(Message, frozen=True):
     exhausted: bool = False  # no peer could find a new structure
     imports: Imports = Imports()
     ran_out: bytes = b""  # members that are about to be done for that reason, which they would forget in a crash
+    stop_ids: tuple[int, ...] = ()  # of the commands that asked for the stop
 
     @property
     def best_rank(self) -> tuple[float, bytes]:
@@ -96,6 +99,7 @@ class RunState(Message, frozen=True):
             any(run_state.exhausted for run_state in same_continuation),
             self.imports.merge(other.imports),
             peerset.union(run_state.ran_out for run_state in same_rules),
+            tuple(sorted({id for run_state in same_continuation for id in run_state.stop_ids})[-STOPS_KEPT:]),
         )
 
     def merge_across_epochs(self, other: "RunState") -> "RunState":
@@ -106,10 +110,10 @@ class RunState(Message, frozen=True):
 
     def without_conclusions(self, continuation: int) -> "RunState":
         """What holds under any rules, settings and ids."""
-        stop_asked = self.stop_asked and self.continuation == continuation
-        return RunState(
-            self.agreement, self.best, continuation=continuation, stop_asked=stop_asked, imports=self.imports
-        )
+        kept = RunState(self.agreement, self.best, continuation=continuation, imports=self.imports)
+        if self.continuation != continuation:
+            return kept
+        return msgspec.structs.replace(kept, stop_asked=self.stop_asked, stop_ids=self.stop_ids)
 
     def carried_over(self, before: Config, config: Config, settings: ArchiveSettings) -> "RunState":
         """To a later config. One from the other branch of a fork may have other rules, and other peers under an id."""
