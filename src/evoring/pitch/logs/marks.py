@@ -6,7 +6,9 @@ from evoring.pitch.arrays import Floats
 
 _NINES = [10**whole - 10**-decimals for whole in range(2, 11) for decimals in range(5)]
 _LIMITS = [-(2**15), 1 - 2**15, 2**15 - 1, 2**16 - 1, -(2**31), 2**31 - 1, 2**32 - 1]
-_USUAL = np.unique(np.array([*_NINES, *np.negative(_NINES), *_LIMITS, -999.25, -8888, -7777], np.float32))
+_LEAST = 32
+_SCALED = [limit / 10**decimals for limit in _LIMITS for decimals in range(8) if abs(limit) > _LEAST * 10**decimals]
+_USUAL = np.unique(np.array([*_NINES, *np.negative(_NINES), *_SCALED, -999.25, -8888, -7777], np.float32))
 _USUAL = _USUAL[(np.abs(_USUAL) > 1e7) | (np.log10(np.abs(_USUAL)) % 1 > 1e-7)]  # too many nines round to 10**n
 _LEAP = 10  # times the largest usual step
 _APART = 20  # times the range of all other values
@@ -21,7 +23,7 @@ def is_only_a_mark(values: Floats) -> bool:
 def find_marks(values: Floats) -> list[float]:
     """Of a column that also has other values."""
     known = values[~np.isnan(values)]
-    if not len(known) or np.abs(known).max() < 99:
+    if not len(known) or np.abs(known).max() < _LEAST:
         return []
     is_usual = np.isin(known, _USUAL)
     marks = [mark for mark in np.unique(known[is_usual]) if _is_leapt_to(mark, known, ~is_usual)]
@@ -29,7 +31,7 @@ def find_marks(values: Floats) -> list[float]:
     for extreme in (rest.min(), rest.max()):
         others = rest[rest != extreme]
         is_apart = len(others) and np.abs(others[0] - extreme) > (_APART + 1) * np.ptp(others)
-        if is_apart and abs(extreme) >= 99 and extreme % 1 == 0 and len(np.unique(others)) >= _VARIED:
+        if is_apart and abs(extreme) >= 99 and len(np.unique(others)) >= _VARIED:
             marks.append(extreme)
     return [float(mark) for mark in marks]
 

@@ -1,7 +1,8 @@
 """Finding the same rows in two flights, though one is trimmed, rounded, or has another clock or other columns.
 
-A *landmark* is a hash of where the target makes its next ten largest steps, and which way. That survives rounding, and
-does not depend on where a log begins. Flights that share one are then compared value by value.
+A *landmark* is a hash of where the target makes its next ten largest steps, and which way. That survives slight
+rounding, and does not depend on where a log begins. Rounding to whole numbers may leave other steps, so a flight has
+the landmarks of that too. Flights that share one are then compared value by value.
 """
 
 from collections.abc import Callable, Iterator, Sequence
@@ -28,6 +29,15 @@ class Landmarks(NamedTuple):
 
 
 def landmarks(target: Floats, lengths: Sequence[int]) -> Landmarks:
+    whole = np.round(target)
+    of_whole = _landmarks(whole, lengths)
+    spans = of_whole[1:].T.ravel()
+    ranges = (np.maximum.reduceat(whole, spans) - np.minimum.reduceat(whole, spans))[::2]
+    found = np.concatenate([_landmarks(target, lengths), of_whole[:, ranges >= _LEAST_VALUES - 1]], axis=1)
+    return Landmarks(*found[:, np.unique(found[0], return_index=True)[1]])
+
+
+def _landmarks(target: Floats, lengths: Sequence[int]) -> Ints:
     parts = [np.empty((3, 0), np.int64)]
     for first, length in zip(np.cumsum([0, *lengths]), lengths, strict=False):
         steps = np.diff(target[first : first + length])
@@ -40,7 +50,7 @@ def landmarks(target: Floats, lengths: Sequence[int]) -> Landmarks:
         parts.append(np.stack([hashes, first + peaks[: len(hashes)], first + peaks[_PEAKS:] + 1]))
     found = np.concatenate(parts, axis=1)
     _, places, counts = np.unique(found[0], return_index=True, return_counts=True)
-    return Landmarks(*found[:, places[counts == 1]])
+    return found[:, places[counts == 1]]
 
 
 def overlaps(
@@ -64,12 +74,13 @@ def overlaps(
 
 
 def _are_same(one: Columns, other: Columns, target: str) -> bool:
-    """The target agrees, and half of the other columns that move."""
+    """The target agrees, as it is or but for an offset, and half of the other columns that move."""
     if one[target].shape != other[target].shape or len(np.unique(one[target])) < _LEAST_VALUES:
         return False
     moving = [name for name in one.keys() & other.keys() - {target} if _grain(one[name]) and _grain(other[name])]
     agreeing = sum(_agree(one[name], other[name]) for name in moving)
-    return _agree(one[target], other[target]) and agreeing >= len(moving) // 2
+    offsets = 0, np.median(other[target] - one[target])
+    return agreeing >= len(moving) // 2 and any(_agree(one[target] + each, other[target]) for each in offsets)
 
 
 def _agree(one: Floats, other: Floats) -> bool:

@@ -1,6 +1,7 @@
 """The units that a log states for its columns. They are compared, and never converted."""
 
 import re
+from collections import Counter
 from collections.abc import Sequence
 
 _SPELLINGS = {
@@ -22,10 +23,23 @@ _IN_A_NAME = re.compile(r"[(\[]([^()\[\]]+)[)\]]$")
 def stated_units(names: Sequence[str], rows: Sequence[Sequence[str]]) -> dict[str, str]:
     """From the one of these rows beside the header that is a row of units, or of long names that end in them."""
     spelled = max(([_unit(cell) for cell in row] for row in rows), key=_known)
-    if len(spelled) < 2 or 2 * _known(spelled) < max(1, sum(map(bool, spelled)) - 2):  # a date's and a time's are none
-        spelled = max(([_unit(cell) * bool(_IN_A_NAME.search(cell)) for cell in row] for row in rows), key=_known)
-        spelled = [unit * (unit in _SPELLINGS) for unit in spelled] if len(spelled) >= len(names) else []
+    if not _are_units(spelled):
+        spelled = max(([_sure_unit(cell) for cell in row] for row in rows), key=_known)
+        spelled = spelled if len(spelled) >= len(names) else []
     return {name.casefold(): unit for name, unit in zip(names, spelled, strict=False) if name and unit}
+
+
+def _are_units(row: list[str]) -> bool:
+    """Most are listed, or else repeat, as names do not. A date's and a time's are none."""
+    counts = Counter(filter(None, row))
+    likely = sum(count for unit, count in counts.items() if unit in _SPELLINGS or count > 1)
+    return len(row) >= 2 and _known(row) > 0 and 2 * likely >= counts.total() - 2
+
+
+def _sure_unit(cell: str) -> str:
+    """In a row that may be one of names, where a single letter is no unit."""
+    unit = _unit(cell)
+    return unit if unit in _SPELLINGS and len(cell.strip()) > 1 else ""
 
 
 def _known(row: list[str]) -> int:
