@@ -6,10 +6,10 @@
 
 **Cause.** The best of a lineage that is no leader is only on its maker's islands. The [first fix](submit-replaces-a-result-with-a-worse-one.md) counted on the archive to keep the better after the heal, but nothing sent it there.
 
-**Fix.** Every 10 s a peer tells the owners of its lineages' bests their scores. An owner that holds a worse result fetches the better, and repair spreads it (`peer/search/better.py`).
+**Fix.** A peer tells the owners of its lineages' bests their scores: within 5 s of a restart or of being believed down, and then at intervals that double up to 2 minutes. An owner that holds a worse result fetches the better, and repair spreads it (`peer/search/better.py`).
 
 **Test.** `tests/peer/test_submits_under_strain.py`, `test_a_result_whose_maker_was_silent_during_a_submit_replaces_the_worse_one`.
 
-**Cost.** Up to 16 small messages from each peer every 10 s. The submit is still acknowledged with the lower fitness, and `get` shows that until about 10 s after the maker is back. If the lineage has a new best by then, the older result is not sent.
+**Cost.** Up to 16 small messages from each peer every 2 minutes. The submit is still acknowledged with the lower fitness, and `get` shows that until some seconds after the maker is back, or 2 minutes after a silence too short to notice. If the lineage has a new best by then, the older result is not sent.
 
-**Tried and failed.** Rejected: 503 while any peer is silent, since a large ring would then take no submits at all. Also rejected: sending once, at a restart, which misses a pause, a cut, and an evaluation that outlasts the restart.
+**Tried and failed.** Telling every 10 s took a calm peer from 7.6 to 8.5 messages a second (simulated), past the limit of its test. Rejected: 503 while any peer is silent, since a large ring would then take no submits at all. Also rejected: sending once, at a restart, which misses a pause, a cut, and an evaluation that outlasts the restart.

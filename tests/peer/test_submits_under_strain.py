@@ -1,5 +1,7 @@
 """A submit beside a peer that is down, beside large results, and beside other submits."""
 
+import pytest
+
 from evoring.model.candidate import Infeasible
 from evoring.model.search import ArchiveSettings
 from evoring.proving.workload import Shape
@@ -15,7 +17,8 @@ class Choosy(Inheriting):
         return super().evaluate(structure, parents)
 
 
-def test_a_result_whose_maker_was_silent_during_a_submit_replaces_the_worse_one():
+@pytest.mark.parametrize(("silent_s", "within_s"), [(10, 15), (0, 130)], ids=["believed down", "hardly noticed"])
+def test_a_result_whose_maker_was_silent_during_a_submit_replaces_the_worse_one(silent_s, within_s):
     problem = Inheriting()
 
     async def script(stage, machines):
@@ -37,14 +40,17 @@ def test_a_result_whose_maker_was_silent_during_a_submit_replaces_the_worse_one(
         nodes[maker].ctx.rpc._open = False
         answer = await asked.request("submit", problem.structures[record.id.hex()])
         assert answer.fitness < record.fitness
+        nodes[asked.id].breeder.pause()
+        await sleep(stage, silent_s)
         nodes[maker].ctx.rpc._open = True
-        await sleep(stage, 30)
+        await sleep(stage, within_s)
         for machine in machines:
             entry = await machine.request("get", answer.id)
             assert (entry.fitness, entry.archived) == (record.fitness, True)
         assert sum(node.archive.score(record.id) == record.fitness for node in nodes.values()) >= 3
 
-    follow(calm(5, ISLANDS, ArchiveSettings(size=2, disk_mb=2), workload=QUICK, duration_s=80), script, problem)
+    scenario = calm(5, ISLANDS, ArchiveSettings(size=2, disk_mb=2), workload=QUICK, duration_s=55 + within_s)
+    follow(scenario, script, problem)
 
 
 def test_large_results_at_the_top_leave_room_for_small_ones():

@@ -2,20 +2,25 @@
 
 A submit does not wait for a maker that is down, and so may archive a worse result under the same id. Every peer
 therefore tells the owners of its lineages' bests what it has. An owner that holds a worse result fetches the better,
-and repair takes that to the other holders.
+and repair takes that to the other holders. A peer tells them soon after a restart, or after it was believed down, and
+then ever more seldom, but for ever: the submit's evaluation may take long.
 """
 
 import asyncio
+import math
 from collections import defaultdict
 
+from evoring.peer.archive.index import Index
 from evoring.peer.archive.store import ArchiveStore
 from evoring.peer.archive.writes import Writer
 from evoring.peer.context import Context
 from evoring.peer.rpc.calls import Request, transfer_timeout_s
 from evoring.peer.search.earlier import FetchKept
 from evoring.peer.search.islands import Islands
+from evoring.peer.waiting import now
 
-TELL_EVERY_S = 10.0
+LOOK_EVERY_S = 5.0
+LONGEST_PAUSE_S = 120.0
 
 Result = tuple[float, bytes, int]  # a score, an id, and a size in bytes
 
@@ -25,24 +30,35 @@ class Keeps(Request[None], frozen=True):
 
 
 class BetterResults:
-    def __init__(self, ctx: Context, islands: Islands, archive: ArchiveStore, writer: Writer) -> None:
+    def __init__(self, ctx: Context, islands: Islands, archive: ArchiveStore, writer: Writer, index: Index) -> None:
         self._ctx = ctx
         self._islands = islands
         self._archive = archive
         self._writer = writer
+        self._index = index
         ctx.rpc.serve(Keeps, self._on_keeps)
 
     async def run(self) -> None:
-        ctx = self._ctx
+        members = self._ctx.members
+        incarnation, told_at = members.mine.incarnation, now()
+        back_at = now() if self._islands.bests else -math.inf
         while True:
-            await asyncio.sleep(ctx.tick_in(TELL_EVERY_S))
-            by_owner = defaultdict[int, list[Result]](list)
-            for record in self._islands.bests.values():
-                owner = next(self._writer.nearest(record.id), ctx.me)
-                by_owner[owner].append((record.fitness * ctx.sign + 0.0, record.id, len(record.body)))
-            self._on_keeps(Keeps(by_owner.pop(ctx.me, [])), ctx.me)
-            for owner, results in by_owner.items():
-                ctx.rpc.tell([owner], Keeps(results))
+            await asyncio.sleep(self._ctx.tick_in(LOOK_EVERY_S))
+            if incarnation != members.mine.incarnation:
+                incarnation, back_at = members.mine.incarnation, now()
+            if now() - told_at >= min(told_at - back_at, LONGEST_PAUSE_S):
+                told_at = now()
+                self._tell_the_owners()
+
+    def _tell_the_owners(self) -> None:
+        """A leader has reached its holders already."""
+        ctx, by_owner = self._ctx, defaultdict[int, list[Result]](list)
+        for record in self._islands.bests.values():
+            if not self._index.has(rank := (record.fitness * ctx.sign + 0.0, record.id)):
+                by_owner[next(self._writer.nearest(record.id), ctx.me)].append((*rank, len(record.body)))
+        self._on_keeps(Keeps(by_owner.pop(ctx.me, [])), ctx.me)
+        for owner, results in by_owner.items():
+            ctx.rpc.tell([owner], Keeps(results))
 
     def _on_keeps(self, request: Keeps, sender: int) -> None:
         for score, id, size_bytes in request.results:

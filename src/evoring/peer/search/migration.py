@@ -67,7 +67,7 @@ class Migration:
         self._index = index
         self._cores = cores
         self._window = Window()
-        self._better = BetterResults(ctx, state.islands, archive, writer)
+        self._better = BetterResults(ctx, state.islands, archive, writer, index)
         self._receipts: dict[bytes, asyncio.Future[list[int]]] = {}
         self._unsent: deque[Record] = deque()
         self._sorted_at = -math.inf
