@@ -40,12 +40,12 @@ class BetterResults:
 
     async def run(self) -> None:
         members = self._ctx.members
-        incarnation, told_at = members.mine.incarnation, now()
+        version, told_at = members.mine.version, now()
         back_at = now() if self._islands.bests else -math.inf
         while True:
             await asyncio.sleep(self._ctx.tick_in(LOOK_EVERY_S))
-            if incarnation != members.mine.incarnation:
-                incarnation, back_at = members.mine.incarnation, now()
+            if version != members.mine.version:  # as when it refutes that it is down
+                version, back_at = members.mine.version, now()
             if now() - told_at >= min(told_at - back_at, LONGEST_PAUSE_S):
                 told_at = now()
                 self._tell_the_owners()
