@@ -6,7 +6,7 @@
 
 **Cause.** Nothing slowed evaluation when results came faster than they were delivered. Each delivery also pruned and sorted the whole outbox, so a backlog made delivery slower. The answer to a poll of the leaders took time in the square of their number.
 
-**Fix.** A peer that is delivering breeds nothing while its outbox has over 1,000 results and over 5 s of deliveries. A backlog that a cut has left shrinks by one for every two delivered, so the search goes on meanwhile. A large outbox is sorted at most four times a second, and the poll's answer is linear. The same case, on three shared cores with slept evaluations, then had about 1,000 in each outbox, and finished in 18 s.
+**Fix.** A peer that is delivering breeds nothing while its outbox has over 1,000 results and over 5 s of deliveries. A backlog that a cut has left shrinks by one for every two delivered, so the search goes on meanwhile. A large outbox is sorted at most four times a second, and the poll's answer is linear. The same case, on three shared cores with slept evaluations, then had about 1,000 in each outbox, and finished in 18 s. With `archive.size = 100000` and 126,000 evaluations of 2 ms, on the same cores of a loaded machine, the outboxes stayed under 800, but the finish took 30.1 s, just over its 30 s (one run, not traced).
 
 **Test.** `tests/peer/test_no_progress.py`.
 
