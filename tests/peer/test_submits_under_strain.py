@@ -1,6 +1,7 @@
 """A submit beside a peer that is down, beside large results, and beside other submits."""
 
 import pytest
+from msgspec.structs import replace
 
 from evoring.model.candidate import Infeasible
 from evoring.model.search import ArchiveSettings
@@ -72,3 +73,15 @@ def test_a_submit_waits_for_room_that_others_have_only_reserved():
 
     scenario = calm(3, ISLANDS, ArchiveSettings(size=3, disk_mb=15), workload=Shape(cost_s=0.5), duration_s=70)
     assert follow(scenario, script, Choosy(400_000))[1] == ({"Acknowledged": 3}, {"EvaluationFailed": 40})
+
+
+def test_a_large_result_has_time_to_cross_a_slow_link():
+    async def script(stage, machines):
+        answer = await machines[0].request("submit", {"f": -5, "size": 6_000_000})
+        await sleep(stage, 5)
+        stranger = next(each for each in machines if each.id not in answer.holders)
+        stage.network.machines = replace(stage.network.machines, bandwidth_mb_s=0.3)
+        return len(await stranger.request("weights", answer.id))
+
+    scenario = calm(3, ISLANDS, ArchiveSettings(copies=1, size=2), workload=Shape(cost_s=1), duration_s=60)
+    assert follow(scenario, script, Inheriting())[1] == 6_000_000
