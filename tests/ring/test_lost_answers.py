@@ -12,7 +12,6 @@ from tests.ring.harness import until, write_search
 @pytest.fixture
 def ring(tmp_path, new_ring):
     ring = new_ring(write_search(tmp_path), 1)
-    ring.boot(0)
     ring.start()
     return ring
 
