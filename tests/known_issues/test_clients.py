@@ -1,0 +1,111 @@
+"""Clients that are not evoring's own, or that miss the finish."""
+
+import http.client
+import json
+import shutil
+import signal
+import subprocess
+import threading
+from contextlib import closing, suppress
+from dataclasses import replace
+from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
+
+from playwright.sync_api import expect
+
+from evoring.client import Client
+from evoring.launch.addresses import reserve
+from evoring.web.access import viewing_key
+from tests.host.support import wait_for
+from tests.host.test_process import OnePeer
+from tests.known_issues.verdict import demand, known
+from tests.ring.harness import PATIENCE_S, argv, evoring, until, write_search
+from tests.web.fakes import FakeApi, make_run, serving
+from tests.web.test_dashboard import visit
+
+
+@known("nothing shows the age of a command that names no revision")
+def test_a_plain_command_that_arrives_late_does_not_undo_a_later_one(tmp_path, held):
+    """The first is sent last, as by a network that holds it back and loses its client's hang-up."""
+    one = OnePeer(tmp_path, held)
+    headers = {"Authorization": f"Bearer {one.run.api_token}"}
+
+    def deliver_the_first():
+        with closing(http.client.HTTPConnection(one.http, timeout=60)) as late:
+            late.request("PATCH", "/v1/stop-rules", json.dumps({"evaluations": 2_000_000}), headers)
+            status = late.getresponse().status
+            assert status in (200, 412, 428, 503)
+            return status != 503
+
+    one.launch()
+    one.start()
+    wait_for(lambda: one.ask("best"))
+    with Client(one.run, one.http, patience_s=60) as client:
+        client.change_stop_rules({"evaluations": 3_000_000})
+        wait_for(deliver_the_first)
+        rules = client.status().stop
+    demand(rules.evaluations == 3_000_000, rules)
+
+
+@known("the proof that a page asks for names no address")
+def test_the_dashboard_does_not_send_its_key_to_a_relay(page, held):
+    heard = []
+
+    class Relay(BaseHTTPRequestHandler):
+        def do_GET(self):
+            heard.append(f"{self.path} {self.headers}")
+            with closing(http.client.HTTPConnection(live.address)) as peer:
+                peer.request("GET", self.path)
+                answer = peer.getresponse()
+                self.send_response(answer.status)
+                self.end_headers()
+                self.wfile.write(answer.read())
+
+    live = held.enter_context(serving(FakeApi(peers=3), make_run(3)))
+    key = viewing_key(live.run.api_token)
+    with serving(FakeApi(peers=3), live.run, reserve("127.0.0.1", 0, held)) as stopped:
+        visit(page, stopped)
+    expect(page.locator("#offline")).to_contain_text("no connection")
+    with ThreadingHTTPServer(("127.0.0.1", stopped.port), Relay) as relay:
+        threading.Thread(target=relay.serve_forever, daemon=True).start()
+        wait_for(lambda: key in "".join(heard) or page.inner_text("#state") == "wrong key")
+        relay.shutdown()
+    assert heard[0].startswith("/v1/proof")
+    demand(key not in "".join(heard), "the relay has the key")
+
+
+@known("without a shared folder, a finish looks like a partition")
+def test_a_peer_that_returns_after_the_others_have_exited_exits_too(tmp_path, new_ring):
+    ring = new_ring(write_search(tmp_path), 3)
+    ring.start()
+    ring.kill(2)
+    until(lambda: all(2 in client.status().down for client in ring.clients[:2]), "its absence")
+    evoring("retire", *ring.at, 2, "--wait", 60)
+    evoring("stop", *ring.at, "--wait", 60)
+    ring.await_finish(0, 1)
+    ring.kill(0, 1)
+    process = ring.spawn(replace(ring.command(2), options=("--exit-when-finished",)), "late")
+    until(lambda: process.poll() == 0 or ring.clients[2].status(), "it to listen")
+    with suppress(subprocess.TimeoutExpired):
+        assert process.wait(15) == 0
+    demand(process.poll() == 0, "it waits")
+
+
+@known("without the ring's folder, peers that have exited look like peers that are down")
+def test_a_watch_from_another_machine_ends_though_the_peers_exit_between_two_looks(tmp_path, launch):
+    ring = launch("run", write_search(tmp_path), "--peers", 1, dir=tmp_path / "ring")
+    ring.await_evaluations(0, 1)
+    (elsewhere := tmp_path / "elsewhere").mkdir()
+    run_file = shutil.copy(ring.folder.run_file, elsewhere)
+    command = argv("status", run_file, "--at", ring.folder.whereabouts(0).http, "--watch", "--json")
+    with subprocess.Popen(command, stdout=subprocess.PIPE, stderr=subprocess.STDOUT, text=True) as watch:
+        try:
+            until(lambda: '"state"' in watch.stdout.readline(), "its first look")
+            watch.send_signal(signal.SIGSTOP)
+            ring.ask(0, Client.stop)
+            ring.wait()
+            watch.send_signal(signal.SIGCONT)
+            doubts = (line for line in watch.stdout if "trying again" in line)
+            demand(not (next(doubts, None) and next(doubts, None)), "it goes on trying")
+            assert watch.wait(PATIENCE_S) == 0
+        finally:
+            watch.kill()

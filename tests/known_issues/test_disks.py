@@ -1,0 +1,75 @@
+"""Disks that are old, foreign, full or slow."""
+
+import asyncio
+import shutil
+
+from evoring.model.errors import Unsure
+from evoring.proving.faults import FullDisk, Join, Kill, PowerLoss, SlowDisk, StalledDisk, Stop
+from evoring.proving.history import Evaluation
+from evoring.proving.workload import Shape
+from tests.host.support import wait_for
+from tests.host.test_process import OnePeer
+from tests.known_issues.verdict import demand, known
+from tests.peer.test_founding import play
+from tests.peer.test_lost_disks import ring
+from tests.peer.test_lost_work import SMALL
+from tests.peer.test_notice import notice
+from tests.peer.watched import calm, events, watch
+from tests.stored.write import data_folders
+
+
+@known("founders on snapshots take that time for the present while every later member is silent")
+def test_founders_on_snapshots_show_no_older_best():
+    async def script(ask, machines):
+        await asyncio.sleep(22)
+        before = await ask(0, "best")
+        await asyncio.sleep(15)
+        return before, await ask(0, "best")
+
+    later = 3, 4, 5, 6
+    restored = Kill(at_s=24, for_s=2, victims=(0, 1, 2), disk="old", old_by_s=21)
+    faults = Join(at_s=5, victims=later), restored, PowerLoss(at_s=24, for_s=24, victims=later)
+    _, (before, after) = play(ring(3, *faults, backups="snapshots", spare=4), script, must_pass=False)
+    demand(isinstance(after, Unsure) or after.fitness >= before.fitness, (before, after))
+
+
+@known("work that no disk took leaves no trace after a power cut")
+def test_a_restart_says_that_work_which_no_disk_took_is_lost():
+    faults = StalledDisk(at_s=3, for_s=10, victims="everyone"), PowerLoss(at_s=12, for_s=2, victims="everyone")
+    run = watch(calm(3, SMALL, workload=Shape(cost_s=3), duration_s=25, faults=faults), must_pass=False)
+    first, last = events(run, "restart", 0)[0], events(run, "restart", 0)[-1]
+    assert first.pid != last.pid
+    lost_s = max(each.end for each in run.history.all(Evaluation) if each.pid == first.pid) - last.fields["state_time"]
+    demand(last.fields["outcome"] != "resumed" or lost_s < 3, f"resumed without the last {lost_s:.1f} s")
+
+
+@known("a database of format 1 or 2 names no run")
+def test_another_runs_database_of_an_earlier_format_is_refused(tmp_path, held, sample):
+    one = OnePeer(tmp_path, held)
+    process = one.launch()
+    one.start()
+    process.terminate()
+    assert process.wait(60) == 0
+    for path in one.data.glob("peer.db*"):
+        path.unlink()
+    for path in (sample(2) / data_folders()[0]).glob("peer.db*"):
+        shutil.copy(path, one.data)
+    (log := tmp_path / "events").touch()
+    process = one.launch("--events", log)
+    wait_for(lambda: process.poll() is not None or '"boot"' in log.read_text())
+    assert process.poll() in (None, 2)
+    demand(process.poll() == 2, "it booted")
+
+
+@known("a peer that stays and has a full disk cannot take its share")
+def test_a_peer_leaves_a_ring_of_three_though_one_disk_is_full():
+    run = watch(calm(3, SMALL, duration_s=32, faults=(FullDisk(at_s=1, victims=(0,)), notice([2], at_s=6))))
+    demand(events(run, "left", 2), [each.fields for each in events(run, "not_left", 2)])
+
+
+@known("with syncs of 5 s, the rounds of a stop can all time out", strict=False)
+def test_a_stop_gets_through_though_every_sync_takes_5_s():
+    faults = SlowDisk(at_s=1, sync_s=5, victims="everyone"), Stop(at_s=5)
+    run = watch(calm(5, SMALL, duration_s=130, faults=faults, seed=1), must_pass=False)
+    took_s = events(run, "stopping")[0].time - run.zero_s
+    demand(took_s < 120, f"it took {took_s:.0f} s")
