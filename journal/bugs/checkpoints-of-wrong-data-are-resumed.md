@@ -6,7 +6,7 @@
 
 **Cause.** A folder was named by its structure alone. For the same reason the second try of a failed evaluation could resume behind the step that had failed.
 
-**Fix.** The folder lists the hash of the code and each data file, before that is read. An evaluation that finds other inputs there empties it. A file with another time is compared by its contents: whole up to 4 MB, and by 16 pieces if it is another machine's copy. A failure removes its folder at once, unless the disk is to blame.
+**Fix.** The folder lists the hash of the code and each data file that Python opens, before that is read. An evaluation that finds other inputs there empties it. A file with another time is compared by its contents: whole up to 4 MB, and by 16 pieces above that. A failure removes its folder at once, unless the disk is to blame.
 
 **Test.** `tests/host/test_changing_inputs.py`.
 

@@ -10,4 +10,4 @@
 
 **Test.** `tests/optimize/test_namesakes.py`.
 
-**Cost.** Such a space is another search than before, and begins anew. Options that another constant or key tells apart keep their labels and folders, unless they hold a choice.
+**Cost.** Such a space is another search than before, and begins anew. Options that another constant or key tells apart keep their labels and folders, unless it is inside a choice of theirs.

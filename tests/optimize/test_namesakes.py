@@ -45,3 +45,9 @@ def test_choices_within_a_choice():
 def test_options_that_differ_elsewhere_keep_the_labels_that_folders_have():
     encoding = Encoding(Choice({"kind": kind, "f": Scale(), "x": Float(0, 1)} for kind in "ab"))
     assert encoding.decode([0.9, 0.5, 0.5]) == {"kind": "b", "f": "Scale()", "x": 0.5}
+
+
+@pytest.mark.parametrize(("first", "second"), [({"kind": "a"}, {"kind": "b"}), ({"a": 0}, {"b": 0})])
+def test_so_do_options_that_hold_a_choice(first, second):
+    encoding = Encoding(Choice([first | {"gamma": Choice([0.1, 1])}, second | {"gamma": Choice([0.5, 1.0])}]))
+    assert encoding.decode([0.9, 0.9, 0.9]) == second | {"gamma": 1}

@@ -15,15 +15,23 @@ class Option:
         """`parts` are all that it is made of, with their paths."""
         inside = [(path.removeprefix(place), each) for path, each in parts]
         self.fixed = [(_OPTION.sub("", path), each) for path, each in inside if isinstance(each, Fixed)]
-        self._paths = {path for path, _ in inside}
-        self._has_choices = any(map(_OPTION.search, self._paths))
+        self._labels = {path: each.json if isinstance(each, Fixed) else None for path, each in inside}
+        self._choices = {path[: found.start()] for path in self._labels if (found := _OPTION.search(path))}
 
     def is_told_from(self, other: "Option") -> bool:
-        """Whether that is certain. A choice inside may have any shape."""
-        if self._has_choices or other._has_choices:
-            return False
-        labels = {path: each.json for path, each in other.fixed}
-        return self._paths != other._paths or any(labels.get(path) != each.json for path, each in self.fixed)
+        """Whether that is certain. A choice inside may have any shape, so only the rest can tell."""
+        choices = self._choices | other._choices
+        ours, theirs = self._outside(choices), other._outside(choices)
+        return ours.keys() != theirs.keys() or any(label and theirs[path] != label for path, label in ours.items())
+
+    def _outside(self, choices: set[str]) -> dict[str, bytes | None]:
+        """The labels of its parts, or None for one that is no constant. Of a choice, only its place is left."""
+        within = tuple(choice + mark for choice in choices for mark in ".[")
+        return {
+            path: None if path in choices else label
+            for path, label in self._labels.items()
+            if not path.startswith(within)
+        }
 
 
 def tell_apart(option: Option, earlier: list[Option]) -> list[Fixed]:

@@ -13,8 +13,6 @@ from contextlib import suppress
 from evoring.model.record import FINGERPRINT_BYTES
 
 _QUOTED = re.compile(rb"""["']([\w./-]+)["']""")
-_SCRIPT = re.compile(rb"[\w./-]+\.(?:py|sh)\b")
-_MODULE = re.compile(rb"""(?:\b(?:import|from|-m)\s+|["'])([\w.]+)""")
 
 State = tuple[int, int]  # of a file: its size and time
 
@@ -52,23 +50,10 @@ def read(path: str) -> bytes:
 
 
 def quoted_files(text: bytes) -> Iterator[str]:
-    return _existing(name.decode() for name in _QUOTED.findall(text))
+    return existing(name.decode() for name in _QUOTED.findall(text))
 
 
-def scripts_of(sources: Iterable[bytes]) -> set[str]:
-    """Those that the sources may run or import later, and so on from them."""
-    found: set[str] = set()
-    unread = list(sources)
-    while unread:
-        text = "\n".join(_without_comments(unread.pop())).encode()
-        modules = (name.decode().strip(".").replace(".", "/") + ".py" for name in _MODULE.findall(text))
-        new = set(_existing([*map(bytes.decode, _SCRIPT.findall(text)), *modules])) - found
-        found |= new
-        unread += map(read, new)
-    return found
-
-
-def _existing(names: Iterable[str]) -> Iterator[str]:
+def existing(names: Iterable[str]) -> Iterator[str]:
     return map(os.path.abspath, filter(os.path.isfile, dict.fromkeys(names)))
 
 

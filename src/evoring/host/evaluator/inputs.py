@@ -14,13 +14,14 @@ import os
 import sys
 import time
 from collections import Counter
-from collections.abc import Callable
+from collections.abc import Callable, Iterable
 from contextlib import suppress
 from pathlib import Path
 
 from evoring.host.evaluator import contents
 from evoring.host.evaluator.contents import State, digest, state_of
 from evoring.host.evaluator.protocol import OUTPUT, SCRATCH_PREFIX, TRIALS, Hash, Hashed
+from evoring.host.evaluator.scripts import SUFFIXES, scripts_of
 from evoring.model.record import SETUP
 from evoring.model.search import ProblemSettings
 
@@ -98,6 +99,7 @@ class Inputs:
         self._data: dict[str, State] = {}  # as first read
         self._named: dict[str, State | None] = {}  # that Python has not opened; see `_look_at_named`
         self._looks_left: dict[str, int] = {}  # at those that the problem's own source names
+        self._only_named: set[str] = set()  # any of which may be another program's log
         self._outputs: set[str] = set()
         self._digests: dict[tuple[str, State | None], str] = {}
         self._follower: Callable[[str, State | None], None] | None = None
@@ -118,12 +120,12 @@ class Inputs:
         state = (os.uname(), sys.version, self._environment, settings.threads, self.code, sorted(files.items()))
         self._latest = (setup := SETUP + digest(state),)
         self._setup, options = setup, ascii(settings.options).encode()
-        scripts = contents.scripts_of([options, *users.values()]) - files.keys() - written
-        quoted = {*contents.quoted_files(b"".join([options, *sources.values()]))}
-        indirect = {*contents.quoted_files(b"".join(map(contents.read, scripts)))}
+        scripts = scripts_of({"": options} | users) - files.keys() - written
+        quoted = _quoted_data([options, *sources.values()])
+        indirect = _quoted_data(map(contents.read, scripts))
         for path in (quoted | indirect) - scripts - files.keys() - written:
             self._named[path] = state_of(path)
-        self._looks_left = dict.fromkeys(quoted, 2)
+        self._looks_left, self._only_named = dict.fromkeys(quoted, 2), set(self._named)
         for path in sorted((quoted | indirect | scripts) - written):
             if path in files:
                 self._data[path] = files[path]
@@ -237,6 +239,7 @@ class Inputs:
                 path = importlib.util.source_from_cache(path) if path.endswith(".pyc") and not use[1] else path
                 self._scripts.discard(path)  # what is imported stays as it was
                 self._named.pop(path, None)
+                self._only_named.discard(path)
                 self._note(path, use[1])
 
     def _note(self, path: str, writes: bool) -> None:
@@ -252,8 +255,12 @@ class Inputs:
     def _tell(self, path: str, state: State | None) -> None:
         first = self._torn.get(path) or self._opened.get(path)
         is_input = self._follower and (path in self._data or (first and self._is_input(path, first)))
-        if self._follower and is_input and self._is_data(path):
+        if self._follower and is_input and self._is_data(path) and path not in self._only_named:
             self._follower(path, None if path in self._outputs else state)
+
+
+def _quoted_data(sources: Iterable[bytes]) -> set[str]:
+    return {path for path in contents.quoted_files(b"".join(sources)) if not path.endswith(SUFFIXES)}
 
 
 def _fingerprint(path: str, state: State) -> bytes:

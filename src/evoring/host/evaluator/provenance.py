@@ -23,15 +23,11 @@ class Entry(msgspec.Struct, array_like=True, frozen=True):
     name: str
     state: State | None = None  # None: the problem writes it
     digest: str = ""
-    host: str = ""
 
     def holds(self) -> bool:
-        """Another machine's copy has another time, so only its contents can tell."""
+        """A copy has another time, as when a job stages its data at each start, so only its contents can tell."""
         now = state_of(self.name)
-        if now is None or now == self.state:
-            return True
-        can_tell = now[0] <= PIECES * PIECE_BYTES or self.host != os.uname().nodename
-        return can_tell and self.digest == _digest(self.name, now)
+        return now is None or now == self.state or self.digest == _digest(self.name, now)
 
 
 def follow(checkpoints: Checkpoints, inputs: Inputs) -> None:
@@ -51,7 +47,7 @@ def follow(checkpoints: Checkpoints, inputs: Inputs) -> None:
     def note(path: str, state: State | None) -> None:
         if checkpoints.is_open and len(entries) < 2 * LATE_FILES:
             name = portable_name(path)
-            enter(Entry(name, state, _digest(name, state), os.uname().nodename) if state else Entry(name))
+            enter(Entry(name, state, _digest(name, state)) if state else Entry(name))
 
     enter(code)
     inputs.follow(note)
