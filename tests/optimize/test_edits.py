@@ -86,7 +86,9 @@ def test_an_edited_search_keeps_the_scores_that_hold_and_no_others(capfd):
 
     space = SPACE | {"gain": Float(1, 2)}
     added = search(with_a_gain, space, start_from=first.dir, defaults={"gain": 1})
-    assert scores(first).items() <= scores(added).items() and len(added.top) == 40 and added.evaluations == 20
+    with_gain_1 = {each.structure["x"]: each.fitness for each in added.top if each.structure["gain"] == 1}
+    assert scores(first).items() <= with_gain_1.items()  # a child may keep its parent's x, and change the gain
+    assert len(added.top) == 40 and added.evaluations == 20
     for dir, defaults in {"unknown": None, "mistaken": {"gain": 2}}.items():
         capfd.readouterr()
         result = search(with_a_gain, space, start_from=first.dir, defaults=defaults, dir=dir)
