@@ -8,7 +8,7 @@ on its commit: `evoring simulate --random 1 --seed SEED --timeline`, with `--ela
 On `35cc440`, 9 of 29,827 seeds with a fixed roster fail (from 42500000), and 12 of 30,000 with `--elastic` (from 42000000). None is unjudged. The checker was corrected about 60
 times since `b69b13e`, in both directions, so the fall from 1 in 1,000 and 1 in 440 is not all the ring's.
 
-These are traced on that code, and mended in the ring, each with a scripted test. No campaign of that size has run since.
+These are traced on that code, and mended in the ring, each with a scripted test. Each seed passes on that code with only its own fix added. No campaign of that size has run since.
 
 | Seeds | Promise | Cause |
 |---|---|---|
@@ -29,7 +29,7 @@ These are open:
 | 42009284, 42022121 | After the finish exactly half of the members are up, and `retire` is refused, as P7 has it. The refusal names `recover`. The simulated operator does not follow it, and the audit demands the retirement. Only the first was read |
 | 42507189 | A lone peer comes back on a disk from before two epochs. Nobody is left to know of them, and the checker demands them. From one reading of the timeline |
 | 42000125 | An applicant and its twin, whose disk is full, wait for the start together. The first exits in the instant that the ring is founded, and so loses nothing. `_incumbent` does not ask whether the other can store |
-| 42512890, 42521247, 42524312 | Too few ranks are exact in a run's first 13 s. Not traced |
+| 42512890, 42521247, 42524312 | Too few ranks are exact in a run's first 13 s. In the first, results of 15 peers with 34 evaluators each were overdue in outboxes from 6.9 s to 10.1 s, so the ring was right to be unsure. Why delivery lagged is not traced, nor are the other two |
 | 42502938 | A `top` is not answered in time under seven overlapping faults of the network, with up to 40% loss each. Not traced |
 
 Two things were tried last, and have only this campaign behind them: a pause when two hubs void each other's shares, which has no test of its own, and polls for a peer whose clock is ahead.
