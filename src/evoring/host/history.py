@@ -82,7 +82,9 @@ def _paths(folder: Path, pattern: str) -> dict[str, Path]:
 def _size_of(path: Path) -> int:
     if path.name.endswith(SEGMENT):
         with path.open("rb") as file:  # gzip ends with the length of what it holds
-            return int.from_bytes(os.pread(file.fileno(), 4, max(0, path.stat().st_size - 4)), "little")
+            size = int.from_bytes(os.pread(file.fileno(), 4, max(0, path.stat().st_size - 4)), "little")
+            # One that is cut short ends with anything. Any whole copy is then larger, and takes its place.
+            return size if size <= 2 * SEGMENT_BYTES else len(_rows_in(file.read())) or 1
     if path.name.endswith(FAILURES):
         return table_size(path.read_bytes())
     return path.stat().st_size if path.name.endswith(_OPEN) else 1
@@ -294,6 +296,7 @@ class HistoryLog(History):
         self._version: str | None = None
         self._code: str | None = None
         self._peer = 0
+        self._last_numbers: dict[int, int] = {}  # by peer
         self._was_refused = False  # the last write
         self._failures: list[Failure] = []
         self._failures_lock = threading.Lock()  # never held across a call to the disk
@@ -323,6 +326,9 @@ class HistoryLog(History):
                 "pruned" if output.pruned is not None else "infeasible" if output.infeasible else "failed"
             )
             row = Evaluation(*head, metrics=output.pruned or {}, outcome=outcome, error=output.error, purpose=purpose)
+        if skipped := max(0, number - 1 - self._last_numbers.get(job.peer, number)):
+            row = msgspec.structs.replace(row, skipped=skipped)
+        self._last_numbers[job.peer] = number
         if purpose == "search" and row.outcome in ("ok", "failed"):
             self._gauge.note(row.outcome == "failed", cost_s)
         before = self._backlog.fullness

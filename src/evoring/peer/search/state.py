@@ -16,6 +16,7 @@ from evoring.peer.ports import Evaluated, Failed, Spooled
 from evoring.peer.quorum.imports import Reach
 from evoring.peer.search.islands import OPEN, Islands
 from evoring.peer.search.retries import Retries
+from evoring.peer.search.tallies import Tallies, Tally
 from evoring.peer.snapshots.manifest import (
     Head,
     IslandStats,
@@ -61,6 +62,7 @@ class State:
         self.losses = Losses()
         self.reported = Watermark()
         self._ctx = ctx
+        self._tallies = Tallies()
         self._vector = VersionVector(Session(ctx.session, 0, 0, 0))
         self._began = ctx.began
         self._step = 0
@@ -72,6 +74,10 @@ class State:
     def vector(self) -> VersionVector:
         current = Session(self._ctx.session, self._ctx.members.mine.incarnation, self._step, self._made, self._began)
         return msgspec.structs.replace(self._vector, current=current)
+
+    @property
+    def _tally(self) -> Tally:
+        return self.failures, self.infeasible, self.pruned
 
     def new_number(self) -> int:
         self._next_number += 1
@@ -127,6 +133,7 @@ class State:
             tuple(sorted(self.submitted)),
             self.pruned,
             to_retry=tuple(to_retry),
+            tallies=self._tallies.by_session(self._tally, stamp.vector),
         )
         settled = min([each.number for each in waiting], default=self._next_number + 1)
         return Snapshot(
@@ -136,10 +143,8 @@ class State:
     def merge(self, snapshot: Snapshot) -> None:
         """Take in a version of this peer's state: the one that it resumes from, or a fork."""
         head = snapshot.manifest.head
+        self.failures, self.infeasible, self.pruned = self._tallies.merge(self._tally, self._vector, head)
         self._descend_from(head.stamp.vector)
-        self.failures = max(self.failures, head.failures)
-        self.infeasible = max(self.infeasible, head.infeasible)
-        self.pruned = max(self.pruned, head.pruned)
         self.imports |= {name: min(left, self.imports.get(name, left)) for name, left in head.imports.items()}
         self._next_number = max(self._next_number, head.last_job + self._job_offset)
         self.adopt(snapshot)
@@ -184,6 +189,7 @@ class State:
         unsaved = {output.job: output for _, output in spool if is_unsaved(output.job)}
         if any(output.job in unsaved and is_unsaved(before) and before not in unsaved for before, output in spool):
             return False
+        before_them = self._tally
         for output in unsaved.values():
             if isinstance(output, Failed):  # its child, if that was saved, is evaluated again
                 self._count_failure(output)
@@ -195,6 +201,7 @@ class State:
                 self.outbox.post(record, late=True)
         self.inherited = [child for child in self.inherited if child.waiting.id in self.children]
         last = manifest.version
+        self._tallies.credit(last.session, before_them, self._tally)
         later = msgspec.structs.replace(
             last, step=last.step + bool(unsaved), evaluations=last.evaluations + len(unsaved)
         )

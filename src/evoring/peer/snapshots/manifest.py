@@ -143,6 +143,7 @@ class Head(Message, frozen=True):
     submitted: tuple[int, ...] = ()  # the jobs of clients that were under way
     pruned: int = 0
     to_retry: tuple[bytes, ...] = ()  # refs; see `search/retries.py`
+    tallies: dict[int, tuple[int, ...]] = msgspec.field(default_factory=dict)  # see `search/tallies.py`
 
 
 class Manifest(Message, frozen=True):

@@ -1,0 +1,52 @@
+"""Each session's failures count once, also when two lines of sessions are merged.
+
+A version has the peer's totals, and the part of each session in its vector. A merge adds what the other version has
+more of each session. Versions of earlier formats have only the totals.
+"""
+
+from operator import add, sub
+
+from evoring.peer.snapshots.manifest import Head, VersionVector
+
+Tally = tuple[int, ...]  # failed, infeasible and pruned evaluations
+NONE: Tally = (0, 0, 0)
+
+
+class Tallies:
+    def __init__(self) -> None:
+        self._earlier: dict[int, Tally] = {}  # by session
+        self._inherited = NONE  # the rest of the total is this session's
+
+    def by_session(self, total: Tally, vector: VersionVector) -> dict[int, Tally]:
+        parts = {each.session: self._earlier.get(each.session, NONE) for each in vector.earlier}
+        parts[vector.current.session] = _minus(total, self._inherited)
+        return {session: part for session, part in parts.items() if any(part)}
+
+    def merge(self, total: Tally, vector: VersionVector, other: Head) -> Tally:
+        """The new total. The vector is that from before the merge."""
+        merged, theirs = total, other.stamp.vector
+        for each in (*theirs.earlier, theirs.current):
+            if not vector.includes(each):
+                known = self._earlier.get(each.session, NONE)
+                self._earlier[each.session] = part = _most(known, other.tallies.get(each.session, NONE))
+                merged = _plus(merged, _minus(part, known))
+        merged = _most(merged, (other.failures, other.infeasible, other.pruned))
+        self._inherited = _plus(self._inherited, _minus(merged, total))
+        return merged
+
+    def credit(self, session: int, before: Tally, after: Tally) -> None:
+        """The total has grown by work of an earlier session."""
+        self._earlier[session] = _plus(self._earlier.get(session, NONE), _minus(after, before))
+        self._inherited = _plus(self._inherited, _minus(after, before))
+
+
+def _plus(one: Tally, other: Tally) -> Tally:
+    return tuple(map(add, one, other))
+
+
+def _minus(one: Tally, other: Tally) -> Tally:
+    return tuple(map(sub, one, other))
+
+
+def _most(one: Tally, other: Tally) -> Tally:
+    return tuple(map(max, one, other))

@@ -1,0 +1,28 @@
+"""What a torn file of the history is taken to hold."""
+
+import gzip
+
+import pytest
+
+from evoring.host.history import SEGMENT_BYTES, find, sizes
+from evoring.model.errors import Unsure
+from tests.host.test_history import session
+
+NAME = "0-1.jsonl.gz"
+
+
+def test_a_file_that_is_cut_short_passes_for_no_large_one_and_is_refilled(tmp_path):
+    rows = b"".join(b"%d\n" % number for number in range(5000))
+    whole = gzip.compress(rows)
+    cut = next(at for at in range(len(whole) // 2, len(whole)) if whole[at - 1] >= 128)
+    (tmp_path / NAME).write_bytes(whole[:cut])
+    assert sizes(tmp_path) == {NAME: 1}
+    with pytest.raises(Unsure):
+        session(tmp_path, lambda log: log.keep(NAME, 1, gzip.compress(rows[1:])))
+    assert session(tmp_path, lambda log: log.keep(NAME, 0, whole)) == len(rows)
+    assert gzip.decompress(find(tmp_path, NAME)[NAME]) == rows
+
+
+def test_a_file_that_really_is_large_has_its_size(tmp_path):
+    (tmp_path / NAME).write_bytes(gzip.compress(bytes(3 * SEGMENT_BYTES)))
+    assert sizes(tmp_path) == {NAME: 3 * SEGMENT_BYTES}
