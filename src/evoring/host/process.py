@@ -39,6 +39,7 @@ def run_peer(
     """
     for signal_number in (signal.SIGTERM, signal.SIGINT):
         signal.signal(signal_number, lambda *_: sys.exit(0))  # until there is something to save
+    signal.pthread_sigmask(signal.SIG_UNBLOCK, [signal.SIGINT])  # a launcher starts its peers with it blocked
     gc.set_threshold(YOUNG_OBJECTS)
     # Importing aiohttp loads the system's certificates twice, for a client that a peer never uses. Workers inherit
     # `os.environ`, which this leaves alone.

@@ -1,8 +1,10 @@
 """One peer as a process of this machine."""
 
+import signal
 import subprocess
 import sys
 from collections.abc import Mapping, Sequence
+from contextlib import ExitStack
 from dataclasses import dataclass
 from pathlib import Path
 
@@ -36,9 +38,12 @@ def spawn(
     """Start a peer that appends its output to `log`.
 
     It gets a session of its own and no pipe, so it outlives whoever started it, and Ctrl-C does not reach it.
+    A SIGINT waits until `run_peer` takes it, since Python that is interrupted in its imports may end in any way.
     """
     log.parent.mkdir(parents=True, exist_ok=True)
-    with log.open("ab") as output:
+    with log.open("ab") as output, ExitStack() as held:
+        mask = signal.pthread_sigmask(signal.SIG_BLOCK, [signal.SIGINT])
+        held.callback(signal.pthread_sigmask, signal.SIG_SETMASK, mask)
         return subprocess.Popen(
             command.argv(),
             stdin=subprocess.DEVNULL,
