@@ -10,4 +10,4 @@
 
 **Test** `tests/host/test_signals.py`.
 
-**Cost** A failure takes 50 ms longer in a worker that has run programs. Such a worker's result is made again after a signal to the whole job, even if its program had coped. A worker that gets SIGKILL, as from the kernel when memory runs out, still fails its structure, which may be the cause.
+**Cost** A failure takes 50 ms longer in a worker that has run programs. An evaluation that signals its own group [paid much more](evaluation-that-signals-its-group-waits-five-seconds.md). Such a worker's result is made again after a signal to the whole job, even if its program had coped. A worker that gets SIGKILL, as from the kernel when memory runs out, still fails its structure, which may be the cause.

@@ -29,6 +29,7 @@ MEASURE_EVERY_S = 10.0
 SIGNAL_S = 0.5  # for the peer to pass on a signal that has already ended a process of the evaluation
 PROGRAM_S = 0.05  # the same, for one without checkpoints, which may be quick and fail often
 NOTICE_S = 5.0  # the same, once the signal has come here too
+NOTICE_SHARE = 0.1  # of an evaluation's time, in place of that, if evaluations signal their own group
 SLOWER_STEP = 1.5  # than the slowest so far
 
 
@@ -165,6 +166,7 @@ class Trials:
         self.settings, self.shared = settings, protocol.trial_fields(words)
         self.vet, self.was_signalled = vet, False
         self._pid = os.getpid()
+        self._false_alarm_at = -math.inf  # the last signal that no notice followed
         self._loading_programs = _ended_programs()
         self.subject: tuple[bytes, bytes | None, str] | None = None  # id, structure and the suffix of its folder
         self.current: Trial | None = None
@@ -196,8 +198,12 @@ class Trials:
             return False
         wait_s = 0.0 if isinstance(error, Pruned) else SIGNAL_S if self.shared.saves else PROGRAM_S * runs_programs
         began = time.monotonic()
-        while not self.shared.deadline and time.monotonic() < began + (NOTICE_S if self.was_signalled else wait_s):
+        notice_s = max(wait_s, min(NOTICE_S, NOTICE_SHARE * (began - self._false_alarm_at)))
+        while not self.shared.deadline and time.monotonic() < began + (notice_s if self.was_signalled else wait_s):
+            self.shared.reports += 1  # this wait is no part of the timeout
             time.sleep(PROGRAM_S / 10)
+        if self.was_signalled:
+            self._false_alarm_at = time.monotonic()
         self.was_signalled = bool(self.shared.deadline)
         return bool(self.shared.deadline)
 

@@ -1,0 +1,36 @@
+"""An evaluation may end its helpers by signalling its own group. No notice follows that."""
+
+import contextlib
+
+from evoring.host.evaluator.child import WorkerProcess
+from evoring.host.evaluator.pool import WorkerPool
+from evoring.host.evaluator.trial import NOTICE_S
+from evoring.model.search import ProblemSettings
+from evoring.peer.ports import Evaluated
+from tests.host.test_trial import collect, job, on_uvloop
+
+PROBLEM = """
+import subprocess
+import evoring
+
+class Tidy:
+    random = breed = print
+
+    def evaluate(self, job, parents):
+        subprocess.run(["sh", "-c", "trap '' TERM; kill 0"], check=True)
+        return evoring.Result(1.0)
+"""
+
+
+@on_uvloop
+async def test_it_does_not_time_out_and_waits_for_a_notice_only_once(tmp_path):
+    (tmp_path / "tidy.py").write_text(PROBLEM)
+    settings = ProblemSettings(factory="tidy:Tidy", directory=str(tmp_path), timeout_s=NOTICE_S - 0.5)
+    process = WorkerProcess(settings, {})
+    with contextlib.closing(WorkerPool([process], process.wait_until_loaded(), tmp_path / "spool")) as pool:
+        outputs = []
+        for number in range(4):
+            pool.submit([job(number + 1)])
+            outputs += await collect(pool, 1)
+            assert isinstance(outputs[-1], Evaluated), outputs[-1]
+    assert min(each.seconds for each in outputs[1:]) < outputs[0].seconds / 2
