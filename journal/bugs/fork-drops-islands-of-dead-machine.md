@@ -12,6 +12,6 @@
 
 **Cost** Such a fork does not finish until an operator runs `evoring configure 'fork.without=[ID]'`. If a machine merely joins late, its islands are imported by its holders too.
 
-A damaged folder had the same fault: what could not be read was left out, though its holders had it. Their copies are now imported too (`test_the_copies_make_up_for_a_folder_that_is_damaged`).
+A damaged folder had the same fault: what could not be read was left out, though its holders had it. Their copies are now imported too (`test_the_copies_make_up_for_a_folder_that_is_damaged`). Both held only [while the holders stayed](leavers-take-the-import-of-copies-with-them.md).
 
 The finder also missed 38 of 119 members of a peer that had been retired first. That is selection. In a rerun, 23 of the 24 missing were on the old islands that were imported, and each new open island was full, with 200 members. A full island drops only its worst.

@@ -10,4 +10,4 @@
 
 **Test** `test_an_outage_while_results_are_scored_again_fails_none` in `tests/peer/test_imports.py`.
 
-**Cost** A result that really fails costs two evaluations, and two of the reference. A noisy problem has no reference, so it gets only the second try.
+**Cost** A result that really fails costs two evaluations, and two of the reference. A noisy problem has no reference. The second try alone proved [no protection](short-outage-empties-a-fork.md).

@@ -1,6 +1,8 @@
 """`evoring fork`."""
 
+import sqlite3
 from collections.abc import Sequence
+from contextlib import suppress
 from pathlib import Path
 from typing import Annotated
 
@@ -109,7 +111,7 @@ def describe(run: Run, old: Path | None) -> str:
 def _count_results(run: Run, old: Path) -> int:
     ids: set[bytes] = set()
     for folder in folders.data_folders(old):
-        with opened(folder, run.fork) as results:
+        with suppress(OSError, sqlite3.Error), opened(folder, run.fork) as results:  # the import waits for such a one
             ids.update(item.id for item in results.items)
     return len(ids)
 

@@ -38,6 +38,7 @@ class Intake:
         self.progress = node.state.imports
         self._node = node
         self._changed = asyncio.Event()
+        self._results_before = self._results()
         self._submitted: dict[bytes, None] = {}
         node.register.listeners += [self._changed.set, self._heed_a_stop]
 
@@ -55,6 +56,11 @@ class Intake:
         if self._node.state.is_importing != is_importing:
             self._node.state.is_importing = is_importing
             self._node.termination.look()
+
+    @property
+    def can_tell_an_outage(self) -> bool:
+        """Whether the evaluator has a result that it could repeat."""
+        return self.run.reference.record() is not None or self._results() > self._results_before
 
     @property
     def is_open(self) -> bool:
@@ -166,6 +172,10 @@ class Intake:
     async def save(self) -> None:
         self._node.replicator.changed()
         await self._node.replicator.flush()
+
+    def _results(self) -> int:
+        state = self._node.state
+        return state.evaluations - state.failures - state.infeasible
 
     def _held(self, id: bytes) -> Record | None:
         state = self._node.state

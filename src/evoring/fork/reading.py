@@ -51,6 +51,7 @@ class Reader:
         self._evaluation_works = evaluation_works
         self._evaluators = asyncio.Semaphore(2 * intake.slots)
         self._counts = Counter[str]()
+        self._waiting, self._waits = asyncio.Lock(), itertools.count()
         self._same_code: str | None = None  # the hash of the problem's code, if scores that it gave are kept
 
     @asynccontextmanager
@@ -83,7 +84,7 @@ class Reader:
     async def _probe(self, old: OldResults) -> str | None:
         problem, code = self._intake.run.problem, None
         for probe in await self._source.call(old.probes):
-            found = await self._score_again(probe)
+            found = await self._score_again(probe, is_probe=True)
             if found is None or not (problem.noisy or is_close(found.fitness, probe[0].fitness, problem.tolerance)):
                 return None
             code = origin.code if (origin := found.open().origin) else None
@@ -114,15 +115,20 @@ class Reader:
         self._counts[outcome] += 1
         self._counts["kept"] += is_kept and outcome != "known"
 
-    async def _score_again(self, old: tuple[Record, ...]) -> Record | None:
+    async def _score_again(self, old: tuple[Record, ...], is_probe: bool = False) -> Record | None:
         """The data may be away. So a result has failed only if it does so twice in a row while others evaluate."""
         failures = 0
-        async with self._evaluators:
-            while failures < 2:
+        while failures < 2:
+            async with self._evaluators:
                 found = await self._intake.evaluate(old[0].id, old[0].open().structure, old)
                 if isinstance(found, Record) or found.infeasible:
                     return found if isinstance(found, Record) else None
-                failures = 0 if await self._outlast_an_outage(found.error) else failures + 1
+                if is_probe or self._intake.can_tell_an_outage:  # a probe that fails costs no result
+                    failures = 0 if await self._outlast_an_outage(found.error) else failures + 1
+                    continue
+            async with self._waiting:  # until something evaluates, the results take turns to try
+                if not self._intake.can_tell_an_outage:
+                    await self._pause(found.error, next(self._waits))
         return None
 
     async def _outlast_an_outage(self, error: str) -> bool:
@@ -130,6 +136,9 @@ class Reader:
         for tries in itertools.count():
             if await self._evaluation_works():
                 break
-            self._intake.log("import_waits", error=f"evaluations fail: {error}")
-            await asyncio.sleep(min(1 + tries**2 / 2, LONGEST_PAUSE_S))
+            await self._pause(error, tries)
         return tries > 0
+
+    async def _pause(self, error: str, tries: int) -> None:
+        self._intake.log("import_waits", error=f"evaluations fail: {error}")
+        await asyncio.sleep(min(1 + tries**2 / 2, LONGEST_PAUSE_S))

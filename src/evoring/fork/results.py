@@ -16,11 +16,13 @@ from evoring.model.search import Fork
 from evoring.peer.archive.budget import charge
 from evoring.peer.membership import peerset
 from evoring.peer.membership.config import KEYS, Config
+from evoring.peer.ports import DiskDamaged
 from evoring.peer.quorum import stored
 from evoring.peer.snapshots.manifest import EMPTY_SLOT
 from evoring.peer.snapshots.store import read_everything
 from evoring.peer.storage import archive, blobs, schema
 from evoring.peer.storage.archive import Retention
+from evoring.peer.storage.errors import translate
 from evoring.peer.storage.salvage import salvage
 from evoring.results.collect import untouched
 
@@ -126,9 +128,9 @@ def opened(folder: Path, fork: Fork, copy_of: int | None = None) -> Iterator[Old
         try:
             schema.verify(connection)
             results = OldResults(connection, fork, me, copy_of)
-        except sqlite3.OperationalError:  # the disk fails, which may pass
-            raise
-        except (sqlite3.DatabaseError, UnicodeDecodeError):
+        except (sqlite3.DatabaseError, UnicodeDecodeError) as error:
+            if isinstance(error, sqlite3.Error) and not isinstance(translate(error), DiskDamaged):
+                raise  # the disk fails, which may pass
             salvage(connection, rescued := held.enter_context(closing(sqlite3.connect(""))))
             results = OldResults(rescued, fork, me, copy_of)
             results.is_damaged = True

@@ -117,6 +117,7 @@ class Check:
         self._margins = Margins()
         self._deviation = 0.0  # of the last repeat that agreed
         self._own = Samples()  # of this process, so that no processor's rounding is in their repeats
+        self._latest: list[Sample] = []  # a noisy problem has no other to show that it evaluates
         self._noise_sought_at = math.inf  # the size of the best then
         self._confirmed = 0
         self._unchecked_s = 0.0
@@ -184,6 +185,7 @@ class Check:
 
     def note(self, result: Evaluated, parents: Sample) -> bool:
         """For every result that is handed over. Whether it is time for `recheck`."""
+        self._latest = [(result.record, *parents)]
         if self._problem.noisy:
             return False
         record = result.record
@@ -217,7 +219,7 @@ class Check:
 
     async def works(self, worker: Subject) -> bool:
         """Whether a structure that has been evaluated before still can be."""
-        typical = self._typical()
+        typical = self._typical() or self._latest
         return not typical or isinstance(await self._repeat_in_turn(worker, typical[0]), Repeat)
 
     def complain(self, failure: Failed) -> None:
