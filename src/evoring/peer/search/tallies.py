@@ -4,8 +4,6 @@ A version has the peer's totals, and the part of each session in its vector. A m
 more of each session. Versions of earlier formats have only the totals.
 """
 
-from operator import add, sub
-
 from evoring.peer.snapshots.manifest import Head, VersionVector
 
 Tally = tuple[int, ...]  # failed, infeasible and pruned evaluations
@@ -41,11 +39,11 @@ class Tallies:
 
 
 def _plus(one: Tally, other: Tally) -> Tally:
-    return tuple(map(add, one, other))
+    return tuple(a + b for a, b in zip(one, other, strict=True))
 
 
 def _minus(one: Tally, other: Tally) -> Tally:
-    return tuple(map(sub, one, other))
+    return tuple(a - b for a, b in zip(one, other, strict=True))
 
 
 def _most(one: Tally, other: Tally) -> Tally:
