@@ -6,7 +6,7 @@
 
 **Cause.** The hash took `.py` files only from the loading, data only from the problem's folder, and 32 files from evaluations. `init` hashes a slow problem before any evaluation has opened anything. A slow run took an equal hash for proof.
 
-**Fix.** The hash follows the scripts and modules that the source names, and the files that those name, and the worker looks at those scripts at each evaluation. Up to 1,000 files are watched. In a noisy or slow run each peer notes the digests of what its evaluations read; a newcomer asks for them, and a file that differs changes its hash. Founders compare a file when they first read it. A newcomer also repeats a result, unless that takes over 10 minutes. `init` records the hash unless a problem without noise only fails.
+**Fix.** The hash follows the scripts and modules that the source names ([at first too few](machine-with-other-model-package-passes.md), and [too many](editing-an-unrelated-script-stops-a-noisy-run.md)), and the files that those name, and the worker looks at those scripts at each evaluation. Up to 1,000 files are watched. In a noisy or slow run each peer notes the digests of what its evaluations read; a newcomer asks for them, and a file that differs changes its hash. Founders compare a file when they first read it, though [at first not one that arrived late](data-that-arrives-late-is-never-compared.md). A newcomer also repeats a result, unless that takes over 10 minutes. `init` records the hash unless a problem without noise only fails.
 
 **Test.** `tests/ring/test_noisy_inputs.py` and `tests/peer/test_check_blind_spots.py`.
 

@@ -10,4 +10,4 @@
 
 **Test.** `tests/ring/test_noisy_inputs.py`: `test_the_problems_own_log_locks_nobody_out`.
 
-**Cost.** A `stat` of each such file for each evaluation. A log is still taken for data until an evaluation has ended. Data that only a script names and reads, and that is edited under a running peer, is taken for an output.
+**Cost.** A `stat` of each such file for each evaluation. A log is still taken for data until an evaluation has ended, unless [`init` saw it grow](log-of-an-earlier-run-keeps-a-noisy-run-from-starting.md). Data that only a script names and reads, and that is edited under a running peer, is taken for an output.

@@ -6,7 +6,7 @@
 
 **Cause.** It compared only the declared `identity`.
 
-**Fix.** It compares the hash, as a peer does. If that differs it evaluates one leader, which shows the problem's outputs and, without noise, whether the edit matters. Then it refuses.
+**Fix.** It compares the hash, as a peer does. If that differs it evaluates one leader, which shows [most of the problem's outputs](reevaluate-refuses-a-run-for-its-own-output.md) and, without noise, whether the edit matters. Then it refuses.
 
 **Test.** `tests/ring/test_noisy_inputs.py`: `test_reevaluate_refuses_other_code`.
 

@@ -9,6 +9,7 @@ from cyclopts import Parameter, validators
 from evoring.cli import words
 from evoring.cli.target import ANY, Json, Partial, RunFile, Target, offering_partial
 from evoring.cli.terminal import print_json, say, warn
+from evoring.launch.folder import RingFolder
 from evoring.model import limits
 from evoring.model.export import MANIFEST, REEVALUATED, Averaged, Exported
 from evoring.results.collect import Collected, from_disks, from_ring
@@ -46,7 +47,8 @@ def export(
     """
     run, out = target.load_run(run_file), destination(out)
     collected = collect(run_file, target, data, max(weights_needed(run, top), field_for(reevaluations)), partial)
-    ranking = reevaluate(run, collected.candidates, reevaluations, None, warn) if reevaluations else []
+    disks = known_disks(target, data)
+    ranking = reevaluate(run, collected.candidates, reevaluations, None, warn, disks) if reevaluations else []
     manifest = write_export(run, collected, top, out, ranking)
     if json:
         print_json({"path": str(out)} | msgspec.json.decode((out / MANIFEST).read_bytes()))
@@ -86,6 +88,11 @@ def stopped_disks(target: Target, given: tuple[Path, ...]) -> list[Path]:
     if not given and (folder := target.stopped_folder()):
         return folder.all_data()
     return list(given)
+
+
+def known_disks(target: Target, given: tuple[Path, ...]) -> list[Path]:
+    """Of peers that run, too."""
+    return [*given, *(RingFolder(target.dir).all_data() if target.dir else ())]
 
 
 def _about(average: Averaged) -> str:

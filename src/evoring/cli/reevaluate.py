@@ -5,7 +5,7 @@ from typing import Annotated
 from cyclopts import Parameter, validators
 
 from evoring.cli import words
-from evoring.cli.export import Disks, collect
+from evoring.cli.export import Disks, collect, known_disks
 from evoring.cli.target import ANY, Json, RunFile, Target
 from evoring.cli.terminal import print_json, say, warn
 from evoring.results import reevaluate as reevaluation
@@ -33,7 +33,7 @@ def reevaluate(
     """
     run = target.load_run(run_file)
     collected = collect(run_file, target, data, with_weights=1)
-    ranking = reevaluation.reevaluate(run, collected.candidates, evaluations, workers, warn)
+    ranking = reevaluation.reevaluate(run, collected.candidates, evaluations, workers, warn, known_disks(target, data))
     print_json({"reevaluated": ranking}) if json else say(words.reevaluated(ranking))
     for note in collected.notes:
         warn(note)

@@ -13,12 +13,14 @@ from pathlib import Path
 import msgspec
 from msgspec.structs import replace
 
-from evoring.host.evaluator.check import Repeat, Subject
+from evoring.host.evaluator.check import Passes, Repeat, Subject
 from evoring.host.evaluator.child import WorkerProcess
 from evoring.host.evaluator.devices import environment_of, within_gpus
 from evoring.host.evaluator.hashing import advice_for, hash_for
+from evoring.host.evaluator.memory import recall
 from evoring.host.evaluator.pool import WorkerPool
 from evoring.host.evaluator.probe import check_identity
+from evoring.host.evaluator.protocol import OUTPUT
 from evoring.host.evaluator.seeding import without_seeds
 from evoring.host.resources import allowed_cores
 from evoring.model.candidate import Candidate, Result, Structure, canonical
@@ -35,15 +37,23 @@ Evaluator = Callable[[Sequence[tuple[bytes, Structure]]], list[Output]]  # of st
 
 
 def reevaluate(
-    run: Run, leaders: Sequence[Candidate], budget: int, workers: int | None, report: Callable[[str], None]
+    run: Run,
+    leaders: Sequence[Candidate],
+    budget: int,
+    workers: int | None,
+    report: Callable[[str], None],
+    disks: Sequence[Path] = (),
 ) -> list[Reevaluated]:
-    """The best first. `leaders` are in the archive's order; as many take part as the budget of evaluations allows."""
+    """The best first. `leaders` are in the archive's order; as many take part as the budget of evaluations allows.
+
+    The peers' `disks` say which files the problem writes.
+    """
     measuring = int(budget * MEASURING_SHARE) if budget * MEASURING_SHARE >= 2 else 0
     leaders = leaders[: min(run.archive.size, field_for(budget - measuring))]
     _check(leaders)
     sign, errors = run.problem.sign, list[str]()
     workers = min(workers or max(1, allowed_cores() // run.problem.threads), budget)
-    with evaluators(run, workers, leaders[0]) as evaluate:
+    with evaluators(run, workers, leaders[0], disks) as evaluate:
 
         def sample(indices: list[int]) -> list[float | None]:
             report(f"{len(indices):,} evaluations of the best {len(set(indices)):,}")
@@ -82,13 +92,15 @@ def _check(leaders: Sequence[Candidate]) -> None:
 
 
 @contextmanager
-def evaluators(run: Run, workers: int, leader: Candidate | None = None) -> Iterator[Evaluator]:
+def evaluators(
+    run: Run, workers: int, leader: Candidate | None = None, disks: Sequence[Path] = ()
+) -> Iterator[Evaluator]:
     """Of this machine, outside any ring. With a `leader` of the run, they must have the run's fitness function."""
     numbers = itertools.count()
     with asyncio.Runner() as runner, ExitStack() as held:
         pool = runner.run(_pool(run, workers, held))
         if leader and run.reference.hashes:
-            runner.run(_refuse_another_fitness(run, pool.first_worker, leader))
+            runner.run(_refuse_another_fitness(run, pool.first_worker, leader, disks))
 
         def evaluate(structures: Sequence[tuple[bytes, Structure]]) -> list[Output]:
             jobs = [Evaluate(next(numbers), id, msgspec.json.encode(structure), ()) for id, structure in structures]
@@ -107,15 +119,16 @@ async def _pool(run: Run, workers: int, held: ExitStack) -> WorkerPool:
     return held.enter_context(closing(WorkerPool(processes, identity, spool)))
 
 
-async def _refuse_another_fitness(run: Run, worker: Subject, leader: Candidate) -> None:
+async def _refuse_another_fitness(run: Run, worker: Subject, leader: Candidate, disks: Sequence[Path]) -> None:
     """An evaluation shows which files are the problem's outputs, and, without noise, whether an edit matters."""
-    if (await hash_for(run.reference, {}, worker.hash)).hash in run.reference.hashes:
+    outputs = {name: each for disk in disks for name, each in recall(disk, Passes).files.items() if each == OUTPUT}
+    if (await hash_for(run.reference, outputs, worker.hash)).hash in run.reference.hashes:
         return
     result = Result(leader.fitness, leader.weights)
     again = await worker.repeat((seal(bytes.fromhex(leader.id), canonical(leader.structure), (), result),), 0.0)
     if isinstance(again, Repeat) and again.agrees and not run.problem.noisy:
         return
-    if not (found := await hash_for(run.reference, {}, worker.hash)).hash:
+    if not (found := await hash_for(run.reference, outputs, worker.hash)).hash:
         raise InvalidInput(f"cannot read {', '.join(sorted(set(found.data_files) - found.files.keys()))}")
     if found.hash not in run.reference.hashes:
         raise InvalidInput(f"the problem's code or data is not the run's. {advice_for(found.hash)}")

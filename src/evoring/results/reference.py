@@ -1,14 +1,16 @@
 """What `init` learns by evaluating a problem: its identity, the size of a candidate, and the run's reference."""
 
 import asyncio
+import os
 import time
 from contextlib import suppress
 
 from msgspec.structs import replace
 
 from evoring.host.evaluator.check import TRIES
+from evoring.host.evaluator.contents import State, state_of
 from evoring.host.evaluator.pool import WorkerPool
-from evoring.host.evaluator.protocol import Hash, Hashed
+from evoring.host.evaluator.protocol import OUTPUT, Hash, Hashed
 from evoring.host.resources import peak_memory
 from evoring.model.errors import InvalidInput
 from evoring.model.search import SLOW_REFERENCE_S, ProblemSettings, Reference, Run
@@ -29,8 +31,12 @@ async def _with_reference(run: Run) -> Run:
     async with one_evaluator(run.problem) as (pool, process):
         run = replace(run, identity=process.loaded.identity)
         hashed = await pool.first_worker.hash(Hash(None))  # now, as the worker may be busy for hours
+        before = _states(run.problem, hashed)
         outputs, is_slow = await _some_outputs(pool)
-        hashed = hashed if is_slow else await pool.first_worker.hash(Hash(None))
+        if not is_slow:
+            hashed = await pool.first_worker.hash(Hash(None))
+        elif written := {name for name, state in _states(run.problem, hashed).items() if state != before[name]}:
+            hashed = await _without(written, run.problem, hashed)
         if not (results := [each for each in outputs if isinstance(each, Evaluated)]):
             # A problem that only fails has yet to be mended, so its hash is the run's only if nothing else can be.
             is_sound = is_slow or run.problem.noisy or any(getattr(each, "infeasible", False) for each in outputs)
@@ -44,6 +50,18 @@ async def _with_reference(run: Run) -> Run:
         structure = body.structure.decode()
         reference = replace(reference, structure=structure, fitness=result.record.fitness, weights=weights)
     return replace(run, reference=reference)
+
+
+def _states(settings: ProblemSettings, hashed: Hashed) -> dict[str, State | None]:
+    return {name: state_of(os.path.join(settings.directory, name)) for name in hashed.files}
+
+
+async def _without(written: set[str], settings: ProblemSettings, hashed: Hashed) -> Hashed:
+    """An unfinished evaluation has written those files, and its worker is still busy."""
+    files = hashed.files | dict.fromkeys(written, OUTPUT)
+    data_files = tuple(name for name in hashed.data_files if name not in written)
+    async with one_evaluator(settings) as (pool, _):
+        return replace(await pool.first_worker.hash(Hash(data_files, (), files)), files=files)
 
 
 def _reference(hashed: Hashed, seconds: float) -> Reference:

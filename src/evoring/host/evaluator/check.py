@@ -25,7 +25,7 @@ from typing import NoReturn, Protocol
 
 import msgspec
 
-from evoring.host.evaluator.hashing import Digests, advice_for, hash_for, with_news
+from evoring.host.evaluator.hashing import Digests, advice_for, announce, hash_for, with_news
 from evoring.host.evaluator.inputs import LATE_FILES, Fingerprints, changed, is_torn, last_states
 from evoring.host.evaluator.margins import Margins
 from evoring.host.evaluator.problem import is_close
@@ -119,6 +119,7 @@ class Check:
         self._own = Samples()  # of this process, so that no processor's rounding is in their repeats
         self._latest: list[Sample] = []  # a noisy problem has no other to show that it evaluates
         self._noise_sought_at = math.inf  # the size of the best then
+        self._compared: Digests = {}  # files that have been read here, and were the run's
         self._confirmed = 0
         self._unchecked_s = 0.0
         self._saved_at, self._is_saved = -math.inf, True
@@ -148,6 +149,8 @@ class Check:
             async with self._turn:
                 if not self.trusts(inputs):
                     inputs = await self._examine(worker, inputs)
+        if self._notes_files:
+            await announce(self._run.files | self._passes.files, worker.hash)
         if self._notes_files and not set(inputs) <= set(self._passes.fingerprints):
             async with self._turn:
                 if not await self._has_the_rings_files(worker):
@@ -294,12 +297,15 @@ class Check:
     async def _has_the_rings_files(self, worker: Subject) -> bool:
         """Notes those that an evaluation has read for the first time. Founders could not compare them before."""
         known = self._run.files | self._passes.files
-        seen = (await worker.hash(Hash((), given=known))).files
+        outputs = {name: each for name, each in known.items() if each == OUTPUT}
+        seen = (await worker.hash(Hash((), given=self._compared | outputs))).files
         within_s = SURVEY_S if self._passes.files else PATIENCE_S
         for answer in await self.network.survey(within_s) if seen.keys() - known else ():
             self._note_files(answer.files)
         self._note_files(seen)
-        return all(self._passes.files.get(name, each) in (each, OUTPUT) for name, each in seen.items())
+        known = self._run.files | self._passes.files
+        self._compared |= {name: each for name, each in seen.items() if known[name] in (each, OUTPUT)}
+        return seen.keys() <= self._compared.keys()
 
     async def _hash(self, worker: Subject) -> Hashed:
         for failures in itertools.count(1):

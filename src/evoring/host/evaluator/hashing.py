@@ -27,6 +27,11 @@ async def hash_for(reference: Reference, noted: Digests, ask: Callable[[Hash], A
     return replace(found, hash=digest([found.hash, *differing], 8).hex()) if found.hash and differing else found
 
 
+async def announce(known: Digests, ask: Callable[[Hash], Awaitable[Hashed]]) -> None:
+    """Tells a worker the run's inputs, or it would take one that arrives during an evaluation for an output."""
+    await ask(Hash((), tuple(name for name, each in known.items() if each != OUTPUT), known))
+
+
 def with_news(reference: Reference, noted: Digests, seen: Digests) -> Digests:
     """A file keeps the digest with which it was first seen, unless it turns out to be an output."""
     known = reference.files.keys() | noted.keys()

@@ -100,6 +100,9 @@ class Inputs:
         self._named: dict[str, State | None] = {}  # that Python has not opened; see `_look_at_named`
         self._looks_left: dict[str, int] = {}  # at those that the problem's own source names
         self._only_named: set[str] = set()  # any of which may be another program's log
+        self._updated: dict[str, State | None] = {}  # as they were when first opened for update
+        self._made: set[str] = set()  # by earlier evaluations
+        self._expected: set[str] = set()  # inputs of the run, however new they are here
         self._outputs: set[str] = set()
         self._digests: dict[tuple[str, State | None], str] = {}
         self._follower: Callable[[str, State | None], None] | None = None
@@ -107,6 +110,7 @@ class Inputs:
         sys.addaudithook(self._audit)
 
     def loaded(self, settings: ProblemSettings) -> Fingerprints:
+        self._look_at_updated()
         written, files = self._written, self._take()
         package = sys.modules[settings.factory.partition(":")[0].partition(".")[0]]
         home = tuple(getattr(package, "__path__", [package.__file__ or ""]))
@@ -147,6 +151,7 @@ class Inputs:
 
     def hash(self, request: Hash) -> Hashed:
         """This reads all the data, so it is asked for only if a fingerprint is new."""
+        self._expected.update(map(os.path.abspath, request.others or ()))
         now = {path: state_of(path) for path in self._data}
         read = [path for path in now.keys() - self._outputs if self._is_data(path) and now[path] == self._data[path]]
         names = sorted(map(portable_name, read))
@@ -174,6 +179,7 @@ class Inputs:
     def fingerprints(self) -> Fingerprints:
         """After an evaluation."""
         self._look_at_scripts()
+        self._look_at_updated()
         if self._named and self.began < math.inf:
             self._look_at_named()
         if not (self._opened or self._written):
@@ -194,7 +200,7 @@ class Inputs:
         return (self._setup, *earlier, *self._latest[1:]) if earlier else self._latest
 
     def _is_input(self, path: str, state: State) -> bool:
-        is_old = state[1] < (self.began - FILE_CLOCK_S) * 1e9
+        is_old = path in self._expected or state[1] < (self.began - FILE_CLOCK_S) * 1e9
         return path in self._late or (is_old and not path.startswith(_PYTHON) and len(self._late) < LATE_FILES)
 
     def _is_data(self, path: str) -> bool:
@@ -228,9 +234,18 @@ class Inputs:
             elif now != state or left:
                 self._named.pop(path, None)
 
+    def _look_at_updated(self) -> None:
+        for path, state in tuple(self._updated.items()):
+            if state_of(path) != state:
+                self._note(path, writes=True)
+                del self._updated[path]
+
     def _take(self) -> dict[str, State]:
         opened, written, self._opened, self._written = self._opened, self._written, {}, set()
-        self._outputs |= written & self._data.keys()
+        self._outputs |= (written & self._data.keys()) | (written & self._expected)
+        self._outputs |= set(filter(self._is_data, self._made & (opened.keys() - written)))  # a cache
+        if len(self._made) < LATE_FILES:
+            self._made |= written
         return {path: state for path, state in opened.items() if path not in written}
 
     def _audit(self, event: str, arguments: tuple[object, ...]) -> None:
@@ -240,7 +255,9 @@ class Inputs:
                 self._scripts.discard(path)  # what is imported stays as it was
                 self._named.pop(path, None)
                 self._only_named.discard(path)
-                self._note(path, use[1])
+                if is_update := _is_update(event, arguments) and len(self._updated) < LATE_FILES and state_of(path):
+                    self._updated.setdefault(path, state_of(path))
+                self._note(path, use[1] and not is_update)
 
     def _note(self, path: str, writes: bool) -> None:
         if writes:
@@ -255,8 +272,15 @@ class Inputs:
     def _tell(self, path: str, state: State | None) -> None:
         first = self._torn.get(path) or self._opened.get(path)
         is_input = self._follower and (path in self._data or (first and self._is_input(path, first)))
-        if self._follower and is_input and self._is_data(path) and path not in self._only_named:
+        may_be_written = state and (path in self._only_named or path in self._updated)
+        if self._follower and is_input and self._is_data(path) and not may_be_written:
             self._follower(path, None if path in self._outputs else state)
+
+
+def _is_update(event: str, arguments: tuple[object, ...]) -> bool:
+    """Mode "r+", in which data is often mapped and only read."""
+    flags = arguments[2] if event == "open" else None
+    return isinstance(flags, int) and flags & (os.O_ACCMODE | os.O_CREAT | os.O_TRUNC | os.O_APPEND) == os.O_RDWR
 
 
 def _quoted_data(sources: Iterable[bytes]) -> set[str]:
