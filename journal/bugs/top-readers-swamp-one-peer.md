@@ -11,3 +11,5 @@
 **Test.** `tests/peer/test_top_readers.py`, which was written after the fix.
 
 **Cost.** Each peer holds the list of leaders, without their weights.
+
+**Still open.** With all 12 peers and 192 clients on three cores of a loaded machine, 4 of 6 runs still had a `peer_down` or a `token_replaced`, up to three such events in 40 s. That was not traced.
