@@ -16,10 +16,14 @@ pitch search through crashes and passed every check. `evoring bench` prints its 
 | | [Ordering lives](ordering-lives.md) | By boot id and by time, heeding both; since replaced |
 | | [Three wrong answers](wrong-answers.md) | Lives are not ranked; every peer is heard twice; what no protocol can tell |
 | | [Bad disks](bad-disks.md) | A failed read raises; evaluate only while some disk saves |
+| | [Lost disks](lost-disks.md) | A mark tells a copy from the original; with most disks lost, reads wait for `recover` |
+| | [What `resumed` rests on](witness.md) | A count of evaluations beside the database |
 | | [The leaderboard](leaderboard.md) | Two classes in one store |
 | | [The index of the leaders](index-of-leaders.md) | On every peer, merged by each heartbeat's poll |
+| | [The ring's clock](ring-clock.md) | Every message moves it forward, so a peer that slept knows how old its list is |
 | | [Epochs](epochs.md) | Paxos inside the register; ids by agreement; leaving by ordinary repair |
 | | [Forks](forks.md) | Old results enter a running peer as its own do |
+| | [What a fork owes](what-a-fork-owes.md) | Every old folder is read or given up before the finish |
 | | [Congestion](congestion.md) | A window of bytes on archive entries |
 | | [Overload](overload.md) | Timeouts follow measured round trips; no fall-back costs O(N) for every peer |
 | | [Aged disks](aged-disks.md) | A poll passes on only what can rank |
@@ -27,6 +31,7 @@ pitch search through crashes and passed every check. `evoring bench` prints its 
 | | [Token termination](token-termination.md) | Durable done reports, gathered by the token's holder |
 | | [One fitness](one-fitness.md) | Test the evaluator against a reference; a vote on results failed |
 | | [The budget](budget.md) | Shares from a hub that first freezes the peers; credits for former members |
+| | [The stall rule](stall-rule.md) | A count for each place on the ring; every awaited peer confirms |
 | | [Twins](twins.md), [a bug stops the peer](crash-on-a-bug.md) | The incumbent wins; exit without saving |
 | Trade-offs | [Claims](claims.md) | The owner alone, with no hand-over, and its ids on disk |
 | | [The third copy](third-copy.md) | Wait for a holder, unless the other two are neighbours |
@@ -44,7 +49,8 @@ pitch search through crashes and passed every check. `evoring bench` prints its 
 | | [Runs at full size](six-hundred.md) | Every full-size run, and what differed |
 | | [Against Ray](against-ray.md) | The same cores, costs and crashes |
 | | [Earlier figures](earlier-figures.md) | The tables for 512 cores, and for growing and shrinking |
-| Proof | [Bugs](bugs.md) | Every bug found, how, and where the first design was wrong |
+| Proof | [Bugs, one by one](bugs/README.md) | How each showed, its cause, its fix and its test |
+| | [Earlier bugs](bugs.md) | What testing found first, and where the first design was wrong |
 | | [The agreement, enumerated](agreement-checked.md) | The real code under a small model; three flaws and two limits |
 | | [Open failures](open-failures.md) | What 30,000 random scenarios found, and what is not fixed |
 | | [Scenarios that could not fail](harder-scenarios.md) | Wide peers, long evaluations, finite spaces and wrong machines, and what they found |

@@ -1,0 +1,221 @@
+# Bugs
+
+One file for each bug, worst kind first. [An earlier list](../bugs.md) has those that testing found before, and [another page](../open-failures.md) the failures that are open.
+
+## Lost data and leaked secrets
+
+- [Machines that were added to a ring without a majority took no copies](added-machines-take-no-copies.md)
+- [The best fell under "healthy" after most disks were wiped](best-falls-after-wiped-majority.md)
+- [The best fell when most disks had lost their write-ahead logs](best-falls-when-most-logs-are-lost.md)
+- [Checkpoints that were trained on wrong data were resumed](checkpoints-of-wrong-data-are-resumed.md)
+- [After Ctrl-C, load lacked a wildly good result](ctrl-c-leaves-out-the-best.md)
+- [One flipped bit in the write-ahead log passed for `resumed`](damaged-log-passes-for-resumed.md)
+- [One database of another run took a healthy ring over](database-of-another-run-takes-the-ring-over.md)
+- [A backup named `peer-0.20270106` became the live folder](dated-backup-becomes-the-live-folder.md)
+- [A database that was deleted under its peer still counted as a copy](deleted-database-goes-unnoticed.md)
+- [A drain threw leaders away, and `try` advised too little disk](drain-drops-leaders.md)
+- [A leaver gave its history up at a short cut, and said that it had handed everything over](drain-gives-up-history-at-a-short-cut.md)
+- [`drain --until-left` answered before the history was handed over](drain-says-left-before-history-is-handed-over.md)
+- [`drain` said that a retired peer had left, and a retired peer with notice exited as if it had](drain-says-left-for-peers-that-were-retired.md)
+- [After a stop and a `continue`, a finite space ran out early](dropped-after-continue.md)
+- [An evaluator that was killed during notice failed for good, and lost its checkpoints](evaluator-ended-by-the-notice-loses-its-checkpoints.md)
+- [A power cut left a finished export as empty files](export-is-empty-after-a-power-cut.md)
+- [Failed structures were never tried again after a drain or a kill](failed-structures-forgotten-by-drain.md)
+- [A failed sync undid later commits that were synced](failed-sync-undoes-later-commits.md)
+- [A run finished with a leader that was not archived](finish-before-a-leader-is-archived.md)
+- [A founder had no copy of its islands for its first six seconds](first-copy-comes-late.md)
+- [A fork with the same settings drops acknowledged submits](fork-drops-acknowledged-submits.md)
+- [A fork drops a dead machine's islands, though the imported folders hold copies](fork-drops-islands-of-dead-machine.md)
+- [An old folder is left out if its claimant never joins, is given up or is replaced](fork-leaves-out-a-folder-claimed-by-a-peer-that-never-joined.md)
+- [`imported` is logged after each folder, so following the docs deletes unread ones](fork-says-imported-too-early.md)
+- [A fork whose old folder is away for a moment imports nothing, and finishes](fork-skips-an-old-folder-that-is-away.md)
+- [On a full disk, a problem that prints failed every evaluation](full-disk-fails-a-problem-that-prints.md)
+- [A full disk and then a crash passed for `resumed`](full-disk-then-crash-says-resumed.md)
+- [Results that waited for a second evaluation were saved nowhere](held-results-are-not-saved.md)
+- [The history dropped half its rows on a healthy disk, and blamed the disk](history-drops-rows-on-healthy-disk.md)
+- [After its folder was emptied, a peer's history went into a deleted file](history-goes-on-into-a-deleted-file.md)
+- [One crash lost the history of peers that had left in good order](history-of-drained-peers-dies-with-one-heir.md)
+- [Peers left on the word of a copy that could not be read](last-heir-confirms-a-damaged-copy.md)
+- [A launcher exited 0 though its peers could not save](launcher-hides-unsaved-results.md)
+- [Peers that left a fork took the import of copies with them](leavers-take-the-import-of-copies-with-them.md)
+- [A peer read an old folder again after another had said that it may go](old-folder-read-again-after-imported.md)
+- [One history file that was cut short stopped all copying of the history](one-torn-history-file-stops-all-copying.md)
+- [A short outage fails, for good, the results that a fork is scoring again](outage-fails-results-that-a-fork-scores-again.md)
+- [Under 20% packet loss, holders that died 35 s apart lost an acknowledged entry](repair-too-slow-under-packet-loss.md)
+- [The peers of a replaced machine counted each other as copies](replaced-machine-claims-a-hand-over.md)
+- [A peer that was cut off and replaced could not hand over](replaced-peer-cannot-hand-over-after-a-cut.md)
+- [Slurm's SIGTERM fails, for good, each evaluation that runs a program](requeue-fails-evaluations-that-run-a-program.md)
+- [An orderly restart dropped waiting children, so a space ran out early](restart-drops-waiting-children.md)
+- [A restore by `rsync` passed for the original](restore-by-rsync-passes-for-the-original.md)
+- [A resumed peer lacked a result that only unsaved migrants had outdone](result-dropped-for-unsaved-migrants.md)
+- [Good results were dropped when the function kept a file of its own](results-dropped-when-function-keeps-a-file.md)
+- [A peer said `resumed` without its last results](resumed-without-its-last-results.md)
+- [A short outage emptied the fork of a noisy problem](short-outage-empties-a-fork.md)
+- [A ring that had just grown denied an entry, or acknowledged one with two copies](small-ring-denies-or-undercopies-an-entry.md)
+- [Copying the same data again wiped the checkpoints](staging-the-same-data-wipes-checkpoints.md)
+- [A submit replaced a better result for good while its maker was down](submit-during-a-restart-replaces-a-result.md)
+- [Submitting a known result replaced it with a worse one](submit-replaces-a-result-with-a-worse-one.md)
+- [Clients sent the API token to whatever had a dead peer's port](token-sent-to-dead-peers-port.md)
+- [A training script's own log wiped its checkpoints at every restart](training-scripts-log-wipes-its-checkpoints.md)
+- [A peer with many evaluators lost finished work on an intact disk](wide-peers-lose-finished-work.md)
+
+## Wrong answers
+
+- [best.weights was empty after start_from, and for a noisy winner](best-has-no-weights.md)
+- [A command whose answer was lost took effect twice, and undid a later one](command-whose-answer-is-lost-is-applied-twice.md)
+- [Counts were wrong after a leave, a retirement or a `continue`](counts-wrong-after-leaves-and-continue.md)
+- [The dashboard's best got worse by rounding, and its chart went back](dashboard-best-worsens-by-rounding.md)
+- [A finished dashboard mixed runs, and called a continued run finished](dashboard-finished-page-mixes-runs.md)
+- [The dashboard showed a dead peer as up, and kept its live claims after the finish](dashboard-makes-stale-live-claims.md)
+- [Old data on the dashboard looked fresh](dashboard-old-data-looks-fresh.md)
+- [Data that arrived after a peer's start was never compared](data-that-arrives-late-is-never-compared.md)
+- [Data that was wrong for part of an evaluation passed the check](data-wrong-for-part-of-an-evaluation-passes.md)
+- [After a mistaken `recover`, the losing side's dropped rules and settings acted on the reunited run](dropped-rule-of-the-losing-side-ends-the-reunited-run.md)
+- [Without a hub, every peer took the last evaluation of a budget](each-peer-takes-the-last-evaluation.md)
+- [Ctrl-C while the peers started said that results may be lost](early-ctrl-c-says-results-may-be-lost.md)
+- [An edit early in a slow run passed, and old and new scores mixed](edit-early-in-a-slow-run-mixes-scores.md)
+- [Empty peers said that there was no best, and retired the real members](empty-peers-retire-the-ring.md)
+- [A peer went on after an exception in a handler](exception-in-a-handler-is-survived.md)
+- [An export from disks passed over a damaged best in silence](export-hides-a-damaged-best.md)
+- [`failures` said 1 where `status` said 55, after a new disk](failures-undercounted-after-new-disk.md)
+- [Healthy rings raised false alarms](false-alarms-on-healthy-rings.md)
+- [One restored disk showed an old best while the rest of the ring was up](first-machine-restored-shows-old-best.md)
+- [Restored founders showed an old best, denied an entry and finished the run](first-machines-restored-finish-the-run.md)
+- [Restored founders said `resumed`, and a moment later `recovered`](first-machines-restored-while-ring-runs.md)
+- [A fork of a fork brings back the first run's scores](fork-of-a-fork-revives-old-scores.md)
+- [A fork after adding a log was tested on flights that it had trained on](fork-tests-on-trained-flights.md)
+- [A client that a fork inherited returned another candidate's weights](forked-client-gets-another-candidates-weights.md)
+- [`get` showed the worse of two results, beside the better one's weights](get-shows-the-worse-of-two-results.md)
+- [After a replaced peer's hand-over, `history` called rows lost that it had written](history-calls-handed-over-rows-lost.md)
+- [Through a peer that had not joined, `history` and `failures` gave an empty answer as whole](history-empty-through-unjoined-peer.md)
+- [A paused peer whose id had moved woke and called an old `top` exact](id-moved-from-a-paused-peer.md)
+- [An export built the problem with None for inf and nan](inf-option-becomes-none-in-export.md)
+- [Infeasible and pruned outcomes under changed data set off no check](infeasible-under-wrong-data-is-never-checked.md)
+- [After a hard kill, minimize had no record of the files that the function read](killed-search-forgets-its-data-files.md)
+- [Integers over 2**53 were rounded as a metric or a fitness](large-integers-are-rounded.md)
+- [A target near 6,400,000 lost its digits](large-target-loses-its-digits.md)
+- [A large typical loss let other code pass the check](large-typical-loss-hides-a-wrong-machine.md)
+- [A large typical loss kept minimize from refusing a noisy function](large-typical-loss-hides-noise.md)
+- [A leaver took the last index of the leaders with it, and ranks were then called exact without some](leaver-takes-the-index-with-it.md)
+- [`lineages` left out submitted candidates](lineages-leave-out-submits.md)
+- [Marks, units and copies of other shapes were still misread in silence](logs-still-misread-in-silence.md)
+- [`status` forgot a peer's losses when it left](losses-forgotten-when-a-peer-leaves.md)
+- [The hash left out modules in packages, and mapped data](machine-with-other-model-package-passes.md)
+- [The hash left out the training script, late imports and much data](machine-with-other-training-script-passes.md)
+- [`minimize` searched another function than the caller's](minimize-searches-another-function.md)
+- [`minimize` returned an old answer after a module or a data file was edited](minimize-stale-after-an-edit.md)
+- [minimize returned the old answer after a number in a library's closure changed](minimize-stale-after-closure-edit.md)
+- [Columns Q and q were told apart by position](names-differing-in-case-are-swapped.md)
+- [8 Hz passed for 10 Hz, and 0.125 s was exported as 0.12](nearby-rate-is-accepted.md)
+- [A newcomer shared out again what absent peers had spent of the budget](new-hub-forgets-what-absent-peers-made.md)
+- [-9999 was read as pitch](no-data-marker-is-a-value.md)
+- [A peer with notice exited as a member, and did not say so](notice-during-a-rebuild.md)
+- [The documented ONNX recipe used other windows than predict](onnx-recipe-uses-other-windows.md)
+- [A Choice never tried an option whose object was named like an earlier option's](options-with-like-named-objects-never-tried.md)
+- [A poll that another overtook called no rank exact](overtaken-poll-calls-nothing-exact.md)
+- [A near copy of a flight was in training and test at once](partial-copy-lands-in-test.md)
+- [A paused peer whose wall clock was behind called an old `top` exact](paused-peer-with-a-slow-clock-calls-old-top-exact.md)
+- [A peer that was done for an exhausted space went back to work after a crash](peer-that-ran-out-evaluates-after-done.md)
+- [A peer that got nothing done was called healthy](peer-without-tcp-is-called-healthy.md)
+- [The row of a prediction was not the log's row](predict-row-numbers-shift.md)
+- [Queued submits made 355 evaluations on a budget of 200](queued-submits-overshoot-the-budget.md)
+- [`recover` said that about 0 acknowledged entries were lost when many were](recover-says-nothing-acknowledged-is-lost.md)
+- [reevaluate ranked a run's leaders by edited code](reevaluate-ranks-by-other-code.md)
+- [EvoringRingDown stayed silent after a continue](ring-down-alert-silent-after-continue.md)
+- [A rolling restart made the client call a harmless submit deadly](rolling-restart-calls-a-harmless-submit-deadly.md)
+- [A run could be founded twice](second-start-begins-again.md)
+- [Seeds kept the rate of their old logs](seeded-network-keeps-old-rate.md)
+- [Columns that changed within a log were misread](sensor-removed-mid-log.md)
+- [Four small promises of the API were broken](small-api-promises.md)
+- [An export did not see a loss near 1e-9 become 400 times worse](small-fitness-drift-not-warned.md)
+- [An endless space "ran out" before the first result](space-runs-out-before-the-first-result.md)
+- [Spaces changed the values that they were given](spaces-change-values.md)
+- [The stall rule ended an improving run when a partition healed](stall-rule-fires-at-the-heal.md)
+- [The stall rule ended an improving run while one peer of three was down](stall-rule-fires-with-one-of-three-down.md)
+- [A stall that had passed was reported as lost work](stall-that-has-passed-is-reported-as-lost-work.md)
+- [A finished search ignored start_from and points](start-from-ignored-by-a-finished-folder.md)
+- [`status` said "finished" before its last counts came](status-says-finished-before-its-last-counts.md)
+- [`status` said that no copy was missing while leaders had two](status-says-no-copy-is-missing-beside-a-full-disk.md)
+- [An export from stopped disks called ranks exact that lacked leaders](stopped-disks-call-a-list-with-lost-leaders-exact.md)
+- [A submit to a peer with a full disk was called a failed evaluation](submit-on-a-full-disk-is-called-failed.md)
+- [A machine that woke from a suspend called an old `top` exact](suspended-machine-calls-old-top-exact.md)
+- [A suspended ring spent its `duration_s`](suspended-ring-spends-its-duration.md)
+- [The throughput was far too low after a continue](throughput-wrong-after-continue.md)
+- [A peer that missed the finish added its time to the finished run](time-after-the-finish-counts-as-running.md)
+- [A command that timed out at a paused peer undid a later one](timed-out-command-undoes-later-one.md)
+- [After neighbours crashed, exact ranks lacked a leader that had all its copies](top-claims-exact-after-neighbours-crash.md)
+- [`top` called a list exact that lacked leaders](top-claims-exact-after-retire.md)
+- [minimize returned an old answer for a training function whose data had changed](training-search-stale-after-data-is-added.md)
+- [A log's own row of units was ignored](units-row-is-ignored.md)
+- [A channel that was text in one log was blanked without a word](unreadable-channel-in-one-log-unmentioned.md)
+- [After an upgrade from 0.2.0, `top` called ranks exact at which that release had dropped results](upgraded-run-calls-ranks-exact-that-the-first-release-dropped.md)
+- [Machines with another fitness function confirmed each other](wrong-fitness-wave-verifies-itself.md)
+
+## Hangs, crashes and needless refusals
+
+- [With most machines gone, the documented remedy could not work](adding-machines-cannot-restore-a-majority.md)
+- [A peer that the token passed by got no share of the budget](bridged-side-starves-of-quota.md)
+- [A budget as large as a finite space hung the run](budget-equal-to-the-space-never-finishes.md)
+- [One `configure` with a 20-digit number killed a majority](configure-with-a-huge-number-kills-every-peer.md)
+- [`configure archive.disk_mb=1e-20` killed every peer, and again at each restart](configure-with-a-tiny-disk-budget-kills-the-ring-for-good.md)
+- [A drain hangs after `stop` has cut an import short](drain-hangs-after-stop-cut-an-import-short.md)
+- [Editing an unrelated script stopped every peer of a noisy run](editing-an-unrelated-script-stops-a-noisy-run.md)
+- [An old database of length 0 blocked a fork](emptied-database-blocks-a-fork.md)
+- [An evaluation that signalled its own group waited 5 s, or timed out](evaluation-that-signals-its-group-waits-five-seconds.md)
+- [A live export wrote nothing while one leader's holders were down](export-refused-while-three-neighbours-are-down.md)
+- [The finish waited for an unbounded backlog of leaders](finish-waits-for-a-backlog-of-leaders.md)
+- [The check of the fitness stopped good peers, and let wrong ones vote](fitness-check-stops-good-peers.md)
+- [Folders of 0.2.0 were refused, and edits of a run file were ignored](folders-of-the-first-release-are-refused.md)
+- [A fork's peers cannot restart once the old path is emptied or reused](fork-cannot-restart-once-the-old-folders-are-gone.md)
+- [A database that its peer had written again counted as a copy](healed-folder-counts-as-a-copy-at-the-next-start.md)
+- [HTTP died in silence after one failed handshake](http-dies-in-silence-after-one-failed-handshake.md)
+- [Eighteen large results made a nearly empty archive refuse every submit](large-best-results-refuse-small-submits.md)
+- [A large result had the time of one of 2 MB to arrive](large-result-has-too-little-time-to-arrive.md)
+- [A project folder that is mounted late keeps the peer down for good](late-mount-keeps-the-peer-down.md)
+- [The launcher quits, with its healthy peers, if its address is away at a restart](launcher-quits-when-its-address-is-away.md)
+- [A log of an earlier run kept a slow, noisy run from starting](log-of-an-earlier-run-keeps-a-noisy-run-from-starting.md)
+- [One lost datagram could use up a peer's notice](lost-reply-to-a-pull-of-tiny-entries.md)
+- [A wave of notices cost the ring its majority](mass-leave-on-exit-loses-the-majority.md)
+- [`minimize` failed on what works in a plain call](minimize-fails-where-a-plain-call-works.md)
+- [A structure that raised ENOSPC was made again for ever](minimize-hangs-on-a-disk-error-of-the-function.md)
+- [A search in which nothing was feasible never stalled](minimize-never-ends-when-all-infeasible.md)
+- [With notice, nobody could leave while one of three members that stay was down](nobody-can-leave-while-one-of-three-stayers-is-down.md)
+- [One full disk in a ring of three blocked the finish](one-full-disk-of-three-never-finishes.md)
+- [One submit with a 128-bit `founder` made `export` crash](one-large-founder-blocks-export.md)
+- [One large result made a nearly empty archive refuse every submit](one-large-result-refuses-all-submits.md)
+- [One node without the project stops restarts on every node](one-node-without-the-project-stops-the-others.md)
+- [One submit crashed every peer, again and again](one-submit-crashes-every-peer.md)
+- [A problem's own cache locked machines out of a noisy run](own-cache-file-locks-machines-out-of-a-noisy-run.md)
+- [A problem's own log locked every machine out of a slow, noisy run](own-log-file-locks-machines-out-of-a-noisy-run.md)
+- [A task that misses the finish never exits](peer-that-misses-the-finish-never-exits.md)
+- [Reads timed out on aged disks, and no rank was exact for minutes](reads-time-out-and-ranks-stay-inexact.md)
+- [reevaluate refused a run over the run's own output](reevaluate-refuses-a-run-for-its-own-output.md)
+- [A released search with nested choices no longer resumed](released-search-with-nested-choices-does-not-resume.md)
+- [A launcher could restart a replaced peer](replaced-peer-is-restarted.md)
+- [A restored ring gave an id out twice, and a healthy peer exited for good](restored-ring-gives-ids-twice.md)
+- [With syncs of 3 s, a ring never finished](slow-syncs-block-the-finish.md)
+- [A stalled disk stopped its peer's evaluations, and the finish](stalled-disk-stops-the-evaluator.md)
+- [A stalled disk under the launcher's log blocked the event loop](stalled-disk-under-the-log-silences-the-peer.md)
+- [The standing order never fired under churn, or after a requeue](standing-order-never-fires.md)
+- [`status --watch` never ends after `run` finishes](status-watch-never-ends.md)
+- [`stop` waited for every queued submit](stop-waits-for-queued-submits.md)
+- [A submit waited for ever after its peer's machine rebooted](submit-hangs-after-quick-reboot.md)
+- [A submit waited for ever on a connection that a firewall forgot](submit-waits-for-ever-on-a-dropped-connection.md)
+- [Other submits' reservations gave a final 507](submits-that-fail-make-a-good-one-get-507.md)
+- [A launcher's own copies counted as lost disks](takeover-of-most-folders-stops-reads-and-the-finish.md)
+- [A peer that could not send over TCP trapped the token](token-trapped-at-one-peer.md)
+- [Readers of `top` swamped one peer](top-readers-swamp-one-peer.md)
+
+## Wasted time and room
+
+- [A peer with empty islands and no new structure bred and claimed without a rest](a-stuck-peer-breeds-flat-out.md)
+- [Each `continue` grew the archive by a whole leaderboard](each-continue-grows-the-archive.md)
+- [Peers that waited for a first result bred and claimed 2,000 repeats at a time](empty-islands-spin-on-claims.md)
+- [Rounds slowed down with every id ever given, and the event log blocked the loop](old-ids-and-the-event-log-slow-the-loop.md)
+- [A resumed ring evaluated saved results again](resume-repeats-saved-evaluations.md)
+- [Simultaneous submits put 61 MB into a budget of 10](simultaneous-submits-overfill-the-disk.md)
+
+## Tests
+
+- [Tests of real processes failed CI at random](twelve-peers-fail-ci.md)
+- [The simulator's watchdog took a garbage collection for a peer that spins](watchdog-fires-in-a-collection.md)
