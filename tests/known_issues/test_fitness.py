@@ -1,19 +1,23 @@
 """What the check of fitness cannot see."""
 
 import os
+import subprocess
 
 import pytest
 
 from evoring.peer.ports import Evaluated
 from evoring.proving.faults import Join
-from tests.host import test_trial
+from tests.host import test_changing_inputs, test_trial
 from tests.host.support import on_uvloop
-from tests.host.test_changing_inputs import put
+from tests.host.test_changing_inputs import hold, put, through
+from tests.host.test_evaluator import collect
 from tests.known_issues.verdict import demand, known
 from tests.peer.test_evaluator_check import evaluations
-from tests.ring.harness import evoring, until
-from tests.ring.test_noisy_inputs import boot_a_copy, slow_ring
+from tests.ring import test_noisy_inputs, test_noisy_outputs
+from tests.ring.harness import PATIENCE_S, argv, evoring, until
+from tests.ring.test_noisy_inputs import boot_a_copy, join_from_a_copy, slow_ring
 
+HANGS = 'time.sleep(600 * ("EVORING_TRIALS" in os.environ))\n        return evoring'
 REPORTING = """
 from pathlib import Path
 import evoring
@@ -66,3 +70,61 @@ async def test_reports_under_wrong_data_prune_nobody(tmp_path, monkeypatch):
     with test_trial.a_pool(tmp_path, prune=True, prune_after=1) as pool:
         better = await test_trial.outcome(pool, skill=2)
     demand(isinstance(better, Evaluated), better)
+
+
+@known("checkpoints are held only to files that Python opens for reading alone")
+@on_uvloop
+@pytest.mark.parametrize("reads", ['os.popen("cat data/val*").read()', 'open("data/value", "r+").read()'])
+async def test_checkpoints_of_wrong_data_are_not_resumed_however_it_is_read(tmp_path, reads):
+    problem = test_changing_inputs.PROBLEM.replace('Path("data", "value").read_text()', reads)
+    (tmp_path / "sum.py").write_text(problem)
+    (tmp_path / "data").mkdir()
+    put(tmp_path, 1)
+    hold(tmp_path)
+    with test_changing_inputs.a_pool(tmp_path) as pool:
+        pool.submit([test_trial.job(waits=True)])
+        await through(tmp_path, 5)
+    put(tmp_path, 1)
+    for step in (2, 3):
+        (tmp_path / f"hold-{step}").unlink()
+    with test_changing_inputs.a_pool(tmp_path) as pool:
+        pool.submit([test_trial.job(waits=True)])
+        (output,) = await collect(pool, 1)
+    demand(output.record.fitness == 3, output.record.fitness)
+
+
+@known("an old log is taken for data until an evaluation that writes it has ended")
+def test_a_log_that_the_first_evaluation_has_just_written_locks_nobody_out(tmp_path, new_ring, monkeypatch):
+    monkeypatch.setattr(test_noisy_inputs, "PROBLEM", test_noisy_inputs.PROBLEM.replace("return evoring", HANGS))
+    ring = slow_ring(tmp_path, new_ring, monkeypatch, "epochs.log", peers=0)
+    before = (log := tmp_path / "home" / "project" / "epochs.log").read_text()
+    ring.add(1)
+    ring.boot(0)
+    evoring("start", *ring.at, "--min-peers", 1, "--wait", 60)
+    until(lambda: log.read_text() != before, "the log to grow")
+    peer = join_from_a_copy(ring, tmp_path, None)
+    demand(ring.events(peer, "joined"), ring.events(peer, "fitness_differs"))
+
+
+@known("only the peers' folders say which files have turned out to be outputs")
+def test_reevaluate_without_the_folders_knows_a_rare_output(tmp_path, new_ring):
+    line = 'Path("file").read_text(); "EVORING_TRIALS" in os.environ and Path("file").write_text("2")'
+    ring = new_ring(test_noisy_outputs.project(tmp_path / "home", line), 1)
+    ring.start()
+    ring.await_finish()
+    command = argv("reevaluate", *ring.at, "--evaluations", 8)
+    done = subprocess.run(command, capture_output=True, text=True, timeout=PATIENCE_S)
+    assert not done.returncode or "code or data" in done.stderr, done.stderr
+    demand(not done.returncode, done.stderr)
+
+
+@known("a cache is taken for data until the evaluation that rebuilds it has ended")
+def test_a_cache_that_another_peer_is_rebuilding_stops_nobody(tmp_path, new_ring):
+    line = '"REBUILDS" in os.environ and (Path("file").write_text("2"), time.sleep(600)); Path("file").read_text()'
+    ring = new_ring(test_noisy_outputs.project(tmp_path / "home", line), 1)
+    ring.boot(0, env=os.environ | {"REBUILDS": "1"})
+    evoring("start", *ring.at, "--wait", 60)
+    until(lambda: (tmp_path / "home" / "file").read_text() == "2", "the new cache")
+    ring.boot(*ring.add(1))
+    until(lambda: ring.events(1, "fitness_differs") or ring.events(1, "joined"), "a verdict")
+    demand(not ring.events(1, "fitness_differs"), ring.events(1, "fitness_differs"))
