@@ -44,6 +44,7 @@ pitch search through crashes and passed every check. `evoring bench` prints its 
 | | [Where the waste goes](where-the-waste-goes.md) | Parts taken out one by one; bytes hardly matter; two designs for claims that lost |
 | | [Disk and memory](disk-and-memory.md) | One thread, shared commits |
 | | [Full pages](full-pages.md) | Export asks one holder for a batch |
+| | [What the fixes cost](cost-of-the-fixes.md) | 0.6 points of goodput, and all are kept |
 | | [Soak and scale](soak-and-scale.md) | What levels off, and 2,000 peers |
 | | [Hours on real machines](long-run.md) | A search and a fleet, judged by the fitness function's own log |
 | | [Runs at full size](six-hundred.md) | Every full-size run, and what differed |

@@ -5,7 +5,7 @@ on its commit: `evoring simulate --random 1 --seed SEED --timeline`, with `--ela
 
 ## The last campaign
 
-On `35cc440`, 9 of 29,827 seeds with a fixed roster fail (from 42500000), and 12 of 30,000 with `--elastic` (from 42000000). None is unjudged. The checker was corrected about 60
+On `35cc440`, whose product code is that of `3d17761`, 9 of 29,827 seeds with a fixed roster fail (from 42500000), and 12 of 30,000 with `--elastic` (from 42000000). None is unjudged. The checker was corrected about 60
 times since `b69b13e`, in both directions, so the fall from 1 in 1,000 and 1 in 440 is not all the ring's.
 
 These are traced on that code, and mended in the ring, each with a scripted test. Each seed passes on that code with only its own fix added. No campaign of that size has run since.
@@ -119,8 +119,8 @@ a majority may be lost. After a fork that a fault allowed, P5 to P7 are not judg
 |---|---|
 | 10,000 reads a second at 64 peers | The busiest peer is near the limit of its loop, and reads wait for seconds while clients open connections to it. [The collapse](many-readers.md) is mended |
 | `python -m blackbox crowded-reads` | **P8:** where other jobs share its one core, too few ranks are exact in the first 15 s. In one run of 20, on a commit before [the fixes](many-readers.md), an exact list lacked one result; that was not traced |
-| `python -m blackbox id-moved-from-a-paused-peer` | **P8, a wrong answer,** in 1 of 4 runs. A peer was frozen for 14 s, and its id started elsewhere. In the half second between waking and exiting, it answered six `top` with its old list, and called 44 ranks exact. Not traced. All six were answered at once, so a guess is that the event loop's cached time was still that of before the pause |
-| `status` right after the finish | It waits up to 2 s for the last counts. In a ring of over 200 peers the token may take longer to bring them, as it does with 48 on one core (`crowded-rejoin`). A peer that is killed just after its `done` can be undercounted until it is back (`finish-under-churn`) |
+| `python -m blackbox` on `4acdacd`, on 8 cores that other jobs shared | `readers-at-30-peers`, `readers-at-56-peers`, `crowded-rejoin` and `join-at-the-finish` breached progress or the least `exact_to`. `uneven-split` took 10.6 s for P7's 10, with a launch of 4 s. In `crowded-reads` an exact list lacked a result whose finder took 17 s to start again, which that checker counts as up. None was run again on idle cores |
+| `status` right after the finish | [The counts can be short](bugs/status-says-finished-before-its-last-counts.md) while a peer's last row is with nobody in reach |
 
 ## Three faults that only a shift in timing showed
 

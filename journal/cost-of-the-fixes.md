@@ -1,0 +1,23 @@
+# What the fixes of 0.3.0 cost
+
+Many [fixes](bugs/README.md) add a write, a wait or a field to the peer's ordinary work. The rule was to measure the cost and keep the fix.
+
+The two commits ran in turn, three times each, on an idle machine with 32 EPYC cores. Evaluations were burnt:
+
+```sh
+evoring drill kestrel-fast --peers 16 --cost burnt --pin --warm-up-s 15 --duration-s 30 --requests-per-second 20
+```
+
+| | Before, `3d17761` | After, `cb95074` |
+|---|---|---|
+| Goodput, % | 94.99, 94.57, 95.96 | 94.23, 94.53, 94.38 |
+| Sent, KB/s | 790, 802, 781 | 780, 799, 804 |
+| Messages a second | 68.4, 66.7, 65.0 | 69.4, 71.0, 70.1 |
+| `best`, 99th percentile, ms | 11.9, 13.9, 13.6 | 28.5, 16.5, 17.5 |
+| `get`, 99th percentile, ms | 8, 253, 5 | 83, 19, 83 |
+| From launch to evaluating, 95th percentile, s | 1.23, 1.08, 0.83 | 1.26, 1.11, 1.22 |
+
+The median goodput fell by 0.6 points, and every later run is below every earlier one. Peers send about 5% more messages, and the slowest reads of the best take about 4 ms longer. The
+other rows differ by less than their runs do.
+
+Only all the fixes together were timed, so no cost is known for any one of them. The earlier commit already has the fixes of [bugs 1 to 30](bugs/README.md).
