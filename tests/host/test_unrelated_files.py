@@ -54,7 +54,8 @@ def test_the_hash_has_the_scripts_that_may_run_and_no_others(tmp_path):
         "job.sh": "# then run plot.py\necho see plot.py\npython -m fit\n",
         "fit.py": "",
         "score/__main__.py": "",
-        "late.py": "",
+        "late.py": "import os\nraise SystemExit(os.system('python -c \"import inline\"'))\n",
+        "inline.py": "",
     }
     for name, text in (used | {"plot.py": ""}).items():
         (tmp_path / name).parent.mkdir(exist_ok=True)

@@ -1,7 +1,7 @@
 """The data files that the function reads. Evaluators list them as they go; a run keeps their hashes.
 
-A *hint* is a folder that it lists, a database that it opens, or a file that it names to a program. Those also change
-for other reasons, so a change only has old results evaluated again.
+A *hint* is a folder that it lists, a database, or a file that it opens for update or names to a program. Those also
+change for other reasons, so a change only has old results evaluated again.
 """
 
 import hashlib
@@ -16,7 +16,7 @@ from typing import Any
 
 import msgspec
 
-from evoring.host.evaluator.inputs import FILE_EVENTS, file_use, is_checkpoint
+from evoring.host.evaluator.inputs import FILE_EVENTS, file_use, is_checkpoint, opens_for_update
 from evoring.optimize.fingerprint import is_installed
 
 MOST_FILES = 1000
@@ -60,6 +60,8 @@ class Recorder:
         if is_wanted and (use := file_use(event, arguments)):
             with suppress(OSError, ValueError):
                 self._note(*use)
+                if opens_for_update(event, arguments) and len(self._hinted) < MOST_FILES:
+                    self._hint(event, use[0])
         elif event in _HINTS and self.is_on and len(self._hinted) < MOST_FILES:
             with suppress(OSError, ValueError, TypeError):
                 self._hint(event, arguments[_HINTS[event]])

@@ -255,7 +255,11 @@ class Inputs:
                 self._scripts.discard(path)  # what is imported stays as it was
                 self._named.pop(path, None)
                 self._only_named.discard(path)
-                if is_update := _is_update(event, arguments) and len(self._updated) < LATE_FILES and state_of(path):
+                if (
+                    is_update := opens_for_update(event, arguments)
+                    and len(self._updated) < LATE_FILES
+                    and state_of(path)
+                ):
                     self._updated.setdefault(path, state_of(path))
                 self._note(path, use[1] and not is_update)
 
@@ -277,7 +281,7 @@ class Inputs:
             self._follower(path, None if path in self._outputs else state)
 
 
-def _is_update(event: str, arguments: tuple[object, ...]) -> bool:
+def opens_for_update(event: str, arguments: tuple[object, ...]) -> bool:
     """Mode "r+", in which data is often mapped and only read."""
     flags = arguments[2] if event == "open" else None
     return isinstance(flags, int) and flags & (os.O_ACCMODE | os.O_CREAT | os.O_TRUNC | os.O_APPEND) == os.O_RDWR

@@ -14,10 +14,10 @@ from evoring.host.evaluator.contents import existing, read
 
 SUFFIXES = (".py", ".sh")
 _SCRIPT = re.compile(r"[\w./-]+\.(?:py|sh)\b")
-_MODULE = re.compile(r"(?<!\S)-m\s+([\w.]+)")
+_MODULE = re.compile(r"""(?:(?<!\S)-m|(?:^|["';])\s*(?:import|from))\s+([\w.]+)""", re.MULTILINE)
 _SHELL_REMARK = re.compile(r"(?:^|\s)#.*|^\s*echo\b[^;&|$`\n]*", re.MULTILINE)
 _IMPORTERS = {"__import__", "import_module", "run_module"}
-_SPEAKERS = {"print", "debug", "info", "warn", "warning", "error", "exception", "critical"}
+_SPEAKER = re.compile(r"print|debug|info|warn|warning|critical|\w*(?:error|exception|exit)|infeasible", re.IGNORECASE)
 
 
 def scripts_of(sources: Mapping[str, bytes]) -> set[str]:
@@ -66,9 +66,7 @@ def _in_node(node: ast.AST, folder: str) -> Iterator[str]:
 
 def _is_prose(node: ast.AST, parent: ast.AST) -> bool:
     """A docstring or a message."""
-    if isinstance(node, ast.Call):
-        return isinstance(parent, ast.Raise)
-    is_said = isinstance(parent, ast.Call) and _name_of(parent.func) in _SPEAKERS
+    is_said = isinstance(parent, ast.Call) and bool(_SPEAKER.fullmatch(_name_of(parent.func)))
     is_help = isinstance(parent, ast.keyword) and parent.arg in ("help", "description", "epilog")
     is_text = isinstance(node, ast.Constant | ast.JoinedStr)
     return is_text and (is_said or is_help or isinstance(parent, ast.Expr | ast.Assert))
