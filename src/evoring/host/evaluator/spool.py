@@ -41,7 +41,7 @@ class Spooler:
     def __init__(self, stem: bytes) -> None:
         self._writer = SpoolWriter(stem)
         self._mark = _mark_of(Path(os.fsdecode(stem)))
-        self._entries: queue.SimpleQueue[bytes] = queue.SimpleQueue()
+        self._entries: queue.SimpleQueue[bytes | None] = queue.SimpleQueue()  # None: the mark has been set
         self._written = threading.Lock()  # released once for each entry
         self._written.acquire()
         self._is_stalled = False
@@ -55,15 +55,22 @@ class Spooler:
         if self._is_stalled:
             with contextlib.suppress(OSError):
                 self._mark.touch(0o600, exist_ok=False)
+            self._entries.put(None)
         elif was_stalled:  # from here on, the entries themselves show the gap
             _remove([self._mark])
 
     def _write_all(self) -> None:
+        """It has a timeout only while there is a mark, as `minimize` takes no process with one for deadlocked."""
+        is_marked = False
         while True:
             try:
-                entry = self._entries.get(timeout=KEEP_S)
+                entry = self._entries.get(timeout=KEEP_S if is_marked else None)
             except queue.Empty:  # the disk has worked for long enough to save what the spool lacks
                 _remove([self._mark])
+                is_marked = False
+                continue
+            if entry is None:
+                is_marked = True
             else:
                 self._writer.append(entry)
                 self._written.release()
