@@ -194,6 +194,7 @@ One file for each bug, worst kind first. [An earlier list](../bugs.md) has those
 - [A launcher could restart a replaced peer](replaced-peer-is-restarted.md)
 - [A restored ring gave an id out twice, and a healthy peer exited for good](restored-ring-gives-ids-twice.md)
 - [With syncs of 3 s, a ring never finished](slow-syncs-block-the-finish.md)
+- [The spool's thread hid a deadlock from minimize](spool-thread-hides-a-deadlock.md)
 - [A stalled disk stopped its peer's evaluations, and the finish](stalled-disk-stops-the-evaluator.md)
 - [A stalled disk under the launcher's log blocked the event loop](stalled-disk-under-the-log-silences-the-peer.md)
 - [The standing order never fired under churn, or after a requeue](standing-order-never-fires.md)
