@@ -10,6 +10,7 @@ from evoring.model.search import ArchiveSettings
 from evoring.peer.change.next_config import removing
 from evoring.proving.faults import BadNetwork, Leave
 from tests.host.support import wait_for
+from tests.host.test_history import add, read, session
 from tests.known_issues.verdict import demand, known
 from tests.peer.test_configure import follow
 from tests.peer.test_losing_side import SIZE, reunite
@@ -73,6 +74,36 @@ def test_recover_counts_the_losses_of_a_majority_that_went_in_two_steps():
     demand(not lost.uncounted, lost)
 
 
+@known("a submit cannot know of a result that only a silent peer has")
+def test_a_submit_is_not_acknowledged_with_less_than_a_silent_peers_result():
+    async def script(stage, machines):
+        await asyncio.sleep(20)
+        nodes = evolving(machines)
+        for node in nodes.values():
+            node.breeder.pause()
+        await asyncio.sleep(5)
+        maker, record = next(
+            (peer, each)
+            for peer, node in nodes.items()
+            for each in node.state.islands.bests.values()
+            if each.fitness > 1
+            and not any(other.archive.label(each.id) for other in nodes.values())
+            and not any(each.id in other.state.islands for other in nodes.values() if other is not node)
+        )
+        machines[maker].pause()
+        nodes[asked := (maker + 1) % 5].breeder.resume()
+        answer = await machines[asked].request("submit", problem.structures[record.id.hex()])
+        machines[maker].resume()
+        return answer.fitness, record.fitness
+
+    problem, scenario = (
+        Inheriting(),
+        calm(5, ISLANDS, ArchiveSettings(size=2, disk_mb=2), workload=QUICK, duration_s=45),
+    )
+    _, (answered, kept) = follow(scenario, script, problem)
+    demand(answered == kept, f"{answered} for {kept}")
+
+
 @known("a submit does not mark its id as known")
 def test_a_structure_that_was_submitted_is_not_evaluated_again_as_a_child():
     class Rediscovering(Inheriting):
@@ -101,3 +132,12 @@ def test_a_peer_that_was_retired_long_ago_is_still_called_retired():
     config = removing(config, [2], [2], {})
     assert 2 in config.retired
     demand(2 in removing(config, [], range(3, 67), {}).retired, "it passes for one that has left")
+
+
+@known("a jump of the count is noted only between two rows of one process")
+def test_a_hand_over_after_the_last_row_is_no_gap_in_the_history(tmp_path):
+    session(tmp_path, lambda log: add(log, range(1, 31)))
+    session(tmp_path, lambda log: add(log, range(11, 21)))
+    rows, history = read([tmp_path], {0: 40})
+    assert len(rows) == 40
+    demand(not history.missing, history.notes)
