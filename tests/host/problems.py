@@ -84,7 +84,7 @@ class Count:
         time.sleep(self.cost_s)
         if self.log:
             with open(self.log, "a") as log:
-                print(os.environ["EVORING_PEER"], os.environ["EVORING_PEER_PID"], os.getpid(), file=log)
+                print(os.environ["EVORING_PEER"], os.environ["EVORING_PEER_PID"], os.getpid(), structure, file=log)
         return Result(structure, os.urandom(2000))
 
 

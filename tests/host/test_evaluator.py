@@ -18,6 +18,7 @@ from evoring.host.evaluator.inputs import changed
 from evoring.host.evaluator.jobs import JobQueue
 from evoring.host.evaluator.pool import WorkerPool
 from evoring.host.evaluator.probe import check_identity, problem_identity
+from evoring.host.evaluator.protocol import Hash
 from evoring.host.evaluator.spool import Spool
 from evoring.model import limits
 from evoring.model.candidate import structure_id
@@ -313,6 +314,18 @@ async def test_inputs_are_what_the_problem_reads_and_not_what_it_writes(tmp_path
             inputs += [process.loaded.inputs, (await pool.first_worker.repeat((output.record,), 0.0)).inputs]
         (tmp_path / touched).write_text((tmp_path / touched).read_text() + "# more\n")
     assert changed(inputs[2], inputs[0] + inputs[1]) == changed(inputs[3], inputs[1]) == is_change
+
+
+@on_uvloop
+async def test_requests_that_overlap_each_get_their_own_answer(tmp_path):
+    with a_pool(tmp_path) as pool:
+        worker, (one, two) = pool.first_worker, await evaluate(pool, "Result(1)", "Result(2)")
+        given_up = asyncio.create_task(worker.repeat((one.record,), 0.0))
+        await asyncio.sleep(0)
+        given_up.cancel()
+        async with asyncio.timeout(60):
+            repeat, hashed = await asyncio.gather(worker.repeat((two.record,), 0.0), worker.hash(Hash(())))
+    assert repeat.record.fitness == 2 and hashed.hash
 
 
 @on_uvloop

@@ -75,8 +75,8 @@ def test_a_signal_ends_the_peer_and_its_workers_quietly(tmp_path, held, signal_n
     one = OnePeer(tmp_path, held)
     process = one.launch("--evaluators", "2", "--events", events := tmp_path / "logs" / "events")
     one.start()
-    wait_for(lambda: len({worker for _, _, worker in one.evaluations()}) == 2)
-    assert {(peer, pid) for peer, pid, _ in one.evaluations()} == {("0", str(process.pid))}
+    wait_for(lambda: len({worker for _, _, worker, _ in one.evaluations()}) == 2)
+    assert {(peer, pid) for peer, pid, *_ in one.evaluations()} == {("0", str(process.pid))}
     assert "numpy" not in Path(f"/proc/{process.pid}/maps").read_text()
     process.send_signal(signal_number)
     listening, *others = told(process)
@@ -102,7 +102,7 @@ def test_sigkill_loses_only_the_evaluation_in_flight(tmp_path, held):
     process.kill()
     process.wait()
     wait_for(lambda: not is_alive(one.evaluations()[0][2]))
-    done = len(one.evaluations())
+    done = len({structure for *_, structure in one.evaluations()})  # the check of fitness repeats some
     one.launch()
     report = wait_for(lambda: one.events("restart")[1:])[0]
     assert report["outcome"] == "resumed" and done - 1 <= report["evaluations"] <= done

@@ -8,6 +8,7 @@ import asyncio
 import math
 import os
 import signal
+from collections import deque
 from collections.abc import Callable, Coroutine, Mapping
 from dataclasses import dataclass
 from pathlib import Path
@@ -61,7 +62,6 @@ class Slot:
         self._has_notice = False
         self._replacing: asyncio.Task[None] | None = None
         self._checks: set[asyncio.Task[Any]] = set()
-        self._answer: asyncio.Future[Any] = self._loop.create_future()
         self._adopt(loaded)
         self._on_loaded(loaded.loaded)
 
@@ -70,6 +70,7 @@ class Slot:
         self._stem: Path = self._pool.spool.new_stem()
         self._is_loaded = self._has_passed = False
         self._load_error = ""
+        self._answers: deque[asyncio.Future[Any]] = deque()  # a worker answers in the order of the requests
         self._flushes = 0
         self._awaits_room = False
         self._last_seen_job = protocol.NO_JOB
@@ -138,9 +139,9 @@ class Slot:
         return not task.cancelled() and task.result()
 
     def _ask(self, request: protocol.Request) -> asyncio.Future[Any]:
-        self._answer = self._loop.create_future()
+        self._answers.append(answer := self._loop.create_future())
         self._send(request)
-        return self._answer
+        return answer
 
     def _spawn(self, check: Coroutine[Any, Any, T]) -> asyncio.Task[T]:
         """It ends with this worker."""
@@ -188,8 +189,8 @@ class Slot:
                     self._spawn(self._confirm(reply.result) if reply.result else self._judge(reply.inputs))
             elif isinstance(reply, protocol.Hashed) or reply.job == protocol.CHECK_JOB:
                 self._last_seen_job = protocol.NO_JOB
-                if not self._answer.done():
-                    self._answer.set_result(reply)
+                if self._answers and not (answer := self._answers.popleft()).done():
+                    answer.set_result(reply)
             elif isinstance(reply, protocol.Raised) and reply.job == protocol.NO_JOB:
                 self._load_error = str(cannot_load(self._settings, reply.error))
             elif isinstance(reply, protocol.Raised):
