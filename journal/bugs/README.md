@@ -185,6 +185,7 @@ One file for each bug, worst kind first. [An earlier list](../bugs.md) has those
 - [One large result made a nearly empty archive refuse every submit](one-large-result-refuses-all-submits.md)
 - [One node without the project stops restarts on every node](one-node-without-the-project-stops-the-others.md)
 - [One submit crashed every peer, again and again](one-submit-crashes-every-peer.md)
+- [Two requests at once hung an evaluator for ever](overlapping-requests-hang-an-evaluator.md)
 - [A problem's own cache locked machines out of a noisy run](own-cache-file-locks-machines-out-of-a-noisy-run.md)
 - [A problem's own log locked every machine out of a slow, noisy run](own-log-file-locks-machines-out-of-a-noisy-run.md)
 - [A task that misses the finish never exits](peer-that-misses-the-finish-never-exits.md)

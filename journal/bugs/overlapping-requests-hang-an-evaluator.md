@@ -1,6 +1,6 @@
 # Two requests at once hung an evaluator for ever
 
-**Found by** the test suite, on a loaded machine.
+**Found by** the test suite on a loaded machine, and at the same time by a model that tested the latest fixes. Two of those had collided.
 
 **How it showed.** A fork of a noisy problem met an outage of its data. After the first failure it evaluated nothing more, and seven minutes later `status` still advised waiting.
 
@@ -9,7 +9,7 @@ import asked at that moment whether evaluation works, one request took the other
 
 **Fix.** A slot keeps a queue of awaited answers, as a worker answers in order. No caller needs a lock for that any more.
 
-**Test.** `test_requests_that_overlap_each_get_their_own_answer` in `tests/host/test_evaluator.py`.
+**Test.** `test_requests_that_overlap_each_get_their_own_answer` in `tests/host/test_evaluator.py`, and `test_the_fork_of_a_noisy_search_goes_on_after_a_result_has_failed` in `tests/ring/test_troubled_forks.py`.
 
 **Cost.** None.
 

@@ -89,7 +89,7 @@ def test_a_signal_ends_the_peer_and_its_workers_quietly(tmp_path, held, signal_n
         "Joined the ring.",
         "The run has been started.",
     ]
-    assert not any(is_alive(worker) for _, _, worker in one.evaluations())
+    assert not any(is_alive(worker) for _, _, worker, _ in one.evaluations())
     assert one.events("restart", events)[0]["outcome"] == "new"
     assert not (one.data / "events.jsonl").exists()
 

@@ -21,6 +21,32 @@ def away_for_a_while(method):
 
 Hill.evaluate, Hill.rescore = away_for_a_while(Hill.evaluate), away_for_a_while(Hill.rescore)
 """
+ONE_FAILS = """
+import itertools
+
+calls, fails = itertools.count(1), {}
+
+def rescore(self, candidate):
+    if fails.setdefault(candidate.structure["x"], next(calls) == 10):
+        raise ValueError("it no longer fits")
+    time.sleep(0.1)  # so the next is under way when the peer hears of the failure
+    return Result(candidate.structure["x"])
+
+Hill.rescore = rescore
+"""
+
+
+def write_noisy_search(folder, **options):
+    search = write_search(folder, **options)
+    search.write_text(search.read_text().replace("[problem]\n", "[problem]\nnoisy = true\n"))
+    return search
+
+
+def test_the_fork_of_a_noisy_search_goes_on_after_a_result_has_failed(tmp_path):
+    project, old, new = tmp_path / "project", RingFolder(tmp_path / "old"), RingFolder(tmp_path / "new")
+    evoring("run", write_noisy_search(project, evaluations=30), "--peers", 1, "--dir", old.path)
+    search = write_noisy_search(project, evaluations=30, slope=2, code=PROBLEM + ONE_FAILS)
+    assert "Finished" in evoring("run", search, "--from", old.path, "--dir", new.path).stdout
 
 
 @pytest.mark.parametrize("begins_at", [0, 5])
