@@ -63,8 +63,7 @@ def test_a_torn_end_costs_its_row_and_rolled_back_rows_hide_no_gap(tmp_path):
     session(tmp_path, lambda log: add(log, range(1, 11)))
     (segment,) = tmp_path.iterdir()
     segment.write_bytes(segment.read_bytes()[:-20] + bytes(50))
-    session(tmp_path, lambda log: add(log, [4, 5]))
-    session(tmp_path, lambda log: add(log, [11, 12]))
+    session(tmp_path, lambda log: add(log, [4, 5, 11, 12]))
     rows, history = read([tmp_path], {0: 12})
     assert [row.number for row in rows] == [*range(1, 10), 4, 5, 11, 12]
     assert history.notes == ["1 rows were lost with a crash or a failing disk: peer 0"]

@@ -1,13 +1,10 @@
 """Two processes of one peer number their rows on from the same count, which jumps when one takes over the other's."""
 
-import pytest
-
 from tests.host.test_history import add, read, session
 
 
-@pytest.mark.parametrize(("handed_over", "missing"), [(20, 0), (15, 5), (0, 20)])
-def test_a_jump_is_a_loss_only_as_far_as_the_other_rows_are_missing(tmp_path, handed_over, missing):
-    session(tmp_path, lambda log: add(log, range(1, 11 + handed_over)))
-    session(tmp_path, lambda log: add(log, [*range(11, 16), *range(36, 41)]))
-    rows, history = read([tmp_path], {0: 40})
-    assert (len(rows), history.missing) == (40 - missing, missing)
+def test_rolled_back_rows_do_not_pass_for_all_that_were_handed_over(tmp_path):
+    session(tmp_path, lambda log: add(log, range(1, 31)))  # a crash takes the count back to 10
+    session(tmp_path, lambda log: add(log, [*range(11, 16), *range(36, 41)]))  # the rows of 20 never arrive
+    _, history = read([tmp_path], {0: 40})
+    assert history.missing and "lost" in history.notes[0]

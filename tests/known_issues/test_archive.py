@@ -134,8 +134,8 @@ def test_a_peer_that_was_retired_long_ago_is_still_called_retired():
     demand(2 in removing(config, [], range(3, 67), {}).retired, "it passes for one that has left")
 
 
-@known("a jump of the count is noted only between two rows of one process")
-def test_a_hand_over_after_the_last_row_is_no_gap_in_the_history(tmp_path):
+@known("two processes of a peer use the same numbers, and the count then jumps")
+def test_a_hand_over_is_no_gap_in_the_history(tmp_path):
     session(tmp_path, lambda log: add(log, range(1, 31)))
     session(tmp_path, lambda log: add(log, range(11, 21)))
     rows, history = read([tmp_path], {0: 40})

@@ -296,7 +296,6 @@ class HistoryLog(History):
         self._version: str | None = None
         self._code: str | None = None
         self._peer = 0
-        self._last_numbers: dict[int, int] = {}  # by peer
         self._was_refused = False  # the last write
         self._failures: list[Failure] = []
         self._failures_lock = threading.Lock()  # never held across a call to the disk
@@ -326,9 +325,6 @@ class HistoryLog(History):
                 "pruned" if output.pruned is not None else "infeasible" if output.infeasible else "failed"
             )
             row = Evaluation(*head, metrics=output.pruned or {}, outcome=outcome, error=output.error, purpose=purpose)
-        if skipped := max(0, number - 1 - self._last_numbers.get(job.peer, number)):
-            row = msgspec.structs.replace(row, skipped=skipped)
-        self._last_numbers[job.peer] = number
         if purpose == "search" and row.outcome in ("ok", "failed"):
             self._gauge.note(row.outcome == "failed", cost_s)
         before = self._backlog.fullness

@@ -12,7 +12,7 @@ import gzip
 import itertools
 import re
 import zlib
-from collections import Counter, defaultdict, deque
+from collections import defaultdict, deque
 from collections.abc import Callable, Iterable, Iterator, Mapping
 from concurrent.futures import Future, ThreadPoolExecutor
 from contextlib import suppress
@@ -50,7 +50,6 @@ class Evaluation(msgspec.Struct, frozen=True, omit_defaults=True, gc=False):
     outcome: Outcome = "ok"
     error: str | None = None
     purpose: Purpose = "search"  # a check repeats an evaluation, to verify that the peers' fitness functions agree
-    skipped: int = 0  # numbers before this one, for evaluations that were taken over from another process of the peer
 
     @property
     def structure(self) -> object:
@@ -83,17 +82,15 @@ class History:
         holders = self._catalogue()
         segments = sorted((name for name in holders if name.endswith(SEGMENT)), key=_numbers_in)
         spans: dict[int, list[tuple[int, int]]] = defaultdict(list)
-        skipped = Counter[int]()
         for name, content in _ahead(lambda name: _fetch(name, holders[name]), segments):
             if content is None:
                 self.notes.append(f"{name}, of {holders[name][0].label}, could not be read")
             elif batch := _decode(content):
                 self.rows += len(batch)
                 for peer, rows in itertools.groupby(batch, key=lambda row: row.peer):
-                    spans[peer] += _spans(own := list(rows))
-                    skipped[peer] += sum(row.skipped for row in own)
+                    spans[peer] += _spans(list(rows))
                 yield batch
-        self._account(spans, skipped, {_numbers_in(name)[0] for name in holders if name.endswith(ROTATED)})
+        self._account(spans, rotated={_numbers_in(name)[0] for name in holders if name.endswith(ROTATED)})
 
     def _catalogue(self) -> dict[str, list[Store]]:
         """Each file's holders, those with the largest copy first."""
@@ -107,26 +104,21 @@ class History:
             self.notes.append(f"could not read {_some(silent)}")
         return {name: [store for _, store in sorted(each, key=lambda copy: -copy[0])] for name, each in copies.items()}
 
-    def _account(self, spans: Mapping[int, list[tuple[int, int]]], skipped: Counter[int], rotated: set[int]) -> None:
-        def found(peer: int, up_to: int) -> int:
-            """Rows that were taken over have numbers that this peer had used too."""
-            own = spans.get(peer, [])
-            rows, covered = sum(_covered([span], up_to) for span in own), _covered(own, up_to)
-            return min(rows, covered + skipped[peer])
-
+    def _account(self, spans: Mapping[int, list[tuple[int, int]]], rotated: set[int]) -> None:
         gaps: dict[str, dict[int, int]] = defaultdict(dict)
         for peer, count in self._counts.items():
-            head = min([count + 1, *(first for first, _ in spans.get(peer, []))]) - 1
+            own = spans.get(peer, [])
+            head = min([count + 1, *(first for first, _ in own)]) - 1
             if peer in rotated:
                 gaps["were rotated away"][peer] = head
             else:
                 gaps["are on a disk that was wiped, replaced or not read"][peer] = head
-            gaps["were lost with a crash or a failing disk"][peer] = max(0, count - head - found(peer, count))
+            gaps["were lost with a crash or a failing disk"][peer] = count - head - _covered(own, count)
         for reason, by_peer in gaps.items():
             if rows := sum(by_peer.values()):
                 self.missing += rows
                 self.notes.append(f"{rows:,} rows {reason}: {_some([f'peer {p}' for p in by_peer if by_peer[p]])}")
-        left = sum(found(peer, self._total) for peer in spans.keys() - self._counts.keys())
+        left = sum(_covered(spans[peer], self._total) for peer in spans.keys() - self._counts.keys())
         if (rows := self._total - sum(self._counts.values()) - left) > 0:
             self.missing += rows
             self.notes.append(f"{rows:,} rows are of peers that have left the ring or were retired")
