@@ -1,3 +1,4 @@
+import gc
 import os
 import re
 
@@ -21,3 +22,11 @@ def pytest_runtest_makereport(item):
     if report.skipped and expected and not hasattr(report, "wasxfail") and not re.search(expected, report.longrepr[2]):
         report.outcome, report.longrepr = "failed", f"This skip is not expected. {report.longrepr[2]}"
     return report
+
+
+@pytest.hookimpl(wrapper=True, tryfirst=True)
+def pytest_runtest_protocol(item):
+    """A test that fails on warnings must not get those of an earlier test's garbage."""
+    if item.get_closest_marker("filterwarnings"):
+        gc.collect()
+    return (yield)

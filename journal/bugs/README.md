@@ -220,4 +220,5 @@ One file for each bug, worst kind first. [An earlier list](../bugs.md) has those
 ## Tests
 
 - [Tests of real processes failed CI at random](twelve-peers-fail-ci.md)
+- [A test failed on a warning about an earlier test's garbage](warnings-of-an-earlier-test.md)
 - [The simulator's watchdog took a garbage collection for a peer that spins](watchdog-fires-in-a-collection.md)
