@@ -1,6 +1,5 @@
 """A structure is blamed for its machine's fault, or goes unblamed for its own."""
 
-import asyncio
 import errno
 import json
 import urllib.request
@@ -100,14 +99,3 @@ def test_a_structure_that_plain_http_submits_again_and_again_stops_killing_its_p
             break
         assert process.returncode == -9
     demand(process.poll() is None, f"it crashed {CRASHES + 1} times")
-
-
-@known("nothing ends the requests of a worker that has died")
-@on_uvloop
-async def test_a_repeat_that_crashes_its_worker_ends(tmp_path):
-    with a_pool(tmp_path) as pool:
-        (result,) = await evaluate(pool, "os._exit(3) if 'EVORING_CHECK' in os.environ else Result(1)")
-        ended, _ = await asyncio.wait(
-            [asyncio.create_task(pool.first_worker.repeat((result.record,), 0.0))], timeout=10
-        )
-    demand(ended, "it hangs")

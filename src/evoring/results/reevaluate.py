@@ -28,7 +28,7 @@ from evoring.model.errors import EvaluationFailed, InvalidInput, NotFound
 from evoring.model.export import Reevaluated
 from evoring.model.record import seal
 from evoring.model.search import Run
-from evoring.peer.ports import Evaluate, Evaluated, Failed, Output
+from evoring.peer.ports import COMPLAINT, Evaluate, Evaluated, Failed, Output
 from evoring.results.halving import field_for, measure, successive_halving
 
 MEASURING_SHARE = 0.15  # of the budget, for the winner once it is chosen
@@ -142,5 +142,6 @@ async def _evaluate(pool: WorkerPool, jobs: list[Evaluate]) -> list[Output]:
         for each in await pool.outputs():
             if isinstance(each, Evaluated):
                 each = replace(each, record=replace(each.record, body=b""))
-            outputs[each.job] = each
+            if each.job != COMPLAINT:
+                outputs[each.job] = each
     return [outputs[job.job] for job in jobs]

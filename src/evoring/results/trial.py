@@ -104,7 +104,9 @@ async def _differences(pool: WorkerPool, step: _Step) -> list[str]:
 
 async def do(pool: WorkerPool, job: Job) -> Output:
     pool.submit([job])
-    return (await pool.outputs())[0]
+    while not (outputs := [each for each in await pool.outputs() if each.job == job.job]):
+        continue  # a complaint
+    return outputs[0]
 
 
 @asynccontextmanager

@@ -211,7 +211,7 @@ class Inputs:
 
     def _digest(self, name: str) -> str:
         """Empty if it cannot be read."""
-        if (key := (name, state_of(name))) not in self._digests:
+        if (key := (name, state_of(name))) not in self._digests and key[1]:
             with suppress(OSError):
                 self._digests[key] = contents.file_digest(name).hex()
         return self._digests.get(key, "")

@@ -63,6 +63,7 @@ class WorkerPool:
             check,
             self._emit,
             self._on_doorbell,
+            self._keep_looking,
             self._cannot_start,
             self.ended_trials,
         )

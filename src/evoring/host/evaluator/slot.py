@@ -1,7 +1,7 @@
 """Keeps one worker alive, and replaces it when it crashes, overruns or leaks.
 
 Only the job that was running when a worker died is failed, or put off if the machine has notice.
-The rest of its order goes back into the queue.
+The rest of its order goes back into the queue. Requests that it has not answered fail, and later ones go to the next.
 """
 
 import asyncio
@@ -23,10 +23,11 @@ from evoring.host.evaluator.probe import check_identity
 from evoring.host.evaluator.samples import Sample
 from evoring.host.evaluator.spool import KEEP_S, Spool
 from evoring.host.evaluator.trial import SIGNAL_S
-from evoring.model.errors import InvalidInput
+from evoring.model.errors import InvalidInput, Unsure
 from evoring.model.record import Record
 from evoring.model.views import InFlight
 from evoring.peer.ports import WITHDRAWN, Bred, Evaluate, Evaluated, Failed, Job, Output
+from evoring.peer.waiting import resolve
 
 T = TypeVar("T")
 
@@ -49,6 +50,7 @@ class Shared:
     check: Check | None
     emit: Callable[[Output], None]
     collect_all: Callable[[], None]
+    keep_looking: Callable[[], None]
     cannot_start: Callable[[str], None]
     ended_trials: list[bytes]
 
@@ -62,6 +64,7 @@ class Slot:
         self._has_notice = False
         self._replacing: asyncio.Task[None] | None = None
         self._checks: set[asyncio.Task[Any]] = set()
+        self._asked: deque[tuple[protocol.Request, asyncio.Future[Any]]] = deque()  # a worker answers in this order
         self._adopt(loaded)
         self._on_loaded(loaded.loaded)
 
@@ -70,13 +73,14 @@ class Slot:
         self._stem: Path = self._pool.spool.new_stem()
         self._is_loaded = self._has_passed = False
         self._load_error = ""
-        self._answers: deque[asyncio.Future[Any]] = deque()  # a worker answers in the order of the requests
         self._flushes = 0
         self._awaits_room = False
         self._last_seen_job = protocol.NO_JOB
         self._running_s = self._silent_s = 0.0
         self._reports = 0
         self._loop.add_reader(process.doorbell.fileno(), self._on_doorbell)
+        for request, _ in self._asked:
+            self._send(request)
 
     def look(self, elapsed_s: float, timeout_s: float) -> None:
         """Collect outputs and enforce the timeout. `elapsed_s` is how long the worker had since the last look."""
@@ -120,17 +124,20 @@ class Slot:
             self._stop_watching()
         else:
             self._replacing.cancel()
+        self._fail_requests(Failed(protocol.CHECK_JOB, "the evaluator was closed", "", 0.0))
         self._process.close()
 
     async def hash(self, request: protocol.Hash) -> protocol.Hashed:
-        answer: protocol.Hashed = await self._ask(request)
+        answer: protocol.Hashed | Failed = await self._ask(request)
+        if isinstance(answer, Failed):
+            raise Unsure(f"cannot read the problem's code and data: {answer.error}")
         return answer
 
     async def repeat(self, sample: Sample, scale: float) -> Repeat | Failed:
         answer = await self._ask(protocol.Reproduce(sample, scale))
-        if isinstance(answer, protocol.Raised):
-            return failure_of(answer)
-        return Repeat(answer.record, answer.inputs, answer.agrees)
+        if isinstance(answer, protocol.Scored):
+            return Repeat(answer.record, answer.inputs, bool(answer.agrees))
+        return answer if isinstance(answer, Failed) else failure_of(answer)
 
     async def works(self) -> bool:
         if self._check is None or not self.is_ready:
@@ -139,9 +146,15 @@ class Slot:
         return not task.cancelled() and task.result()
 
     def _ask(self, request: protocol.Request) -> asyncio.Future[Any]:
-        self._answers.append(answer := self._loop.create_future())
-        self._send(request)
+        self._asked.append((request, answer := self._loop.create_future()))
+        if self._replacing is None:
+            self._send(request)
+        self._pool.keep_looking()
         return answer
+
+    def _fail_requests(self, failure: Failed) -> None:
+        while self._asked:
+            resolve(self._asked.popleft()[1], failure)
 
     def _spawn(self, check: Coroutine[Any, Any, T]) -> asyncio.Task[T]:
         """It ends with this worker."""
@@ -151,7 +164,7 @@ class Slot:
 
     @property
     def is_busy(self) -> bool:
-        return bool(self._checks) or not self.is_ready
+        return bool(self._checks or self._asked) or not self.is_ready
 
     @property
     def is_ready(self) -> bool:
@@ -189,8 +202,8 @@ class Slot:
                     self._spawn(self._confirm(reply.result) if reply.result else self._judge(reply.inputs))
             elif isinstance(reply, protocol.Hashed) or reply.job == protocol.CHECK_JOB:
                 self._last_seen_job = protocol.NO_JOB
-                if self._answers and not (answer := self._answers.popleft()).done():
-                    answer.set_result(reply)
+                if self._asked:
+                    resolve(self._asked.popleft()[1], reply)
             elif isinstance(reply, protocol.Raised) and reply.job == protocol.NO_JOB:
                 self._load_error = str(cannot_load(self._settings, reply.error))
             elif isinstance(reply, protocol.Raised):
@@ -274,6 +287,7 @@ class Slot:
         self._finish(failure)
         self._queue.post_again(self._process.words[protocol.ORDER])
         while True:
+            self._fail_requests(failure)
             await self._back_off(error)
             try:
                 process = WorkerProcess(self._settings, self._environment, self._output)
