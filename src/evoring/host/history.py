@@ -311,7 +311,7 @@ class HistoryLog(History):
 
     def add(self, job: Evaluate, output: Evaluated | Failed, number: int) -> None:
         is_import = job.urgent and bool(job.parents) and job.parents[0].id == job.id
-        purpose: Purpose = "import" if is_import else "submit" if job.urgent else "search"
+        purpose: Purpose = "check" if not number else "import" if is_import else "submit" if job.urgent else "search"
         ids = job.parents[0].open().parents if is_import else [parent.id for parent in job.parents]
         parents, cost_s = tuple(map(bytes.hex, ids)), int(output.seconds * 1e6) / 1e6
         body = _decode_body(output.record.body) if isinstance(output, Evaluated) else _NO_BODY

@@ -38,7 +38,7 @@ class Evaluation(msgspec.Struct, frozen=True, omit_defaults=True, gc=False):
     """A line of a segment."""
 
     peer: int
-    number: int  # that peer's count of evaluations; a restart from an older state repeats some
+    number: int  # that peer's count of evaluations; a restart from an older state repeats some. 0 for a check
     id: str
     time: float  # when it began: Unix seconds, by that peer's clock
     cost_s: float
@@ -87,7 +87,7 @@ class History:
                 self.notes.append(f"{name}, of {holders[name][0].label}, could not be read")
             elif batch := _decode(content):
                 self.rows += len(batch)
-                for peer, rows in itertools.groupby(batch, key=lambda row: row.peer):
+                for peer, rows in itertools.groupby((row for row in batch if row.number), key=lambda row: row.peer):
                     spans[peer] += _spans(list(rows))
                 yield batch
         self._account(spans, rotated={_numbers_in(name)[0] for name in holders if name.endswith(ROTATED)})
