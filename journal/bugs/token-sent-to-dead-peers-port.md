@@ -10,4 +10,4 @@
 
 **Test.** `tests/web/test_tls.py`, and `test_a_stranger_cannot_get_the_token_by_relaying_a_live_peers_proof` in `tests/web/test_failing_peers.py`.
 
-**Cost.** A client with only the token cannot go through a tunnel, and is told to use a client file. A page in a browser cannot know the peer's own address, so the dashboard's proof for its read-only key can still be relayed over plain HTTP.
+**Cost.** A client with only the token cannot go through a tunnel, and is told to use a client file. The dashboard [had the same fault](dashboard-key-goes-to-a-relay.md).

@@ -5,22 +5,14 @@ import json
 import shutil
 import signal
 import subprocess
-import threading
 from contextlib import closing, suppress
 from dataclasses import replace
-from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
-
-from playwright.sync_api import expect
 
 from evoring.client import Client
-from evoring.launch.addresses import reserve
-from evoring.web.access import viewing_key
 from tests.host.support import wait_for
 from tests.host.test_process import OnePeer
 from tests.known_issues.verdict import demand, known
 from tests.ring.harness import PATIENCE_S, argv, evoring, until, write_search
-from tests.web.fakes import FakeApi, make_run, serving
-from tests.web.test_dashboard import visit
 
 
 @known("nothing shows the age of a command that names no revision")
@@ -44,33 +36,6 @@ def test_a_plain_command_that_arrives_late_does_not_undo_a_later_one(tmp_path, h
         wait_for(deliver_the_first)
         rules = client.status().stop
     demand(rules.evaluations == 3_000_000, rules)
-
-
-@known("the proof that a page asks for names no address")
-def test_the_dashboard_does_not_send_its_key_to_a_relay(page, held):
-    heard = []
-
-    class Relay(BaseHTTPRequestHandler):
-        def do_GET(self):
-            heard.append(f"{self.path} {self.headers}")
-            with closing(http.client.HTTPConnection(live.address)) as peer:
-                peer.request("GET", self.path)
-                answer = peer.getresponse()
-                self.send_response(answer.status)
-                self.end_headers()
-                self.wfile.write(answer.read())
-
-    live = held.enter_context(serving(FakeApi(peers=3), make_run(3)))
-    key = viewing_key(live.run.api_token)
-    with serving(FakeApi(peers=3), live.run, reserve("127.0.0.1", 0, held)) as stopped:
-        visit(page, stopped)
-    expect(page.locator("#offline")).to_contain_text("no connection")
-    with ThreadingHTTPServer(("127.0.0.1", stopped.port), Relay) as relay:
-        threading.Thread(target=relay.serve_forever, daemon=True).start()
-        wait_for(lambda: key in "".join(heard) or page.inner_text("#state") == "wrong key")
-        relay.shutdown()
-    assert heard[0].startswith("/v1/proof")
-    demand(key not in "".join(heard), "the relay has the key")
 
 
 @known("without a shared folder, a finish looks like a partition")

@@ -15,9 +15,14 @@ def is_loopback(host: str) -> bool:
         return False
 
 
-def proof(viewing_key: bytes, challenge: str) -> str:
-    """By which a peer shows an open dashboard that it has the key, before the page sends it."""
-    return hmac.digest(viewing_key, f"evoring proof {challenge}".encode(errors="replace"), "sha256").hex()
+def proof(key: bytes, text: str) -> str:
+    """By which a peer shows that it has a key."""
+    return _signed(key, f"evoring proof {text}")
+
+
+def signature(viewing_key: bytes, place: str, time: str, path: str) -> str:
+    """What the dashboard sends in place of its key. It is good for one path, at one peer, for a short time."""
+    return _signed(viewing_key, f"evoring request {place} {time} {path}")
 
 
 def proof_at(api_token: str, challenge: str, host: str, port: int) -> str:
@@ -29,3 +34,7 @@ def proof_at(api_token: str, challenge: str, host: str, port: int) -> str:
 def viewing_key(api_token: str) -> str:
     """A token that only reads. Links end up in terminals and browser histories, so they carry this one."""
     return hmac.digest(api_token.encode(), b"evoring viewing key 1", "sha256")[:16].hex()
+
+
+def _signed(key: bytes, text: str) -> str:
+    return hmac.digest(key, text.encode(errors="replace"), "sha256").hex()

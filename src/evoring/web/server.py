@@ -16,7 +16,7 @@ from aiohttp import web
 from evoring.model.errors import EvoringError, Unsure
 from evoring.model.search import Run
 from evoring.web import dashboard, limits, scrapes
-from evoring.web.access import proof, proof_at, viewing_key
+from evoring.web.access import proof, proof_at, signature, viewing_key
 from evoring.web.answers import Refused, as_json, overloaded, refusal
 from evoring.web.budget import Budget
 from evoring.web.connections import Connection, Door
@@ -30,6 +30,7 @@ _log = logging.getLogger(__name__)
 
 _SHUTDOWN_S = 0.5
 _DRAIN_S = 5.0
+_SIGNATURE_HOLDS_S = 60
 
 
 @contextlib.asynccontextmanager
@@ -49,7 +50,8 @@ async def serve(
 
     door = Door(tls_for, Budget(min(cores * limits.DOOR_SHARE, limits.MOST_DOOR_SHARE), limits.BURST_S))
     budget = Budget(min(cores * limits.CLIENTS_SHARE, limits.MOST_CLIENTS_SHARE), limits.BURST_S)
-    gate = _Gate(api, run, door, budget, scraped or scrapes.Scrapes())
+    place = "{}:{}".format(*sock.getsockname())
+    gate = _Gate(api, run, door, budget, scraped or scrapes.Scrapes(), place)
     server = web.Server(gate.handle, handler_cancellation=True)
     with sock:
         sock.setblocking(False)
@@ -88,7 +90,10 @@ class _Parser(web.RequestHandler):
 
 
 class _Gate:
-    def __init__(self, api: "PeerApi", run: Run, door: Door, budget: Budget, scraped: scrapes.Scrapes) -> None:
+    def __init__(
+        self, api: "PeerApi", run: Run, door: Door, budget: Budget, scraped: scrapes.Scrapes, place: str
+    ) -> None:
+        self._listens_at = place
         self._door = door
         self._scraped = scraped
         self._token = run.api_token.encode()
@@ -133,17 +138,29 @@ class _Gate:
         if not connection.private:
             return Refused(401, "beyond loopback this peer speaks only TLS: use https://, and the run's certificate")
         scheme, _, shown = request.headers.get("Authorization", "").partition(" ")
+        is_signed = scheme == "Signed" and self._is_signed(request, *shown.partition(" ")[::2])
         if scheme.lower() != "bearer":
             shown = request.query.get("key", "") if request.path == "/" else ""
         credential = shown.strip().encode(errors="replace")
         if credential and scheme.lower() == "bearer" and hmac.compare_digest(credential, self._token):
             return None
-        if not hmac.compare_digest(credential, self._viewing_key):
+        if not is_signed and not hmac.compare_digest(credential, self._viewing_key):
             message = "send the run's api_token as `Authorization: Bearer TOKEN`, or open the link that evoring prints"
             return Refused(401, message, {"WWW-Authenticate": "Bearer"})
         if request.method not in ("GET", "HEAD"):
             return Refused(403, "the dashboard's key only reads; this needs the run's api_token")
         return None
+
+    def _is_signed(self, request: web.BaseRequest, at: str, shown: str) -> bool:
+        """`at` is the time that this peer gave with its proof."""
+        expected = signature(self._viewing_key, self._place(request), at, request.raw_path)
+        is_right = hmac.compare_digest(shown.encode(errors="replace"), expected.encode())
+        return is_right and at.isdecimal() and abs(time.time() - int(at)) <= _SIGNATURE_HOLDS_S
+
+    def _place(self, request: web.BaseRequest) -> str:
+        """Which peer a page is talking to, whatever tunnel leads here. With TLS the browser sees to that."""
+        connection = cast(Connection | None, request.transport)
+        return "tls" if connection and connection.tls else self._listens_at
 
     async def _answer(self, request: web.BaseRequest, refused: Refused | None) -> web.StreamResponse:
         is_browser = request.path == "/" and "text/html" in request.headers.get("Accept", "")
@@ -159,11 +176,12 @@ class _Gate:
             response.force_close()
         return await send(request, response)
 
-    def _prove(self, request: web.BaseRequest) -> str:
+    def _prove(self, request: web.BaseRequest) -> str | dict[str, str]:
         challenge = request.query.get("challenge", "")
         if "here" in request.query and (address := request.get_extra_info("sockname")):
             return proof_at(self._token.decode(), challenge, *address[:2])
-        return proof(self._viewing_key, challenge)
+        place, now = self._place(request), f"{time.time():.0f}"
+        return {"place": place, "time": now, "proof": proof(self._viewing_key, f"{place} {now} {challenge}")}
 
     async def _call(self, request: web.BaseRequest) -> web.StreamResponse:
         self._in_flight.add(deadline := asyncio.timeout_at(self._closes_at))

@@ -4,6 +4,7 @@ const TIMEOUT_MS = 6000;
 const CHECK_HOLDS_MS = 1000;
 const viewingKey = new URLSearchParams(location.search).get("key");
 let check = { at: -Infinity };
+let peersPlace; // where the peer that served this page listens, which behind a tunnel is not the page's address
 let clockOffsetS = 0; // the peer's clock less the browser's
 
 const peerNow = () => Date.now() / 1000 + clockOffsetS;
@@ -17,21 +18,30 @@ function send(path, headers, timeoutMs) {
   });
 }
 
-// Any process may take the port of a peer that has stopped, so the key goes only to one that has just shown to have it.
-async function checkThePeer() {
-  const [challenge, bytes] = [crypto.randomUUID(), (text) => new TextEncoder().encode(text)];
+async function sign(text) {
+  const bytes = (each) => new TextEncoder().encode(each);
   const key = await crypto.subtle.importKey("raw", bytes(viewingKey), { name: "HMAC", hash: "SHA-256" }, false, ["sign"]);
-  const digest = new Uint8Array(await crypto.subtle.sign("HMAC", key, bytes(`evoring proof ${challenge}`)));
-  const shown = await (await send(`proof?challenge=${challenge}`, {}, TIMEOUT_MS)).json().catch(() => null);
-  if (shown === Array.from(digest, (byte) => byte.toString(16).padStart(2, "0")).join("")) return;
-  throw Object.assign(new Error("it does not have this run's key"), { status: 401 });
+  const digest = new Uint8Array(await crypto.subtle.sign("HMAC", key, bytes(`evoring ${text}`)));
+  return Array.from(digest, (byte) => byte.toString(16).padStart(2, "0")).join("");
 }
 
-// What it throws has a `status` if the peer answered.
+// Any process may take the port of a peer that has stopped, and pass on another peer's answers. So the page talks only to
+// one that has just shown to have the key, and to listen where the first did. Gives that peer's time.
+async function checkThePeer() {
+  const challenge = crypto.randomUUID();
+  const { place, time, proof } = (await (await send(`proof?challenge=${challenge}`, {}, TIMEOUT_MS)).json().catch(() => null)) ?? {};
+  const wrong = (message) => Object.assign(new Error(message), { status: 401 });
+  if (proof !== (await sign(`proof ${place} ${time} ${challenge}`))) throw wrong("it does not have this run's key");
+  if (place !== (peersPlace ??= place)) throw wrong("it passes on the answers of another peer");
+  return time;
+}
+
+// The key itself is never sent. What this throws has a `status` if the peer answered.
 async function ask(path, timeoutMs = TIMEOUT_MS) {
-  if (performance.now() - check.at > CHECK_HOLDS_MS) check = { at: performance.now(), passed: checkThePeer() };
-  await check.passed;
-  const response = await send(path, { Authorization: `Bearer ${viewingKey}` }, timeoutMs);
+  if (Math.abs(Date.now() - check.at) > CHECK_HOLDS_MS) check = { at: Date.now(), passed: checkThePeer() };
+  const time = await check.passed;
+  const signature = await sign(`request ${peersPlace} ${time} /v1/${path}`);
+  const response = await send(path, { Authorization: `Signed ${time} ${signature}` }, timeoutMs);
   if (!response.ok) throw Object.assign(new Error((await response.json()).message), { status: response.status });
   clockOffsetS = (Date.parse(response.headers.get("Date")) + 500 - Date.now()) / 1000 || 0;
   return response;

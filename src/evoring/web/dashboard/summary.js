@@ -58,7 +58,7 @@ function showContact({ value, time, error }, members) {
     return show("offline", html("p", {}, "The run has finished, and this peer has exited. ", since), quiet(withCode(again)), elsewhere);
   }
   const problem = error.status === 401
-    ? "What answers at this address lacks the link's key, so it belongs to another run or program. `evoring status` prints the link of each."
+    ? "What answers at this address is not the peer that served this page. It may belong to another run or program. `evoring status` prints the link of each."
     : "No news from this peer, and the page keeps trying.";
   byId("offline").className = "notice attention";
   show(
