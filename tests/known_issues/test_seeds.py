@@ -7,7 +7,6 @@ from evoring.proving.sim import simulate
 from tests.known_issues.verdict import demand, known
 
 FAILURES = {
-    42000873: "the count lacks what a former member made while it was cut off",
     42000125: "an applicant gives way to a twin whose disk is full",
 }
 

@@ -7,7 +7,7 @@ import pytest
 from msgspec.structs import replace
 
 from evoring.model.search import IslandSettings
-from evoring.peer.membership.totals import LISTED, FormerTotals, Totals
+from evoring.peer.membership.totals import LISTED, Account, FormerTotals, Totals
 from evoring.peer.ports import History
 from evoring.peer.waiting import now
 from evoring.proving.faults import Drain, PowerLoss
@@ -128,5 +128,6 @@ def test_what_a_retired_peer_made_while_it_was_cut_off_counts_once_it_is_back():
 def test_credits_only_grow_and_the_list_does_not():
     former = FormerTotals()
     for id in range(2 * LISTED):
-        former = former.credited({id: Totals(2, 1), id - 1: Totals(3, 0, 1)}, [id]).credited({id: Totals(1)})
+        former = former.credited({id: Account(Totals(2, 1)), id - 1: Account(Totals(3, 0, 1))}, [id])
+        former = former.credited({id: Account(Totals(1))})
     assert len(former.listed) == LISTED and former.total == Totals(6 * LISTED - 1, 2 * LISTED, 2 * LISTED - 1)

@@ -27,7 +27,6 @@ from evoring.peer.history import HistoryCopies
 from evoring.peer.membership.failure_detector import FailureDetector
 from evoring.peer.membership.gossip import Gossip
 from evoring.peer.membership.peerset import PeerSet
-from evoring.peer.membership.totals import Totals
 from evoring.peer.ports import Evaluator, Ports
 from evoring.peer.quorum.best import BestReader
 from evoring.peer.quorum.reconfigure import Reconfigurer
@@ -45,6 +44,7 @@ from evoring.peer.search.lineages import Lineages
 from evoring.peer.search.migration import Migration
 from evoring.peer.search.recent import RecentResults
 from evoring.peer.search.state import State
+from evoring.peer.search.tallies import account_in
 from evoring.peer.snapshots.manifest import Snapshot
 from evoring.peer.snapshots.replica import SnapshotReplica
 from evoring.peer.snapshots.replicator import Replicator
@@ -180,7 +180,7 @@ class Node:
 
     def _wire_the_changes(self, seeds: Sequence[str], seat: str) -> None:
         ctx, register, reconfigurer = self.ctx, self.register, self.reconfigurer
-        coordinator = self.coordinator = Coordinator(ctx, register, reconfigurer, self.progress.totals)
+        coordinator = self.coordinator = Coordinator(ctx, register, reconfigurer, self.progress.accounts)
         self.joining = Joining(ctx, register, coordinator, self.repair.rescue, seeds, seat)
         self.wishes = Wishes(ctx, register, self.gossip, coordinator, self.repair, self._hand_over)
         self.standing_order = StandingOrder(ctx, register, self.gossip, self.detector, coordinator)
@@ -213,10 +213,7 @@ class Node:
         return Importers(self.ctx, self.register, self.progress, self.state.reach)
 
     def _adopt(self, owner: int, snapshot: Snapshot) -> None:
-        head = snapshot.manifest.head
-        counts, losses = (head.stamp.vector.evaluations, head.failures, head.infeasible, head.pruned), head.stamp.losses
-        totals = Totals(*counts, losses.recovered, losses.lost)
-        self.progress.note_former([(owner, totals)])
+        self.progress.note_former([(owner, account_in(snapshot.manifest.head))])
         self.state.adopt(snapshot)
         self.evaluates_until = max(self.evaluates_until, now())
 

@@ -28,7 +28,7 @@ from evoring.peer.archive import best_copy
 from evoring.peer.archive.leaderboard import exact_ranks
 from evoring.peer.archive.store import Label, Rank
 from evoring.peer.membership.config import Config
-from evoring.peer.membership.totals import Totals
+from evoring.peer.membership.totals import Account, Totals
 from evoring.peer.quorum import stored
 from evoring.peer.quorum.run_state import Floor, RunState
 from evoring.peer.search.lineages import LineageBest, best_of_each
@@ -268,7 +268,9 @@ def progress_from_disks(run: Run, folders: Sequence[Path]) -> tuple[dict[int, in
         if row.peer in totals:
             totals[row.peer] = row.totals
     headlines = latest(cause for table in tables for cause in table.causes)
-    known = dict(sorted((each for table in tables for each in table.former.items()), key=lambda e: e[1].evaluations))
+    known: dict[int, Account] = {}
+    for peer, account in (each for table in tables for each in table.former.items()):
+        known[peer] = account.merge(known.get(peer, account))
     counts = {peer: each.evaluations for peer, each in totals.items()}
     return counts, Totals.sum([progress.former_total(config, known), *totals.values()]), headlines
 

@@ -12,7 +12,7 @@ from evoring.peer.context import Context
 from evoring.peer.membership import peerset
 from evoring.peer.membership.config import Config, Version
 from evoring.peer.membership.members import MemberState, Wish
-from evoring.peer.membership.totals import Totals
+from evoring.peer.membership.totals import Account
 from evoring.peer.quorum.reconfigure import ABANDONED_S, Reconfigurer
 from evoring.peer.quorum.register import Committed, Register
 from evoring.peer.quorum.run_state import RunState
@@ -39,7 +39,7 @@ class Settle(Request[Settled], frozen=True):
 
 class Coordinator:
     def __init__(
-        self, ctx: Context, register: Register, reconfigurer: Reconfigurer, totals: Callable[[], Mapping[int, Totals]]
+        self, ctx: Context, register: Register, reconfigurer: Reconfigurer, totals: Callable[[], Mapping[int, Account]]
     ) -> None:
         self._ctx = ctx
         self._register = register

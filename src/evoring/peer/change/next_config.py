@@ -14,7 +14,7 @@ from evoring.peer.membership import peerset
 from evoring.peer.membership.config import Config, Leaving, Member
 from evoring.peer.membership.members import Wish
 from evoring.peer.membership.peerset import NOBODY, PeerSet
-from evoring.peer.membership.totals import Totals
+from evoring.peer.membership.totals import Account
 from evoring.peer.quorum.run_state import RunState
 from evoring.peer.rpc.calls import Message
 
@@ -37,7 +37,7 @@ class Seen:
     caught_up: PeerSet
     exiting: PeerSet
     applications: Sequence[Application] = ()
-    totals: Mapping[int, Totals] = field(default_factory=dict)
+    totals: Mapping[int, Account] = field(default_factory=dict)
 
     def wishing(self, *wishes: Wish) -> PeerSet:
         return peerset.of(peer for peer, wish in self.wishes.items() if wish in wishes)
@@ -85,7 +85,7 @@ def next_config(config: Config, run_state: RunState, seen: Seen) -> Config:
     return _joined(following, [each for each in seen.applications if _is_fresh(each, following)])
 
 
-def removing(config: Config, peers: Sequence[int], retired: Iterable[int], totals: Mapping[int, Totals]) -> Config:
+def removing(config: Config, peers: Sequence[int], retired: Iterable[int], totals: Mapping[int, Account]) -> Config:
     retired = (*config.retired, *retired)[-RETIRED_KEPT:]
     return replace(config.without(set(peers)), retired=retired, former=config.former.credited(totals, peers))
 

@@ -1,7 +1,8 @@
 """Counts of evaluations and of losses, which outlive the members that made them.
 
 The config credits each member that it removes with what is known of it then. More may come out later, as when a retired
-peer returns. So the latest former members are listed one by one, and the larger of two accounts of one is the true one.
+peer returns. So the latest former members are listed one by one. Two states of one member may each hold work that the
+other lacks, so each session counts once, with the most that any state has of it. A row has only totals: a lower bound.
 """
 
 from collections.abc import Iterable, Mapping
@@ -9,6 +10,7 @@ from collections.abc import Iterable, Mapping
 import msgspec
 
 LISTED = 512
+SESSIONS_LISTED = 2048
 
 
 class Totals(msgspec.Struct, array_like=True, frozen=True, gc=False):
@@ -27,21 +29,59 @@ class Totals(msgspec.Struct, array_like=True, frozen=True, gc=False):
         return Totals(*map(max, msgspec.structs.astuple(self), msgspec.structs.astuple(other)))
 
 
+class Part(msgspec.Struct, array_like=True, frozen=True, order=True, gc=False):
+    """The work of one session, or of all those beyond a watermark. See `snapshots/manifest.py`."""
+
+    began: int = 0
+    incarnation: int = 0
+    counts: tuple[int, ...] = (0, 0, 0, 0)  # the first four of the totals
+    session: int = 0
+
+    def merge(self, other: "Part") -> "Part":
+        counts = tuple(map(max, self.counts, other.counts))
+        return Part(max(self.began, other.began), max(self.incarnation, other.incarnation), counts, self.session)
+
+    def hides(self, part: "Part") -> bool:
+        return part.incarnation <= self.incarnation and part.began <= self.began
+
+
+class Account(msgspec.Struct, array_like=True, frozen=True):
+    """What is known of one member's work. Accounts merge in any order."""
+
+    totals: Totals = Totals()
+    sessions: tuple[Part, ...] | None = ()  # None: too long ago to be told apart
+    rest: Part = Part()
+
+    def merge(self, other: "Account") -> "Account":
+        totals = self.totals.merge(other.totals)
+        if self.sessions is None or other.sessions is None:
+            return Account(totals, None)
+        rest, parts = max(self.rest, other.rest), {part.session: part for part in self.sessions}
+        for part in other.sessions:
+            parts[part.session] = part.merge(parts.get(part.session, part))
+        sessions = tuple(sorted(part for part in parts.values() if not rest.hides(part)))
+        added = Totals(*map(sum, zip(rest.counts, *(part.counts for part in sessions), strict=True)))
+        return Account(totals.merge(added), sessions, rest)
+
+
 class FormerTotals(msgspec.Struct, array_like=True, frozen=True):
-    listed: tuple[tuple[int, Totals], ...] = ()  # by id, in the order of removal
+    listed: tuple[tuple[int, Account], ...] = ()  # by id, in the order of removal
     earlier: Totals = Totals()
 
     @property
     def total(self) -> Totals:
-        return Totals.sum([self.earlier, *(totals for _, totals in self.listed)])
+        return Totals.sum([self.earlier, *(account.totals for _, account in self.listed)])
 
-    def news_in(self, known: Mapping[int, Totals]) -> dict[int, Totals]:
-        """Those that would raise a credit."""
-        return {id: known[id] for id, totals in self.listed if id in known and totals.merge(known[id]) != totals}
+    def news_in(self, known: Mapping[int, Account]) -> dict[int, Account]:
+        """Those that would add to a credit."""
+        return {id: known[id] for id, credit in self.listed if id in known and credit.merge(known[id]) != credit}
 
-    def credited(self, known: Mapping[int, Totals], removed: Iterable[int] = ()) -> "FormerTotals":
+    def credited(self, known: Mapping[int, Account], removed: Iterable[int] = ()) -> "FormerTotals":
         """With the members that are removed now, and with whatever more is known of those that are listed."""
-        before = [*self.listed, *((id, Totals()) for id in removed)]
-        listed = [(id, totals.merge(known.get(id, totals))) for id, totals in before]
-        earlier = Totals.sum([self.earlier, *(totals for _, totals in listed[:-LISTED])])
-        return FormerTotals(tuple(listed[-LISTED:]), earlier)
+        listed, sessions = [], 0
+        for id, credit in reversed([*self.listed, *((id, Account()) for id in removed)]):
+            account = credit.merge(known[id]) if id in known else credit
+            sessions += len(account.sessions or ())
+            listed.append((id, account if sessions <= SESSIONS_LISTED else Account(account.totals, None)))
+        earlier = Totals.sum([self.earlier, *(account.totals for _, account in listed[LISTED:])])
+        return FormerTotals(tuple(reversed(listed[:LISTED])), earlier)

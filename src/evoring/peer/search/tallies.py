@@ -4,6 +4,9 @@ A version has the peer's totals, and the part of each session in its vector. A m
 more of each session. Versions of earlier formats have only the totals.
 """
 
+import functools
+
+from evoring.peer.membership.totals import Account, Part, Totals
 from evoring.peer.snapshots.manifest import Head, VersionVector
 
 Tally = tuple[int, ...]  # failed, infeasible and pruned evaluations
@@ -36,6 +39,20 @@ class Tallies:
         """The total has grown by work of an earlier session."""
         self._earlier[session] = _plus(self._earlier.get(session, NONE), _minus(after, before))
         self._inherited = _plus(self._inherited, _minus(after, before))
+
+
+def account_in(head: Head) -> Account:
+    """What a version shows of its peer's work."""
+    vector, losses = head.stamp.vector, head.stamp.losses
+    sessions = sorted(
+        Part(each.began, each.incarnation, (each.evaluations, *head.tallies.get(each.session, NONE)), each.session)
+        for each in (*vector.earlier, vector.current)
+        if each.evaluations or each.session in head.tallies
+    )
+    counts = (vector.evaluations, head.failures, head.infeasible, head.pruned)
+    rest: Tally = functools.reduce(_minus, (part.counts for part in sessions), counts)
+    beyond = Part(vector.watermark.began, vector.watermark.incarnation, rest)
+    return Account(Totals(*counts, losses.recovered, losses.lost), tuple(sessions), beyond)
 
 
 def _plus(one: Tally, other: Tally) -> Tally:

@@ -14,7 +14,7 @@ from evoring.model.views import Cause, InFlight, Outcome
 from evoring.model.vitals import Build, Vitals
 from evoring.peer.context import Context
 from evoring.peer.membership.config import Config
-from evoring.peer.membership.totals import Totals
+from evoring.peer.membership.totals import Account, Totals
 from evoring.peer.quorum.imports import Reach
 from evoring.peer.restart.survey import Heard
 from evoring.peer.rpc.calls import Message
@@ -100,12 +100,12 @@ class ProgressSnapshot(Message, frozen=True):
     displaced: tuple[Row, ...] = ()
     builds: dict[int, Build] = msgspec.field(default_factory=dict)  # those that the rows name
     improvement: Improvement = Improvement()
-    former: dict[int, Totals] = msgspec.field(default_factory=dict)  # of former members, beyond the config's credit
+    former: dict[int, Account] = msgspec.field(default_factory=dict)  # of former members, beyond the config's credit
     sharing: int = 0
     fixes: int = 0  # of `elapsed_s`; see `clock`
 
 
-def former_total(config: Config, known: Mapping[int, Totals]) -> Totals:
+def former_total(config: Config, known: Mapping[int, Account]) -> Totals:
     return Totals.sum([Totals(config.former_evaluations), config.former.credited(known).total])
 
 
@@ -119,7 +119,7 @@ class ProgressTable:
         self.sharing = 0  # the highest number of one; see `shares`
         self.causes: tuple[Cause, ...] = ()  # of the latest failures, newest first
         self.builds: dict[int, Build] = {}
-        self._former: dict[int, Totals] = {}
+        self._former: dict[int, Account] = {}
         self._displaced: dict[int, dict[int, Row]] = {}  # by peer and session
         self._displaced_at: dict[int, float] = ctx.members.by_peer()
         self._ctx = ctx
@@ -145,26 +145,27 @@ class ProgressTable:
             Heard(Session(r.session, r.incarnation, r.step, r.made, r.started), r.time, r.losses) for r in rows if r
         ]
 
-    def totals(self) -> dict[int, Totals]:
+    def accounts(self) -> dict[int, Account]:
         """Of each member, and of each former one of which more is known than the config says."""
-        return {**{peer: row.totals for peer, row in self.rows.items()}, **self._former}
+        return {**{peer: Account(row.totals) for peer, row in self.rows.items()}, **self._former}
 
     @property
     def former_total(self) -> Totals:
-        return former_total(self._ctx.config, self.totals())
+        return former_total(self._ctx.config, self.accounts())
 
     @property
     def total(self) -> Totals:
         members = self._ctx.config.by_id
         return Totals.sum([self.former_total, *(row.totals for row in self.rows.values() if row.peer in members)])
 
-    def note_former(self, accounts: Iterable[tuple[int, Totals]]) -> None:
+    def note_former(self, accounts: Iterable[tuple[int, Account]]) -> None:
         """What exceeds a credit is saved at once, since this table may be the last to have it."""
         known = dict(self._former)
-        for peer, totals in accounts:
-            known[peer] = totals.merge(known.get(peer, totals))
+        for peer, account in accounts:
+            if known.get(peer) != account:
+                known[peer] = account.merge(known.get(peer, account))
         news = self._ctx.config.former.news_in(known)
-        if news.items() - self._former.items():
+        if any(account != self._former.get(peer) for peer, account in news.items()):
             self._ctx.spawn(self.save())
         self._former = news
 
@@ -214,10 +215,10 @@ class ProgressTable:
             rows[own.peer] = own
         config = self._ctx.config
         gone = list(filter(config.is_former, rows.keys() - config.by_id.keys()))
-        self.note_former([*((peer, rows.pop(peer).totals) for peer in gone), *snapshot.former.items()])
+        self.note_former([*((peer, Account(rows.pop(peer).totals)) for peer in gone), *snapshot.former.items()])
         self._displaced = {peer: sessions for peer, sessions in self._displaced.items() if peer in rows}
         made = self.total.evaluations
-        self.others_evaluations = made - self.totals().get(self._ctx.me, Totals()).evaluations
+        self.others_evaluations = made - self.accounts().get(self._ctx.me, Account()).totals.evaluations
         fixes = self.clock.fixes
         self.clock.merge(snapshot.fixes, snapshot.elapsed_s)
         self.stall.merge(snapshot.improvement, made)
