@@ -26,7 +26,7 @@ new incarnation outranks the earlier ones, and that digests do not collide.
 
 ## The scenes
 
-`python -m tests.agreement` runs all, in about half an hour of CPU and 3 GB for the largest. The first seven, and six of those further down, take seconds and run with the tests.
+`python -m tests.agreement` runs all, in about half an hour of CPU and 3 GB for the largest. Eight of these, and six of those further down, take seconds and run with the tests.
 Each proposer has one number, and goes on into the next epoch if another's config is decided first.
 
 | Peers | Scene | Lost disks | States |
@@ -53,6 +53,7 @@ Each proposer has one number, and goes on into the next epoch if another's confi
 | 5 | A best, both passes | 3 | 18,042 |
 | 3 | One change, both passes, step by step | 1 | 6,364 |
 | 4 | A replacement, step by step | 0 | 969 |
+| 3; 4; 5 | A best, both passes, and lost disks [say so](lost-disks.md). A majority of them is not excused | 5 | 2,681; 321,414; 2,152,376 |
 
 None has a breach. Five peers with a change, a best and a lost disk together did not end in ten minutes, and are not covered.
 
@@ -129,7 +130,8 @@ The second row's removals are dear, and stay so. Consecutive ids of a roster are
 **Two passes can be beaten without a majority.** With five voters, a best is on peers 0, 1 and 2, and peer 2 loses its disk. It hears from
 peer 1 just after that has lost its own. Peer 1 recovers, peer 0 loses its disk and answers twice. Peer 0 recovers, peer 1 loses its disk
 again and answers. That takes four lost disks during one recovery, none of whose own rounds has a quorum; three are not enough. So it is a majority's loss
-[within one recovery](wrong-answers.md#what-a-fall-still-takes), though not at one instant. A test keeps the trace.
+[within one recovery](wrong-answers.md#what-a-fall-still-takes), though not at one instant. A test keeps the trace. All four must be snapshots of
+whole disks: [other lost disks say so](wrong-answers.md#what-a-fall-still-takes), and the recovery then does not end.
 
 **A superseded epoch never heals.** Former members do not catch up, so what they lose stays lost. We first counted a retired peer as a
 lost disk only while its epoch lasted, and got a revival in 14 steps: the joint round's majority was a peer that had been retired unknown to

@@ -43,7 +43,10 @@ not yet caught up, at some moment of one pass of one recovery; and no other vote
 That is the promise's limit if "at once" means "within one recovery", much as P1's means "within 30 s". It is not if it means "at one instant". The manual says which.
 The span is short unless the recovering peer stays without a quorum: it tries a round about once a second, and in the model's trace three voters are caught up nearly throughout.
 
-We looked for a rule that gives the stricter reading, on paper only:
+Since votes [say whether a disk is lost](lost-disks.md), this takes snapshots. A peer of W that answers the second pass without the value has not caught up, and so says that its disk is lost. If it later says
+otherwise, that answer brings the value. So the asker has the value, or has all of W down as lost, and then it does not catch up. The model agrees: with five lost disks that say so, among three to five voters, the best never falls.
+
+For snapshots, we looked for a rule that gives the stricter reading, on paper only:
 
 | Rule | Verdict |
 |---|---|

@@ -13,7 +13,8 @@ the model allows more than the peers do, and leaves out what cannot help an adve
 A `literal` scene checks those arguments: it has gossip, rounds that fail and restarts that lose nothing as steps.
 
 It checks that an epoch has one config, and that a round with a quorum reads the epoch and the best of every round that
-had a quorum before it began. No majority of an epoch's voters has lost its disks and not yet caught up.
+had a quorum before it began. No majority of an epoch's voters has lost its disks and not yet caught up, unless
+`losses_show`: any number may then be lost.
 """
 
 import enum
@@ -40,6 +41,7 @@ class Scene(NamedTuple):
     retired: tuple[int, ...] = ()  # by an operator, though they may be up
     two_passes: bool = False  # as the peers do; otherwise one will do, which allows more and has fewer states
     literal: bool = False
+    losses_show: bool = False  # each lost disk is empty, damaged or a copy, and none is a snapshot
 
 
 class Role(enum.IntEnum):
@@ -63,6 +65,7 @@ class Asker(NamedTuple):
     voted: int = 0
     restarted: int = 0  # since they answered
     abstain: int = 0
+    said_lost: int = 0  # in their answers to this round or pass
 
 
 class World(NamedTuple):
@@ -128,7 +131,9 @@ class Model:
         for others, asker in _each_asker(world):
             if asker.role >= Role.FIRST_PASS:
                 for words, following in self._wait(others, asker):
-                    if following.askers[:-1] == others.askers and following.askers[-1].read == asker.read:
+                    heard = following.askers[-1]
+                    is_silent = (heard.read, heard.said_lost) == (asker.read, asker.said_lost)
+                    if following.askers[:-1] == others.askers and is_silent:
                         yield words, following
 
     def _ask(self, world: World, asker: Asker) -> Iterator[Step]:
@@ -166,9 +171,9 @@ class Model:
         if asker.role == Role.RECOVERY:
             world = self.register(world, peer, asker.peer)
             known = self.states.merge(asker.read, world.disks[asker.peer.bit_length() - 1])
-            admitted = (
-                [known] if has_quorum else self._having_heard(world, known, asker.answered) * self.scene.two_passes
-            )
+            asker = self._noting_a_loss(world, asker, 1 << peer)
+            may_end = self.scene.two_passes and not self._has_lost_a_majority(world, asker, known)
+            admitted = [known] if has_quorum else self._having_heard(world, known, asker.answered) * may_end
             yield from (self._admit(world, asker.peer, each) for each in admitted)
         if not has_quorum:
             yield world._replace(askers=(*world.askers, asker))
@@ -198,6 +203,7 @@ class Model:
         for peer in self.peers:
             bit, read = 1 << peer, self.states.merge(asker.read, world.disks[peer])
             heard = asker._replace(read=read, answered=asker.answered | bit)
+            heard = self._noting_a_loss(world, heard, bit) if asker.role == Role.SECOND_PASS else heard
             if asker.role == Role.FIRST_PASS and not asker.voted & bit:
                 askers = (*self.register(world, peer, asker.peer).askers, heard._replace(voted=asker.voted | bit))
                 yield (peer, "agrees with", asker), world._replace(askers=askers)
@@ -207,7 +213,8 @@ class Model:
     def _end_pass(self, world: World, asker: Asker) -> Iterator[Step]:
         for known in self._having_heard(world, asker.read, asker.answered):
             if asker.role == Role.SECOND_PASS or not self.scene.two_passes:
-                yield (asker, "ends"), self._admit(world, asker.peer, known)
+                if not self._has_lost_a_majority(world, asker, known):
+                    yield (asker, "ends"), self._admit(world, asker.peer, known)
             elif not self.counts_any_answer or self.has_majority(asker.voted, self.states.views[known].electorates):
                 second = Asker(Role.SECOND_PASS, read=known, peer=asker.peer, answered=asker.peer)
                 yield (asker, "ends"), world._replace(askers=(*world.askers, second))
@@ -216,6 +223,13 @@ class Model:
         """The states that gossip may bring a peer to, in which it has nobody else to wait for."""
         choices = self.states.choices(known, world.written, False)
         return [each for each in choices if not self.states.views[each].must_answer & ~answered]
+
+    def _noting_a_loss(self, world: World, asker: Asker, peer: int) -> Asker:
+        return asker._replace(said_lost=asker.said_lost | world.lost & peer) if self.scene.losses_show else asker
+
+    def _has_lost_a_majority(self, world: World, asker: Asker, known: int) -> bool:
+        lost = self._noting_a_loss(world, asker, asker.peer).said_lost
+        return any(self.has_majority(lost, (voters,)) for voters in self.states.views[known].electorates)
 
     def _admit(self, world: World, peer: int, known: int) -> World:
         world = self._synced(world, peer.bit_length() - 1, known)
@@ -248,7 +262,7 @@ class Model:
 
     def is_excused(self, world: World) -> bool:
         """A retired peer counts as a lost disk. A founder's is a majority only until its epoch is superseded."""
-        if not world.lost:
+        if not world.lost or self.scene.losses_show:
             return False
         views = [self.states.views[each] for each in (self.states.empty, *world.written)]
         transferred = max(view.epoch for view in views if len(view.electorates) == 1)

@@ -15,6 +15,7 @@ SHORT = {
     "a best loses three disks in turn": Scene(3, best=True, restarts=3),
     "a best on five peers loses two disks": Scene(5, best=True, restarts=2),
     "a best and two passes, step by step": Scene(3, best=True, restarts=1, two_passes=True, literal=True),
+    "a best loses any disks, and they say so": Scene(3, best=True, restarts=5, two_passes=True, losses_show=True),
     "a founder is joined and loses its disk": Scene(1, 2, (Change(promote=(1, 2)),), best=True, restarts=1),
 }
 LONG = {
@@ -31,6 +32,8 @@ LONG = {
     "a live voter is retired and removed": Scene(4, 0, (Change(remove=(3,)),), best=True, restarts=1, retired=(3,)),
     "a best on five peers, a retirement and two disks": Scene(5, best=True, restarts=2, retired=(4,), two_passes=True),
     "a best on five peers loses three disks": Scene(5, best=True, restarts=3, two_passes=True),
+    "a best on four peers loses any disks": Scene(4, best=True, restarts=5, two_passes=True, losses_show=True),
+    "a best on five peers loses any disks": Scene(5, best=True, restarts=5, two_passes=True, losses_show=True),
     "a change and a restart, step by step": Scene(3, changes=(SETTING,), restarts=1, two_passes=True, literal=True),
     "a replacement, step by step": Scene(3, 1, (SWAP_ONE,), literal=True),
 }

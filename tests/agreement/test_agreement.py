@@ -51,6 +51,12 @@ BUGS = {
     "catching up from any majority": (RunState, "must_answer", hearing_a_majority, Scene(3, 0, (SETTING,), restarts=1)),
     "voting in a superseded epoch": (Model, "answer", forgetting_the_epoch, Scene(3, 1, (SWAP_ONE,))),
     "any answer counts in the first pass": (Model, "counts_any_answer", True, LOST_DISK._replace(two_passes=True)),
+    "a lost majority catches up": (
+        Model,
+        "_has_lost_a_majority",
+        lambda self, world, asker, known: False,
+        SHORT["a best loses any disks, and they say so"],
+    ),
     "a founder catches up alone": (
         RunState,
         "must_answer",
@@ -63,6 +69,7 @@ BREACHES = {
     "a higher promise is ignored": {TWO_CONFIGS},
     "no crash vector": {BEST_FELL},
     "voting before catching up": {BEST_FELL},
+    "a lost majority catches up": {BEST_FELL},
     "voting in a superseded epoch": {REVIVED},
 }
 
@@ -76,7 +83,7 @@ def test_a_planted_bug_is_found(name, monkeypatch):
     assert outcome.breach in BREACHES.get(name, {BEST_FELL, REVIVED})
 
 
-def test_the_known_limit_takes_four_lost_disks_during_one_recovery():
+def test_the_known_limit_takes_four_snapshots_during_one_recovery():
     """docs/guarantees.md states it. With three there is no breach, which the long form shows."""
     outcome = explore(Model(Scene(5, best=True, restarts=4, two_passes=True)))
     assert outcome.breach == BEST_FELL
