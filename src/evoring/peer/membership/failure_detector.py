@@ -7,8 +7,9 @@ It is declared down only if an indirect probe fails too and none succeeds. So a 
 nobody down, and since a peer falls silent only once, verdicts and refutations cannot loop.
 An overloaded peer checks few others at a time.
 
-A process that finds its id alive elsewhere refuses to start. If it could not see the other, both run until they meet.
-The one with the lower incarnation then stops, and hands over what it holds (`peer/courier.py`).
+A process that finds its id alive elsewhere refuses to start, unless the other's disk has never taken a write and its
+own has. Then, or if it could not see the other, both run until they meet. The one with the lower incarnation then
+stops, and hands over what it holds (`peer/courier.py`).
 """
 
 import asyncio
@@ -77,7 +78,7 @@ class FailureDetector:
         self._swept = float("-inf")
         ctx.members.own_row_listeners.append(self._on_contradiction)
         ctx.rpc.serve(Ping, self._on_ping)
-        ctx.rpc.serve(WhereAmI, lambda _, sender: Pong(ctx.members.mine, ctx.members.rows.get(sender), 0))
+        ctx.rpc.serve(WhereAmI, self._on_where_am_i)
         ctx.rpc.serve(PingFor, lambda request, _: self._reaches(request.row, 1, request.must_store))
 
     async def load(self, is_newcomer: bool) -> None:
@@ -97,8 +98,13 @@ class FailureDetector:
             if (row := pong.yours) and row.up and row.address != members.mine.address:
                 other = await rpc.call(ANYONE, WhereAmI(), PING_S, 2, row.address)
                 is_twin = other and (other.mine.peer, other.mine.granted) == (row.peer, members.mine.granted)
-                return row.address if is_twin and other and other.mine.incarnation else None
+                counts = other and other.mine.incarnation and (other.can_store or self._ctx.store.is_blank)
+                return row.address if is_twin and counts else None
         return None
+
+    def _on_where_am_i(self, request: WhereAmI, sender: int) -> Pong:
+        """A disk that has only filled up since is no reason to give the id away."""
+        return Pong(self._members.mine, self._members.rows.get(sender), 0, not self._ctx.store.is_blank)
 
     def hung_up(self, address: str) -> None:
         for row in self._members.table():

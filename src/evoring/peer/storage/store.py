@@ -41,6 +41,11 @@ class Store:
         """If so, it is not worth fetching anything in order to write it."""
         return self.trouble is not None and now() - self._failed_at < RETRY_S
 
+    @property
+    def is_blank(self) -> bool:
+        """It has never taken a write."""
+        return not self._has_tables
+
     async def open(self) -> None:
         """Raises Unreadable. On a disk that is empty and full, each later write tries to create the tables."""
         self._has_tables = await self._read(schema.is_current)
