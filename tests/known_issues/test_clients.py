@@ -15,9 +15,9 @@ from tests.known_issues.verdict import demand, known
 from tests.ring.harness import PATIENCE_S, argv, evoring, until, write_search
 
 
-@known("nothing shows the age of a command that names no revision")
+@known("a command that a proxy sends late, on a new connection, is byte for byte a new one")
 def test_a_plain_command_that_arrives_late_does_not_undo_a_later_one(tmp_path, held):
-    """The first is sent last, as by a network that holds it back and loses its client's hang-up."""
+    """The first is sent last, as by a proxy that holds it back and hides its client's hang-up."""
     one = OnePeer(tmp_path, held)
     headers = {"Authorization": f"Bearer {one.run.api_token}"}
 

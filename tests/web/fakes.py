@@ -90,6 +90,9 @@ class FakeApi:
     async def start(self, min_peers=None, ticket=None):
         await self._note("start", min_peers)
 
+    def revision(self):
+        return 0
+
     async def stop(self, revision=None, id=None):
         await self._note("stop")
 

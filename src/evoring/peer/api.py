@@ -17,7 +17,7 @@ from evoring.model.search import StopRules
 from evoring.peer import history, status
 from evoring.peer.archive.listing import Entry
 from evoring.peer.archive.lookup import Found, Summary
-from evoring.peer.change.command import Command
+from evoring.peer.change.command import Command, revision_of
 from evoring.peer.change.founding import USED_UP
 from evoring.peer.change.operator import Operator, RulesPatch
 from evoring.peer.node import Node
@@ -116,6 +116,10 @@ class PeerApi:
         while self._peer.node.ctx.is_applicant and self._peer.node.ctx.config.epoch <= 1 and now() < ends:
             await asyncio.sleep(0.02)  # an applicant that is given an id goes on as another node
         await self._confirm_the_start()
+
+    def revision(self) -> int:
+        """As far as this peer knows. It is never ahead of the ring's."""
+        return revision_of(self._peer.node.ctx.config)
 
     async def stop(self, revision: int | None = None, id: int | None = None) -> None:
         if not self.node.ctx.config.is_started and (await self.ticket()).ticket != USED_UP:

@@ -10,11 +10,13 @@ connections that have waited too long before anything is spent on them.
 
 import asyncio
 import contextlib
+import fcntl
 import functools
 import logging
 import socket
 import ssl
 import struct
+import termios
 import time
 from collections.abc import Callable, Iterable
 from typing import Any, cast
@@ -31,12 +33,17 @@ _TLS_HANDSHAKE = b"\x16"
 _READ_BYTES = 16 * 1024  # bounds what one connection can have parsed before it waits for a turn
 _RETRY_S = 0.05
 _LAST_DATA_RECEIVED_MS = struct.Struct("52xI")  # in Linux's tcp_info
+_ESTABLISHED = b"\x01"  # its first field
+_EVERY_ANSWER_BEGINS = b"HTTP/1."
+_ACK_LOOK_S = 0.005
 
 
 class Connection(asyncio.BufferedProtocol):
     """Stands between a socket and the HTTP parser. To the parser it is the transport."""
 
-    def __init__(self, door: "Door", budget: Budget, http: asyncio.Protocol) -> None:
+    def __init__(self, door: "Door", budget: Budget, http: asyncio.Protocol, waited_s: float) -> None:
+        self.opened_at = time.monotonic() - waited_s
+        self.revision_at_opening = door.revision  # or an earlier one
         self.budget = budget
         self.private = False  # nobody on the network can read it
         self.tls: Session | None = None
@@ -49,6 +56,7 @@ class Connection(asyncio.BufferedProtocol):
         self._http = http
         self._transport: asyncio.Transport | None = None
         self._pauses: set[str] = set()
+        self._sent_ahead = 0  # bytes of the next answer
         self._head_bytes: int | None = 0  # read since the last request ended; None during one
         self._deadline = asyncio.get_running_loop().call_later(limits.STRANGER_S, self.abort)
 
@@ -63,6 +71,22 @@ class Connection(asyncio.BufferedProtocol):
             await self.budget.turn(limits.REQUEST_PRICE_S, patience_s=limits.TURN_WAIT_S)
         except TimeoutError:
             raise overloaded("this peer gets more requests than it has time for") from None
+
+    async def is_heard(self) -> bool:
+        """Whether the other end acknowledges a byte that is sent now. It is the answer's next, so clients take it."""
+        if not (byte := _EVERY_ANSWER_BEGINS[self._sent_ahead :][:1]):
+            return False
+        self._sent_ahead += 1
+        self._send([byte] if self.tls is None else self.tls.seal([byte]))
+        due = time.monotonic() + limits.REPLY_S
+        while (transport := self._transport) is not None and not transport.is_closing():
+            sock = transport.get_extra_info("socket")
+            if not transport.get_write_buffer_size() and not any(fcntl.ioctl(sock, termios.TIOCOUTQ, bytes(4))):
+                return bool(sock.getsockopt(socket.IPPROTO_TCP, socket.TCP_INFO, 1) == _ESTABLISHED)
+            if time.monotonic() > due:
+                break
+            await asyncio.sleep(_ACK_LOOK_S)
+        return False
 
     def begin_request(self) -> None:
         self._head_bytes = None
@@ -141,6 +165,8 @@ class Connection(asyncio.BufferedProtocol):
         self.writelines([text])
 
     def writelines(self, texts: Iterable[bytes]) -> None:
+        if self._sent_ahead:
+            texts, self._sent_ahead = [b"".join(texts)[self._sent_ahead :]], 0
         self._send(texts if self.tls is None else self.tls.seal(texts))
 
     def close(self) -> None:
@@ -176,7 +202,9 @@ class Connection(asyncio.BufferedProtocol):
 class Door:
     """The table of open connections."""
 
-    def __init__(self, tls_for: Callable[[str], ssl.SSLContext], budget: Budget) -> None:
+    def __init__(self, tls_for: Callable[[str], ssl.SSLContext], budget: Budget, revision: Callable[[], int]) -> None:
+        self.revision = 0  # the run's, when a connection was last accepted without delay
+        self._read_revision = revision
         self.connections: set[Connection] = set()
         self.buffer = memoryview(bytearray(_READ_BYTES))  # shared: each read is parsed before the next
         self.budget = budget
@@ -210,7 +238,9 @@ class Door:
                         continue
                     refused.pop_all()
                 self.budget.charge(limits.OPEN_PRICE_S)
-                connection = Connection(self, self.budget, make_parser())
+                if (waited_s := _waited_s(sock)) < limits.PROMPT_S:
+                    self.revision = self._read_revision()
+                connection = Connection(self, self.budget, make_parser(), waited_s)
                 self.connections.add(connection)
                 connection.opening = openings.create_task(self._open(connection, sock, remote_ip))
                 connection.opening.add_done_callback(functools.partial(_close, sock))

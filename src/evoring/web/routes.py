@@ -2,6 +2,7 @@
 
 import asyncio
 import codecs
+import functools
 import time
 from collections.abc import Awaitable, Callable
 from contextlib import suppress
@@ -21,6 +22,7 @@ from evoring.model.tickets import Tickets
 from evoring.web import dashboard, late, limits
 from evoring.web.answers import Refused, answer, as_json
 from evoring.web.budget import Budget
+from evoring.web.commands import under_a_revision
 from evoring.web.connections import Connection
 from evoring.web.history import HistoryReader
 
@@ -81,11 +83,11 @@ class Routes:
             "/v1/stop-rules": {"PUT": self._set_stop_rules, "PATCH": self._change_stop_rules},
             "/v1/continue": {"POST": self._continue},
             "/v1/settings": {"PATCH": self._configure},
-            "/v1/drain": {"POST": _of_peers(api.drain)},
-            "/v1/retire": {"POST": _of_peers(api.retire)},
+            "/v1/drain": {"POST": functools.partial(self._of_peers, api.drain)},
+            "/v1/retire": {"POST": functools.partial(self._of_peers, api.retire)},
             "/v1/recover": {"POST": self._recover},
-            "/v1/peers/*/drain": {"POST": _of_one_peer(api.drain)},
-            "/v1/peers/*/retire": {"POST": _of_one_peer(api.retire)},
+            "/v1/peers/*/drain": {"POST": functools.partial(self._of_one_peer, api.drain)},
+            "/v1/peers/*/retire": {"POST": functools.partial(self._of_one_peer, api.retire)},
         }
 
     def find(self, request: web.BaseRequest) -> Handler:
@@ -185,29 +187,54 @@ class Routes:
 
     async def _recover(self, request: web.BaseRequest) -> web.StreamResponse:
         self._budget.charge(self._poll_price_s)
-        return as_json(await self._api.recover(_flag(request, "confirm"), _revision(request)))
+        if not _flag(request, "confirm"):
+            return as_json(await self._api.recover(False, _optional(request, "revision")))
+        return as_json(await self._command(request, functools.partial(self._api.recover, True)))
 
     async def _stop(self, request: web.BaseRequest) -> web.StreamResponse:
-        await self._api.stop(*_stamp(request))
+        await self._once(request, self._api.stop)
         return as_json({})
 
     async def _set_stop_rules(self, request: web.BaseRequest) -> web.StreamResponse:
         rules = await _read_json(request, StopRules)
-        await self._api.set_stop_rules(rules, _flag(request, "confirm"), *_stamp(request))
+        await self._once(request, functools.partial(self._api.set_stop_rules, rules, _flag(request, "confirm")))
         return as_json({})
 
     async def _change_stop_rules(self, request: web.BaseRequest) -> web.StreamResponse:
         patch = await _read_json(request, dict[str, Any])
-        await self._api.change_stop_rules(patch, _flag(request, "confirm"), *_stamp(request))
+        await self._once(request, functools.partial(self._api.change_stop_rules, patch, _flag(request, "confirm")))
         return as_json((await self._api.status(read_best=False)).stop)
 
     async def _continue(self, request: web.BaseRequest) -> web.StreamResponse:
-        await self._api.resume(await _read_json(request, dict[str, Any], default=b"{}"), *_stamp(request))
+        await self._once(
+            request, functools.partial(self._api.resume, await _read_json(request, dict[str, Any], default=b"{}"))
+        )
         return as_json((await self._api.status(read_best=False)).stop)
 
     async def _configure(self, request: web.BaseRequest) -> web.StreamResponse:
-        await self._api.configure(await _read_json(request, dict[str, Any]), *_stamp(request))
+        await self._once(request, functools.partial(self._api.configure, await _read_json(request, dict[str, Any])))
         return as_json((await self._api.status(read_best=False)).settings)
+
+    async def _of_peers(self, call: Callable[..., Awaitable[None]], request: web.BaseRequest) -> web.StreamResponse:
+        await self._command(request, functools.partial(call, *(await _read_json(request, _Peers)).peers))
+        return as_json({})
+
+    async def _of_one_peer(self, call: Callable[..., Awaitable[None]], request: web.BaseRequest) -> web.StreamResponse:
+        await self._command(
+            request, functools.partial(call, _number("a peer's id", _subject(request), 0, model_limits.IDS - 1))
+        )
+        return as_json({})
+
+    async def _once(self, request: web.BaseRequest, call: Callable[..., Awaitable[None]]) -> None:
+        """For a command that another can undo."""
+        await self._command(request, functools.partial(call, id=_optional(request, "command")))
+
+    async def _command(self, request: web.BaseRequest, call: Callable[..., Awaitable[T]]) -> T:
+        if (named := _optional(request, "revision")) is not None:
+            return await call(revision=named)
+        if (connection := cast(Connection | None, request.transport)) is None:
+            raise ConnectionResetError
+        return await under_a_revision(connection, self._api.revision(), lambda revision: call(revision=revision))
 
     async def _listing(
         self, listing: Awaitable[views.Top | views.Page | views.Lineages], rows: int
@@ -253,22 +280,6 @@ def _plain(call: Callable[[], Awaitable[object]]) -> Handler:
     return handle
 
 
-def _of_peers(call: Callable[..., Awaitable[None]]) -> Handler:
-    async def handle(request: web.BaseRequest) -> web.StreamResponse:
-        await call(*(await _read_json(request, _Peers)).peers, revision=_revision(request))
-        return as_json({})
-
-    return handle
-
-
-def _of_one_peer(call: Callable[..., Awaitable[None]]) -> Handler:
-    async def handle(request: web.BaseRequest) -> web.StreamResponse:
-        await call(_number("a peer's id", _subject(request), 0, model_limits.IDS - 1), revision=_revision(request))
-        return as_json({})
-
-    return handle
-
-
 def _subject(request: web.BaseRequest) -> str:
     return request.path.split("/")[3]
 
@@ -279,15 +290,9 @@ def _number(name: str, text: str, least: int, most: int) -> int:
     return int(text)
 
 
-def _revision(request: web.BaseRequest) -> int | None:
-    text = request.query.get("revision")
-    return None if text is None else _number("revision", text, 0, 2**53)
-
-
-def _stamp(request: web.BaseRequest) -> tuple[int | None, int | None]:
-    """The revision and the id of a command that another can undo."""
-    text = request.query.get("command")
-    return _revision(request), None if text is None else _number("command", text, 0, 2**53)
+def _optional(request: web.BaseRequest, name: str) -> int | None:
+    text = request.query.get(name)
+    return None if text is None else _number(name, text, 0, 2**53)
 
 
 def _flag(request: web.BaseRequest, name: str) -> bool:
