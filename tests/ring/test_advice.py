@@ -19,6 +19,7 @@ FOLLOWED_IN_VIRTUAL_TIME = {"no_room", "refilling", "lost_leaders"}  # by peer/t
 FOLLOWED_IN_VIRTUAL_TIME |= {"importing", "not_imported"}  # by peer/test_imports.py
 FOLLOWED_IN_VIRTUAL_TIME |= {"lost_disks"}  # by peer/test_lost_disks.py
 FOLLOWED_IN_VIRTUAL_TIME |= {"no_progress"}  # by peer/test_no_progress.py
+FOLLOWED_IN_VIRTUAL_TIME |= {"done_early"}  # by peer/test_done_early.py
 ASK_FOR_NOTHING = {"forked", "forgetting", "no_token"}  # they only tell what has happened, or mend themselves
 
 AILING = """

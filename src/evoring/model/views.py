@@ -148,6 +148,7 @@ ObstacleKind = Literal[
     "no_token",
     "no_progress",
     "not_done",
+    "done_early",
     "importing",
     "not_imported",
 ]

@@ -1,5 +1,6 @@
 """Describes this peer, and the ring as this peer knows it, for people. It asks nobody."""
 
+import math
 from collections.abc import Iterator
 from typing import Literal
 
@@ -159,7 +160,19 @@ def _stop_reason(node: Node) -> str | None:
         return run_state.stop_reason
     if run_state.exhausted:
         return EXHAUSTED
-    return None if node.register.awaited or not node.ctx.config.is_started else "every peer has made its evaluations"
+    if node.register.awaited or not node.ctx.config.is_started:
+        return None
+    return (
+        "every peer is done, some under earlier rules" if _done_early(node) else "every peer has made its evaluations"
+    )
+
+
+def _done_early(node: Node) -> list[int]:
+    """Peers that were done when the rules were changed stay done, though they could now make more."""
+    config, limit = node.ctx.config, node.termination.rules.evaluations_per_peer or math.inf
+    return [
+        peer for peer in peerset.unpack(config.done) & config.everyone if node.progress.evaluations_of(peer) < limit
+    ]
 
 
 def _remaining_s(node: Node) -> float | None:
@@ -271,6 +284,10 @@ def _obstacles_to_finishing(node: Node, down: list[int], unnamed: list[int]) -> 
         message = "Peers are down, and the run cannot finish without them." + " The rest find no new structure." * stuck
         remedy = f"{RESTART} Or give them up for good, with `evoring retire`."
         yield views.Obstacle("down", message, gone, remedy)
+    if not _stop_reason(node) and (idle := _done_early(node)):
+        message = "Peers were done before the stop rules were changed, and evaluate no more."
+        remedy = "To put them back to work, `evoring stop` the run, and `evoring continue` it once it has finished."
+        yield views.Obstacle("done_early", message, idle, remedy)
     if (run_state.stop_reason or run_state.done) and (working := [peer for peer in awaited if peer not in down]):
         remedy = "Wait." if run_state.stop_reason else "Wait, or end their search with `evoring stop`."
         yield views.Obstacle("not_done", "Peers are still evaluating or archiving their last results.", working, remedy)
