@@ -92,7 +92,7 @@ neither reference nor hash takes its fitness from whoever founds the ring.
 | The best has become so small that the last repeat's error would not pass | One of the best results |
 | While running | The reference, for 0.05% of the time |
 
-These evaluations are in no count, budget or history, and have `EVORING_CHECK=1` in their environment. A score that differs is
+These evaluations are in the history but in no count or budget, and have `EVORING_CHECK=1` in their environment. A score that differs is
 tried again, so one fluke stops nobody. An evaluation that fails, say for a missing file, is reported and tried again until it works.
 
 If an evaluation takes over 10 s, `init` records only the hash, and the run's first two results take the reference's place. They also do in

@@ -36,6 +36,7 @@ from evoring.model.search import Run
 from evoring.peer.api import PeerApi
 from evoring.peer.history import COPIES as HISTORY_COPIES
 from evoring.peer.lifecycle import EVALUATING_SHARE
+from evoring.peer.node import Node
 from evoring.peer.peer import Peer
 from evoring.peer.ports import Ports
 from evoring.web.scrapes import Scrapes
@@ -113,7 +114,7 @@ class Lifetime:
                 http=served_at,
                 in_flight=pool.in_flight,
             )
-            peer = Peer(self._run, folder.peer, self._adapt(ports), self._options.join)
+            peer = Peer(self._run, folder.peer, _with_checks(self._adapt(ports), pool), self._options.join)
             gc.freeze()
             self._log("listening", peers=network.address, clients=str(http))
             await self._serve(peer, network, check, pool)
@@ -254,6 +255,19 @@ class Lifetime:
             self._log.close()
             self._setup.relay.drain()
             os._exit(1)
+
+
+def _with_checks(ports: Ports, pool: WorkerPool) -> Ports:
+    """Every machine evaluates the reference as its check. So one peer searches it too, or `top` could lack it."""
+
+    def on_evolving(node: Node) -> None:
+        ctx = node.ctx
+        pool.repeats.write_to(ctx.history, ctx.me)
+        if ctx.me == min(ctx.config.by_id, default=None) and not node.state.evaluations:
+            pool.first_random = ctx.run.reference.record()
+        ports.on_evolving(node)
+
+    return dataclasses.replace(ports, on_evolving=on_evolving)
 
 
 async def _first_of(*coroutines: Coroutine[Any, Any, object]) -> None:

@@ -59,12 +59,13 @@ class SearchResult:
         return _frame(rows, "`top` is a list")
 
     def history(self) -> "pandas.DataFrame":
-        """A row for every evaluation, in the order in which they began. It warns of rows that are missing."""
+        """A row for every evaluation but the checks, in the order in which they began. It warns of missing rows."""
         folder = RingFolder(self.dir)
         history = history_of_disks(folder.load_run(), folder.all_data())
         rows = (
             {name: getattr(row, name) for name in PLAIN_COLUMNS} | self._cells(row.structure, row.metrics)
             for row in history
+            if row.purpose != "check"
         )
         frame = _frame(rows, "`evoring history` writes a CSV file")
         for note in history.notes:

@@ -13,12 +13,16 @@ from evoring.host.evaluator.check import Check, Subject
 from evoring.host.evaluator.child import WorkerProcess
 from evoring.host.evaluator.jobs import JobQueue
 from evoring.host.evaluator.protocol import LEADER_S, Raised
+from evoring.host.evaluator.repeats import Repeats
 from evoring.host.evaluator.slot import Shared, Slot, failure_of
 from evoring.host.evaluator.spool import Spool
+from evoring.model.record import Record
 from evoring.model.views import InFlight
 from evoring.peer.ports import (
     COMPLAINT,
     WITHDRAWN,
+    Bred,
+    Breed,
     DiskError,
     Evaluate,
     Evaluated,
@@ -54,6 +58,8 @@ class WorkerPool:
         self._soon: asyncio.TimerHandle | None = None
         self._queue = JobQueue(self.slots)
         self.ended_trials: list[bytes] = []  # the ids of evaluations that may have left checkpoints
+        self.repeats = Repeats()
+        self.first_random: Record | None = None  # whose structure is given in place of the next random one
         self._is_hurried = False
         shared = Shared(
             identity,
@@ -61,6 +67,7 @@ class WorkerPool:
             self._queue,
             self._spool,
             check,
+            self.repeats,
             self._emit,
             self._on_doorbell,
             self._keep_looking,
@@ -76,6 +83,9 @@ class WorkerPool:
         self._keep_looking()
 
     def submit(self, jobs: Sequence[Job]) -> None:
+        if self.first_random and (job := next((j for j in jobs if isinstance(j, Breed) and not j.parents), None)):
+            self._emit(Bred(job.job, self.first_random.id, self.first_random.open().structure))
+            self.first_random, jobs = None, [each for each in jobs if each is not job]
         self._queue.post(jobs)
         self._keep_looking()
 

@@ -20,6 +20,7 @@ from evoring.host.evaluator.check import Check, Repeat
 from evoring.host.evaluator.child import WorkerProcess, cannot_load
 from evoring.host.evaluator.jobs import JobQueue
 from evoring.host.evaluator.probe import check_identity
+from evoring.host.evaluator.repeats import Repeats
 from evoring.host.evaluator.samples import Sample
 from evoring.host.evaluator.spool import KEEP_S, Spool
 from evoring.host.evaluator.trial import SIGNAL_S
@@ -48,6 +49,7 @@ class Shared:
     queue: JobQueue
     spool: Spool
     check: Check | None
+    repeats: Repeats
     emit: Callable[[Output], None]
     collect_all: Callable[[], None]
     keep_looking: Callable[[], None]
@@ -136,8 +138,10 @@ class Slot:
     async def repeat(self, sample: Sample, scale: float) -> Repeat | Failed:
         answer = await self._ask(protocol.Reproduce(sample, scale))
         if isinstance(answer, protocol.Scored):
+            self._pool.repeats.add(sample, Evaluated(answer.job, answer.record, answer.seconds))
             return Repeat(answer.record, answer.inputs, bool(answer.agrees))
-        return answer if isinstance(answer, Failed) else failure_of(answer)
+        self._pool.repeats.add(sample, failure := answer if isinstance(answer, Failed) else failure_of(answer))
+        return failure
 
     async def works(self) -> bool:
         if self._check is None or not self.is_ready:
