@@ -92,14 +92,18 @@ async def test_a_disk_error_fails_a_structure_at_its_third_try_if_the_machine_is
         assert os.strerror(errno.ENOSPC) in failures[-1].error
 
 
-def test_a_machine_that_cannot_write_fails_no_structure_until_its_patience_ends(monkeypatch):
+def test_a_machine_that_cannot_write_fails_no_structure_but_drops_its_checkpoints_in_the_end(monkeypatch):
     def full(**options):
         return open("/dev/full", "wb")
 
     monkeypatch.setattr("tempfile.TemporaryFile", full)
-    judge = partial(blame.Blame().judge, b"id", OSError(errno.ENOSPC, "full"), Raised(1, "full", "", 0.0))
+    one, error = blame.Blame(), OSError(errno.ENOSPC, "full")
+    judge = partial(one.judge, b"id", error, Raised(1, "full", "", 0.0))
     assert all(judge().blames_machine for _ in range(20))
-    monkeypatch.setattr(blame, "PATIENCE_S", -1.0, raising=False)
+    assert one.may_keep_checkpoints(b"id", error)
+    monkeypatch.setattr(blame, "PATIENCE_S", -1.0)
+    assert judge().blames_machine and not one.may_keep_checkpoints(b"id", error)
+    monkeypatch.undo()  # it was they that had filled the disk
     assert not judge().blames_machine
 
 

@@ -1,15 +1,8 @@
 """A structure is blamed for its machine's fault, or goes unblamed for its own."""
 
-import errno
 import json
 import urllib.request
-from contextlib import suppress
-from functools import partial
 
-from evoring.client import Client
-from evoring.host.evaluator import blame
-from evoring.host.evaluator.protocol import Raised
-from evoring.model.errors import EvaluationFailed
 from tests.host.support import on_uvloop, wait_for
 from tests.host.test_evaluator import a_pool, evaluate
 from tests.host.test_process import OnePeer
@@ -39,36 +32,12 @@ def killing(tmp_path, held):
     return one
 
 
-@known("a worker's SIGKILL is taken for the structure's fault")
-def test_a_structure_whose_worker_is_killed_once_does_not_fail(tmp_path, held):
-    one, answer = killing(tmp_path, held), None
-    one.launch()
-    one.start()
-    wait_for(lambda: one.ask("best"))
-    with Client(one.run, one.http, patience_s=60) as client, suppress(EvaluationFailed):
-        answer = client.submit(-1)
-    assert (tmp_path / "killed").exists()
-    demand(answer, "it failed")
-
-
 @known("only the disks of checkpoints and temporary files are probed")
 @on_uvloop
 async def test_another_volume_that_is_full_fails_no_structure(tmp_path):
     with a_pool(tmp_path) as pool:
         tries = await evaluate(pool, *["open('/dev/full', 'wb', 0).write(b'x')"] * 3)
     demand(not any(each.began for each in tries), tries[-1].error)
-
-
-@known("a structure waits 5 minutes for the evaluator's own disk")
-def test_a_disk_that_is_full_for_long_fails_no_structure(monkeypatch):
-    monkeypatch.setattr(blame, "_disk_fails", lambda: True)
-    judge = partial(blame.Blame().judge, b"id", OSError(errno.ENOSPC, "full"), Raised(1, "full", "", 0.0))
-    assert all(judge().blames_machine for _ in range(5))
-    later = blame.time.monotonic() + 600
-    with monkeypatch.context() as patch:
-        patch.setattr("time.monotonic", lambda: later)
-        outcome = judge()
-    demand(outcome.blames_machine, outcome)
 
 
 @known("only evoring's client holds back a submit that kills its peer")

@@ -1,7 +1,7 @@
 """An evaluation that a full or failing disk has ended is no outcome of its structure, and is made again.
 
 The structure may be the cause, as when it needs more room than there is. So that is done only a few times, unless a
-small write of the worker's own fails too, and even then not for ever.
+small write of the worker's own fails too. After a long wait its checkpoints go, in case they are what fills the disk.
 """
 
 import errno
@@ -27,11 +27,15 @@ class Blame:
     def __init__(self) -> None:
         self._faults: dict[bytes, tuple[int, float]] = {}  # by id: how many, and when the first was
 
+    def may_keep_checkpoints(self, id: bytes, error: BaseException) -> bool:
+        _, since = self._faults.get(id, (0, time.monotonic()))
+        return is_a_disk_fault(error) and time.monotonic() - since <= PATIENCE_S
+
     def judge(self, id: bytes, error: BaseException, raised: Raised) -> Raised:
         if raised.infeasible or not is_a_disk_fault(error):
             return raised
         before, since = self._faults.pop(id, (0, time.monotonic()))
-        if before + 1 >= TRIES and (time.monotonic() - since > PATIENCE_S or not _disk_fails()):
+        if before + 1 >= TRIES and not _disk_fails():
             return raised
         self._faults[id] = before + 1, since
         if len(self._faults) > REMEMBERED:

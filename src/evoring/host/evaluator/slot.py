@@ -1,6 +1,8 @@
 """Keeps one worker alive, and replaces it when it crashes, overruns or leaks.
 
 Only the job that was running when a worker died is failed, or put off if the machine has notice.
+A kill from outside may be the machine's doing or that of the job's hunger for memory. So the job is run again, and
+fails only at its third kill, if the next worker can then evaluate something else.
 The rest of its order goes back into the queue. Requests that it has not answered fail, and later ones go to the next.
 """
 
@@ -8,9 +10,9 @@ import asyncio
 import math
 import os
 import signal
-from collections import deque
+from collections import Counter, deque
 from collections.abc import Callable, Coroutine, Mapping
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 from pathlib import Path
 from typing import Any, TypeVar
 
@@ -36,6 +38,8 @@ BARREN_STARTS = 3  # workers in a row that may end with nothing to show before t
 RESTART_PAUSE_S = 0.5
 REAP_POLL_S = 0.005
 BY_NOTICE = f"was killed by signal {signal.SIGTERM:d} "  # a library may have taken the worker's handler away
+FROM_OUTSIDE = (BY_NOTICE, f"was killed by signal {signal.SIGKILL:d} ")
+KILLS = 3
 REAP_S = 10.0
 STUCK = "is stuck in the kernel, as on a disk that hangs"
 
@@ -55,6 +59,7 @@ class Shared:
     keep_looking: Callable[[], None]
     cannot_start: Callable[[str], None]
     ended_trials: list[bytes]
+    kills: Counter[int] = field(default_factory=Counter)  # by job, since it last advanced
 
 
 class Slot:
@@ -64,6 +69,7 @@ class Slot:
         self._pool, self._queue, self._check = pool, pool.queue, pool.check
         self._barren_starts = 0
         self._has_notice = False
+        self._accused: tuple[Failed, int] | None = None  # a job that has been killed too often, and its order
         self._replacing: asyncio.Task[None] | None = None
         self._checks: set[asyncio.Task[Any]] = set()
         self._asked: deque[tuple[protocol.Request, asyncio.Future[Any]]] = deque()  # a worker answers in this order
@@ -233,6 +239,8 @@ class Slot:
     async def _admit(self, inputs: tuple[bytes, ...]) -> None:
         if self._check:
             await self._check.admit(self, inputs)
+        if self._accused:
+            self._sentence(is_guilty=not self._check or await self._check.works(self))
         self._has_passed = True
         self._process.lend(self._queue.readers)
         self._send(protocol.Start(os.fsencode(self._stem), self._queue.board, self._pool.workers))
@@ -254,6 +262,7 @@ class Slot:
     def _finish(self, output: Output) -> Job | None:
         if job := self._queue.finish(output.job):
             self._barren_starts = 0
+            self._pool.kills.pop(output.job, None)
             self._pool.emit(output)
             has_folders = self._process.trial.has_folders
             if has_folders and isinstance(job, Evaluate) and getattr(output, "error", "") != WITHDRAWN:
@@ -288,8 +297,13 @@ class Slot:
             failure = Failed(failure.job, WITHDRAWN, "", failure.seconds)
         elif failure.job == protocol.CHECK_JOB and self._check:
             self._check.complain(failure)
-        self._finish(failure)
-        self._queue.post_again(self._process.words[protocol.ORDER])
+        self._sentence(is_guilty=False)
+        is_from_outside = (ending or "").startswith(FROM_OUTSIDE) and not (overdue or self._has_notice)
+        if is_from_outside and self._queue.job(failure.job):
+            self._note_kill(failure)
+        else:
+            self._finish(failure)
+            self._queue.post_again(self._process.words[protocol.ORDER])
         while True:
             self._fail_requests(failure)
             await self._back_off(error)
@@ -297,10 +311,29 @@ class Slot:
                 process = WorkerProcess(self._settings, self._environment, self._output)
             except OSError as refusal:
                 error = f"cannot start an evaluator process: {refusal}"
+                self._sentence(is_guilty=False)
                 continue
             self._adopt(process)
             self._replacing = None
             return
+
+    def _note_kill(self, failure: Failed) -> None:
+        kills, order, self._barren_starts = self._pool.kills, self._process.words[protocol.ORDER], 0
+        kills[failure.job] = 1 if self._process.trial.has_advanced else kills[failure.job] + 1
+        if kills[failure.job] >= KILLS:
+            self._accused = failure, order
+            return
+        self._queue.post_again(order)
+        if self._check:
+            self._check.complain(failure)
+
+    def _sentence(self, is_guilty: bool) -> None:
+        if self._accused:
+            (failure, order), self._accused = self._accused, None
+            del self._pool.kills[failure.job]
+            if is_guilty:
+                self._finish(failure)
+            self._queue.post_again(order)
 
     async def _back_off(self, error: str) -> None:
         barren_starts = self._barren_starts

@@ -9,7 +9,7 @@ from functools import partial
 from typing import NoReturn, TypeVar
 
 from evoring.host.evaluator import problem, protocol
-from evoring.host.evaluator.blame import PAUSE_S, Blame, is_a_disk_fault
+from evoring.host.evaluator.blame import PAUSE_S, Blame
 from evoring.host.evaluator.channel import Channel, Taker
 from evoring.host.evaluator.inputs import Fingerprints, Inputs
 from evoring.host.evaluator.problem import Parent
@@ -152,7 +152,8 @@ class Worker:
             except BaseException as error:
                 inputs = inputs or self._inputs.fingerprints()
                 # A second try that resumed behind the step that failed would give a fitness where there is none.
-                keep = is_a_disk_fault(error) or (isinstance(error, Pruned) and inputs == self._passed_inputs)
+                keep = isinstance(error, Pruned) and inputs == self._passed_inputs
+                keep = keep or self._blame.may_keep_checkpoints(id, error)
                 reply = self._blame.judge(id, error, _raised(job, trials.fail(error, keep), began, self._previous))
             trials.subject = None
             channel.words[RUNNING_JOB] = NO_JOB
