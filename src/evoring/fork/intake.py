@@ -96,6 +96,10 @@ class Intake:
     def set_reach(self, reach: Reach) -> None:
         self._node.state.reach = reach
 
+    def set_failing(self, is_failing: bool) -> None:
+        if (reach := self._node.state.reach) and reach.is_failing != is_failing:
+            self.set_reach(replace(reach, is_failing=is_failing))
+
     def importers(self) -> Importers:
         return self._node.importers()
 

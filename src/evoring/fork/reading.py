@@ -9,7 +9,7 @@ import asyncio
 import itertools
 import sqlite3
 from collections import Counter, deque
-from collections.abc import AsyncIterator, Awaitable, Callable
+from collections.abc import AsyncIterator, Callable
 from contextlib import AbstractContextManager, ExitStack, asynccontextmanager
 from typing import Protocol, TypeVar
 
@@ -25,6 +25,12 @@ UNDER_WAY = 32
 LONGEST_PAUSE_S = 30.0
 COUNTED = ("kept", "rescored", "failed", "dropped", "unreadable")
 MAY_PASS = (OSError, sqlite3.Error, InvalidInput)  # the old folder may be on a file server that is away
+
+
+class Works(Protocol):
+    """As `Evaluator.works`."""
+
+    async def __call__(self, with_new: bool = False) -> bool: ...
 
 
 class Source(Protocol):
@@ -45,13 +51,14 @@ class Source(Protocol):
 
 
 class Reader:
-    def __init__(self, source: Source, intake: Intake, evaluation_works: Callable[[], Awaitable[bool]]) -> None:
+    def __init__(self, source: Source, intake: Intake, evaluation_works: Works) -> None:
         self._source = source
         self._intake = intake
         self._evaluation_works = evaluation_works
         self._evaluators = asyncio.Semaphore(2 * intake.slots)
         self._counts = Counter[str]()
         self._waiting, self._waits = asyncio.Lock(), itertools.count()
+        self._has_new_result = False
         self._same_code: str | None = None  # the hash of the problem's code, if scores that it gave are kept
 
     @asynccontextmanager
@@ -122,14 +129,20 @@ class Reader:
             async with self._evaluators:
                 found = await self._intake.evaluate(old[0].id, old[0].open().structure, old)
                 if isinstance(found, Record) or found.infeasible:
+                    self._intake.set_failing(False)
                     return found if isinstance(found, Record) else None
-                if is_probe or self._intake.can_tell_an_outage:  # a probe that fails costs no result
+                if is_probe or self._can_tell_an_outage:  # a probe that fails costs no result
                     failures = 0 if await self._outlast_an_outage(found.error) else failures + 1
                     continue
             async with self._waiting:  # until something evaluates, the results take turns to try
-                if not self._intake.can_tell_an_outage:
+                if not self._can_tell_an_outage:
                     await self._pause(found.error, next(self._waits))
+                    self._has_new_result = await self._evaluation_works(with_new=True)  # the budget may be spent
         return None
+
+    @property
+    def _can_tell_an_outage(self) -> bool:
+        return self._has_new_result or self._intake.can_tell_an_outage
 
     async def _outlast_an_outage(self, error: str) -> bool:
         """Whether there was one."""
@@ -137,8 +150,10 @@ class Reader:
             if await self._evaluation_works():
                 break
             await self._pause(error, tries)
+        self._intake.set_failing(False)
         return tries > 0
 
     async def _pause(self, error: str, tries: int) -> None:
         self._intake.log("import_waits", error=f"evaluations fail: {error}")
+        self._intake.set_failing(True)
         await asyncio.sleep(min(1 + tries**2 / 2, LONGEST_PAUSE_S))

@@ -28,7 +28,7 @@ import msgspec
 from evoring.host.evaluator.hashing import Digests, advice_for, announce, hash_for, with_news
 from evoring.host.evaluator.inputs import LATE_FILES, Fingerprints, changed, is_torn, last_states
 from evoring.host.evaluator.margins import Margins
-from evoring.host.evaluator.problem import is_close
+from evoring.host.evaluator.problem import ANY_SCORE, is_close
 from evoring.host.evaluator.protocol import OUTPUT, Hash, Hashed
 from evoring.host.evaluator.samples import Exchange, Sample, Samples
 from evoring.model.record import Record
@@ -167,7 +167,8 @@ class Check:
         """What to hand over for a result that a worker has kept back. None: the job must be done again."""
         record, parents = sample[0], sample[1:]
         if not await self.vouches_for(worker, inputs):
-            again = await self._repeat_in_turn(worker, sample)
+            async with self._turn:
+                again = await worker.repeat(sample, self._scale)
             if isinstance(again, Failed) or is_torn(again.inputs):
                 return None
             record = again.record
@@ -220,10 +221,15 @@ class Check:
                 self._noise_sought_at = abs(self._own.best[0][0].fitness)
                 await self._reproduce(worker, self._own.best, insist=False, suspects_results=True)
 
-    async def works(self, worker: Subject) -> bool:
-        """Whether a structure that has been evaluated before still can be."""
-        typical = self._typical() or self._latest
-        return not typical or isinstance(await self._repeat_in_turn(worker, typical[0]), Repeat)
+    async def works(self, worker: Subject, instead: Sample = ()) -> bool:
+        """Whether a structure that has been evaluated before still can be, or the one that is given."""
+        if not (sample := instead or next(iter(self._typical() or self._latest), ())):
+            return True
+        async with self._turn:
+            found = await worker.repeat(sample, ANY_SCORE)
+        if instead and isinstance(found, Repeat):
+            self._latest = [(found.record,)]
+        return isinstance(found, Repeat)
 
     def complain(self, failure: Failed) -> None:
         if not self.has_passed.is_set():  # there may be no member yet
@@ -408,10 +414,6 @@ class Check:
             else:
                 self.complain(output)
                 await asyncio.sleep(min(next(failures) ** 2 / 2, LONGEST_PAUSE_S))
-
-    async def _repeat_in_turn(self, worker: Subject, sample: Sample) -> Repeat | Failed:
-        async with self._turn:
-            return await worker.repeat(sample, self._scale)
 
     async def _refuse_hash(self, hash: str, why: str) -> NoReturn:
         await self._refuse(f"its code or data has changed, and {why} whether that matters", advice_for(hash))

@@ -117,9 +117,9 @@ class WorkerPool:
         """In a hurry, only evaluations that can save are."""
         return any(slot.has_checkpoints for slot in self._slots) if self._is_hurried else bool(self._queue.pending)
 
-    async def works(self) -> bool:
+    async def works(self, with_new: bool = False) -> bool:
         self._loop.call_soon(self._keep_looking)
-        return await max(self._slots, key=lambda slot: slot.is_ready).works()
+        return await max(self._slots, key=lambda slot: slot.is_ready).works(with_new)
 
     async def salvage(self) -> list[Spooled]:
         """Available until this process has a result of its own."""

@@ -27,6 +27,7 @@ from evoring.model.search import ProblemSettings
 ERROR_CHARACTERS = 1000
 TRACEBACK_CHARACTERS = 8000
 NEAR_ZERO = 1e-5  # a smaller fitness is the difference of larger numbers, and has their rounding
+ANY_SCORE = math.inf  # as a scale
 INFEASIBLE_HINT = "if the structure is infeasible, raise evoring.Infeasible"
 _OURS = os.path.dirname(os.path.dirname(os.path.dirname(__file__)))
 _OUR_FOLDERS = (os.path.join(_OURS, "host", ""), os.path.join(_OURS, "model", ""))
@@ -146,10 +147,14 @@ def reproduces(problem: Problem, claimed: Record, found: Record, tolerance: floa
     gives each of the two results the fitness that it claims.
     """
     rescore = getattr(problem, "rescore", None)
-    return is_close(claimed.fitness, found.fitness, tolerance, scale) or (
-        rescore is not None
-        and bool(claimed.open().weights) == bool(found.open().weights)  # a sample may have been too large for them
-        and all(is_close(rescore(r.candidate()).fitness, r.fitness, tolerance, scale) for r in (claimed, found))
+    return (
+        scale == ANY_SCORE
+        or is_close(claimed.fitness, found.fitness, tolerance, scale)
+        or (
+            rescore is not None
+            and bool(claimed.open().weights) == bool(found.open().weights)  # a sample may have been too large for them
+            and all(is_close(rescore(r.candidate()).fitness, r.fitness, tolerance, scale) for r in (claimed, found))
+        )
     )
 
 

@@ -93,10 +93,16 @@ class Start(Message, frozen=True):
 
 
 class Reproduce(Message, frozen=True):
-    """This and the next are answered ahead of any job."""
+    """This and the next two are answered ahead of any job."""
 
     sample: tuple[Record, ...]  # a result, then its parents
     scale: float
+
+
+class Invent(Message, frozen=True):
+    """A random structure, for a check that has nothing to repeat."""
+
+    seed: int
 
 
 class Hash(Message, frozen=True):
@@ -158,7 +164,7 @@ class Raised(Message, frozen=True):
     blames_machine: bool = False  # like the last, no outcome of the structure
 
 
-Request = Load | Start | Reproduce | Hash | Resume
+Request = Load | Start | Reproduce | Invent | Hash | Resume
 Reply = Loaded | Child | Scored | Raised | Doubted | Hashed
 
 decode_request = msgspec.msgpack.Decoder[Request](Request).decode

@@ -9,6 +9,7 @@ The rest of its order goes back into the queue. Requests that it has not answere
 import asyncio
 import math
 import os
+import random
 import signal
 from collections import Counter, deque
 from collections.abc import Callable, Coroutine, Mapping
@@ -26,8 +27,9 @@ from evoring.host.evaluator.repeats import Repeats
 from evoring.host.evaluator.samples import Sample
 from evoring.host.evaluator.spool import KEEP_S, Spool
 from evoring.host.evaluator.trial import SIGNAL_S
+from evoring.model.candidate import Result
 from evoring.model.errors import InvalidInput, Unsure
-from evoring.model.record import Record
+from evoring.model.record import Record, seal
 from evoring.model.views import InFlight
 from evoring.peer.ports import WITHDRAWN, Bred, Evaluate, Evaluated, Failed, Job, Output
 from evoring.peer.waiting import resolve
@@ -149,11 +151,18 @@ class Slot:
         self._pool.repeats.add(sample, failure := answer if isinstance(answer, Failed) else failure_of(answer))
         return failure
 
-    async def works(self) -> bool:
+    async def works(self, with_new: bool) -> bool:
         if self._check is None or not self.is_ready:
             return self.is_ready
-        await asyncio.wait([task := self._spawn(self._check.works(self))])
+        task = self._spawn(self._new_one_works(self._check) if with_new else self._check.works(self))
+        await asyncio.wait([task])
         return not task.cancelled() and task.result()
+
+    async def _new_one_works(self, check: Check) -> bool:
+        new = await self._ask(protocol.Invent(random.getrandbits(63)))
+        if not isinstance(new, protocol.Child):
+            return False
+        return await check.works(self, (seal(new.id, new.structure, (), Result(0.0)),))
 
     def _ask(self, request: protocol.Request) -> asyncio.Future[Any]:
         self._asked.append((request, answer := self._loop.create_future()))
@@ -201,7 +210,7 @@ class Slot:
         self._flushes = self._process.words[protocol.FLUSHES]
         replies = self._process.replies()
         for reply in replies:
-            if isinstance(reply, protocol.Child):
+            if isinstance(reply, protocol.Child) and reply.job != protocol.CHECK_JOB:
                 self._finish(Bred(reply.job, reply.id, reply.structure))
             elif isinstance(reply, protocol.Scored) and reply.job != protocol.CHECK_JOB:
                 self._on_result(Evaluated(reply.job, reply.record, reply.seconds, reply.is_loser))

@@ -111,24 +111,27 @@ class Worker:
             self._channel.tell(self._inputs.hash(request))
         elif isinstance(request, protocol.Reproduce):
             self._channel.tell(self._reproduce(*request.sample, scale=request.scale))
+        elif isinstance(request, protocol.Invent):
+            self._channel.tell(self._child(CHECK_JOB, request.seed, []))
 
     def _breed(self, order: protocol.BreedOrder) -> None:
         """The children share one write. A crash may lose them, but their seeds give them again."""
         channel, began = self._channel, time.monotonic()
         for job, seed, names in order:
-            reply: protocol.Reply
-            parents = self._taker.parents(names)
-            channel.words[RUNNING_JOB] = job
-            try:
-                reply = protocol.Child(job, *problem.breed(self._problem, int(seed, 16), parents))
-            except BaseException as error:  # sys.exit() in user code is just another failure
-                reply = _raised(job, error, began)
-            protocol.append_frame(channel.outgoing, reply)
-            if channel.is_fork:
-                os._exit(1)
-        channel.words[RUNNING_JOB] = NO_JOB
+            protocol.append_frame(channel.outgoing, self._child(job, int(seed, 16), self._taker.parents(names)))
         channel.words[BREED_NS] = int(1e9 * (time.monotonic() - began) / len(order))
         channel.flush()
+
+    def _child(self, job: int, seed: int, parents: list[Parent]) -> protocol.Child | protocol.Raised:
+        self._channel.words[RUNNING_JOB], began = job, time.monotonic()
+        try:
+            return protocol.Child(job, *problem.breed(self._problem, seed, parents))
+        except BaseException as error:  # sys.exit() in user code is just another failure
+            return _raised(job, error, began)
+        finally:
+            if self._channel.is_fork:
+                os._exit(1)
+            self._channel.words[RUNNING_JOB] = NO_JOB
 
     def _evaluate(self, order: protocol.EvaluateOrder, may_prune: bool) -> float:
         """Gives the time that it took."""

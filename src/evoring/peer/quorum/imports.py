@@ -51,3 +51,4 @@ class Reach(Message, frozen=True):
     folders: bytes = b""
     taken: bytes = b""  # its own, and those that it has begun
     needs_disk_mb: int = 0  # while it waits for room for the old archive
+    is_failing: bool = False  # while it waits for evaluations to work

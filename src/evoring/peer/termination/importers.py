@@ -52,6 +52,10 @@ class Importers:
             message = "The import waits, since the old run's archive does not fit in `archive.disk_mb`."
             remedy = f"Add machines, or allow more with `evoring configure archive.disk_mb={needs_mb}`."
             yield views.Obstacle("not_imported", message, [], remedy)
+        elif failing := [peer for peer, reach in self._reaches.items() if reach.is_failing]:
+            message = "The import waits, since nothing can be evaluated."
+            remedy = "Mend what `evoring failures` shows, or give up the rest with `evoring stop`."
+            yield views.Obstacle("not_imported", message, failing, remedy)
         elif self.have_looked and not owed:
             message = "No peer has found an old folder to import, and the run cannot finish without them."
             give_up = "If all are gone, giving up any one ends the wait: `evoring configure 'fork.without=[0]'`"

@@ -225,9 +225,9 @@ class Evaluator:
             queue.extend(kept)
         self.emit([Failed(job.job, WITHDRAWN, "", 0.0) for job in dropped], at_once=True)
 
-    async def works(self) -> bool:
-        if self.check is None:
-            return True
+    async def works(self, with_new: bool = False) -> bool:
+        if self.check is None or with_new:
+            return not with_new  # it invents no structure
         await asyncio.wait([task := self._workers[0].spawn(self.check.works(self._workers[0]))])
         return not task.cancelled() and task.result()
 
