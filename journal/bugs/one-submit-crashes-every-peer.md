@@ -10,6 +10,16 @@
 
 **Test.** `tests/web/test_failing_peers.py`, `test_a_request_that_kills_its_peer_is_not_passed_round_the_ring`.
 
-**Cost.** A harmless request that meets three crashes by chance is given up too. At first [orderly exits](rolling-restart-calls-a-harmless-submit-deadly.md) counted as well. `failures` does not list the structure, and a program that repeats the submit by itself crashes more peers.
+**Cost.** A harmless request that meets three crashes by chance is given up too. At first [orderly exits](rolling-restart-calls-a-harmless-submit-deadly.md) counted as well.
 
 **Tried and failed.** Rejected: counting crashes on the peers' disks, as for children. A peer cannot tell which of up to 64 queued submits killed it, and would bar harmless structures for good.
+
+## Clients other than evoring's
+
+**How it showed.** A `curl` loop that repeated such a submit crashed peer after peer, without end.
+
+**Fix.** A peer writes each submit to a file before it queues it, and strikes it out at its end or at an orderly exit. The next process takes what is left for crashes, and tells the other members. After six in the whole ring the structure fails at once, with 422, and `failures` lists it. The objection above is met in two ways. Structures that have met two crashes are evaluated one at a time, so a harmless one gets through. And a crash is forgotten after a day.
+
+**Test.** `tests/host/test_deadly_submits.py` and `tests/ring/test_deadly_submit.py`.
+
+**Cost.** A submit waits for one unsynced write, or 0.5 s if the disk hangs. A crash counts only once its peer has started again, so a loop that moves on at once can take down more than six. The file may not outlast a crash of the whole machine.

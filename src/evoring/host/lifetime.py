@@ -17,7 +17,8 @@ from typing import Any
 from evoring.host.background import watch_threads
 from evoring.host.disk import ThreadedDisk
 from evoring.host.evaluator.check import Check
-from evoring.host.evaluator.memory import Memory
+from evoring.host.evaluator.culprits import Attempts, Culprits
+from evoring.host.evaluator.memory import Memory, recall
 from evoring.host.evaluator.pool import WorkerPool
 from evoring.host.evaluator.probe import check_identity
 from evoring.host.events import EventFile, Listener
@@ -97,7 +98,7 @@ class Lifetime:
             await _first_of(self._refuse_if_locked(disk), self._told_to_exit.wait())
             if self._told_to_exit.is_set():
                 return False
-            check, pool = await self._open_evaluators(network, held)
+            check, pool, culprits = await self._open_evaluators(network, held)
             history = HistoryLog(folder.path / HISTORY, HISTORY_COPIES * self._run.history.disk_mb * 1e6)
             held.callback(history.close)
             # The ring gives one id to each seat, so no two live peers may share one.
@@ -114,7 +115,8 @@ class Lifetime:
                 http=served_at,
                 in_flight=pool.in_flight,
             )
-            peer = Peer(self._run, folder.peer, _with_checks(self._adapt(ports), pool), self._options.join)
+            ports = _with_evaluators(self._adapt(ports), check, pool, culprits)
+            peer = Peer(self._run, folder.peer, ports, self._options.join)
             gc.freeze()
             self._log("listening", peers=network.address, clients=str(http))
             await self._serve(peer, network, check, pool)
@@ -127,7 +129,7 @@ class Lifetime:
 
     async def _open_evaluators(
         self, network: SocketNetwork, held: contextlib.AsyncExitStack
-    ) -> tuple[Check, WorkerPool]:
+    ) -> tuple[Check, WorkerPool, Culprits]:
         folder = self._setup.folder
         memory = Memory(folder.path)
         held.callback(memory.close)
@@ -135,9 +137,11 @@ class Lifetime:
         kept = await asyncio.to_thread(memory.read)
         check = Check(self._run, network, self._options.join, self._log, kept, memory.keep, is_applicant)
         held.callback(check.save)
-        pool = WorkerPool(self._setup.workers, self._run.identity, folder.path / SPOOL, check)
+        culprits = Culprits(await asyncio.to_thread(recall, folder.path, Attempts), memory.keep, memory.written)
+        check.network.hear = culprits.hear
+        pool = WorkerPool(self._setup.workers, self._run.identity, folder.path / SPOOL, check, culprits)
         held.callback(pool.close)
-        return check, pool
+        return check, pool, culprits
 
     def _log_and_label(self, event: str, /, **fields: object) -> None:
         folder = self._setup.folder
@@ -257,14 +261,18 @@ class Lifetime:
             os._exit(1)
 
 
-def _with_checks(ports: Ports, pool: WorkerPool) -> Ports:
-    """Every machine evaluates the reference as its check. So one peer searches it too, or `top` could lack it."""
+def _with_evaluators(ports: Ports, check: Check, pool: WorkerPool, culprits: Culprits) -> Ports:
+    """Does for them what needs an id and members."""
 
     def on_evolving(node: Node) -> None:
         ctx = node.ctx
         pool.repeats.write_to(ctx.history, ctx.me)
+        # Every machine evaluates the reference as its check. So one peer searches it too, or `top` could lack it.
         if ctx.me == min(ctx.config.by_id, default=None) and not node.state.evaluations:
             pool.first_random = ctx.run.reference.record()
+        if news := culprits.news():
+            for address in {row.address for row in ctx.members.rows.values()} - {check.network.address}:
+                check.network.tell(address, news)
         ports.on_evolving(node)
 
     return dataclasses.replace(ports, on_evolving=on_evolving)

@@ -3,6 +3,7 @@
 In the ring process: `pool` is the Evaluator port, `jobs` the queue that its workers share, `slot` keeps one worker
 alive, `child` and `spawn` are the process and its descriptors, and `probe` loads a problem once. `check` tests workers
 against the run's fitness function, with `samples` and `memory`, and `repeats` puts its evaluations in the history.
+`culprits` holds back submits that crash peers.
 
 In the worker: `worker` is the job loop and `channel` its input and output. `problem` calls the user's code, wrapped by
 `seeding` if the run starts from an export, while `inputs` notes what it reads. `trial` is `evoring.trial()`, with

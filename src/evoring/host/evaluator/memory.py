@@ -1,5 +1,7 @@
-"""The files in which a data folder remembers the checks of its evaluators. Losing one costs only another check."""
+"""The files in which a data folder remembers its evaluators' checks and crashes. Losing one costs only more of them."""
 
+import asyncio
+import concurrent.futures
 import contextlib
 import os
 import queue
@@ -11,11 +13,13 @@ from typing import TypeVar
 import msgspec
 
 from evoring.host.evaluator.check import Passes
+from evoring.host.evaluator.culprits import Attempts
 from evoring.host.evaluator.samples import Samples
 
-T = TypeVar("T", Passes, Samples)
+T = TypeVar("T", Passes, Samples, Attempts)
 CLOSE_S = 1.0
-_NAMES = {Passes: "check.passes", Samples: "check.samples"}
+WRITE_S = 0.5
+_NAMES = {Passes: "check.passes", Samples: "check.samples", Attempts: "submits"}
 
 
 def recall(folder: Path, kind: type[T]) -> T:
@@ -31,24 +35,29 @@ class Memory:
 
     def __init__(self, folder: Path) -> None:
         self._folder = folder
-        self._latest: dict[str, Passes | Samples] = {}
-        self._wake: queue.SimpleQueue[bool] = queue.SimpleQueue()
+        self._latest: dict[str, Passes | Samples | Attempts] = {}
+        self._wake: queue.SimpleQueue[concurrent.futures.Future[None] | bool] = queue.SimpleQueue()
         self._thread = threading.Thread(target=self._write_all, daemon=True, name="checks")
         self._thread.start()
 
     def read(self) -> tuple[Passes, Samples]:
         return recall(self._folder, Passes), recall(self._folder, Samples)
 
-    def keep(self, value: Passes | Samples) -> None:
+    def keep(self, value: Passes | Samples | Attempts) -> None:
         self._latest[_NAMES[type(value)]] = value
         self._wake.put(True)
+
+    async def written(self) -> None:
+        """All that was given to `keep`, unsynced. It waits only a moment for a disk that hangs."""
+        self._wake.put(done := concurrent.futures.Future[None]())
+        await asyncio.wait([asyncio.wrap_future(done)], timeout=WRITE_S)
 
     def close(self) -> None:
         self._wake.put(False)
         self._thread.join(CLOSE_S)
 
     def _write_all(self) -> None:
-        while self._wake.get():
+        while call := self._wake.get():
             while self._latest:
                 name, value = self._latest.popitem()
                 content, draft = msgspec.msgpack.encode(value), self._folder / f"{name}.draft"
@@ -56,3 +65,5 @@ class Memory:
                     draft.touch(0o600)
                     draft.write_bytes(zlib.crc32(content).to_bytes(4) + content)
                     os.replace(draft, self._folder / name)
+            if isinstance(call, concurrent.futures.Future):
+                call.set_result(None)

@@ -6,11 +6,12 @@ caches cold. So it looks for outputs only every `batch_s`, unless a worker rings
 
 import asyncio
 import time
-from collections.abc import Collection, Mapping, Sequence
+from collections.abc import Callable, Collection, Mapping, Sequence
 from pathlib import Path
 
 from evoring.host.evaluator.check import Check, Subject
 from evoring.host.evaluator.child import WorkerProcess
+from evoring.host.evaluator.culprits import Culprits
 from evoring.host.evaluator.jobs import JobQueue
 from evoring.host.evaluator.protocol import LEADER_S, Raised
 from evoring.host.evaluator.repeats import Repeats
@@ -44,6 +45,7 @@ class WorkerPool:
         identity: Mapping[str, str],
         spool_folder: Path,
         check: Check | None = None,
+        culprits: Culprits | None = None,
     ) -> None:
         """Takes over workers whose `wait_until_loaded` has returned."""
         self.slots = len(loaded)
@@ -61,6 +63,9 @@ class WorkerPool:
         self.repeats = Repeats()
         self.first_random: Record | None = None  # whose structure is given in place of the next random one
         self._is_hurried = False
+        self._culprits = culprits
+        if culprits:
+            culprits.post, culprits.fail = self._post, self._emit
         shared = Shared(
             identity,
             self.slots,
@@ -86,6 +91,9 @@ class WorkerPool:
         if self.first_random and (job := next((j for j in jobs if isinstance(j, Breed) and not j.parents), None)):
             self._emit(Bred(job.job, self.first_random.id, self.first_random.open().structure))
             self.first_random, jobs = None, [each for each in jobs if each is not job]
+        self._post([job for job in jobs if not (self._culprits and self._culprits.hold(job))])
+
+    def _post(self, jobs: Sequence[Job]) -> None:
         self._queue.post(jobs)
         self._keep_looking()
 
@@ -100,7 +108,9 @@ class WorkerPool:
         def is_routine(job: Job) -> bool:
             return not (isinstance(job, Evaluate) and job.urgent)
 
-        for job in self._queue.withdraw(is_routine if jobs is None else lambda job: job.job in jobs):
+        is_unwanted: Callable[[Job], bool] = is_routine if jobs is None else lambda job: job.job in jobs
+        held = self._culprits.withdraw(is_unwanted) if self._culprits else []
+        for job in held + self._queue.withdraw(is_unwanted):
             self._emit(Failed(job.job, WITHDRAWN, "", 0.0))
 
     def in_flight(self) -> list[InFlight]:
@@ -109,6 +119,8 @@ class WorkerPool:
 
     def give_notice(self, deadline: float, is_hurried: bool) -> None:
         self._is_hurried = is_hurried
+        if self._culprits:
+            self._culprits.excuse()
         for slot in self._slots:
             slot.give_notice(deadline, is_hurried)
 
@@ -145,6 +157,8 @@ class WorkerPool:
         for slot in self._slots:
             slot.close()
         self._queue.close()
+        if self._culprits:
+            self._culprits.close()
 
     def _cannot_start(self, error: str) -> None:
         """If no worker is left to take them, the jobs come back. Either way the peer learns why."""
@@ -153,6 +167,8 @@ class WorkerPool:
             self._emit(Failed(number, error, "", 0.0, began=False))
 
     def _emit(self, output: Output) -> None:
+        if self._culprits:
+            self._culprits.end(output.job)
         if self._check and self._check.refusal and output.job != COMPLAINT:
             return
         if not self._outputs:

@@ -10,6 +10,7 @@ from collections.abc import Callable, Sequence
 
 import msgspec
 
+from evoring.host.evaluator.culprits import Attempts
 from evoring.model.candidate import Result
 from evoring.model.record import Record, seal
 from evoring.peer.ports import Network
@@ -73,7 +74,7 @@ class Answer(msgspec.Struct, array_like=True, tag=1):
     files: dict[str, str] = {}  # see `Passes`
 
 
-_decode = msgspec.msgpack.Decoder[Ask | Answer](Ask | Answer).decode
+_decode = msgspec.msgpack.Decoder[Ask | Answer | Attempts](Ask | Answer | Attempts).decode
 
 
 class Exchange:
@@ -85,6 +86,7 @@ class Exchange:
     ) -> None:
         self.address, self.host, self.send = network.address, network.host, network.send
         self.seeds = [seed for seed in dict.fromkeys(seeds) if seed != network.address]
+        self.hear: Callable[[Attempts], None] = lambda news: None
         self._network = network
         self._known = known
         self._answers: dict[str, Answer] = {}
@@ -93,6 +95,9 @@ class Exchange:
 
     def attach(self, receive: Callable[[bytes], None], hung_up: Callable[[str], None]) -> None:
         self._network.attach(lambda payload: (self._take if payload[:1] == _MARK else receive)(payload), hung_up)
+
+    def tell(self, address: str, message: Ask | Answer | Attempts) -> None:
+        self.send(address, _MARK + msgspec.msgpack.encode(message))
 
     async def survey(self, within_s: float) -> list[Answer]:
         """What the seeds say within that time, or until one has samples."""
@@ -107,7 +112,7 @@ class Exchange:
     ) -> list[Answer]:
         answers = self._answers = {}
         for seed in seeds:
-            self.send(seed, _MARK + msgspec.msgpack.encode(Ask(self.address, seed, for_samples)))
+            self.tell(seed, Ask(self.address, seed, for_samples))
         with contextlib.suppress(TimeoutError):
             async with asyncio.timeout(within_s):
                 while not any(map(suffices, answers.values())) and (for_samples or len(answers) < len(seeds)):
@@ -120,7 +125,9 @@ class Exchange:
         if isinstance(message, Answer):
             self._answers[message.asked] = message
             self._answered.set()
+        elif isinstance(message, Attempts):
+            self.hear(message)
         else:
             hashes, files, samples = self._known()
             answer = Answer(message.asked, hashes, bool(samples.first), samples if message.for_samples else None, files)
-            self.send(message.asker, _MARK + msgspec.msgpack.encode(answer))
+            self.tell(message.asker, answer)

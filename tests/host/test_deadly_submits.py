@@ -1,0 +1,90 @@
+"""A submit that takes its peer down is given up, whichever client repeats it, and no other submit with it."""
+
+import asyncio
+import json
+import time
+import urllib.request
+
+from evoring.client import Client
+from evoring.host.evaluator.culprits import Attempts, Culprits
+from tests.host.support import on_uvloop, until, wait_for
+from tests.host.test_evaluator import job
+from tests.host.test_process import OnePeer, held  # noqa: F401
+
+KILLING = """
+import os, signal
+from pathlib import Path
+
+class Count(Count):
+    def evaluate(self, structure, parents):
+        if structure == -1 and not Path("killed").exists():
+            Path("killed").touch()
+            os.kill(os.getpid(), signal.SIGKILL)
+        if structure == -2:
+            os.kill(int(Path("peer").read_text()), signal.SIGKILL)
+            os._exit(1)
+        return super().evaluate(structure, parents)
+"""
+CRASHES = 6  # after which a child is given up
+
+
+def killing(tmp_path, held):  # noqa: F811
+    one = OnePeer(tmp_path, held)
+    with (tmp_path / "problems.py").open("a") as module:
+        module.write(KILLING)
+    return one
+
+
+def test_a_structure_whose_worker_is_killed_once_does_not_fail(tmp_path, held):  # noqa: F811
+    one = killing(tmp_path, held)
+    one.launch()
+    one.start()
+    wait_for(lambda: one.ask("best"))
+    with Client(one.run, one.http, patience_s=60) as client:
+        assert client.submit(-1).fitness == -1
+    assert (tmp_path / "killed").exists()
+
+
+def test_a_structure_that_plain_http_submits_again_and_again_stops_killing_its_peer(tmp_path, held):  # noqa: F811
+    one = killing(tmp_path, held)
+    headers = {"Authorization": f"Bearer {one.run.api_token}", "Content-Type": "application/json"}
+    request = urllib.request.Request(
+        f"http://{one.http}/v1/candidates", json.dumps({"structure": -2}).encode(), headers
+    )
+
+    def is_refused():
+        try:
+            urllib.request.build_opener(urllib.request.ProxyHandler({})).open(request, timeout=60).close()
+        except urllib.error.HTTPError as refusal:
+            assert refusal.code in (422, 503), refusal.read()
+            return refusal.code == 422
+        except OSError:
+            return False
+
+    for crashes in range(CRASHES + 1):
+        process = one.launch()
+        (tmp_path / "peer").write_text(str(process.pid))
+        if not crashes:
+            one.start()
+        wait_for(lambda: one.ask("best"))
+        wait_for(lambda process=process: process.poll() is not None or is_refused())
+        if process.poll() is None:
+            break
+        assert process.returncode == -9
+    assert process.poll() is None and crashes == CRASHES
+    wait_for(lambda: "went down 6 times" in json.dumps(one.ask("failures")))
+
+
+@on_uvloop
+async def test_suspects_go_one_at_a_time_and_an_orderly_end_counts_against_none():
+    jobs, kept, posted = [job(number, str(number), urgent=True) for number in range(3)], [], []
+    crashed = frozenset((each.id, time.time_ns() - n) for each in jobs[:2] for n in (10**9, 2 * 10**9))
+    culprits = Culprits(Attempts(crashed), kept.append, lambda: asyncio.sleep(0))
+    culprits.post = posted.extend
+    assert all(map(culprits.hold, jobs))
+    await until(lambda: posted)
+    assert posted == [jobs[0], jobs[2]] and len(kept[-1].under_way) == 2
+    culprits.end(0)
+    await until(lambda: jobs[1] in posted)
+    culprits.excuse()
+    assert kept[-1] == Attempts(crashed)
