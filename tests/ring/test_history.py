@@ -51,8 +51,14 @@ def gathered(out, *where):
     return rows, told
 
 
+def without_checks(rows):
+    return [row for row in rows if row["purpose"] != "check"]
+
+
 def rows_of(peer, folder):
-    return sum(gzip.decompress(each).count(b"\n") for each in find(folder / HISTORY, f"{peer}-*.gz").values())
+    """That count."""
+    lines = b"".join(map(gzip.decompress, find(folder / HISTORY, f"{peer}-*.gz").values()))
+    return lines.count(b"\n") - lines.count(b'"purpose":"check"')
 
 
 def copies(ring, peers):
@@ -80,17 +86,19 @@ def test_any_peer_tells_of_all_failures_and_gives_every_evaluation_once(tmp_path
     until(lambda: len({each.status().evaluations for each in ring.clients}) == 1, "the counts to agree")
 
     rows, told = gathered(tmp_path / "all.csv", *one)
-    assert (told["rows"], told["missing"], told["notes"]) == (client.status().evaluations, 0, [])
-    assert Counter(int(row["peer"]) for row in rows) == {peer: ring.evaluations(peer) for peer in ring.ids}
+    assert (told["rows"], told["missing"], told["notes"]) == (len(rows), 0, [])
+    assert len(counted := without_checks(rows)) == client.status().evaluations
+    assert {int(row["peer"]) for row in rows if (row["purpose"], row["number"]) == ("check", "0")} == set(ring.ids)
+    assert Counter(int(row["peer"]) for row in counted) == {peer: ring.evaluations(peer) for peer in ring.ids}
     best = client.get(client.best().id)
-    row = next(row for row in rows if row["id"] == best.id)
+    row = next(row for row in counted if row["id"] == best.id)
     assert (float(row["fitness"]), row["parents"].split()) == (best.fitness, best.parents)
     assert row["lineage"] == best.origin.lineage
     assert (json.loads(row["structure"]), json.loads(row["metrics"])) == (best.structure, {"note": "=2+2;é"})
     assert "submit" in [row["purpose"] for row in rows if row["id"] == submitted.id]
     assert not any(cell.startswith("=") or ";" in cell for row in rows for cell in row.values())
 
-    failed = [row for row in rows if row["outcome"] == "failed"]
+    failed = [row for row in counted if row["outcome"] == "failed"]
     (cause,) = ask("failures", *one)["causes"]
     assert (cause["count"], cause["peers"]) == (len(failed), {"1": len(failed)}) and failed[0]["fitness"] == ""
     assert str(cause["structure"]["x"]) in cause["error"] and "raise OSError" in cause["traceback"]
@@ -125,7 +133,7 @@ def test_a_drained_peer_leaves_its_rows_behind_and_a_wiped_one_gets_its_own_back
     assert ring.processes[3].wait(60) == 0
     left = [ring.run_file, "--at", ring.http[0]]
     rows, told = gathered(tmp_path / "drained.csv", *left)
-    numbers = [int(row["number"]) for row in rows if row["peer"] == "3"]
+    numbers = [int(row["number"]) for row in without_checks(rows) if row["peer"] == "3"]
     assert len(numbers) >= 20 and numbers == list(range(1, len(numbers) + 1)) and told["notes"] == []
 
     assert all(has_two for name, has_two in copies(ring, (0, 1, 2)).items() if name.startswith("3-"))
@@ -139,7 +147,7 @@ def test_a_drained_peer_leaves_its_rows_behind_and_a_wiped_one_gets_its_own_back
     ring.anyone.stop()
     ring.await_finish(0, 1, 2)
     until(lambda: all(copies(ring, (0, 1, 2)).values()), "two copies again", 45)
-    rows, _ = gathered(tmp_path / "wiped.csv", ring.run_file, "--at", ring.http[1])
+    rows = without_checks(gathered(tmp_path / "wiped.csv", ring.run_file, "--at", ring.http[1])[0])
     assert [int(row["number"]) for row in rows if row["peer"] == "1"][:made] == list(range(1, made + 1))
     assert [int(row["number"]) for row in rows if row["peer"] == "3"] == numbers
 

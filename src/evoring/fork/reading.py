@@ -9,7 +9,7 @@ import asyncio
 import itertools
 import sqlite3
 from collections import Counter, deque
-from collections.abc import AsyncIterator, Callable
+from collections.abc import AsyncIterator, Awaitable, Callable
 from contextlib import AbstractContextManager, ExitStack, asynccontextmanager
 from typing import Protocol, TypeVar
 
@@ -25,12 +25,6 @@ UNDER_WAY = 32
 LONGEST_PAUSE_S = 30.0
 COUNTED = ("kept", "rescored", "failed", "dropped", "unreadable")
 MAY_PASS = (OSError, sqlite3.Error, InvalidInput)  # the old folder may be on a file server that is away
-
-
-class Works(Protocol):
-    """As `Evaluator.works`."""
-
-    async def __call__(self, with_new: bool = False) -> bool: ...
 
 
 class Source(Protocol):
@@ -51,7 +45,7 @@ class Source(Protocol):
 
 
 class Reader:
-    def __init__(self, source: Source, intake: Intake, evaluation_works: Works) -> None:
+    def __init__(self, source: Source, intake: Intake, evaluation_works: Callable[..., Awaitable[bool]]) -> None:
         self._source = source
         self._intake = intake
         self._evaluation_works = evaluation_works
