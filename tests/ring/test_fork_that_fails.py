@@ -29,7 +29,7 @@ def test_it_ends_if_every_old_result_fails(tmp_path):
     project, old, new = tmp_path / "project", tmp_path / "old", tmp_path / "new"
     evoring("run", write_noisy_search(project, evaluations=30), "--peers", 1, "--dir", old)
     search = write_noisy_search(project, evaluations=1, slope=2, code=PROBLEM + ALL_FAIL)
-    evoring("run", search, "--from", old, "--dir", new)
+    assert "no evaluation gave a fitness" in evoring("run", search, "--from", old, "--dir", new, code=2).stderr
     assert '"imported"' in (new / "peer-0" / "events.jsonl").read_text()
 
 
