@@ -87,7 +87,8 @@ def test_any_peer_tells_of_all_failures_and_gives_every_evaluation_once(tmp_path
 
     rows, told = gathered(tmp_path / "all.csv", *one)
     assert (told["rows"], told["missing"], told["notes"]) == (len(rows), 0, [])
-    assert len(counted := without_checks(rows)) == client.status().evaluations
+    counted = without_checks(rows)
+    assert len(counted) == client.status().evaluations
     assert {int(row["peer"]) for row in rows if (row["purpose"], row["number"]) == ("check", "0")} == set(ring.ids)
     assert Counter(int(row["peer"]) for row in counted) == {peer: ring.evaluations(peer) for peer in ring.ids}
     best = client.get(client.best().id)
