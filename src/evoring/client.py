@@ -26,6 +26,7 @@ from evoring.model.errors import (
     Unsure,
 )
 from evoring.model.files import load_run
+from evoring.model.gaps import Count
 from evoring.model.history import History, Store
 from evoring.model.search import Run, StopRules
 from evoring.model.tickets import Tickets
@@ -238,7 +239,8 @@ class Client:
 
             return Store(f"peer {peer}", sizes, lambda name: self._call(Request("GET", f"{path}?file={name}")))
 
-        return History([store(each.id) for each in members], {each.id: each.evaluations for each in members}, total)
+        counts = {each.id: Count(each.evaluations, each.session, each.session_evaluations) for each in members}
+        return History([store(each.id) for each in members], counts, total)
 
     def this_peer(self) -> views.ThisPeer:
         return self._read("/v1/peer", views.ThisPeer)

@@ -14,6 +14,7 @@ from evoring.host.history import CAUSES, OTHER_CAUSES, HistoryLog, find, sizes
 from evoring.model import causes
 from evoring.model.candidate import Origin, Result
 from evoring.model.errors import Unsure
+from evoring.model.gaps import Count
 from evoring.model.history import History, Store
 from evoring.model.record import seal
 from evoring.model.views import Cause
@@ -44,7 +45,7 @@ def session(folder, work, limit_bytes=1e9):
 
 def read(folders, counts, total=None):
     stores = [Store(str(f), lambda f=f: sizes(f), lambda name, f=f: find(f, name)[name]) for f in folders]
-    history = History(stores, counts, total or sum(counts.values()))
+    history = History(stores, {peer: Count(each) for peer, each in counts.items()}, total or sum(counts.values()))
     return list(history), history
 
 

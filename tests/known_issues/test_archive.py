@@ -10,7 +10,6 @@ from evoring.model.search import ArchiveSettings
 from evoring.peer.change.next_config import removing
 from evoring.proving.faults import BadNetwork, Leave
 from tests.host.support import wait_for
-from tests.host.test_history import add, read, session
 from tests.known_issues.verdict import demand, known
 from tests.peer.test_configure import follow
 from tests.peer.test_losing_side import SIZE, reunite
@@ -132,12 +131,3 @@ def test_a_peer_that_was_retired_long_ago_is_still_called_retired():
     config = removing(config, [2], [2], {})
     assert 2 in config.retired
     demand(2 in removing(config, [], range(3, 67), {}).retired, "it passes for one that has left")
-
-
-@known("two processes of a peer use the same numbers, and the count then jumps")
-def test_a_hand_over_is_no_gap_in_the_history(tmp_path):
-    session(tmp_path, lambda log: add(log, range(1, 31)))
-    session(tmp_path, lambda log: add(log, range(11, 21)))
-    rows, history = read([tmp_path], {0: 40})
-    assert len(rows) == 40
-    demand(not history.missing, history.notes)

@@ -25,7 +25,7 @@ def disks(monkeypatch):
     """A file is a byte for each row."""
     files = {}
 
-    def add(history, job, output, number):
+    def add(history, job, output, number, *_):
         own, name = files.setdefault(history, {}), f"{job.peer}-{(number - 1) // ROWS_A_FILE}.jsonl.gz"
         own[name] = own.get(name, b"") + b"x"
 

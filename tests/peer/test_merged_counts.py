@@ -4,7 +4,7 @@ from random import Random
 from types import SimpleNamespace
 
 from evoring.model.search import IslandSettings
-from evoring.peer.ports import Failed
+from evoring.peer.ports import Failed, History
 from evoring.peer.search.state import State
 
 
@@ -17,6 +17,8 @@ def process(session, *versions):
         session=session,
         began=session,
         wall_clock=float,
+        me=0,
+        history=History(),
     )
     state = State(ctx, SimpleNamespace(saved=list, cut=None, note_cut=lambda cut: None))
     for version in versions:

@@ -28,7 +28,19 @@ import msgspec
 from evoring.model import causes
 from evoring.model.candidate import Metrics, Origin
 from evoring.model.errors import Unsure
-from evoring.model.history import FAILURES, NAME, ROTATED, SEGMENT, Evaluation, Outcome, Purpose, order_of, table_size
+from evoring.model.gaps import NO_SESSION, Descent
+from evoring.model.history import (
+    DESCENT,
+    FAILURES,
+    NAME,
+    ROTATED,
+    SEGMENT,
+    Evaluation,
+    Outcome,
+    Purpose,
+    order_of,
+    table_size,
+)
 from evoring.model.views import Failure
 from evoring.model.vitals import Build, Gauge, Vitals
 from evoring.peer.ports import Evaluate, Evaluated, Failed, History, until_tick
@@ -98,6 +110,11 @@ def _content(path: Path, offset: int) -> bytes:
         if path.name.endswith(SEGMENT) and offset:
             return gzip.compress(_rows_in(file.read())[offset:], 1)
         return file.read() or b"\n"
+
+
+def _precedes(name: str, other: str) -> bool:
+    """Among the files of one peer."""
+    return order_of(name)[1] == order_of(other)[1] and order_of(name) < order_of(other)
 
 
 def _rows_in(content: bytes) -> bytes:
@@ -178,6 +195,15 @@ class Files:
         if failures:
             table = msgspec.json.encode(_bounded(failures))
             self._aside[name := self._new_name(peer, FAILURES)], self.sizes[name] = table, table_size(table)
+
+    def add_descent(self, peer: int, content: bytes) -> None:
+        """If the disk refuses it, its copies are made from memory."""
+        name = self._new_name(peer, DESCENT)
+        try:
+            self._put(name, content)
+        except OSError:
+            self._aside[name] = content
+        self.sizes[name] = 1
 
     def find(self, pattern: str, offset: int) -> dict[str, bytes]:
         return find(self._folder, pattern, offset) | {
@@ -273,6 +299,8 @@ class Files:
                 self.sizes[marker] = 1
                 path.unlink()
                 del self.sizes[name]
+                for older in [each for each in self.sizes if each.endswith(DESCENT) and _precedes(each, name)]:
+                    self.discard(older, 1)
 
     def _put(self, name: str, content: bytes) -> None:
         self._folder.mkdir(0o700, exist_ok=True)
@@ -309,7 +337,9 @@ class HistoryLog(History):
         build = Build(self._version, self._code)
         return self._gauge.read(build), build
 
-    def add(self, job: Evaluate, output: Evaluated | Failed, number: int) -> None:
+    def add(
+        self, job: Evaluate, output: Evaluated | Failed, number: int, session: int = NO_SESSION, place: int = 0
+    ) -> None:
         is_import = job.urgent and bool(job.parents) and job.parents[0].id == job.id
         purpose: Purpose = "check" if not number else "import" if is_import else "submit" if job.urgent else "search"
         ids = job.parents[0].open().parents if is_import else [parent.id for parent in job.parents]
@@ -325,6 +355,7 @@ class HistoryLog(History):
                 "pruned" if output.pruned is not None else "infeasible" if output.infeasible else "failed"
             )
             row = Evaluation(*head, metrics=output.pruned or {}, outcome=outcome, error=output.error, purpose=purpose)
+        row = msgspec.structs.replace(row, session=session, place=place)
         if purpose == "search" and row.outcome in ("ok", "failed"):
             self._gauge.note(row.outcome == "failed", cost_s)
         before = self._backlog.fullness
@@ -332,6 +363,13 @@ class HistoryLog(History):
         self._write_soon(job.peer)
         if before < WRITE_AT <= self._backlog.fullness:
             self._chores.put(self._flush)
+
+    def add_descent(self, peer: int, descent: Descent) -> None:
+        def chore() -> None:
+            with suppress(OSError):
+                self._files.add_descent(peer, _encode(descent))
+
+        self._chores.put(chore)
 
     def add_failure(self, peer: int, id: bytes | None, structure: bytes | None, failure: Failed) -> None:
         example = msgspec.json.decode(structure) if structure and len(structure) <= EXAMPLE_BYTES else None

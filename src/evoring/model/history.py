@@ -2,6 +2,7 @@
 
     PEER-MILLISECONDS.jsonl.gz       a segment of that peer's rows; the one being written lacks the .gz
     PEER-MILLISECONDS.failures.json  its failures by cause, which outlast the rows
+    PEER-MILLISECONDS.descent.json   the sessions that its count stood for at that time; see `gaps`
     PEER-0.rotated                   empty: its oldest segments were deleted for room
 
 A file's name is unique in the run, so copies of it on several peers count once. A file only grows, so the copy with the
@@ -23,14 +24,15 @@ import msgspec
 from evoring.model import causes
 from evoring.model.candidate import Metrics
 from evoring.model.errors import NotFound, Unsure
+from evoring.model.gaps import NO_SESSION, Count, Coverage, Descent
 
 A = TypeVar("A")
 T = TypeVar("T")
 Outcome = Literal["ok", "failed", "infeasible", "pruned"]
 Purpose = Literal["search", "submit", "check", "import"]
 
-SEGMENT, FAILURES, ROTATED = ".jsonl.gz", ".failures.json", ".rotated"
-NAME = re.compile(r"([0-9]{1,10})-[0-9]{1,16}(\.jsonl\.gz|\.failures\.json|\.rotated)")
+SEGMENT, FAILURES, DESCENT, ROTATED = ".jsonl.gz", ".failures.json", ".descent.json", ".rotated"
+NAME = re.compile(r"([0-9]{1,10})-[0-9]{1,16}(\.jsonl\.gz|\.failures\.json|\.descent\.json|\.rotated)")
 READ_AHEAD = 6
 
 
@@ -50,6 +52,8 @@ class Evaluation(msgspec.Struct, frozen=True, omit_defaults=True, gc=False):
     outcome: Outcome = "ok"
     error: str | None = None
     purpose: Purpose = "search"  # a check repeats an evaluation, to verify that the peers' fitness functions agree
+    session: int = NO_SESSION
+    place: int = 0  # that session's count
 
     @property
     def structure(self) -> object:
@@ -67,7 +71,7 @@ class Store(NamedTuple):
 class History:
     """Every row that can be read, peer by peer. Once it has been iterated, `notes` says what is missing."""
 
-    def __init__(self, stores: Iterable[Store], counts: Mapping[int, int], total: int) -> None:
+    def __init__(self, stores: Iterable[Store], counts: Mapping[int, Count], total: int) -> None:
         """`counts` are the members' evaluations. `total` includes those of peers that have left."""
         self.rows = self.missing = 0
         self.notes: list[str] = []
@@ -81,16 +85,22 @@ class History:
         self.rows, self.missing, self.notes = 0, 0, []
         holders = self._catalogue()
         segments = sorted((name for name in holders if name.endswith(SEGMENT)), key=_numbers_in)
-        spans: dict[int, list[tuple[int, int]]] = defaultdict(list)
-        for name, content in _ahead(lambda name: _fetch(name, holders[name]), segments):
+        coverage: dict[int, Coverage] = defaultdict(Coverage)
+        for name, content in _ahead(lambda name: _fetch(name, holders[name], gzip.decompress), segments):
             if content is None:
                 self.notes.append(f"{name}, of {holders[name][0].label}, could not be read")
             elif batch := _decode(content):
                 self.rows += len(batch)
-                for peer, rows in itertools.groupby((row for row in batch if row.number), key=lambda row: row.peer):
-                    spans[peer] += _spans(list(rows))
+                counted = (row for row in batch if row.number)
+                for (peer, session), group in itertools.groupby(counted, key=lambda row: (row.peer, row.session)):
+                    rows = list(group)
+                    coverage[peer].add_rows(session, [row.number for row in rows], [row.place for row in rows])
                 yield batch
-        self._account(spans, rotated={_numbers_in(name)[0] for name in holders if name.endswith(ROTATED)})
+        descents = (name for name in holders if name.endswith(DESCENT))
+        for name, descent in _ahead(lambda name: _fetch(name, holders[name], _decode_descent), descents):
+            if descent:
+                coverage[_numbers_in(name)[0]].add_descent(descent)
+        self._account(coverage, rotated={_numbers_in(name)[0] for name in holders if name.endswith(ROTATED)})
 
     def _catalogue(self) -> dict[str, list[Store]]:
         """Each file's holders, those with the largest copy first."""
@@ -104,22 +114,23 @@ class History:
             self.notes.append(f"could not read {_some(silent)}")
         return {name: [store for _, store in sorted(each, key=lambda copy: -copy[0])] for name, each in copies.items()}
 
-    def _account(self, spans: Mapping[int, list[tuple[int, int]]], rotated: set[int]) -> None:
+    def _account(self, coverage: Mapping[int, Coverage], rotated: set[int]) -> None:
         gaps: dict[str, dict[int, int]] = defaultdict(dict)
         for peer, count in self._counts.items():
-            own = spans.get(peer, [])
-            head = min([count + 1, *(first for first, _ in own)]) - 1
+            own = coverage.get(peer) or Coverage()
+            missing = count.evaluations - own.covered(count)
+            head = min(own.head(count), missing)
             if peer in rotated:
                 gaps["were rotated away"][peer] = head
             else:
                 gaps["are on a disk that was wiped, replaced or not read"][peer] = head
-            gaps["were lost with a crash or a failing disk"][peer] = count - head - _covered(own, count)
+            gaps["were lost with a crash or a failing disk"][peer] = missing - head
         for reason, by_peer in gaps.items():
             if rows := sum(by_peer.values()):
                 self.missing += rows
                 self.notes.append(f"{rows:,} rows {reason}: {_some([f'peer {p}' for p in by_peer if by_peer[p]])}")
-        left = sum(_covered(spans[peer], self._total) for peer in spans.keys() - self._counts.keys())
-        if (rows := self._total - sum(self._counts.values()) - left) > 0:
+        left = sum(each.covered(each.last_count()) for peer, each in coverage.items() if peer not in self._counts)
+        if (rows := self._total - sum(each.evaluations for each in self._counts.values()) - left) > 0:
             self.missing += rows
             self.notes.append(f"{rows:,} rows are of peers that have left the ring or were retired")
 
@@ -149,10 +160,10 @@ def _sizes(store: Store) -> dict[str, int] | None:
     return None
 
 
-def _fetch(name: str, holders: list[Store]) -> bytes | None:
+def _fetch(name: str, holders: list[Store], decode: Callable[[bytes], T]) -> T | None:
     for store in holders:
-        with suppress(Unsure, NotFound, gzip.BadGzipFile, EOFError, zlib.error):
-            return gzip.decompress(store.read(name))
+        with suppress(Unsure, NotFound, gzip.BadGzipFile, EOFError, zlib.error, msgspec.DecodeError, UnicodeError):
+            return decode(store.read(name))
     return None
 
 
@@ -165,25 +176,6 @@ def _decode(content: bytes) -> list[Evaluation]:
         except (msgspec.DecodeError, UnicodeError):
             continue
     return batch
-
-
-def _spans(batch: list[Evaluation]) -> Iterator[tuple[int, int]]:
-    """Runs of consecutive numbers, each as its first and last."""
-    first = last = batch[0].number
-    for row in batch[1:]:
-        if row.number != last + 1:
-            yield first, last
-            first = row.number
-        last = row.number
-    yield first, last
-
-
-def _covered(spans: list[tuple[int, int]], up_to: int) -> int:
-    covered = reached = 0
-    for first, last in sorted(spans):
-        covered += max(0, min(last, up_to) - max(reached, first - 1))
-        reached = max(reached, last)
-    return covered
 
 
 def _ahead(work: Callable[[A], T], items: Iterable[A]) -> Iterator[tuple[A, T]]:
@@ -203,3 +195,4 @@ def _some(labels: list[str], shown: int = 12) -> str:
 
 
 _decode_line = msgspec.json.Decoder(Evaluation).decode
+_decode_descent = msgspec.json.Decoder(Descent).decode

@@ -265,6 +265,8 @@ class Member(View, frozen=True):
     state_time: float | None = None  # of the state that its last start went back to, if that lost work
     lost_evaluations: int = 0  # by that start, at least
     host: str | None = None  # the name that it shares with the peers of its machine
+    session: int = 0  # names its latest start
+    session_evaluations: int = 0
 
 
 class Lost(View, frozen=True):

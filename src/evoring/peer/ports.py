@@ -16,6 +16,7 @@ import msgspec
 
 from evoring.model.candidate import Metrics
 from evoring.model.errors import EvoringError
+from evoring.model.gaps import NO_SESSION, Descent
 from evoring.model.record import Record
 from evoring.model.views import InFlight
 from evoring.model.vitals import Build, Vitals
@@ -192,8 +193,12 @@ class EventLog(Protocol):
 class History:
     """This peer's evaluations and failures, for people; see `model.history`. This one keeps none."""
 
-    def add(self, job: Evaluate, output: Evaluated | Failed, number: int) -> None:
-        """Never blocks and never raises, and nor does the next."""
+    def add(
+        self, job: Evaluate, output: Evaluated | Failed, number: int, session: int = NO_SESSION, place: int = 0
+    ) -> None:
+        """Never blocks and never raises, and nor do the next two."""
+
+    def add_descent(self, peer: int, descent: Descent) -> None: ...
 
     def add_failure(self, peer: int, id: bytes | None, structure: bytes | None, failure: Failed) -> None: ...
 

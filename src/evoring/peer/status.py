@@ -138,6 +138,8 @@ def of_members(node: Node) -> views.Ring:
             http=host + row.http if row and row.http else None,
             state_time=(row.state_time or None) if row else None,
             lost_evaluations=row.lost_evaluations if row else 0,
+            session=row.session if row else 0,
+            session_evaluations=row.made if row else 0,
         )
 
     history = [

@@ -21,6 +21,7 @@ from evoring.model import limits
 from evoring.model.candidate import ID_BYTES, Candidate
 from evoring.model.causes import latest
 from evoring.model.errors import InvalidInput, NotFound, Unsure
+from evoring.model.gaps import Count
 from evoring.model.record import Record
 from evoring.model.search import Run, configured
 from evoring.model.views import Cause, Described, Listed, Sample, Top
@@ -259,19 +260,18 @@ def history_from_disks(run: Run, folders: Sequence[Path]) -> list[Sample]:
     return [Sample(s.elapsed_s, s.evaluations, None if s.best_score is None else s.best_score * sign) for s in longest]
 
 
-def progress_from_disks(run: Run, folders: Sequence[Path]) -> tuple[dict[int, int], Totals, list[Cause]]:
+def progress_from_disks(run: Run, folders: Sequence[Path]) -> tuple[dict[int, Count], Totals, list[Cause]]:
     """Each member's count of evaluations, the run's counts, and the latest causes of failure."""
     databases = _databases(run, folders)
     config, tables = _agreed(run, databases)[1], list(_progress_tables(databases))
-    totals = dict.fromkeys(config.by_id, Totals())
+    totals, counts = dict.fromkeys(config.by_id, Totals()), dict.fromkeys(config.by_id, Count(0))
     for row in sorted((row for table in tables for row in table.rows), key=lambda row: (row.incarnation, row.tick)):
         if row.peer in totals:
-            totals[row.peer] = row.totals
+            totals[row.peer], counts[row.peer] = row.totals, Count(row.evaluations, row.session, row.made)
     headlines = latest(cause for table in tables for cause in table.causes)
     known: dict[int, Account] = {}
     for peer, account in (each for table in tables for each in table.former.items()):
         known[peer] = account.merge(known.get(peer, account))
-    counts = {peer: each.evaluations for peer, each in totals.items()}
     return counts, Totals.sum([progress.former_total(config, known), *totals.values()]), headlines
 
 

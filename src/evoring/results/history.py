@@ -48,7 +48,9 @@ def failures_of_disks(run: Run, folders: Sequence[Path]) -> Failures:
     counts, total, headlines = progress_from_disks(run, folders)
     tables = fullest_tables(_read(find, folder, f"*{FAILURES}") for folder in folders)
     unread = set(counts) - {order_of(name)[1] for folder in folders for name in _read(sizes, folder)}
-    return causes.gathered(tables, headlines, sorted(peer for peer in unread if counts[peer]), total.failures)
+    return causes.gathered(
+        tables, headlines, sorted(peer for peer in unread if counts[peer].evaluations), total.failures
+    )
 
 
 def writer_for(out: Path) -> Writer:

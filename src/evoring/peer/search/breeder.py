@@ -390,7 +390,7 @@ class Breeder:
         was_made = isinstance(output, Evaluated) or (output.began and output.error != WITHDRAWN)
         if was_made:
             state.count_evaluation(output)
-            self._ctx.history.add(order, output, state.evaluations)
+            self._ctx.history.add(order, output, state.evaluations, self._ctx.session, state.made)
         if isinstance(output, Evaluated) and not output.is_loser:
             state.outbox.post(output.record)
         state.outbox.expected.pop(order.id, None)

@@ -9,6 +9,7 @@ from dataclasses import dataclass
 
 import msgspec
 
+from evoring.model.gaps import Count, Descent
 from evoring.model.record import Record
 from evoring.peer.archive.outbox import Outbox
 from evoring.peer.context import Context
@@ -59,6 +60,7 @@ class State:
         self.failures = 0
         self.infeasible = self.pruned = 0
         self.evaluations = 0
+        self.made = 0  # in this session
         self.losses = Losses()
         self.reported = Watermark()
         self._ctx = ctx
@@ -66,13 +68,12 @@ class State:
         self._vector = VersionVector(Session(ctx.session, 0, 0, 0))
         self._began = ctx.began
         self._step = 0
-        self._made = 0
         # Sessions keep their job numbers apart: the spool and the evaluator outlive them, and know a job by no more.
         self._next_number = self._job_offset = (ctx.rng.getrandbits(15) + 1) << JOB_BITS
 
     @property
     def vector(self) -> VersionVector:
-        current = Session(self._ctx.session, self._ctx.members.mine.incarnation, self._step, self._made, self._began)
+        current = Session(self._ctx.session, self._ctx.members.mine.incarnation, self._step, self.made, self._began)
         return msgspec.structs.replace(self._vector, current=current)
 
     @property
@@ -88,14 +89,14 @@ class State:
         return child
 
     def count_evaluation(self, output: Evaluated | Failed) -> None:
-        self._made += 1
+        self.made += 1
         self.evaluations += 1
         if isinstance(output, Failed):
             self._count_failure(output)
 
     def note_finished(self, id: bytes) -> None:
         """Once it is counted. See `recent`."""
-        self.finished.append((self._made, id))
+        self.finished.append((self.made, id))
 
     def _count_failure(self, failure: Failed) -> None:
         self.infeasible += failure.infeasible
@@ -211,4 +212,8 @@ class State:
     def _descend_from(self, vector: VersionVector) -> None:
         self._began = max(self._began, vector.current.began)  # or a clock that was set back would age this session
         self._vector = self.vector.merge(vector)
-        self.evaluations = self._vector.evaluations
+        before, self.evaluations = self.evaluations, self._vector.evaluations
+        if self.evaluations != before:
+            earlier = {each.session: each.evaluations for each in self._vector.earlier}
+            count = Count(self.evaluations, self._ctx.session, self.made)
+            self._ctx.history.add_descent(self._ctx.me, Descent(count, earlier))

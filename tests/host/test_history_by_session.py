@@ -1,0 +1,140 @@
+"""What `history` calls missing is exactly what the count stands for and no file has, whatever the sessions did."""
+
+import asyncio
+from random import Random
+from types import SimpleNamespace
+
+import pytest
+
+from evoring.host.history import HistoryLog, find, sizes
+from evoring.model.gaps import Count
+from evoring.model.history import DESCENT, History, Store
+from evoring.model.search import IslandSettings
+from evoring.peer.ports import Evaluate, Failed
+from evoring.peer.search.state import State
+from evoring.peer.snapshots.manifest import SESSIONS_KEPT
+
+
+class Process:
+    def __init__(self, log, session, *versions):
+        self.log, self.session = log, session
+        ctx = SimpleNamespace(
+            run=SimpleNamespace(islands=IslandSettings()),
+            members=SimpleNamespace(mine=SimpleNamespace(incarnation=session)),
+            sign=1.0,
+            rng=Random(session),
+            session=session,
+            began=session,
+            wall_clock=float,
+            me=0,
+            history=log,
+        )
+        self.state = State(ctx, SimpleNamespace(saved=list, cut=None, note_cut=lambda cut: None))
+        for version in versions:
+            self.state.merge(version)
+
+    def make(self, count, has_rows=True):
+        for _ in range(count):
+            self.state.count_evaluation(output := Failed(0, "raised", "", 0.0))
+            if has_rows:
+                job = Evaluate(0, bytes(16), b"{}", (), peer=0)
+                self.log.add(job, output, self.state.evaluations, self.session, self.state.made)
+        return self.state.snapshot(())
+
+    @property
+    def count(self):
+        return Count(self.state.evaluations, self.session, self.state.made)
+
+
+def missing(folder, story, is_member=True, limit_bytes=1e9):
+    async def tell():
+        log = HistoryLog(folder, limit_bytes)
+        count = story(lambda *arguments: Process(log, *arguments))
+        await log.sizes()
+        log.close()
+        return count
+
+    count = asyncio.run(tell())
+    store = Store("here", lambda: sizes(folder), lambda name: find(folder, name)[name])
+    history = History([store], {0: count} if is_member else {}, count.evaluations)
+    list(history)
+    return history.missing
+
+
+@pytest.mark.parametrize("is_member", [True, False])
+@pytest.mark.parametrize("after", [0, 5])
+def test_a_hand_over_is_no_gap_in_the_history(tmp_path, after, is_member):
+    def story(start):
+        old = start(1)
+        new, handed_over = start(2, old.make(10)), old.make(20)
+        new.make(10)
+        new.state.merge(handed_over)
+        new.make(after)
+        return new.count
+
+    assert missing(tmp_path, story, is_member) == 0
+
+
+@pytest.mark.parametrize("is_member", [True, False])
+def test_rolled_back_rows_stand_in_for_none_that_a_hand_over_lacks(tmp_path, is_member):
+    def story(start):
+        crashed = start(1)
+        saved, _ = crashed.make(10), crashed.make(20)
+        new = start(3, saved)
+        new.make(5)
+        new.state.merge(start(2, saved).make(20, has_rows=False))
+        new.make(5)
+        return new.count
+
+    assert missing(tmp_path, story, is_member) == 20
+
+
+def test_a_count_from_before_a_hand_over_is_judged_as_it_was(tmp_path):
+    def story(start):
+        old = start(1)
+        new = start(2, old.make(10))
+        new.make(4, has_rows=False)
+        new.make(1)
+        count = new.count
+        new.state.merge(old.make(20))
+        return count
+
+    assert missing(tmp_path, story) == 4
+
+
+@pytest.mark.parametrize("seed", range(10))
+def test_every_lost_row_is_counted_across_more_sessions_than_a_state_lists(tmp_path, seed):
+    rng, lost = Random(seed), []
+
+    def work(process):
+        process.make(rng.randrange(5))
+        lost.append(rng.randrange(3))
+        return process.make(lost[-1], has_rows=False)
+
+    def story(start):
+        saved = start(1).make(3)
+        for session in range(2, 6 * SESSIONS_KEPT, 2):
+            process = start(session + 1, saved)
+            if rng.random() < 0.3:
+                work(process)
+                process.state.merge(work(start(session, saved)))
+            saved, count = work(process), process.count
+            process.make(rng.randrange(4))  # a crash undoes these
+        return count
+
+    assert missing(tmp_path, story) == sum(lost)
+
+
+def test_descents_go_with_the_rows_that_make_room(tmp_path):
+    def restart(start):
+        return start(2, start(1).make(1)).count
+
+    def go_on(start):
+        (process := start(3)).make(20_000)
+        return process.count
+
+    def descents():
+        return [name for name in sizes(tmp_path) if name.endswith(DESCENT)]
+
+    assert missing(tmp_path, restart) == 0 and descents()
+    assert missing(tmp_path, go_on, limit_bytes=20_000) > 0 and not descents()
