@@ -11,7 +11,11 @@ moved a training flight into the test. Seeds had the same fault, which the docs 
 trimmed or read with other channels. A fork takes the record from the old run file, and seeds from their export. Known flights keep their split,
 flights that have gone stay in the record, and only new ones are dealt. Naming a used flight for the test is refused. A run of an earlier release has
 no record: its split is worked out again from its logs, and if any is missing or changed, all that its options do not name count as training flights.
-What such a run's own seeds were trained on cannot be known. A subclass of the pitch problem gets no record.
+What such a run's own seeds were trained on cannot be known.
+
+A subclass of the pitch problem got no record at first. It now gets one if it passes the option on, which is tried when the run is made. If it does not,
+a fork is refused when it would hold out a flight that was learnt from. To tell a subclass, the module of any problem with an option `data` is imported
+once more. `tests/pitch/test_unstated.py` shows it.
 
 **Test** `tests/pitch/test_splits.py`.
 

@@ -10,4 +10,4 @@
 
 **Test.** `tests/pitch/test_more_misreadings.py`. `data check` of the 17 real logs says what it said before.
 
-**Cost.** Landmarks are computed twice. A copy whose target is rescaled, or rounded more coarsely than to whole numbers, is still missed.
+**Cost.** Landmarks are computed twice. A copy whose target is rounded more coarsely than to whole numbers is still missed.

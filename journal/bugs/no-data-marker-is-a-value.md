@@ -13,4 +13,4 @@ is stated as an assumption. None was found in the 17 real logs.
 
 **Test** `tests/pitch/test_misreadings.py`: eleven marks, and five columns whose values only look like marks.
 
-**Cost** A mark within the column's own range, such as 0 or -1, is still a value. A run of an earlier release on such logs is refused, with the cause.
+**Cost** 0 and -1 [need other rules](zero-for-no-data-is-a-value.md). A run of an earlier release on such logs is refused, with the cause.

@@ -15,8 +15,8 @@ rows. It took none of the 17 real logs for a copy.
 **Test** `tests/pitch/test_misreadings.py`: nine kinds of copy, one within a download, and twelve flights of the same two sine waves, which must all
 stay.
 
-**Cost** About 5 bytes of memory for each row while logs are parsed. `data check` of the PA-28 logs took 2.2 s against 1.9 (one run each). A copy in
-other units that it does not state, or one that was resampled and has no clock, is still missed. A run of an earlier release on such logs is refused,
+**Cost** About 5 bytes of memory for each row while logs are parsed. `data check` of the PA-28 logs took 2.2 s against 1.9 (one run each). Copies in
+other units or at another rate are [found apart](converted-copy-lands-in-test.md). A run of an earlier release on such logs is refused,
 with the cause.
 
 **Tried and failed** By reasoning: hashes of the values themselves miss a rounded copy, and hashes of the steps without the comparison would join

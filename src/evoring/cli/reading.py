@@ -30,16 +30,27 @@ def with_record_of_split(problem: ProblemSettings, old: Run | None) -> ProblemSe
         with suppress(EvoringError):  # loading the problem will say it
             seeds = read_manifest(Path(problem.directory, problem.seed_from))
             earlier.append((seeds.problem, seeds.identity))
-    earlier = [each for each in earlier if each[0].is_pitch and {"data", "split"} & each[0].options.keys()]
-    if not problem.is_pitch or not (earlier or problem.options.get("data")):
+    earlier = [each for each in earlier if _has_used_logs(*each)]
+    if not (earlier or problem.options.get("data")):
         return problem
     command = [sys.executable, "-P", "-m", "evoring.pitch.handing_on"]  # numpy stays out of a launcher
     done = subprocess.run(command, input=msgspec.msgpack.encode([problem, earlier]), capture_output=True)
     if done.returncode:
         raise cannot_load(problem, done.stderr.decode(errors="replace").strip()[-2000:])
+    if (record := msgspec.json.decode(done.stdout)) is None:
+        return problem
     if earlier and problem.options.get("data"):
         warn("flights that the earlier run has used keep their split, so `data check` may show another")
-    return replace(problem, options=problem.options | {"split": msgspec.json.decode(done.stdout)})
+    return replace(problem, options=problem.options | {"split": record})
+
+
+def _has_used_logs(problem: ProblemSettings, identity: dict[str, str]) -> bool:
+    """A subclass of the pitch problem may name its logs in its code."""
+    if problem.is_pitch:
+        return bool({"data", "split"} & problem.options.keys())
+    return "pitch problem" in identity and (
+        "split" in problem.options or any(key.startswith("log ") for key in identity)
+    )
 
 
 def repeat_assumptions(problem: ProblemSettings) -> None:

@@ -1,5 +1,6 @@
 """What `evoring run` remembers, and which edits of its file take effect when `run` or `launch` resumes a folder."""
 
+import re
 from collections.abc import Iterator
 from operator import attrgetter
 from typing import Any
@@ -82,8 +83,13 @@ def _edited(run: Run, search: Search) -> Run:
 
 def as_written(problem: ProblemSettings) -> ProblemSettings:
     """Without the record of the split, which is added to a pitch run when it is made."""
-    options = {name: value for name, value in problem.options.items() if not (problem.is_pitch and name == "split")}
+    options = {name: value for name, value in problem.options.items() if name != "split" or not _is_a_record(value)}
     return msgspec.structs.replace(problem, options=options)
+
+
+def _is_a_record(value: object) -> bool:
+    """A subclass of the pitch problem gets one too, and any other problem may have an option of that name."""
+    return isinstance(value, dict) and all(re.fullmatch("[0-9a-f]{16}", digest) for digest in value)
 
 
 def _fixed_part(search: Search) -> dict[str, Any]:

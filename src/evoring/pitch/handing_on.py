@@ -1,25 +1,75 @@
 """The process that works out a new run's record of its split (logs/splits.py), from its logs and from earlier runs.
 
-It reads the new run's settings and those of the earlier runs as its input, and prints the record.
+It reads the new run's settings and those of the earlier runs as its input, and prints the record. For a problem
+that is no pitch problem, or takes no record, it prints null.
 """
 
 import contextlib
+import os
+import pkgutil
 import sys
 
 import msgspec
 from msgspec.structs import replace
 
+from evoring.host.evaluator.problem import load
 from evoring.model.errors import InvalidInput
 from evoring.model.search import ProblemSettings
-from evoring.pitch.data.dataset import SPLITS
+from evoring.pitch.data.dataset import SPLITS, Split
 from evoring.pitch.logs.cache import load_logs
 from evoring.pitch.logs.finding import find_logs
 from evoring.pitch.options import Options, parse_options
+from evoring.pitch.problem import PitchProblem
 
 Earlier = tuple[ProblemSettings, dict[str, str]]  # with its identity
 
 
-def record_for(new: ProblemSettings, earlier: list[Earlier]) -> dict[str, str]:
+def record_for(new: ProblemSettings, earlier: list[Earlier]) -> dict[str, str] | None:
+    if new.is_pitch:
+        return _record(new, [(_as_built_in(old), identity) for old, identity in earlier])
+    if not (earlier or _names_a_subclass(new)) or (problem := _loaded(new)) is None:
+        return None
+    built_in = replace(new, options=msgspec.to_builtins(problem.options))
+    record = _record(built_in, [(_as_built_in(old), identity) for old, identity in earlier])
+    given = _loaded(replace(new, options=new.options | {"split": record}))
+    if given and given.options.split == record:
+        return record
+    own = problem.data.layout.record
+    if any(SPLITS.index(_split(record[digest])) < SPLITS.index(_split(own[digest])) for digest in own):
+        raise InvalidInput(
+            f"{new.factory} would hold out flights that the earlier run has learnt from; have it pass the option "
+            "`split` on to PitchProblem, or begin without the earlier run's networks"
+        )
+    return None
+
+
+def _names_a_subclass(settings: ProblemSettings) -> bool:
+    """Nothing is made of any other problem. What is wrong with one is said when it is loaded."""
+    with contextlib.suppress(Exception, SystemExit), contextlib.chdir(settings.directory or "."):
+        sys.path.insert(0, os.getcwd())
+        return issubclass(pkgutil.resolve_name(settings.factory), PitchProblem)
+    return False
+
+
+def _loaded(settings: ProblemSettings) -> PitchProblem | None:
+    with contextlib.suppress(Exception, SystemExit), contextlib.chdir("."):
+        problem = load(replace(settings, seed_from=ProblemSettings().seed_from))
+        return problem if isinstance(problem, PitchProblem) else None
+    return None
+
+
+def _as_built_in(old: ProblemSettings) -> ProblemSettings:
+    """A subclass may have options of its own, and set others in its code."""
+    if not (old.is_pitch or "split" in old.options) and (problem := _loaded(old)):
+        return replace(old, options=msgspec.to_builtins(problem.options))
+    return replace(old, options={name: old.options[name] for name in old.options.keys() & Options.__struct_fields__})
+
+
+def _split(entry: str) -> Split:
+    return next(split for split in SPLITS if entry.startswith(split))
+
+
+def _record(new: ProblemSettings, earlier: list[Earlier]) -> dict[str, str]:
     options = parse_options(new.options)
     records = [
         options.split,
@@ -37,7 +87,7 @@ def record_for(new: ProblemSettings, earlier: list[Earlier]) -> dict[str, str]:
 
 
 def _least_used_first(entry: tuple[str, str]) -> tuple[int, int]:
-    return -[entry[1].startswith(split) for split in SPLITS].index(True), len(entry[1])
+    return -SPLITS.index(_split(entry[1])), len(entry[1])
 
 
 def _found_again(old: ProblemSettings, identity: dict[str, str], new: ProblemSettings) -> dict[str, str]:
@@ -69,6 +119,8 @@ def _named_for(name: str, options: Options) -> str:
 if __name__ == "__main__":
     try:
         given = msgspec.msgpack.decode(sys.stdin.buffer.read(), type=tuple[ProblemSettings, list[Earlier]])
-        sys.stdout.buffer.write(msgspec.json.encode(record_for(*given)))
+        with os.fdopen(os.dup(1), "wb") as answer:
+            os.dup2(2, 1)  # a user's code may print
+            answer.write(msgspec.json.encode(record_for(*given)))
     except (InvalidInput, OSError) as error:
         sys.exit(str(error))

@@ -2,10 +2,13 @@
 
 from pathlib import Path
 
+import numpy as np
+
 from evoring.model.errors import InvalidInput
 from evoring.pitch.data.dataset import WARM_UP
 from evoring.pitch.logs.log import Log, read_log
 from evoring.pitch.logs.names import UNIT_S
+from evoring.pitch.logs.units import doubt_of_unit
 from evoring.pitch.net.design import Task, same_rate
 from evoring.pitch.options import LogOptions
 
@@ -17,6 +20,7 @@ def read_inputs(path: Path, task: Task, inputs: tuple[str, ...], options: LogOpt
             _check_input(log, name, task, allow_missing)
         log.require_precision(task.target, task.horizon)
         _check_rate(log, task.step_s)
+        _remark_on_units(log, task, inputs)
         if not any(end - first > WARM_UP for first, end in log.stretches):
             raise InvalidInput(f"it has no {WARM_UP + 1} rows in a row with {task.target} and no gap in time")
     except InvalidInput as error:
@@ -43,6 +47,21 @@ def _check_input(log: Log, name: str, task: Task, allow_missing: bool) -> None:
             remedy = "" if is_target else f". The network reads {name!r}; --allow-missing predicts without it"
             raise InvalidInput(f"{error}{remedy}") from None
         log.remarks.assume(f"{error}, so the network takes it as average")
+
+
+def _remark_on_units(log: Log, task: Task, inputs: tuple[str, ...]) -> None:
+    """Networks of released versions hold no units, and neither do those whose logs stated none."""
+    units = {name: log.units.get(name.casefold()) for name in inputs if name.casefold() in log.columns}
+    if unchecked := [f"{name} in {unit}" for name, unit in units.items() if unit and name not in task.units]:
+        log.remarks.assume(
+            f"the training flights' units are unknown; the predictions hold only if they had {', '.join(unchecked)}"
+        )
+    values, ahead = log.columns[task.target.casefold()].astype(np.float64), task.horizon
+    changes = [values[first:end][ahead:] - values[first:end][:-ahead] for first, end in log.stretches]
+    if count := sum(map(len, changes)):
+        mean_square = float(sum(each @ each for each in changes)) / count
+        if doubt := doubt_of_unit(task.target, mean_square, task.change_spread**2, "the training flights"):
+            log.remarks.assume(doubt)
 
 
 def _check_rate(log: Log, trained_s: float | None) -> None:

@@ -136,13 +136,16 @@ def _numbers(
         )
         remarks.changes.add(shifts.CHANGED)
         table, found = table.head(row), read_numbers(readings.head(row))
-    columns, rejected, notes, marked = found
+    columns, rejected, notes, marked, doubted = found
     remarks.notes += notes
     if target in rejected or is_only_a_mark(columns[target]):
         raise InvalidInput(f"its column {target!r} {rejected.get(target) or _void(columns[target])}")
     for name, marks in marked.items():
         remarks.caveats[name.casefold()] = f"{marks} in {name!r} is taken to mean no data"
         remarks.column_changes[name.casefold()] = "marks for no data are missing values"
+    for name, mark in doubted.items():
+        doubt = f"{name!r} leaps to {mark} and back, which is taken as a value; if it means no data, empty those cells"
+        remarks.caveats[name.casefold()] = "; ".join(filter(None, [remarks.caveats.get(name.casefold()), doubt]))
     for name in table.twins.keys() & columns.keys():
         del columns[name]
         rejected[name] = table.twins[name]

@@ -1,8 +1,11 @@
 """Numbers that a recorder writes for "no data". The value only nominates one: a climb passes 9999 ft without a leap."""
 
+import re
+from collections.abc import Iterator
+
 import numpy as np
 
-from evoring.pitch.arrays import Floats
+from evoring.pitch.arrays import Floats, Ints
 
 _NINES = [10**whole - 10**-decimals for whole in range(2, 11) for decimals in range(5)]
 _LIMITS = [-(2**15), 1 - 2**15, 2**15 - 1, 2**16 - 1, -(2**31), 2**31 - 1, 2**32 - 1]
@@ -13,6 +16,9 @@ _USUAL = _USUAL[(np.abs(_USUAL) > 1e7) | (np.log10(np.abs(_USUAL)) % 1 > 1e-7)] 
 _LEAP = 10  # times the largest usual step
 _APART = 20  # times the range of all other values
 _VARIED = 20  # values, which a switch or a selector does not have
+_SMALL = 0, -1
+_JOLT = 3  # times the largest usual step. It is enough if the column then stands still as it never does otherwise
+_INERT = re.compile(r"(pitch|roll|bank)([ _]?angle)?([ _]*[(\[]?(deg|rad)[a-z]*[)\]]?)?")
 
 
 def is_only_a_mark(values: Floats) -> bool:
@@ -52,3 +58,36 @@ def _is_leapt_to(mark: float, known: Floats, is_plain: np.ndarray) -> bool:
 
 def _is_never_a_setting(mark: float) -> bool:
     return not -999 < mark < 9999
+
+
+def small_marks(values: Floats, name: str) -> Iterator[tuple[int, Ints]]:
+    """0 and -1, each with the rows at which the column has dropped to it out of a smooth course.
+
+    Elsewhere it is a value. So it may be here too, as when a pump is switched off, unless the column `has_inertia`.
+    """
+    for mark in _SMALL:
+        if not (values == mark).any():
+            continue
+        at = np.flatnonzero(~np.isnan(values))
+        known = values[at]
+        is_plain = ~np.isin(known, _SMALL)
+        steps = np.abs(np.diff(known))[is_plain[1:] & is_plain[:-1]]
+        if len(steps) < _VARIED or not (pace := np.quantile(steps, 0.99)):
+            continue
+        firsts, ends = np.flatnonzero(np.diff(known == mark, prepend=False, append=False)).reshape(-1, 2).T
+        beside = np.pad(known, 1, constant_values=np.nan)[[firsts, ends + 1]] - mark
+        leaps = np.fmin.reduce(np.abs([beside, np.abs(beside) - 360]), axis=(0, 1))  # an angle may go round
+        if not has_inertia(name):  # it must go on where it left off
+            leaps = np.where(np.abs(beside[0] - beside[1]) < leaps / 2, leaps, 0)
+        is_gap = leaps > _JOLT * pace
+        if not is_gap.any() or len(np.unique(known)) < _VARIED:
+            continue
+        longest_hold = np.diff(np.flatnonzero(np.r_[True, steps > 0, True])).max()
+        is_gap &= (leaps > _LEAP * pace) | (ends - firsts > 2 * longest_hold + 2)
+        if is_gap.any():
+            yield mark, np.concatenate([at[first:end] for first, end in zip(firsts[is_gap], ends[is_gap], strict=True)])
+
+
+def has_inertia(name: str) -> bool:
+    """Whether this is the name of an aircraft's attitude, which cannot leap."""
+    return bool(_INERT.fullmatch(name.casefold()))

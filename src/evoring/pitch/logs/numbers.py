@@ -7,7 +7,7 @@ import polars as pl
 
 from evoring.model.errors import InvalidInput
 from evoring.pitch.arrays import Floats
-from evoring.pitch.logs.marks import find_marks
+from evoring.pitch.logs.marks import find_marks, has_inertia, small_marks
 
 EMPTY = "is empty"
 _LARGEST = 1e15  # recorders write the largest float for a missing value, and its square would overflow
@@ -21,6 +21,7 @@ class Numbers(NamedTuple):
     rejected: dict[str, str]  # why each other column holds no numbers
     notes: list[str]
     marked: dict[str, str]  # what stood for no data in a column
+    doubted: dict[str, str]  # what may have, and was kept
 
 
 def read_numbers(cells: pl.DataFrame) -> Numbers:
@@ -29,7 +30,7 @@ def read_numbers(cells: pl.DataFrame) -> Numbers:
     if any((left.str.contains(_SPELLED) & ~left.str.contains(r"^[\d.]+$")).any() for left in leftovers.values()):
         values = cells.select(_respelled(_decimal_mark(cells))).cast(pl.Float32, strict=False)
         leftovers = _leftovers(cells, values)
-    found = Numbers({}, {}, [], {})
+    found = Numbers({}, {}, [], {}, {})
     for column in values:
         name, unread = column.name, leftovers.get(column.name, pl.Series())
         if not column.count() and not cells[name].count():
@@ -40,13 +41,25 @@ def read_numbers(cells: pl.DataFrame) -> Numbers:
         else:
             numbers = column.to_numpy()
             numbers = np.where(np.abs(numbers) < _LARGEST, numbers + 0, np.nan)  # + 0: no minus zero
-            if marks := find_marks(numbers):
-                numbers[np.isin(numbers, marks)] = np.nan
-                found.marked[name] = " and ".join(f"{mark:.7g}" for mark in marks)
+            _take_out_marks(numbers, name, found)
             found.columns[name] = numbers
             if len(unread):
                 found.notes.append(f"{name}: {len(unread)} not numbers, such as {unread[0][:40]!r}; taken as missing")
     return found
+
+
+def _take_out_marks(numbers: Floats, name: str, found: Numbers) -> None:
+    if marks := find_marks(numbers):
+        numbers[np.isin(numbers, marks)] = np.nan
+    said = [f"{mark:.7g}" for mark in marks]
+    for mark, rows in list(small_marks(numbers, name)):
+        if has_inertia(name):
+            numbers[rows] = np.nan
+            said.append(f"a leap to {mark}")
+        else:
+            found.doubted[name] = str(mark)
+    if said:
+        found.marked[name] = " and ".join(said)
 
 
 def exact_numbers(column: pl.Series, cells: pl.DataFrame) -> Floats:

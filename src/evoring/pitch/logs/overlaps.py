@@ -20,6 +20,7 @@ _SUSPECTS, _TRIES = 8, 4
 _LEAST_VALUES = 5  # an aircraft that stands still is like any other
 
 Columns = dict[str, Floats]
+Span = tuple[int, int]
 
 
 class Landmarks(NamedTuple):
@@ -53,27 +54,43 @@ def _landmarks(target: Floats, lengths: Sequence[int]) -> Ints:
     return found[:, places[counts == 1]]
 
 
+class Index:
+    """Each landmark of some flights, with the first flight that has it."""
+
+    def __init__(self, flights: Sequence[Landmarks]) -> None:
+        self._flights = flights
+        owners = np.repeat(np.arange(len(flights)), [len(each.hashes) for each in flights])
+        self._hashes, earliest = np.unique(np.concatenate([each.hashes for each in flights]), return_index=True)
+        self._owners = owners[earliest]
+
+    def shared(self, ours: Landmarks, place: int) -> Iterator[tuple[int, Span, Span]]:
+        """A few of these that flights at other places have: that place, and the rows here and there."""
+        if not len(self._hashes):
+            return
+        at = np.searchsorted(self._hashes, ours.hashes) % len(self._hashes)
+        suspects = np.where(self._hashes[at] == ours.hashes, self._owners[at], place)
+        counts = np.bincount(suspects[suspects != place])
+        for other in np.argsort(-counts, kind="stable")[: min(_SUSPECTS, np.count_nonzero(counts))].tolist():
+            theirs, shared = self._flights[other], np.flatnonzero(suspects == other)[:_TRIES]
+            for a, b in zip(shared, np.searchsorted(theirs.hashes, ours.hashes[shared]), strict=True):
+                yield other, (ours.firsts[a], ours.ends[a]), (theirs.firsts[b], theirs.ends[b])
+
+
 def overlaps(
     flights: Sequence[Landmarks], rows: Callable[[int, int, int], Columns], target: str
 ) -> Iterator[tuple[int, int]]:
     """Each flight that shares rows with one before it, and that one. `rows` reads a span of the flight at a place."""
     if not flights:
         return
-    owners = np.repeat(np.arange(len(flights)), [len(each.hashes) for each in flights])
-    hashes, earliest = np.unique(np.concatenate([each.hashes for each in flights]), return_index=True)
+    index = Index(flights)
     for place, ours in enumerate(flights):
-        suspects = owners[earliest[np.searchsorted(hashes, ours.hashes)]]
-        counts = np.bincount(suspects, minlength=place + 1)[:place]
-        for other in np.argsort(-counts, kind="stable")[: min(_SUSPECTS, np.count_nonzero(counts))].tolist():
-            theirs, shared = flights[other], np.flatnonzero(suspects == other)[:_TRIES]
-            pairs = zip(shared, np.searchsorted(theirs.hashes, ours.hashes[shared]), strict=True)
-            spans = ((ours.firsts[a], ours.ends[a], theirs.firsts[b], theirs.ends[b]) for a, b in pairs)
-            if any(_are_same(rows(place, *span[:2]), rows(other, *span[2:]), target) for span in spans):
+        for other, here, there in index.shared(ours, place):
+            if are_same(rows(place, *here), rows(other, *there), target):
                 yield place, other
                 break
 
 
-def _are_same(one: Columns, other: Columns, target: str) -> bool:
+def are_same(one: Columns, other: Columns, target: str) -> bool:
     """The target agrees, as it is or but for an offset, and half of the other columns that move."""
     if one[target].shape != other[target].shape or len(np.unique(one[target])) < _LEAST_VALUES:
         return False

@@ -16,12 +16,14 @@ import numpy as np
 from evoring.model.errors import InvalidInput
 from evoring.pitch.arrays import Floats
 from evoring.pitch.data.dataset import SPLITS, Dataset, Layout, Split, Stretch, measure
+from evoring.pitch.logs.conversions import conversions
 from evoring.pitch.logs.flight import FileReport, Flight, reduce_log
 from evoring.pitch.logs.log import read_log
 from evoring.pitch.logs.overlaps import overlaps
 from evoring.pitch.logs.remarks import Remarks
 from evoring.pitch.logs.sensors import Interleaved
 from evoring.pitch.logs.splits import Earlier, deal, most_used, record_of
+from evoring.pitch.logs.units import doubt_of_unit
 from evoring.pitch.logs.workers import read_each
 from evoring.pitch.net.design import ROUGHLY, Task, same_rate
 from evoring.pitch.options import DataOptions
@@ -76,6 +78,8 @@ class Survey:
             self._drop_copies()
         self._before = {name: self._earlier.split_of(flight) for name, flight in self.flights.items()}
         self._drop_overlaps()
+        self._drop_conversions()
+        self._remark_on_sizes()
 
     def split_by_flight(self) -> None:
         if len(self.flights) < len(SPLITS):
@@ -193,18 +197,49 @@ class Survey:
     def _overlaps(self, flights: list[tuple[str, Flight]]) -> list[tuple[str, str]]:
         """The names of those that share rows with a longer one, each with that one's."""
         flights = sorted(flights, key=lambda each: -sum(each[1].lengths))
-
-        def rows(place: int, first: int, end: int) -> dict[str, Floats]:
-            name, flight = flights[place]
-            return dict(zip(flight.columns, self._rows(name, flight, first, end).T, strict=True))
-
-        found = overlaps([flight.landmarks for _, flight in flights], rows, self._options.target.casefold())
+        marks, target = [flight.landmarks for _, flight in flights], self._options.target.casefold()
+        found = overlaps(marks, partial(self._columns, flights), target)
         return [(flights[shorter][0], flights[longer][0]) for shorter, longer in found]
+
+    def _conversions(self, flights: list[tuple[str, Flight]]) -> list[tuple[str, str]]:
+        """The names of those that are another in other units or at another rate, each with that one's.
+
+        Of each two, the copy is taken to be the one whose changes are less like those of the rest."""
+        sizes = np.log([flight.report.persistence_mse or 1e-30 for _, flight in flights])
+        oddness = np.abs(sizes - np.median(sizes)) if flights else sizes
+        found = conversions(
+            [each for _, each in flights], partial(self._columns, flights), self._options.target.casefold()
+        )
+        pairs = (sorted(pair, key=lambda place: (oddness[place], flights[place][1].digest)) for pair in found)
+        return [(flights[copy][0], flights[original][0]) for original, copy in pairs]
+
+    def _columns(self, flights: list[tuple[str, Flight]], place: int, first: int, end: int) -> dict[str, Floats]:
+        name, flight = flights[place]
+        return dict(zip(flight.columns, self._rows(name, flight, first, end).T, strict=True))
+
+    def _single_flights(self) -> list[tuple[str, Flight]]:
+        return [(name, part) for name, flight in self.flights.items() for part in flight.parts or [flight]]
+
+    def _drop_conversions(self) -> None:
+        pairs = [pair for pair in self._conversions(self._single_flights()) if pair[0] != pair[1]]
+        for pair in pairs * 2:  # a copy may have been made from a copy
+            self._before |= dict.fromkeys(pair, most_used(map(self._before.get, pair)))
+        for name, original in pairs:
+            if name in self.flights:
+                self._drop(name, f"it is {original!r} in other units or at another rate; remove whichever is the copy")
+                self._changes.add("a flight that is another in other units or at another rate is left out")
+                del self._before[name]
+
+    def _remark_on_sizes(self) -> None:
+        errors = {name: flight.report.persistence_mse or 0.0 for name, flight in self.flights.items()}
+        usual = statistics.median(errors.values()) if errors else 0.0
+        for name, error in errors.items():
+            if doubt := doubt_of_unit(self._options.target, error, usual, "most logs"):
+                self._remarks[self._files[name]].assume(doubt)
 
     def _drop_overlaps(self) -> None:
         """What was learnt from the one was learnt of the other."""
-        flights = [(name, part) for name, flight in self.flights.items() for part in flight.parts or [flight]]
-        for name, longer in reversed(self._overlaps(flights)):
+        for name, longer in reversed(self._overlaps(self._single_flights())):
             self._before[longer] = most_used([self._before[longer], self._before.pop(name)])
             self._drop(name, f"it is a copy of {longer!r}, or of a part of it")
             self._changes.add("a flight that shares rows with another is left out")
@@ -222,9 +257,9 @@ class Survey:
         if len(set(digests)) < len(digests):
             self._changes.add("a flight that is in two files is used once")
             return True
-        parts = [(name, part) for name, flight in self.flights.items() for part in flight.parts or [flight]]
+        parts = self._single_flights()
         has_parts = {name for name, flight in self.flights.items() if flight.parts}
-        if has_parts and any(has_parts.intersection(pair) for pair in self._overlaps(parts)):
+        if has_parts and any(has_parts.intersection(pair) for pair in self._overlaps(parts) + self._conversions(parts)):
             return True
         if any(len(set(map(self._earlier.split_of, self.flights[name].parts))) > 1 for name in has_parts):
             return True

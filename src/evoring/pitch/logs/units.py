@@ -17,6 +17,7 @@ _SPELLINGS = {
 }  # fmt: skip
 _KNOWN = {word: unit for unit, words in _SPELLINGS.items() for word in (unit, *words.split())}
 _NONE = {"", "-", "enum", "bool", "ident", "none", "n/a"}
+_OTHER_SIZE = 15  # a radian is 57 degrees, and a calm flight changes a few times less than a rough one
 _IN_A_NAME = re.compile(r"[(\[]([^()\[\]]+)[)\]]$")
 
 
@@ -27,6 +28,14 @@ def stated_units(names: Sequence[str], rows: Sequence[Sequence[str]]) -> dict[st
         spelled = max(([_sure_unit(cell) for cell in row] for row in rows), key=_known)
         spelled = spelled if len(spelled) >= len(names) else []
     return {name.casefold(): unit for name, unit in zip(names, spelled, strict=False) if name and unit}
+
+
+def doubt_of_unit(target: str, mean_square: float, usual: float, others: str) -> str:
+    """In words, if the target's changes are of another size than is usual. A unit need not be stated, or be right."""
+    if not (mean_square and usual) or 1 / _OTHER_SIZE < (ratio := (mean_square / usual) ** 0.5) < _OTHER_SIZE:
+        return ""
+    size = f"{ratio:.0f} times more" if ratio > 1 else f"{1 / ratio:.0f} times less"
+    return f"its column {target!r} changes {size} than in {others}, and is of no use if it has another unit"
 
 
 def _are_units(row: list[str]) -> bool:

@@ -1,0 +1,28 @@
+# A flight in other units, or at another rate, was in training and test at once
+
+**Found by** the fix of [near copies](partial-copy-lands-in-test.md), as its limit.
+
+**How it showed.** Five logs without a clock, and a sixth that was one of them in radians or with every second row: all six were used, with no note.
+
+**Cause.** Flights that shared a landmark were compared in their own units, and resampling moves every landmark.
+
+**Fix.** `pitch/logs/conversions.py` compares such flights after scaling each column. Where a clock is lacking, it also looks for the landmarks of every 2nd, 3rd, 4th, 5th and 10th row, and lays flights with like outlines over each other, where they must bend alike from row to row. Of the two, the one whose changes are less like those of the other logs is left out. That is a guess, so the note names both.
+
+Each of 12 real PA-28 flights was copied in nine ways. None of the 17 real logs was taken for a copy.
+
+| Copy | Found | The copy, not the original, was left out |
+|---|---|---|
+| In radians, to 5 or to 3 decimals | 12, 12 | 12, 12 |
+| Every 2nd row; every 7th | 12, 12 | 10, 12 |
+| Every 5th row of a part | 12 | 11 |
+| Means of 4 rows | 12 | 11 |
+| Interpolated at 0.7 and at 2.5 times the rate | 12, 12 | 10, 12 |
+| Means of 4 rows of a part | 0 | |
+
+A flight of its own in unstated units is named if its target changes 15 times more or less than most logs'. `predict` does the same against the training flights, and names the units that a log states and a network does not know, as no network of a released version does.
+
+**Test.** `tests/pitch/test_unstated.py`.
+
+**Cost.** Logs without a clock have their landmarks computed 24 more times, on fewer rows. A run of an earlier release on logs with such a copy is refused, with the cause.
+
+**Still open.** An averaged or interpolated part has neither the landmarks nor the outline of its flight. A fork's record keeps only landmarks, so it does not know a resampled flight whose original has gone.
