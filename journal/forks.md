@@ -34,7 +34,7 @@ The first plan compared the two run files. That misses the commonest change: som
 declares no `identity`. Each result's origin has a hash of the code, which catches the first. For data, and for results of 0.2.0, each peer
 evaluates up to three old results again. It chooses those whose parents are still there, or a problem that inherits weights would always
 seem changed. Every doubt ends in scoring again, which costs time and never mixes scores. What is left is a change of undeclared data that
-spares those three, and `--rescore` is for that.
+spares those three, and `--rescore` is for that. Since then, [the samples of all folders count together](bugs/fork-mixes-scores-though-a-sample-differed.md).
 
 ## Which folder
 

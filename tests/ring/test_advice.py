@@ -20,6 +20,7 @@ FOLLOWED_IN_VIRTUAL_TIME |= {"importing", "not_imported"}  # by peer/test_import
 FOLLOWED_IN_VIRTUAL_TIME |= {"lost_disks"}  # by peer/test_lost_disks.py
 FOLLOWED_IN_VIRTUAL_TIME |= {"no_progress"}  # by peer/test_no_progress.py
 FOLLOWED_IN_VIRTUAL_TIME |= {"done_early"}  # by peer/test_done_early.py
+FOLLOWED_IN_VIRTUAL_TIME |= {"mixed_scores"}  # shown by peer/test_samples.py; ring/test_forks.py scores again
 ASK_FOR_NOTHING = {"forked", "forgetting", "no_token"}  # they only tell what has happened, or mend themselves
 
 AILING = """

@@ -187,7 +187,7 @@ def test_what_one_peer_or_one_version_of_the_code_made_can_be_dropped(old, tmp_p
 def test_a_peer_imports_a_folder_that_0_2_0_wrote(tmp_path):
     stored = Path(__file__).parent.parent / "stored"
     folder = shutil.copytree(stored / "format-1", tmp_path / "old")
-    (folder / "ration").write_text("5")  # and then it stands still, so the islands can be compared
+    (folder / "ration").write_text("50")  # to score all 40 again; then it stands still, so the islands can be compared
     told, before = json.loads((folder / "answers.json").read_bytes()), contents(folder / "data")
     (new := tmp_path / "new").mkdir()
     (search := folder / "search.toml").write_text(

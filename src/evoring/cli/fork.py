@@ -13,12 +13,13 @@ from evoring.cli.init import new_run
 from evoring.cli.terminal import say
 from evoring.fork import folders
 from evoring.fork.results import PROBES, opened
+from evoring.host.evaluator.protocol import OUTPUT
 from evoring.host.evaluator.seeding import without_seeds
 from evoring.launch.folder import RingFolder
 from evoring.launch.resume import as_written
 from evoring.model.errors import InvalidInput
 from evoring.model.files import is_run_file, load_run, load_search, refuse_existing, write_run
-from evoring.model.search import Fork, Run, Search
+from evoring.model.search import SLOW_REFERENCE_S, Fork, Run, Search
 
 CODE_DIGITS = 12
 
@@ -103,8 +104,8 @@ def describe(run: Run, old: Path | None) -> str:
     if run.fork.rescore:
         return f"Every old result will be scored again: {cost}."
     return (
-        f"Old scores will be kept, after up to {PROBES} evaluations for each old peer. If the problem's code has "
-        f"changed or those come out differently, all are scored again: {cost}."
+        f"Old scores will be kept, after up to {PROBES} evaluations for each old peer. If any of those "
+        f"comes out differently, all are scored again: {cost}."
     )
 
 
@@ -118,10 +119,20 @@ def _count_results(run: Run, old: Path) -> int:
 
 def _forked(old: Run, search: Search, peers: int | None) -> Run:
     run = new_run(search, peers, old)
-    hashes = set(run.reference.hashes), set(old.reference.hashes)  # of the code and the data
-    rescore = _fitness_of(run) != _fitness_of(old) or (all(hashes) and not set.intersection(*hashes))
+    rescore = not _is_known_to_score_alike(run, old)
     return replace(run, fork=Fork(old.run_id, old.peers, old.islands.population, old.problem.sign, rescore))
 
 
+def _is_known_to_score_alike(run: Run, old: Run) -> bool:
+    """Earlier releases recorded no hashes. `init` sees only what an evaluation reads in its first seconds, and with a
+    noisy fitness no sample can make up for that."""
+    is_unseen = run.problem.noisy and max(run.reference.seconds, old.reference.seconds) >= SLOW_REFERENCE_S
+    has_same_hash = not set(run.reference.hashes).isdisjoint(old.reference.hashes)
+    return has_same_hash and not is_unseen and _fitness_of(run) == _fitness_of(old)
+
+
 def _fitness_of(run: Run) -> Sequence[object]:
-    return run.problem.factory, as_written(run.problem).options, without_seeds(run.identity)
+    """But for the code and the data in the problem's folder, which the hashes stand for."""
+    files = run.reference.files
+    outside = sorted(files[name] for name in files.keys() - set(run.reference.data_files) if files[name] != OUTPUT)
+    return run.problem.factory, as_written(run.problem).options, without_seeds(run.identity), outside

@@ -63,16 +63,34 @@ def remembered(folder: RingFolder) -> Path | None:
     return None
 
 
-def of_the_old_run(run: Run, old: Path) -> dict[int, Path]:
-    """By id. Raises InvalidInput if there is none: the path may be away, or have gone to another run."""
-    ours = [folder for folder in data_folders(old) if run_in(folder) == run.fork.run_id]
-    if not ours:
+def of_the_old_run(run: Run, old: Path) -> dict[int, list[Path]]:
+    """By id, the last written first: an id that was given to another machine has two.
+
+    Raises InvalidInput if there is none: the path may be away, or have gone to another run.
+    """
+    found: dict[int, list[Path]] = {}
+    for folder in sorted(data_folders(old), key=_written_at, reverse=True):
+        if run_in(folder) == run.fork.run_id and (id := id_in(folder)) is not None:
+            found.setdefault(id, []).append(folder)
+    if not found:
         raise InvalidInput(f"{old} holds no folder of run {run.fork.run_id}")
-    return {id: folder for folder in ours if (id := id_in(folder)) is not None}
+    return found
 
 
-def is_namesake(old: Path, new: Path) -> bool:
-    return _name(old) == _name(new)
+def own(old: Path, new: Path) -> list[Path]:
+    """Those that the peer in `new` reads even if the ring has read another folder of their id: its namesake, and its
+    share of the others that were launched by id on one machine. Such a one may have replaced a peer elsewhere."""
+    folders, ring = data_folders(old), RingFolder(old)
+    names = [_name(each) for each in RingFolder(new.parent).all_data()]
+    found = [each for each in folders if each == old or _name(each) == _name(new)]
+    if ring.launched.exists() and len({where.machine for where in ring.all_whereabouts().values()}) == 1:
+        others = [each for each in folders if _name(each) not in names and _name(each).removeprefix("peer-").isdigit()]
+        found += others[names.index(_name(new)) :: len(names)] if _name(new) in names else []
+    return found
+
+
+def _written_at(folder: Path) -> float:
+    return max(each.stat().st_mtime for each in folder.glob(f"{DATABASE}*"))
 
 
 def _name(data: Path) -> str:

@@ -5,11 +5,14 @@ A peer begins with its own, so that it keeps its islands. A folder also holds co
 copy is imported once no member can read that peer's own folder, or that has proved to be damaged.
 """
 
+import asyncio
 from collections.abc import Awaitable, Callable
+from contextlib import suppress
 from typing import NamedTuple
 
 from evoring.fork.intake import Intake
 from evoring.fork.reading import COUNTED, MAY_PASS, Reader, Source
+from evoring.fork.results import OldResults
 from evoring.peer.membership import peerset
 from evoring.peer.membership.peerset import NOBODY, PeerSet
 from evoring.peer.node import Node
@@ -17,6 +20,7 @@ from evoring.peer.quorum.imports import Imports, Reach
 from evoring.peer.waiting import now, within
 
 IDLE_S = 0.5
+SAMPLES_S = 20.0  # for the next of the others' samples, beyond three times what its own took
 LOOK_AGAIN_S = (1.0, 30.0)  # at first, and at the most
 UNBEGUN = (1, b"")
 NONE = dict.fromkeys(COUNTED, 0)
@@ -49,7 +53,7 @@ class _Importer:
         self._intake = intake
         self._reader = reader
         self._folders: dict[int, str] = {}  # that it can read, with where each is
-        self._own: int | None = None
+        self._own: list[int] = []
         self._seen = NOBODY  # by this process
         self._look_at, self._look_every_s = 0.0, LOOK_AGAIN_S[0]
         self._counts: dict[str, dict[str, int]] = {}  # by where the folder is
@@ -121,7 +125,7 @@ class _Importer:
 
     def _taken(self) -> PeerSet:
         """Even if the ring has them as read: this peer may have come late, or lost its state."""
-        own = [self._own] if self._own is not None and str(self._own) not in self._intake.progress else []
+        own = [folder for folder in self._own if str(folder) not in self._intake.progress]
         begun = [part.folder for part in self._unfinished() if part.copy_of is None]
         return (peerset.of(own + begun) & peerset.of(self._folders)) - self._intake.given_up
 
@@ -173,6 +177,7 @@ class _Importer:
                 for each in copies:
                     intake.progress.setdefault(Part(*each).name, UNBEGUN)
                 await intake.await_room(old.archive_bytes)
+                await self._await_the_samples(old, part.folder)
                 counts = await self._reader.take_in(old, part.name, where)
                 if part.copy_of is None and (old.is_damaged or counts["unreadable"]):
                     intake.note(Imports(damaged=peerset.pack(peerset.of([part.folder]))))
@@ -185,6 +190,29 @@ class _Importer:
         self._has_said_imported = False
         await intake.save()
         intake.log("import_read", folder=where, copy_of=part.copy_of, **{kind: counts[kind] for kind in COUNTED})
+
+    async def _await_the_samples(self, old: OldResults, folder: int) -> None:
+        """A score that has been kept cannot be taken back. So first every folder in reach is sampled, by whoever will
+        read it. The wait for others ends if no sample comes in: one of them may hang on its file server."""
+        intake, began = self._intake, now()
+        await self._reader.sample(old, self._folders[folder])
+        intake.note(Imports(sampled=peerset.pack(peerset.of([folder]))))
+        patience_s, unsampled = SAMPLES_S + 3 * (now() - began), NOBODY
+        while not (intake.run.fork.rescore or intake.scores_differ):
+            importers = intake.importers()
+            if importers.have_looked and not importers.unsampled:
+                break
+            if importers.unsampled != unsampled:
+                unsampled, began = importers.unsampled, now()
+            if mine := unsampled & (self._taken() | peerset.of(self._share())):
+                with suppress(*MAY_PASS):  # it is sampled when it is read
+                    async with self._reader.opened(where := self._folders[min(mine)], None) as other:
+                        await self._reader.sample(other, where)
+                intake.note(Imports(sampled=peerset.pack(peerset.of([min(mine)]))))
+            elif now() > began + patience_s:
+                break
+            else:
+                await asyncio.sleep(IDLE_S)
 
     def _say_if_imported(self, is_undecided: bool) -> None:
         """Only once this peer needs no old folder any more, for it tells an operator that they may go."""

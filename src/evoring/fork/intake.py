@@ -87,6 +87,10 @@ class Intake:
         return self._node.register.run_state.imports.needed_copies(self._node.ctx.run.fork)
 
     @property
+    def scores_differ(self) -> bool:
+        return self._node.register.run_state.imports.differs
+
+    @property
     def given_up(self) -> PeerSet:
         return peerset.of(self._node.ctx.run.fork.without)
 

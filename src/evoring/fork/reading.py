@@ -1,11 +1,12 @@
 """Takes in the results of one old folder, and decides with which score.
 
-An old score is kept only if nothing shows a change: not the problem's settings, identity or data, not the hash of its
-code in the result's origin, and not a few results that are evaluated again first. Otherwise the result is scored again,
-and its old score goes nowhere.
+An old score is kept only if the problem's settings, identity and data are the same, as is the hash of its code in the
+result's origin, and if the samples that all peers evaluate again first come out the same. Otherwise the result is
+scored again, and its old score goes nowhere.
 """
 
 import asyncio
+import functools
 import itertools
 import sqlite3
 from collections import Counter, deque
@@ -18,6 +19,7 @@ from evoring.fork.results import Item, OldResults
 from evoring.host.evaluator.problem import is_close
 from evoring.model.errors import InvalidInput
 from evoring.model.record import Record
+from evoring.peer.quorum.imports import Imports
 
 T = TypeVar("T")
 
@@ -38,8 +40,8 @@ class Source(Protocol):
     def call(self, work: Callable[[], T]) -> asyncio.Future[T]:
         """Work runs in the order of the calls, whether or not the future is awaited."""
 
-    def look(self) -> tuple[dict[int, str], int | None]:
-        """Where each folder is, by the id of its peer, and which of them is this peer's own."""
+    def look(self) -> tuple[dict[int, str], list[int]]:
+        """Where each folder is, by the id of its peer, and which of them are this peer's own."""
 
     def open(self, folder: str, copy_of: int | None) -> AbstractContextManager[OldResults]: ...
 
@@ -53,7 +55,8 @@ class Reader:
         self._counts = Counter[str]()
         self._waiting, self._waits = asyncio.Lock(), itertools.count()
         self._has_new_result = False
-        self._same_code: str | None = None  # the hash of the problem's code, if scores that it gave are kept
+        self._codes: dict[str, str | None] = {}  # by folder: the hash of the problem's code, if its sample agreed
+        self._same_code: str | None = None  # that of the folder that is being read; scores that it gave are kept
 
     @asynccontextmanager
     async def opened(self, folder: str, copy_of: int | None) -> AsyncIterator[OldResults]:
@@ -69,7 +72,8 @@ class Reader:
         left, digest = intake.progress.get(name, (0, b""))
         left = left if digest == old.digest else len(old.items)  # the old run may have gone on since
         intake.progress[name], self._counts = (left, old.digest), Counter()
-        self._same_code = None if intake.run.fork.rescore or not left else await self._probe(old)
+        self._same_code = None if intake.scores_differ else self._codes.get(where)
+        intake.note(Imports(keeps=bool(left and self._same_code is not None)))
         intake.log("importing", folder=where, results=left, rescoring=self._same_code is None)
         under_way: deque[asyncio.Task[Exception | None]] = deque()
         waiting = deque(old.items[len(old.items) - left :])
@@ -82,11 +86,18 @@ class Reader:
             intake.progress[name] = len(waiting) + len(under_way), old.digest
         return self._counts
 
+    async def sample(self, old: OldResults, where: str) -> None:
+        """Scores a few of a folder's results again, once."""
+        if not (where in self._codes or self._intake.run.fork.rescore or self._intake.scores_differ):
+            self._codes[where] = await self._probe(old)
+
     async def _probe(self, old: OldResults) -> str | None:
         problem, code = self._intake.run.problem, None
         for probe in await self._source.call(old.probes):
             found = await self._score_again(probe, is_probe=True)
             if found is None or not (problem.noisy or is_close(found.fitness, probe[0].fitness, problem.tolerance)):
+                if not problem.noisy and await self._source.call(functools.partial(old.should_repeat, probe, found)):
+                    self._intake.note(Imports(differs=True))
                 return None
             code = origin.code if (origin := found.open().origin) else None
         return code
@@ -111,7 +122,7 @@ class Reader:
             return scored
 
         origin = record.open().origin
-        is_kept = self._same_code is not None and (origin is None or origin.code == self._same_code)
+        is_kept = origin is not None and origin.code == self._same_code and not self._intake.scores_differ
         outcome = await self._intake.add(record, item.island, item.archived, None if is_kept else rescore)
         self._counts[outcome] += 1
         self._counts["kept"] += is_kept and outcome != "known"

@@ -77,11 +77,27 @@ class OldResults:
             if retention > Retention.LEADER or (fitness * fork.sign, id) >= run_state.floor.rank:
                 items[id] = items.get(id, Item(id))._replace(archived=retention > Retention.LEADER)
         self.items = list(items.values())
-        self.digest = hashlib.blake2b(b"".join(items), digest_size=4).digest()
+        self._twins: list[OldResults] = []
+
+    @property
+    def digest(self) -> bytes:
+        return hashlib.blake2b(b"".join(item.id for item in self.items), digest_size=4).digest()
+
+    def add_twin(self, twin: "OldResults") -> None:
+        """Another folder of the same peer. Either may hold what the other lacks."""
+        items = {item.id: item for item in self.items}
+        for item in twin.items:
+            mine = items.get(item.id, item)
+            items[item.id] = mine._replace(archived=mine.archived or item.archived)
+        self.items = list(items.values())
+        self.members, self.copies = max(self.members, twin.members), sorted({*self.copies, *twin.copies})
+        self.archive_bytes = max(self.archive_bytes, twin.archive_bytes)
+        self.is_damaged |= twin.is_damaged
+        self._twins.append(twin)
 
     def read(self, id: bytes) -> Record | None:
         """None if it is damaged. Of two evaluations, that in the archive."""
-        return self._among(self._results, id)
+        return next(filter(None, (each._among(each._results, id) for each in (self, *self._twins))), None)
 
     def is_dropped(self, record: Record) -> bool:
         origin = record.open().origin
@@ -102,6 +118,12 @@ class OldResults:
             if len(complete) == PROBES:
                 break
         return complete or any_one
+
+    def should_repeat(self, probe: tuple[Record, ...], found: Record | None) -> bool:
+        """Whether a probe speaks for other folders: it is the old run's, has its parents, and has the same code."""
+        result = probe[0].open()
+        codes = {each.origin and each.origin.code for each in (result, found.open() if found else result)}
+        return self.read(probe[0].id) is not None and len(probe) > len(result.parents) and len(codes) == 1
 
     def _any(self, id: bytes) -> Record | None:
         """Its score may not be this run's."""

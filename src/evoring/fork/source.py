@@ -3,9 +3,9 @@
 import asyncio
 import dataclasses
 import functools
-from collections.abc import Callable
+from collections.abc import Callable, Iterator
 from concurrent.futures import ThreadPoolExecutor
-from contextlib import AbstractContextManager
+from contextlib import ExitStack, contextmanager
 from pathlib import Path
 from typing import TypeVar
 
@@ -39,15 +39,22 @@ class _Folders:
     def __init__(self, run: Run, old: Path | None, new: Path) -> None:
         self.where = str(old or "")
         self._run, self._old, self._new = run, old, new
+        self._twins: dict[str, list[Path]] = {}  # the earlier folders with the id of each
         self._thread = ThreadPoolExecutor(1)  # an SQLite connection keeps to one
 
     def call(self, work: Callable[[], T]) -> asyncio.Future[T]:
         return asyncio.get_running_loop().run_in_executor(self._thread, work)
 
-    def look(self) -> tuple[dict[int, str], int | None]:
-        found = folders.of_the_old_run(self._run, self._old) if self._old else {}
-        own = (id for id, each in found.items() if each == self._old or folders.is_namesake(each, self._new))
-        return {id: str(each) for id, each in found.items()}, next(own, None)
+    def look(self) -> tuple[dict[int, str], list[int]]:
+        if not self._old:
+            return {}, []
+        found, own = folders.of_the_old_run(self._run, self._old), set(folders.own(self._old, self._new))
+        self._twins = {str(latest): twins for latest, *twins in found.values()}
+        return {id: str(each[0]) for id, each in found.items()}, [id for id in found if own.intersection(found[id])]
 
-    def open(self, folder: str, copy_of: int | None) -> AbstractContextManager[OldResults]:
-        return opened(Path(folder), self._run.fork, copy_of)
+    @contextmanager
+    def open(self, folder: str, copy_of: int | None) -> Iterator[OldResults]:
+        with opened(Path(folder), self._run.fork, copy_of) as results, ExitStack() as held:
+            for twin in self._twins[folder]:
+                results.add_twin(held.enter_context(opened(twin, self._run.fork, copy_of)))
+            yield results

@@ -151,6 +151,7 @@ ObstacleKind = Literal[
     "done_early",
     "importing",
     "not_imported",
+    "mixed_scores",
 ]
 
 

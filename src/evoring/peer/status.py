@@ -13,6 +13,7 @@ from evoring.peer.node import Node
 from evoring.peer.quorum.register import ACCEPT_THE_LOSS, BRING_BACK
 from evoring.peer.rpc.calls import ANYONE
 from evoring.peer.termination.finish import EXHAUSTED
+from evoring.peer.termination.importers import MIXED_SCORES
 from evoring.peer.termination.progress import OUTCOMES
 from evoring.peer.waiting import now
 
@@ -250,6 +251,8 @@ def _obstacles(node: Node, best_refused: bool) -> Iterator[views.Obstacle]:
         remedy = "Start their holders with their disks. If those are gone, wait for better results to replace them."
         yield views.Obstacle("lost_leaders", message, [], remedy)
     yield from node.watchdog.obstacles()
+    if node.register.run_state.imports.has_mixed_scores:
+        yield MIXED_SCORES
     if node.register.owes_imports:
         yield from node.importers().obstacles()
     if not node.register.finished:

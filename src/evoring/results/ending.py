@@ -23,7 +23,7 @@ def has_finished(run: Run, folders: Sequence[Path], on_a_majority: bool = False)
         with suppress(OSError):
             id = id_in(data) if run_in(data) == run.run_id else None
             if id is not None and (config := agreed_on(run, data / DATABASE)[1]):
-                configs[id] = config
+                configs[id] = max(config, configs.get(id, config), key=lambda each: each.epoch)
     latest = max(configs.values(), key=lambda each: each.epoch, default=None)
     if latest is None or latest.phase != Phase.FINISHED:
         return False

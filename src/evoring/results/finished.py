@@ -35,8 +35,10 @@ class FinishedRing:
         No other read can then contradict it.
         """
         ours = [data for data in folder.all_data() if any(data.glob(f"evoring-v*.run-{run.run_id}"))]
+        agreed = {data: agreed_on(run, data / DATABASE) for data in ours}
+        ours.sort(key=lambda data: agreed[data][0].agreement.version)  # a replaced peer has left an earlier folder
         folders = {id: data for data in ours if (id := id_in(data)) is not None}
-        states = {id: agreed_on(run, data / DATABASE) for id, data in folders.items()}
+        states = {id: agreed[data] for id, data in folders.items()}
         latest = max((config for _, config in states.values() if config), key=lambda each: each.epoch, default=None)
         if latest is None or not latest.by_id.keys() <= folders.keys():
             return None

@@ -4,6 +4,8 @@ A fork owes the folder of every old member, and every other old folder that a pe
 were from the first folder that it opens. A folder is owed until a peer has read all of it or an operator gives it up,
 so one that is missing never passes for one that is done. If an old peer's folder is damaged or given up, the folders
 that hold copies of its islands are owed again, until one of those copies has been imported.
+
+Whether old scores hold is one question for the whole ring. A sample from any folder that scores differently answers it.
 """
 
 from evoring.model.search import Fork
@@ -21,13 +23,26 @@ class Imports(Message, frozen=True):
     damaged: bytes = b""  # so the copies of their islands are imported too
     copies: tuple[tuple[int, int], ...] = ()  # that may yet be needed: in which folder, and of whose islands
     copied: bytes = b""  # a copy of their islands has been imported
+    sampled: bytes = b""  # their samples have been scored again
+    differs: bool = False  # one of those has shown another fitness
+    keeps: bool = False  # some peer has begun to keep old scores
 
     def merge(self, other: "Imports") -> "Imports":
         seen, read = peerset.union((self.seen, other.seen)), peerset.union((self.read, other.read))
         damaged, copied = peerset.union((self.damaged, other.damaged)), peerset.union((self.copied, other.copied))
         safe = (peerset.unpack(read) - peerset.unpack(damaged)) | peerset.unpack(copied)
         copies = sorted({(folder, owner) for folder, owner in self.copies + other.copies if owner not in safe})
-        return Imports(max(self.members, other.members), seen, read, damaged, tuple(copies), copied)
+        verdicts = (
+            peerset.union((self.sampled, other.sampled)),
+            self.differs or other.differs,
+            self.keeps or other.keeps,
+        )
+        return Imports(max(self.members, other.members), seen, read, damaged, tuple(copies), copied, *verdicts)
+
+    @property
+    def has_mixed_scores(self) -> bool:
+        """A folder that was read late has shown what the first samples missed."""
+        return self.differs and self.keeps
 
     def needed_copies(self, fork: Fork) -> list[tuple[int, int]]:
         lost = peerset.unpack(self.damaged) | peerset.of(fork.without)

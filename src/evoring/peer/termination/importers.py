@@ -16,6 +16,12 @@ from evoring.peer.quorum.register import Register
 from evoring.peer.termination.progress import ProgressTable
 
 NAMED = 20
+MIXED_SCORES = views.Obstacle(
+    "mixed_scores",
+    "Old scores were kept, but a later sample has scored differently. Some results may have a wrong score.",
+    [],
+    "End the peers, and fork this run with `evoring fork --rescore`.",
+)
 GIVE_FROM = "Launch a machine that has them with --from, or mend what the event `import_waits` names."
 
 
@@ -39,6 +45,13 @@ class Importers:
             able = [peer for peer in able if members.is_alive(peer) and members.stays(peer)] or able
             if able and able[folder % len(able)] == self._ctx.me:
                 yield folder
+
+    @property
+    def unsampled(self) -> PeerSet:
+        """The owed folders that a live peer can read, and of which no sample has been scored again."""
+        imports, is_alive = self._register.run_state.imports, self._ctx.members.is_alive
+        in_reach = peerset.union(reach.folders for peer, reach in self._reaches.items() if is_alive(peer))
+        return (peerset.unpack(in_reach) & imports.owed(self._ctx.run.fork)) - peerset.unpack(imports.sampled)
 
     def obstacles(self) -> Iterator[views.Obstacle]:
         """While the import is open."""

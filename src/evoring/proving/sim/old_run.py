@@ -72,9 +72,9 @@ class OldFolders:
         loop.call_later(READ_S, lambda: None if future.done() else future.set_result(result))
         return future
 
-    def look(self) -> tuple[dict[int, str], int | None]:
+    def look(self) -> tuple[dict[int, str], list[int]]:
         folders = {id: str(id) for id in range(len(self._old.images))}
-        return folders, self._place if self._place in folders else None
+        return folders, [self._place] if self._place in folders else []
 
     @contextmanager
     def open(self, folder: str, copy_of: int | None) -> Iterator[OldResults]:

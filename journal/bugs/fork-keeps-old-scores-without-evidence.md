@@ -1,0 +1,15 @@
+# A fork kept old scores wherever it could not see a change
+
+**Found by** a model that tested the operator's tools.
+
+**How it showed.** The fork of a noisy search had a best of 99.7, where the new fitness is at most 1. That took a corrected data file outside the problem's folder, or an edit of the code in a run that `9c20bd1` had begun.
+
+**Cause.** Unknown was taken for the same: a run file without hashes, and a result without an origin. The digests of files outside the folder were recorded, and not compared.
+
+**Fix.** Scores are kept only on evidence. Both run files must have a hash in common and the same digests of outside data, and the result must name the same code. A noisy problem whose evaluations outlast `init` has no such evidence.
+
+**Test.** `tests/ring/test_forks_keep_no_wrong_score.py`. The test of a fork from 0.2.0 had rationed its problem to five evaluations, and so demanded the old rule. It now allows 50, with the same assertions.
+
+**Cost.** The fork of a run that an earlier release began spends an evaluation on each result, as does that of a slow noisy search. The changelog has the step.
+
+**Tried and failed.** Always scoring again would end the whole kind, and delete the samples. It was not taken: both releases promise that a fork for new keys keeps the scores, and a search of trainings would be trained anew.

@@ -1,0 +1,46 @@
+"""If the sample of any old folder scores differently, no folder's scores are kept."""
+
+import asyncio
+
+import pytest
+
+from evoring.fork.reading import Reader
+from evoring.fork.results import OldResults
+from tests.peer.test_imports import follow, fork, hide, obstacles
+from tests.peer.watched import events, watch
+
+
+@pytest.fixture
+def only_folder_2_shows_it(monkeypatch):
+    """The fitness has changed, but not for the samples of the other folders."""
+    probes, score_again = OldResults.probes, Reader._score_again
+
+    class Unchanged(tuple):
+        pass
+
+    def probes_of(old):
+        return probes(old) if 2 not in old.copies else list(map(Unchanged, probes(old)))
+
+    async def scored(reader, old, is_probe=False):
+        return old[0] if isinstance(old, Unchanged) else await score_again(reader, old, is_probe)
+
+    monkeypatch.setattr(OldResults, "probes", probes_of)
+    monkeypatch.setattr(Reader, "_score_again", scored)
+
+
+@pytest.mark.parametrize("peers", [1, 3])
+def test_one_sample_has_every_folder_scored_again(only_folder_2_shows_it, peers):
+    run = watch(fork(peers, 3, fitness="undeclared"))
+    assert [each.fields["kept"] for each in events(run, "import_read")] == [0, 0, 0]
+
+
+def test_status_says_so_if_that_folder_comes_after_scores_were_kept(only_folder_2_shows_it, monkeypatch):
+    async def script(stage, machines):
+        await asyncio.sleep(15)
+        assert "mixed_scores" not in await obstacles(machines[0])
+        hidden.clear()
+        await asyncio.sleep(25)
+        assert "--rescore" in (await obstacles(machines[0]))["mixed_scores"].remedy
+
+    hide(monkeypatch, hidden := {(0, 2), (1, 2)})
+    follow(fork(2, 3, fitness="undeclared", duration_s=50), script)

@@ -1,0 +1,42 @@
+"""A fork keeps old scores only if something shows that the fitness is the same."""
+
+import pytest
+from msgspec.structs import replace
+
+from evoring.model.files import load_run, write_run
+from evoring.model.search import SLOW_REFERENCE_S
+from tests.ring.harness import evoring
+from tests.ring.test_forks import PROBLEM, write_search
+
+
+def noisy_search(folder, **settings):
+    search = write_search(folder, **settings)
+    search.write_text(search.read_text().replace("[problem]\n", "[problem]\nnoisy = true\n"))
+    return search
+
+
+def rescores(old, name):
+    evoring("fork", old, "--out", out := old.with_name(name))
+    return load_run(out).fork.rescore
+
+
+def test_a_change_of_data_outside_the_project_has_everything_scored_again(tmp_path):
+    (data := tmp_path / "elsewhere").write_text("0.25")
+    search = noisy_search(tmp_path / "project", code=PROBLEM.replace('Path("peak")', f"Path({str(data)!r})"))
+    evoring("init", search, "--out", old := tmp_path / "old.toml")
+    assert not rescores(old, "same.toml")
+    data.write_text("5")
+    assert rescores(old, "changed.toml")
+
+
+def test_so_has_a_run_whose_release_recorded_no_hashes(tmp_path, release):
+    evoring("init", write_search(tmp_path / "project"), "--out", old := tmp_path / "old.toml", env=release("ec17ae2"))
+    assert rescores(old, "new.toml")
+
+
+@pytest.mark.parametrize("search", [write_search, noisy_search])
+def test_and_a_noisy_one_of_which_init_saw_no_evaluation_end(tmp_path, search):
+    evoring("init", search(tmp_path / "project"), "--out", old := tmp_path / "old.toml")
+    run = load_run(old)
+    write_run(replace(run, reference=replace(run.reference, seconds=SLOW_REFERENCE_S)), slow := tmp_path / "slow.toml")
+    assert rescores(slow, "new.toml") == run.problem.noisy
