@@ -53,7 +53,7 @@ def test_a_seeded_run_goes_on_and_takes_the_settings_that_the_changelog_advises(
     assert (run.islands.founders, run.history.disk_mb, run.problem.noisy) == (12, 5, True)
 
 
-def test_a_run_on_a_log_that_was_misread_is_refused_with_the_cause_and_can_be_exported(tmp_path, old):
+def test_a_run_on_a_log_that_was_misread_is_refused_with_the_cause_and_can_be_exported_or_forked(tmp_path, old):
     table = cells(rows=1500)
     for at in (900, 1100, 1300):
         rows = [*table[1:at], *([*row[:3], *row[4:]] for row in table[at:])]
@@ -64,6 +64,12 @@ def test_a_run_on_a_log_that_was_misread_is_refused_with_the_cause_and_can_be_ex
     assert "shifted cells" in evoring("run", search, "--dir", tmp_path / "ring", code=2).stderr
     evoring("export", "--dir", tmp_path / "ring", "--out", tmp_path / "export")
     assert (tmp_path / "export" / "1" / "weights.bin").stat().st_size
+
+    for at in (900, 1100, 1300, 1, 2):  # with new flights, as no network may be tested on one that it has seen
+        (tmp_path / f"log-{at}.csv").write_text(text(cells(rows=1500, seed=at)))
+    evoring("run", search, "--from", tmp_path / "ring", "--dir", tmp_path / "fork")
+    for each in ask("top", "--dir", tmp_path / "ring")["candidates"]:
+        assert ask("get", "--dir", tmp_path / "fork", each["id"])["archived"]
 
 
 def test_an_edit_of_the_run_file_under_launch_takes_effect_or_is_refused(tmp_path, old, launch):
