@@ -8,10 +8,16 @@
 
 **Fix** A launcher that exits after the finish touches the file `finished`. On that hint the others read the disks of the peers that have stopped. If those are a majority, and their latest config is finished before and after `--linger-s`, the launcher stops its peers and exits 0.
 
-Machines that share no folder have only each other. So peers also stay, for up to 60 s, until the members that were down at the finish are back (`host/lingering.py`).
+Machines that share no folder have only each other. So peers also stay, for up to 60 s, until the members that were down at the finish are back (`host/lingering.py`). A problem that takes longer than that to load still left its peer behind. So a process now knocks at its seeds each second while it loads, and a peer that misses a member stays until 60 s after the last knock, for an hour at most.
 
-**Test** `test_tasks_that_start_after_the_others_have_exited_exit_too` in `tests/ring/test_endings.py`, and `tests/host/test_lingering.py`.
+**Test** `test_tasks_that_start_after_the_others_have_exited_exit_too` in `tests/ring/test_endings.py`, `tests/host/test_lingering.py` and `tests/ring/test_missed_finish.py`.
 
 **Cost** A launcher looks at one more file every 2 s. If a member is down at the finish, the others exit up to 55 s later. A peer that comes later still does not save the finish, and without a shared folder it waits for ever: it cannot tell a finish from a partition.
 
 **Tried and failed** Rejected: believing the file alone, or one finished disk. After a `continue` and a requeue, the first task to come back would exit.
+
+## What is left
+
+A peer that is started after all others have exited, with no shared folder, has the same disk and hears the same silence as one whose ring is down for a while. That ring needs it: after a power cut, reads wait for every voter. So it may not exit. Only the others could leave it word, by staying, and they cannot tell a member that will return from one whose machine has gone for good. One of the two sides has to wait without a limit. It is the late peer, since that holds one machine, and only if it comes.
+
+Rejected without being built: a few peers that stay until each absent member has heard or is retired. A spot machine that is taken away just after its done report would then keep a finished job alive, even with a shared folder. A retired peer that returns would still wait.

@@ -218,6 +218,10 @@ class Client:
         """With `member`, peers that have not joined are passed over. They know nothing of the ring's work."""
         return self._read("/v1/status" + _MEMBER * member, views.Status)
 
+    def status_at_the_finish(self, within_s: int) -> views.Status:
+        """Or after that many seconds, up to 60. A peer answers it before it exits. `timeout_s` must be longer."""
+        return self._read(f"/v1/overview?wait_s={within_s}", _Overview).status
+
     def ring(self, *, member: bool = False) -> views.Ring:
         return self._read("/v1/ring" + _MEMBER * member, views.Ring)
 
@@ -336,6 +340,10 @@ class Client:
                 raise refusal
             failures.append((link.endpoint.address, refusal))
         raise _summary(failures)
+
+
+class _Overview(msgspec.Struct):
+    status: views.Status
 
 
 class _Refusal(msgspec.Struct):

@@ -41,5 +41,5 @@ def test_a_peer_goes_by_that_with_the_members_that_are_down(monkeypatch, up, exi
 
     monkeypatch.setattr(lifetime, "time", SimpleNamespace(monotonic=lambda: clock.now))
     monkeypatch.setattr(lifetime, "asyncio", SimpleNamespace(sleep=sleep))
-    asyncio.run(lifetime.Lifetime._linger_after_finish(process, peer))
+    asyncio.run(lifetime.Lifetime._linger_after_finish(process, peer, SimpleNamespace(last_knock=-1)))
     assert clock.now == exits_s

@@ -2,8 +2,6 @@
 
 import http.client
 import json
-import shutil
-import signal
 import subprocess
 from contextlib import closing, suppress
 from dataclasses import replace
@@ -12,7 +10,7 @@ from evoring.client import Client
 from tests.host.support import wait_for
 from tests.host.test_process import OnePeer
 from tests.known_issues.verdict import demand, known
-from tests.ring.harness import PATIENCE_S, argv, evoring, until, write_search
+from tests.ring.harness import evoring, until, write_search
 
 
 @known("a command that a proxy sends late, on a new connection, is byte for byte a new one")
@@ -53,24 +51,3 @@ def test_a_peer_that_returns_after_the_others_have_exited_exits_too(tmp_path, ne
     with suppress(subprocess.TimeoutExpired):
         assert process.wait(15) == 0
     demand(process.poll() == 0, "it waits")
-
-
-@known("without the ring's folder, peers that have exited look like peers that are down")
-def test_a_watch_from_another_machine_ends_though_the_peers_exit_between_two_looks(tmp_path, launch):
-    ring = launch("run", write_search(tmp_path), "--peers", 1, dir=tmp_path / "ring")
-    ring.await_evaluations(0, 1)
-    (elsewhere := tmp_path / "elsewhere").mkdir()
-    run_file = shutil.copy(ring.folder.run_file, elsewhere)
-    command = argv("status", run_file, "--at", ring.folder.whereabouts(0).http, "--watch", "--json")
-    with subprocess.Popen(command, stdout=subprocess.PIPE, stderr=subprocess.STDOUT, text=True) as watch:
-        try:
-            until(lambda: '"state"' in watch.stdout.readline(), "its first look")
-            watch.send_signal(signal.SIGSTOP)
-            ring.ask(0, Client.stop)
-            ring.wait()
-            watch.send_signal(signal.SIGCONT)
-            doubts = (line for line in watch.stdout if "trying again" in line)
-            demand(not (next(doubts, None) and next(doubts, None)), "it goes on trying")
-            assert watch.wait(PATIENCE_S) == 0
-        finally:
-            watch.kill()

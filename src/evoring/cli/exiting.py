@@ -25,7 +25,7 @@ class Exiting:
         Exit once the run has finished, as a batch job should, instead of serving reads.
     linger_s
         How long after the finish, the first time. Give longer to a finished ring that you start for `evoring continue`.
-        Unless it is below the default, members that are down at the finish are waited for, up to a minute.
+        Unless it is below the default, members that are down at the finish get a minute to start again.
     leave_on_exit
         On SIGTERM, hand everything over and leave the ring, if there is time and a ring to stay behind.
         Otherwise save, stay a member, and exit with status 3.

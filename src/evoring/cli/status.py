@@ -1,9 +1,12 @@
 """`evoring status`."""
 
+import math
 import time
 from collections.abc import Callable
-from contextlib import ExitStack
+from contextlib import ExitStack, suppress
+from dataclasses import replace
 from pathlib import Path
+from threading import Event, Thread
 
 import msgspec
 
@@ -13,10 +16,12 @@ from evoring.cli.target import ANY, Json, RunFile, Target
 from evoring.cli.terminal import print_json, say, warn
 from evoring.client import Client
 from evoring.launch.folder import RingFolder
-from evoring.model.errors import Unsure
+from evoring.model.errors import EvoringError, Unsure
 from evoring.model.views import Status
 
 WATCH_EVERY_S = 2.0
+WATCH_PATIENCE_S = 600.0
+FINISH_WAIT_S = 60
 
 
 def status(
@@ -28,6 +33,7 @@ def status(
     watch
         Keep it up to date until the run has finished. With --json, one line each time.
         If the peers have exited by then, the last line has only the `state`.
+        Without --dir, it fails once no peer has answered for 10 minutes, or for --wait.
     peers
         Also list each member's id, host and address. With --json, as `peer_list`.
     """
@@ -46,7 +52,16 @@ def status(
 
 
 def _watch(run_file: str | None, target: Target, json: bool, report: Callable[[Client, Status], None]) -> None:
-    """The peers may exit at once after the finish, between two looks or during the last."""
+    """The peers may exit at once after the finish, between two looks or during the last.
+
+    Without their folder, only a request that waits at a peer can tell that from a crash.
+    """
+    finished, answered_at = Event(), time.monotonic()
+    patience_s = math.inf if target.dir else WATCH_PATIENCE_S if target.wait is None else target.wait
+    if target.at:
+        waiter = Client(target.load_run(run_file), target.at, timeout_s=FINISH_WAIT_S + 15)
+        Thread(target=_await_the_finish, args=(waiter, finished), daemon=True).start()
+        target = replace(target, wait=0.0)
     with ExitStack() as shown:
         board = shown.enter_context(Board())
         while True:
@@ -55,14 +70,29 @@ def _watch(run_file: str | None, target: Target, json: bool, report: Callable[[C
                     while (found := client.status()).state != "finished":
                         print_json(found) if json else board.show(client, found)
                         time.sleep(WATCH_EVERY_S)
+                        answered_at = time.monotonic()
                     shown.close()
                     return report(client, found)
             except Unsure as error:
-                if _finished_on_disk(run_file, target):
+                if finished.wait(WATCH_EVERY_S) or _finished_on_disk(run_file, target):
                     shown.close()
                     return print_json({"state": "finished"}) if json else say("Finished. Its peers have exited.")
+                if time.monotonic() - answered_at > patience_s:
+                    raise Unsure(
+                        f"no answer for {patience_s:g} s: {error}. The run may have finished, or these peers may be "
+                        "down. Name others with --at, or give --wait more seconds"
+                    ) from None
                 (warn if json else board.show_text)(f"No answer, trying again: {error}")
-                time.sleep(WATCH_EVERY_S)
+
+
+def _await_the_finish(client: Client, finished: Event) -> None:
+    with client:
+        while True:
+            next_at = time.monotonic() + WATCH_EVERY_S
+            with suppress(EvoringError):  # the watch says it
+                if client.status_at_the_finish(FINISH_WAIT_S).state == "finished":
+                    return finished.set()
+            time.sleep(max(0.0, next_at - time.monotonic()))
 
 
 def _finished_on_disk(run_file: str | None, target: Target) -> bool:

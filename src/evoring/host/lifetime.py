@@ -78,7 +78,7 @@ class Lifetime:
             network = await held.enter_async_context(
                 open_network(self._run, self._setup.endpoint, self._options.machine)
             )
-            await _first_of(self._qualify(network.handshake), self._told_to_exit.wait())
+            await _first_of(self._qualify(network.handshake), network.handshake.announce(), self._told_to_exit.wait())
             if self._told_to_exit.is_set():
                 return False
             # Nothing stored has changed up to here.
@@ -187,7 +187,7 @@ class Lifetime:
                 check.refused(),
                 self._serve_http(peer),
                 self._heed_late_refusals(network.handshake),
-                self._linger_after_finish(peer),
+                self._linger_after_finish(peer, network.handshake),
                 sweeper.run(),
             )
             if self._told_to_exit.is_set():
@@ -234,7 +234,7 @@ class Lifetime:
                 raise
         await _forever()
 
-    async def _linger_after_finish(self, peer: Peer) -> None:
+    async def _linger_after_finish(self, peer: Peer, handshake: Handshake) -> None:
         if not self._options.exit_when_finished:
             await _forever()
         linger_s = self._options.linger_s
@@ -243,7 +243,8 @@ class Lifetime:
             finished_at, lingering = time.monotonic(), Lingering(linger_s)
             while peer.finished.is_set():  # until the run is continued
                 since_s, down = time.monotonic() - finished_at, peer.node.register.unretired - peer.node.ctx.members.up
-                if lingering.is_over(since_s, down) and not self._scrapes.is_due_after(finished_at):
+                is_over = lingering.is_over(since_s, down, handshake.last_knock - finished_at)
+                if is_over and not self._scrapes.is_due_after(finished_at):
                     return
                 await asyncio.sleep(LOOK_S)
             linger_s = LINGER_S

@@ -1,7 +1,8 @@
 """How long a peer that exits at the finish stays, so that the others learn of it.
 
 A member may crash after its done report, and only a live peer can tell it of the finish. So those that are down then
-are waited for, as long as a launcher may take to start them again.
+are waited for, as long as a launcher may take to start them again, and for as long after that as a process knocks
+while it loads the problem.
 """
 
 from collections.abc import Iterable
@@ -10,6 +11,7 @@ from evoring.host.setup import LINGER_S
 
 HEARD_S = LINGER_S / 2  # by then every live peer has heard, and none has exited
 ABSENT_S = 60.0
+LOADING_S = 3600.0  # a process that crashes as it loads would knock for ever
 
 
 class Lingering:
@@ -18,10 +20,10 @@ class Lingering:
         self._until_s = linger_s
         self._absent: set[int] | None = None if linger_s >= LINGER_S else set()
 
-    def is_over(self, since_s: float, down: Iterable[int]) -> bool:
-        """To be asked several times a second, with the time since the finish."""
+    def is_over(self, since_s: float, down: Iterable[int], knocked_s: float = 0.0) -> bool:
+        """To be asked several times a second, with the time from the finish to now, and to the last knock."""
         if since_s >= HEARD_S:
             self._absent = set(down) if self._absent is None else self._absent.intersection(down)
         if self._absent:
-            self._until_s = max(self._until_s, min(since_s + HEARD_S, ABSENT_S))
+            self._until_s = max(self._until_s, min(since_s + HEARD_S, max(knocked_s, 0) + ABSENT_S, LOADING_S))
         return since_s >= self._until_s

@@ -13,6 +13,7 @@ import contextlib
 import hashlib
 import random
 import struct
+import time
 from collections import OrderedDict
 from collections.abc import Callable, Sequence
 
@@ -43,6 +44,7 @@ class Handshake:
     def __init__(
         self, run: Run, seeds: Sequence[str], send: Callable[[str, bytes], None], has_heard_ring: Callable[[], bool]
     ) -> None:
+        self.last_knock = -float("inf")  # when a process of this run last knocked here, by the monotonic clock
         self._run = run
         self._terms = terms_of(run)
         self._run_digest = hashlib.blake2b(run.run_id.encode(), digest_size=8).digest()
@@ -66,6 +68,13 @@ class Handshake:
         """After `enter`: return at the first good contact, whenever that is. Raises Refused."""
         await self._knock_until(lambda: bool(self._refusals), float("inf"), LATER_KNOCKS_EVERY_S)
         await self._weigh_refusals()
+
+    async def announce(self) -> None:
+        """Keeps knocking until it is cancelled, and heeds no answer. Peers that are about to exit then stay."""
+        while True:
+            await asyncio.sleep(LATER_KNOCKS_EVERY_S)
+            for seed in self._some_seeds():
+                self._send(seed, self._envelopes.seal(Kind.KNOCK, self._terms.fingerprint))
 
     def receive(self, datagram: bytes) -> bytes | None:
         """Take a datagram that is not the ring's, and perhaps give a reply for its sender."""
@@ -107,8 +116,11 @@ class Handshake:
                         self._news.clear()
                         await self._news.wait()
 
+    def _some_seeds(self) -> list[str]:
+        return random.sample(list(self._seeds), min(SEEDS_PER_ROUND, len(self._seeds)))
+
     def _knock(self) -> None:
-        for seed in random.sample(list(self._seeds), min(SEEDS_PER_ROUND, len(self._seeds))):
+        for seed in self._some_seeds():
             knock = self._envelopes.seal(Kind.KNOCK, self._terms.fingerprint)
             self._knocks[knock[_ECHO]] = seed
             if len(self._knocks) > KNOCKS_REMEMBERED:
@@ -121,7 +133,9 @@ class Handshake:
             self._news.set()
             return None
         fingerprint = self._envelopes.open(knock)
-        if fingerprint != self._terms.fingerprint and not self._turns_away:
+        if fingerprint == self._terms.fingerprint:
+            self.last_knock = time.monotonic()
+        elif not self._turns_away:
             return None
         if fingerprint is None:
             return _STRANGER.pack(WIRE_VERSION, Kind.STRANGER, knock[_ECHO], self._run_digest)

@@ -1,0 +1,68 @@
+"""Those who share no folder with the ring, and are away at its finish."""
+
+import itertools
+import json
+import shutil
+import signal
+import socket
+import subprocess
+import time
+from dataclasses import replace
+
+import pytest
+
+from evoring.client import Client
+from evoring.host.lingering import Lingering
+from evoring.host.network.handshake import Handshake
+from tests.ring.harness import PATIENCE_S, argv, evoring, write_search
+
+
+def test_a_watch_from_another_machine_ends_though_the_peers_exit_between_two_looks(tmp_path, launch):
+    ring = launch("run", write_search(tmp_path), "--peers", 1, dir=tmp_path / "ring")
+    ring.await_evaluations(0, 1)
+    (elsewhere := tmp_path / "elsewhere").mkdir()
+    run_file = shutil.copy(ring.folder.run_file, elsewhere)
+    command = argv("status", run_file, "--at", ring.folder.whereabouts(0).http, "--watch", "--json")
+    with subprocess.Popen(command, stdout=subprocess.PIPE, text=True) as watch:
+        try:
+            assert [json.loads(watch.stdout.readline())["state"] for _ in range(2)] == ["running"] * 2
+            watch.send_signal(signal.SIGSTOP)
+            ring.ask(0, Client.stop)
+            ring.wait()
+            watch.send_signal(signal.SIGCONT)
+            assert watch.wait(PATIENCE_S) == 0
+            assert json.loads(watch.stdout.readlines()[-1])["state"] == "finished"
+        finally:
+            watch.kill()
+
+
+def test_a_watch_that_nobody_answers_gives_up_and_claims_no_finish(tmp_path, new_ring):
+    ring = new_ring(write_search(tmp_path), 1)
+    done = evoring("status", *ring.at, "--watch", "--json", "--wait", 1, code=1)
+    assert "may have finished" in done.stderr and "finished" not in done.stdout
+
+
+def test_a_peer_that_is_loading_its_problem_keeps_saying_so(tmp_path, new_ring):
+    ring = new_ring(write_search(tmp_path), 2)
+    with (tmp_path / "hill.py").open("a") as module:
+        module.write("wait_while_held()\n")
+    (tmp_path / "hold").touch()
+    other = Handshake(ring.run, [], None, lambda: True)
+    with socket.socket(type=socket.SOCK_DGRAM) as seed:
+        seed.bind(("127.0.0.1", 0))
+        seed.settimeout(30)
+        ring.spawn(replace(ring.command(0), join=(f"127.0.0.1:{seed.getsockname()[1]}",)), "slow")
+        for _ in range(6):  # more than it takes to enter
+            before, (knock, sender) = time.monotonic(), seed.recvfrom(2000)
+            seed.sendto(other.receive(knock), sender)
+            assert other.last_knock >= before
+
+
+@pytest.mark.parametrize(
+    ("knocks_until_s", "down_until_s", "exits_s"),
+    [(200, 201, 203.25), (200, 9999, 260), (9999, 9999, 3600), (200, 0, 5)],
+    ids=["it joins", "it dies", "it never loads", "no member is absent"],
+)
+def test_the_others_stay_for_it(knocks_until_s, down_until_s, exits_s):
+    lingering, times = Lingering(5), itertools.count(0, 0.25)
+    assert next(s for s in times if lingering.is_over(s, [3] * (s < down_until_s), min(s, knocks_until_s))) == exits_s
