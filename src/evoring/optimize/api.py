@@ -119,7 +119,8 @@ def _optimize(
         raise InvalidInput(f"{direction} takes a function and then a space, not a {type(function).__name__} first")
     points, defaults = options.pop("points", None), options.pop("defaults", None)  # they may hold any object
     began_ns, options, encoding = time.time_ns(), _checked(options, direction), Encoding(space)
-    search, fingerprint = _search(direction, options), Fingerprint(function, encoding.objects)
+    search = _search(direction, options)
+    fingerprint = Fingerprint(function, encoding.objects, re.findall(r"\w+", repr(encoding.outline())))
     version = options.get("version")
     identity = encoding.description | (fingerprint.own if version is None else {"version": version})
     identity |= {} if options.get("seed") is None else {"seed": str(options["seed"])}

@@ -3,6 +3,9 @@
 It covers the function's code, its defaults, and the globals and closed-over values that it names, data included. It
 follows calls through all the user's modules; installed packages count by name alone. Comments, layout and line numbers
 do not count, and nor does the process: a serialisation would differ from one to the next.
+
+Code that looks names up as it runs may mean any value that a string in it or in the space names, and any function or
+class whose name begins or ends with such a string.
 """
 
 import copyreg
@@ -12,13 +15,14 @@ import os
 import site
 import sys
 import sysconfig
-from collections.abc import Callable, Iterator, Mapping
+from collections.abc import Callable, Iterable, Iterator, Mapping
 from contextlib import suppress
 from types import CodeType, FunctionType, ModuleType
 from typing import Any, NamedTuple
 
 _DIGITS = 16
 _GENERATORS = ("random.", "numpy.random.")
+_LOOKS_INTO_A_MODULE = {"getattr", "vars", "__dict__", "attrgetter", "methodcaller", "getmembers", "import_module"}
 _LIBRARIES = sysconfig.get_path("stdlib"), *site.getsitepackages(), site.getusersitepackages()
 _INSTALLED = tuple(os.path.join(each, "") for each in (*_LIBRARIES, os.path.dirname(os.path.dirname(__file__))))
 
@@ -30,29 +34,39 @@ def is_installed(path: str) -> bool:
 class Fingerprint:
     """A hash for each name, so that a refusal can say which has changed."""
 
-    def __init__(self, function: Callable[..., Any], objects: Mapping[str, object]) -> None:
-        """`objects` are the space's."""
-        hasher = _Hasher({"__main__", getattr(function, "__module__", "")})
+    def __init__(self, function: Callable[..., Any], objects: Mapping[str, object], words: Iterable[str] = ()) -> None:
+        """`objects` and `words` are the space's."""
+        hasher = _Hasher({"__main__", getattr(function, "__module__", "")}, set(words))
         parts: dict[str, object] = {"function": function}
         if isinstance(function, FunctionType):
+            hasher.meets(function)
             parts = {"function": _body(function), **{f"function's {name}": value for name, value in _names(function)}}
         # The first is in the run's identity. The second is not, as it grows with the modules that are loaded.
         self.own = {"python": "{}.{}".format(*sys.version_info), **hasher.each(parts)}
         self.imported = hasher.each(objects)
         self.settings: dict[tuple[str, str], object] = {}  # what it names in other modules, by module and name
+        found = self._follow(hasher, by_name=False)  # first, as a hash within a cycle depends on the order
+        found |= self._follow(hasher, by_name=True)
+        for name in [name for name, value in found.items() if id(value) in hasher.live]:
+            del self.imported[name]
+            self.imported |= hasher.each(dict(hasher.lasting_parts(name, found[name], set())))
+
+    def _follow(self, hasher: "_Hasher", by_name: bool) -> dict[str, object]:
         while True:
             settings = dict(hasher.attributes())
             found = {".".join(key): value for key, value in settings.items()} | hasher.definitions
+            found |= hasher.by_name() if by_name else {}
             if not (new := {name: value for name, value in found.items() if name not in self.imported}):
-                break
+                return found
             self.imported |= hasher.each(new)
             self.settings = settings
-        self.imported = {name: hash for name, hash in self.imported.items() if id(found.get(name)) not in hasher.live}
 
 
 class _Hasher:
-    def __init__(self, own_modules: set[str]) -> None:
+    def __init__(self, own_modules: set[str], words: set[str]) -> None:
         self._own = own_modules
+        self._words = words  # that may be names: the space's, and the strings in all the code so far
+        self._homes: set[str] = set()  # the modules whose functions may look into their own globals
         self._seen: dict[int, tuple[object, bytes]] = {}  # the object is held so that its id is not used again
         self.live: set[int] = set()  # ids of what holds a lock, a connection or a generator, and differs at each start
         self._names: set[str] = set()  # of globals, attributes and imports, in all the code so far
@@ -68,6 +82,35 @@ class _Hasher:
             members = vars(sys.modules[module])
             names = sorted(name for name in self._names & members.keys() if not name.startswith("__"))
             yield from (((module, name), members[name]) for name in names)
+
+    def by_name(self) -> dict[str, object]:
+        """What the code so far could look up as it runs."""
+        modules = set(self._homes)
+        if self._names & _LOOKS_INTO_A_MODULE:
+            modules.update(filter(self._is_imported, self._modules | self._names | self._words))
+        members = ((module, *each) for module in sorted(modules) for each in vars(sys.modules[module]).items())
+        ends = tuple(word.lower() for word in self._words if word)
+
+        def is_meant(name: str, value: object) -> bool:
+            is_near = name.lower().startswith(ends) or name.lower().endswith(ends)
+            return not name.startswith("__") and (
+                is_near if isinstance(value, FunctionType | type) else name in self._words
+            )
+
+        return {f"{module}.{name}": value for module, name, value in members if is_meant(name, value)}
+
+    def lasting_parts(self, name: str, value: object, seen: set[int]) -> Iterator[tuple[str, object]]:
+        """Of settings that also hold something live. Not of a library's own objects, which keep counts and caches."""
+        if id(value) not in self.live:
+            yield name, value
+        elif id(value) not in seen:
+            seen.add(id(value))
+            is_plain = type(value).__module__ in ("types", "argparse", *self._own) or self._is_imported(
+                type(value).__module__
+            )
+            fields = value if isinstance(value, dict) else getattr(value, "__dict__", {}) if is_plain else {}
+            for key, part in enumerate(value) if isinstance(value, list | tuple) else fields.items():
+                yield from self.lasting_parts(f"{name}.{key}", part, seen) if isinstance(key, str | int) else ()
 
     def digest(self, value: object) -> bytes:
         if value is None or type(value) in (bool, int, float, complex, str):
@@ -92,11 +135,12 @@ class _Hasher:
                 return list(value.items())
             case CodeType():
                 self._names.update(value.co_names)
+                self._words.update(each for each in value.co_consts if isinstance(each, str))
                 return [value.co_code, value.co_consts, value.co_names, value.co_exceptiontable]
             case ModuleType():
                 self._modules.add(value.__name__)
                 return [value.__name__]
-            case FunctionType() | type() if value.__module__ in self._own:
+            case FunctionType() | type() if self.meets(value) in self._own:
                 return _definition(value)
             case FunctionType() | type():
                 if self._is_imported(value.__module__):
@@ -121,6 +165,14 @@ class _Hasher:
         self.live.add(id(value))
         return []
 
+    def meets(self, definition: FunctionType | type) -> str:
+        """Gives its module."""
+        module = definition.__module__
+        is_users = module in sys.modules and (module in self._own or self._is_imported(module))
+        if is_users and isinstance(definition, FunctionType) and _looks_into_its_module(definition):
+            self._homes.add(module)
+        return module
+
     def _is_imported(self, module: str) -> bool:
         path = getattr(sys.modules.get(module), "__file__", None)
         return module != "__main__" and isinstance(path, str) and not is_installed(path)
@@ -144,6 +196,12 @@ def _definition(value: FunctionType | type) -> list[object]:
     if isinstance(value, FunctionType):
         return [_body(value), *_names(value)]
     return [value.__bases__, *(each for each in vars(value).items() if callable(each[1]) or each[0][:2] != "__")]
+
+
+def _looks_into_its_module(function: FunctionType) -> bool:
+    """A method that is called `eval` does not."""
+    names = set(_globals(function.__code__))
+    return bool(names & {"globals", "eval", "exec"}) or {"getattr", "__name__"} <= names
 
 
 def _body(function: FunctionType) -> object:

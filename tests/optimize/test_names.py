@@ -1,0 +1,59 @@
+"""The fingerprint follows names that are looked up as the function runs, and settings that also hold something live."""
+
+import importlib
+import sys
+
+import pytest
+
+import evoring
+from evoring.optimize.fingerprint import Fingerprint
+
+MODELS = """\
+import random, threading, time, types
+STARTED = time.time_ns()
+deep = {0}
+def model_deep(): return {0}
+def by_kind(kind): return globals()["model_" + kind]()
+def report(): return time.time_ns() - STARTED
+settings = types.SimpleNamespace(base={0}, rng=random.Random(), more=dict(base={0}, lock=threading.Lock()))
+"""
+USES = [
+    "getattr(models, kind)",
+    "getattr(models, f'model_{kind}')()",
+    "vars(models)[kind]",
+    "models.by_kind(kind)",
+    "models.settings.base",
+    "models.settings.more['base']",
+]
+
+
+@pytest.fixture
+def load(tmp_path, monkeypatch):
+    monkeypatch.syspath_prepend(tmp_path)
+    monkeypatch.setattr(sys, "dont_write_bytecode", True)
+
+    def load(use, value):
+        (tmp_path / "models.py").write_text(MODELS.format(value))
+        sys.modules.pop("models", None)
+        importlib.invalidate_caches()
+        return eval(f"lambda kind: {use}", {"models": importlib.import_module("models"), "__name__": "__main__"})
+
+    yield load
+    del sys.modules["models"]
+
+
+@pytest.mark.parametrize("use", USES)
+def test_an_edit_changes_a_hash_and_another_start_does_not(load, use):
+    first, again, edited = (Fingerprint(load(use, value), {}, ["deep"]).imported for value in (1, 1, 2))
+    assert first == again
+    assert [name for name in first if edited[name] != first[name]]
+
+
+def test_minimize_names_the_function_that_has_changed(load):
+    def search(value):
+        function = load(USES[1], value)
+        return evoring.minimize(function, evoring.Choice(["deep"]), evaluations=1, workers=1, dir="search")
+
+    assert search(1).best.fitness == 1
+    with pytest.raises(evoring.EvoringError, match=r"models\.model_deep.* changed"):
+        search(2)
