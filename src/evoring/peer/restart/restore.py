@@ -1,8 +1,9 @@
 """Gets this peer's islands back at a start, and says truthfully how that went (P2).
 
 An old disk looks just like a good one, so every start asks the ring. The peer waits only seconds for silent holders,
-or longer if the ring is slow or it would have nothing, and then carries on with the best that it has. It keeps asking,
-and whenever a version turns up that its state does not cover, it merges that fork and reports again.
+or longer if the ring is slow, a copy is still arriving or it would have nothing, and then carries on with the best that
+it has. It keeps asking, and whenever a version turns up that its state does not cover, it merges that fork and reports
+again.
 """
 
 import asyncio
@@ -65,6 +66,7 @@ class Restart:
         self._noted: bytes | None = None
         self._merging = asyncio.Lock()
         self._answered: set[int] = set()  # likely holders
+        self._fetched: dict[bytes, Record] = {}  # of a copy that has not arrived whole
         self._torn: list[Snapshot] = []  # merged without some of their candidates
 
     async def restore(self, disk_was_damaged: bool) -> None:
@@ -82,8 +84,10 @@ class Restart:
         for snapshot in await on_disk:
             if snapshot.manifest.head.stamp in self.evidence.heads():
                 await self._merge_disk(snapshot)
-        began = now()
+        began, fetched = now(), 0
         while not await self._merge_copies():
+            if len(self._fetched) > fetched:
+                began, fetched = now(), len(self._fetched)
             has_state = own or self._state.vector.earlier
             if now() - began > self._wait_s(FETCH_WAIT_S if has_state else WAIT_WITH_LIVE_HOLDERS_S):
                 break
@@ -200,8 +204,7 @@ class Restart:
         return covered
 
     async def _merge_copy(self, holder: int, version: Session) -> bool:
-        me = self._ctx.me
-        records: dict[bytes, Record] = {}
+        me, records = self._ctx.me, self._fetched
         for _ in range(MANIFEST_TRIES):  # while a duplicate lives, the copy moves on during the fetch
             manifests = await self._ctx.rpc.call(holder, GetManifest(me, version.session), 1.0, tries=2)
             if not manifests:
@@ -217,6 +220,7 @@ class Restart:
                 return False
             if wanted <= records.keys():
                 break
+        self._fetched = {}
         # A holder may have synced a version before this disk did, and the spool then goes on from that one.
         sessions_on_disk = [stamp.vector.current.session for stamp in self.evidence.on_disk]
         if self.reporter.latest is None and version.session in sessions_on_disk:
