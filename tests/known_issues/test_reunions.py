@@ -3,13 +3,10 @@
 import asyncio
 from itertools import pairwise
 
-from msgspec.structs import replace
-
 from evoring.model.search import StopRules
-from evoring.proving.faults import Kill, Partition
+from evoring.proving.faults import Partition
 from evoring.proving.sim.evaluator import Logged
 from tests.known_issues.verdict import demand, known
-from tests.peer import test_old_answers
 from tests.peer.test_configure import follow
 from tests.peer.test_losing_side import reunite
 from tests.peer.test_lost_work import SMALL
@@ -56,28 +53,6 @@ def test_the_losing_sides_finish_does_not_turn_the_clock_back():
 
     reunite(("change_stop_rules", ({"duration_s": 20}, True)), then)
     demand(lags_s[0] < 5, f"it is {lags_s[0]:.0f} s behind")
-
-
-@known("the ring's clock starts from 0 in each process, so it can be behind a sleeper's")
-def test_a_peer_that_wakes_among_restarted_peers_calls_no_old_list_exact():
-    async def script(stage, machines):
-        await asyncio.sleep(30)
-        machines[0].pause()
-        await asyncio.sleep(17)
-        earlier = await insist(machines[2], "top", (test_old_answers.SIZE, True))
-        await asyncio.sleep(6)
-        machines[0].processes[0].loop.offset_s -= 23
-        machines[0].clock_error_s -= 23
-        machines[0].resume()
-        tops = []
-        for _ in range(20):
-            tops.append(await machines[0].request("top", (test_old_answers.SIZE, True)))
-            await asyncio.sleep(0.1)
-        return [each for top in tops for each in test_old_answers.lacking(top, earlier)]
-
-    restarts = (Kill(at_s=33, for_s=1, victims=(1, 2, 3, 4)),)
-    _, lacking = follow(replace(test_old_answers.five(), warm_up=0, duration_s=65, faults=restarts), script)
-    demand(not lacking, f"exact lists lack {len({each.id for each in lacking})} results")
 
 
 @known("heartbeats from the other side tell of a token that cannot come")

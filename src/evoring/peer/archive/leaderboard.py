@@ -84,7 +84,7 @@ class Leaderboard:
 
     def _is_fresh(self, outcome: Outcome, within_s: float, asked: float, least_epoch: int) -> bool:
         age_s = self._ctx.ring_time() - outcome.began - (now() - asked)
-        return outcome.epoch >= least_epoch and age_s < within_s
+        return outcome.epoch >= least_epoch and outcome.era == self._ctx.rpc.clock.era and age_s < within_s
 
 
 def exact_ranks(ranking: list[Label], head: Rank, floor: Rank, unsure: Rank, most: int) -> int:

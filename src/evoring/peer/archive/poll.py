@@ -108,6 +108,7 @@ class Outcome(Request[None], frozen=True):
     committed: int | None = None  # the digest of an index that a majority has saved
     epoch: int = 0
     began: float = -math.inf  # by the ring's clock
+    era: int = 0  # of that clock
 
 
 class AskToPoll(Request[Outcome], frozen=True):
@@ -166,7 +167,7 @@ class LeaderPoll:
 
     async def _poll(self, endings: list[bool], heartbeat: Heartbeat | None = None) -> Outcome:
         ctx, index, members = self._ctx, self._index, self._ctx.members
-        began, epoch = ctx.ring_time(), ctx.config.epoch
+        began, era, epoch = ctx.ring_time(), ctx.rpc.clock.era, ctx.config.epoch
         ranking, digest, replies = await self._round([], self._ctx.members.counted, heartbeat)
         answered = replies.answered
         if (first := replies.answer).wants_a_round:
@@ -191,7 +192,8 @@ class LeaderPoll:
         coverage = index.coverage.settled(index.ranking, ctx.run.archive)
         unsure = max(first.overdue, coverage.gap, *under_way, *(label[:2] for label in missing[:1]))
         if not (is_complete := not members.up & ctx.config.everyone - answered):
-            unsure = max(unsure, self._complete.unsure if began - self._complete.began < SILENT_S else HIGHEST)
+            is_recent = self._complete.era == era and began - self._complete.began < SILENT_S
+            unsure = max(unsure, self._complete.unsure if is_recent else HIGHEST)
         is_short = len(index.ranking) < run_state.floor.indexed  # the floor has come first, or disks were lost
         is_sure = members.is_majority(agreed) and index.coverage.is_built and not is_short
         if is_sure and unsure == coverage.gap:  # nothing above it is still to come
@@ -209,6 +211,7 @@ class LeaderPoll:
             committed,
             epoch,
             began,
+            era,
         )
         ctx.rpc.tell(members.alive(), outcome)
         self._accept(outcome)

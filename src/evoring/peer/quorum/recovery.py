@@ -25,7 +25,7 @@ from evoring.peer.context import Context
 from evoring.peer.membership import peerset
 from evoring.peer.membership.config import Config, Version
 from evoring.peer.membership.failure_detector import FailureDetector
-from evoring.peer.membership.members import MemberState
+from evoring.peer.membership.members import TIE_BREAK_BITS, MemberState
 from evoring.peer.membership.peerset import NOBODY, PeerSet
 from evoring.peer.quorum.register import Register, Votes
 from evoring.peer.quorum.run_state import RunState
@@ -99,6 +99,8 @@ class Recovery:
                 is_complete = all_agreed or (is_second_pass and not self._unheard)
                 is_complete = is_complete and not register.has_lost_a_majority
                 if (reply.has_quorum or (is_complete and await self._is_latest(reply))) and await register.sync():
+                    if not reply.has_quorum:
+                        self._begin_an_era()
                     register.admit(incarnation)
                 elif not (self._unheard or is_second_pass):
                     self._answered, is_second_pass, attempt = peerset.of([self._ctx.me]), True, 0
@@ -109,6 +111,11 @@ class Recovery:
                 wait_s = min(attempt**2 / 4, LONGEST_WAIT_S) * (1 + members.size / 300)
                 await self._await_the_unheard(wait_s, must_agree=not is_second_pass)
             attempt += 1
+
+    def _begin_an_era(self) -> None:
+        """No quorum has kept the ring's clock going."""
+        restarts = sum(row.incarnation >> TIE_BREAK_BITS for row in self._ctx.members.rows.values())
+        self._ctx.rpc.clock.begin_era(self._ctx.config.epoch, restarts)
 
     async def _is_latest(self, reply: RecoveryReply) -> bool:
         """The ring may have grown past these voters, who have all lost that. Only a later member can then tell."""

@@ -66,7 +66,8 @@ class Envelope(Message, frozen=True):
     version: Version
     sent_ms: int  # by the caller's clock; a reply adds the time that its handler took
     table: int  # a digest of the sender's table of members
-    ring_ms: int  # see `clock`
+    era: int  # these two are the ring's `clock`
+    ring_ms: int
     body: msgspec.Raw
 
 
@@ -262,7 +263,7 @@ class Rpc:
         reply_to = self._network.address if kind and call else ""
         members, config = self._members, self._members.config
         head = kind, call, members.me, receiver, reply_to, config.ring, config.version, sent_ms
-        return _encode((*head, members.digest & 0xFFFF, int(self.clock.read() * 1000), body))
+        return _encode((*head, members.digest & 0xFFFF, self.clock.era, int(self.clock.read() * 1000), body))
 
     def _send(self, address: str, payload: bytes, traffic: Traffic) -> None:
         self.sent_bytes[traffic] += len(payload)
@@ -276,7 +277,7 @@ class Rpc:
         envelope = _decode_envelope(payload)
         if envelope.receiver not in (ANYONE, self._members.me) or not self._is_of_this_ring(envelope):
             return
-        self.clock.hear(envelope.ring_ms / 1000)
+        self.clock.hear(envelope.era, envelope.ring_ms / 1000)
         if envelope.reply_to and envelope.version[0] and envelope.sender != ANYONE:
             self.last_caller = envelope.reply_to
         self.disagreements = 0 if envelope.table == self._members.digest & 0xFFFF else self.disagreements + 1
