@@ -7,7 +7,7 @@
 **Cause.** The losing config was dropped, but what had been concluded from it merged by maximum: the rules' version, the rule that was met, and the floor. They came by three ways: a loser's own state, the
 combined answers of a quorum round, and the floor that rides on every part of the index.
 
-**Fix.** Nothing that was concluded in an earlier epoch is taken from another peer. Each peer carries its own conclusions over to a later config, unless that is of another branch and has other rules.
+**Fix.** Nothing that was concluded in an earlier epoch is taken from another peer. Each peer carries its own conclusions over to a later config, unless that is of another branch ([even under equal rules](stall-of-the-losing-side-ends-an-improving-run.md)).
 A floor from another branch, or with no epoch, counts only if the present settings would have raised it too.
 
 **Test.** `tests/peer/test_losing_side.py`.

@@ -6,10 +6,10 @@
 
 **Cause.** That peer's clock ran on, and the highest count always won.
 
-**Fix.** The peer that declares the finish fixes its count, and a fixed count overrules one that is not.
+**Fix.** The config that finishes the run holds the count, and one that does not go on from that finish is ignored. At first a fixed count overruled any other, which [went wrong after a fork](finish-of-the-losing-side-turns-the-clock-back.md).
 
 **Test.** `tests/peer/test_true_reasons.py`.
 
-**Cost.** At the finish another peer's `elapsed_s` can step back by a fraction of a second. If the declarer's disk is lost before it has told anybody, the highest count wins as before.
+**Cost.** At the finish `elapsed_s` steps back by the time that the agreement took.
 
 **Tried and failed.** Taking the lowest count of a finished run was rejected, since a peer that was down has too low a one.

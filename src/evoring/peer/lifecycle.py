@@ -237,7 +237,6 @@ class Lifecycle:
         if self._is_newcomer:
             ctx.log("joined", peer=ctx.me, epoch=ctx.config.epoch)
         ctx.log("started")
-        node.progress.set_running(not node.register.finished)
         ctx.spawn(node.termination.follow_the_phase(finished))
         if not is_first_start:
             await node.restart.restore(self._disk_was_damaged)

@@ -74,6 +74,7 @@ class Config(msgspec.Struct, array_like=True, frozen=True, dict=True):
     former: FormerTotals = FormerTotals()
     commands: int = 0  # of operators, so far; see `change.command`
     command_ids: tuple[int, ...] = ()  # of the latest
+    finished_after_s: float = 0.0  # the running time at the latest finish; see `termination.clock`
 
     @classmethod
     def unstarted(cls, roster: int) -> "Config":

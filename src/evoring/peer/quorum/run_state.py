@@ -116,16 +116,16 @@ class RunState(Message, frozen=True):
         return msgspec.structs.replace(kept, stop_asked=self.stop_asked, stop_ids=self.stop_ids)
 
     def carried_over(self, before: Config, config: Config, settings: ArchiveSettings) -> "RunState":
-        """To a later config. One from the other branch of a fork may have other rules, and other peers under an id."""
+        """To a later config. The other branch of a fork may have other rules, other results and other peers under an
+        id, so only an operator's orders are kept. A verdict that still holds is soon reached again."""
         if config.descends_from(before):
             return self
         grants = {(member.id, member.nonce) for member in before.members}
         kept = self.among(peerset.of(each.id for each in config.members if (each.id, each.nonce) in grants))
         if not before.is_started:  # damage has taken it, so nothing is known of the branch
             return kept
-        if any(getattr(before, name) != getattr(config, name) for name in ("rules_version", "stop", "continuation")):
-            kept = msgspec.structs.replace(kept.without_conclusions(config.continuation), retired=kept.retired)
-        return msgspec.structs.replace(kept, floor=self.floor.under(settings))
+        orders = kept.without_conclusions(config.continuation)
+        return msgspec.structs.replace(orders, retired=kept.retired, floor=self.floor.under(settings))
 
     def among(self, peers: PeerSet) -> "RunState":
         """Without what it says of other peers."""

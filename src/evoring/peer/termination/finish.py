@@ -67,7 +67,7 @@ class Termination:
         self._reconfigurer = reconfigurer
         self._wake = AutoResetEvent()
         self._finished = AutoResetEvent()
-        register.listeners += [self.look, self._finished.set]
+        register.listeners += [progress.follow_the_config, self.look, self._finished.set]
 
     @property
     def rules(self) -> StopRules:
@@ -136,29 +136,25 @@ class Termination:
                 or not (committed := await register.read_with_writeback(thorough=True, caught_up=True))
             ):
                 return
-            if _finished(committed) is not committed.config and not self._reconfigurer.is_under_way:
+            if self._finishing(committed) is not committed.config and not self._reconfigurer.is_under_way:
                 with contextlib.suppress(Unsure):
-                    await self._reconfigurer.change(_finished)
+                    await self._reconfigurer.change(self._finishing)
             await asyncio.sleep(pause_s)
 
     async def follow_the_phase(self, finished: asyncio.Event) -> None:
         register, clock = self._register, self._progress.clock
+        clock.start()
         while True:
             while not register.finished:
                 await self._finished.wait(self._ctx.tick_in(TICK_S))
                 clock.tick()
-            clock.set_running(False)
             continuation = self._ctx.config.continuation
-            if declared := self._reconfigurer.last_decided == self._ctx.config.version:
-                clock.fixes = continuation + 1
-            self._ctx.log("finished", declared=declared)
+            self._ctx.log("finished", declared=self._reconfigurer.last_decided == self._ctx.config.version)
             await within(FLUSH_S, register.sync())  # if no disk has it, a restarted ring finishes again
             finished.set()
             while register.finished and self._ctx.config.continuation == continuation:
                 await self._finished.wait(3600)
             finished.clear()
-            clock.fixes = max(clock.fixes, continuation + 1)  # in case the declarer's count comes only now
-            clock.set_running(True)
             self._ctx.log("continued")
             self._wake.set()
 
@@ -258,9 +254,9 @@ class Termination:
             return f"the run has lasted its {rules.duration_s:,g} s"
         return None
 
-
-def _finished(committed: Committed) -> Config:
-    config = committed.config
-    is_over = config.phase == Phase.RUNNING and not committed.run_state.awaited(config) and not committed.votes.busy
-    is_larger_side = config.is_larger_side(committed.votes.voters(caught_up=False))
-    return replace(config, phase=Phase.FINISHED) if is_over and is_larger_side else config
+    def _finishing(self, committed: Committed) -> Config:
+        config = committed.config
+        is_over = config.phase == Phase.RUNNING and not committed.run_state.awaited(config) and not committed.votes.busy
+        if not (is_over and config.is_larger_side(committed.votes.voters(caught_up=False))):
+            return config
+        return replace(config, phase=Phase.FINISHED, finished_after_s=self._progress.elapsed_s)

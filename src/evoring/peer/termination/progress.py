@@ -102,7 +102,7 @@ class ProgressSnapshot(Message, frozen=True):
     improvement: Improvement = Improvement()
     former: dict[int, Account] = msgspec.field(default_factory=dict)  # of former members, beyond the config's credit
     sharing: int = 0
-    fixes: int = 0  # of `elapsed_s`; see `clock`
+    counts_from_s: float = 0.0  # `elapsed_s` does; see `clock`
 
 
 def former_total(config: Config, known: Mapping[int, Account]) -> Totals:
@@ -136,8 +136,14 @@ class ProgressTable:
         live = (row for row in self.rows.values() if members.is_alive(row.peer))
         return sum(row.per_hour for row in live if row.incarnation == members.incarnation_of(row.peer)) / 60
 
-    def set_running(self, running: bool) -> None:
-        self.clock.set_running(running)
+    def follow_the_config(self) -> None:
+        counted_from_s = self.clock.counts_from_s
+        self.clock.follow(self._ctx.config)
+        if self.clock.counts_from_s != counted_from_s:
+            self._drop_later_samples()
+
+    def _drop_later_samples(self) -> None:
+        self.history = [sample for sample in self.history if sample.elapsed_s <= self.elapsed_s]
 
     def heard_of(self, peer: int) -> list[Heard]:
         rows = (self.rows.get(peer), *self._displaced.get(peer, {}).values())
@@ -190,8 +196,8 @@ class ProgressTable:
         displaced = tuple(row for sessions in self._displaced.values() for row in sessions.values() if with_history)
         history = list(self.history) if with_history else []
         improvement = self.stall.snapshot(self._ctx.config.by_id)
-        rest = self.causes, displaced, self.builds, improvement, dict(self._former), self.sharing, self.clock.fixes
-        return ProgressSnapshot(rows, self.elapsed_s, history, *rest)
+        rest = self.causes, displaced, self.builds, improvement, dict(self._former), self.sharing
+        return ProgressSnapshot(rows, self.elapsed_s, history, *rest, self.clock.counts_from_s)
 
     def merge(self, snapshot: ProgressSnapshot) -> None:
         rows, self.builds = self.rows, self.builds | snapshot.builds
@@ -219,16 +225,15 @@ class ProgressTable:
         self._displaced = {peer: sessions for peer, sessions in self._displaced.items() if peer in rows}
         made = self.total.evaluations
         self.others_evaluations = made - self.accounts().get(self._ctx.me, Account()).totals.evaluations
-        fixes = self.clock.fixes
-        self.clock.merge(snapshot.fixes, snapshot.elapsed_s)
+        self.clock.merge(snapshot.counts_from_s, snapshot.elapsed_s)
         self.stall.merge(snapshot.improvement, made)
         self.sharing = max(self.sharing, snapshot.sharing)
         if snapshot.causes != self.causes:
             self._merge_causes(snapshot.causes)
         if snapshot.history:
             self._merge_history(snapshot.history)
-        if snapshot.fixes != fixes:
-            self.history = [sample for sample in self.history if sample.elapsed_s <= self.elapsed_s]
+        if snapshot.counts_from_s != self.clock.counts_from_s:
+            self._drop_later_samples()
         self._on_merged()
 
     def note_failure(self, error: str) -> None:
@@ -266,7 +271,9 @@ class ProgressTable:
 
     async def load(self) -> None:
         if snapshot := await self._ctx.store.get(KEY, ProgressSnapshot):
+            self.clock.counts_from_s = snapshot.counts_from_s  # the saved config may be earlier or later
             self.merge(snapshot)
+            self.follow_the_config()
             self.clock.is_current = False
 
     async def save(self, commit_delay_s: float = 0.0) -> None:
