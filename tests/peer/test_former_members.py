@@ -6,7 +6,8 @@ from evoring.proving.scenario import load
 from tests.peer.watched import evolving, watch
 
 WAVES, EACH, STAYING = 4, 3, 7
-BOUNDED = {"IdSet.buckets", "KnownIds.counts", "KnownIds._recent", "ProgressTable._former"}  # or not keyed by peer
+# These are bounded, or not keyed by peer.
+BOUNDED = {"IdSet.buckets", "KnownIds.counts", "KnownIds._recent", "ProgressTable._former", "Stall._made"}
 SCENARIO = f"""
 warm_up = 5
 duration_s = {WAVES * 12 + 30}
