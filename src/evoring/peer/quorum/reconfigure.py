@@ -72,7 +72,8 @@ class Reconfigurer:
                     if state.accepted and following.version != state.version:
                         self.last_decided = following.version
                         self._ctx.log("decided", config=state.accepted.config)
-                    register.merge(RunState(following), state.accepted.config if state.accepted else None)
+                    agreed = RunState(following, floor=register.run_state.floor)  # which new settings do not lower
+                    register.merge(agreed, state.accepted.config if state.accepted else None)
                 else:
                     await asyncio.sleep((back_off_s + 2 * self._delay_s) * (1 + self._ctx.rng.random()))
                     number, back_off_s = self._promise(), min(1.5 * back_off_s, ABANDONED_S)

@@ -118,14 +118,15 @@ class RunState(Message, frozen=True):
     def carried_over(self, before: Config, config: Config, settings: ArchiveSettings) -> "RunState":
         """To a later config. The other branch of a fork may have other rules, other results and other peers under an
         id, so only an operator's orders are kept. A verdict that still holds is soon reached again."""
+        floor = self.floor.under(settings)  # or else this peer has missed more room, and the ring's floor is lower
         if config.descends_from(before):
-            return self
+            return self if config.settings == before.settings else msgspec.structs.replace(self, floor=floor)
         grants = {(member.id, member.nonce) for member in before.members}
         kept = self.among(peerset.of(each.id for each in config.members if (each.id, each.nonce) in grants))
         if not before.is_started:  # damage has taken it, so nothing is known of the branch
             return kept
         orders = kept.without_conclusions(config.continuation)
-        return msgspec.structs.replace(orders, retired=kept.retired, floor=self.floor.under(settings))
+        return msgspec.structs.replace(orders, retired=kept.retired, floor=floor)
 
     def among(self, peers: PeerSet) -> "RunState":
         """Without what it says of other peers."""
