@@ -13,3 +13,19 @@
 **Cost.** Any edit but a comment restarts the evaluations in flight. Each worker that keeps checkpoints reads up to 4 MB of each data file once more.
 
 **Tried and failed.** Considered and rejected: removing `trials/` at a refusal. A peer that is stopped before it notices is never refused, and other machines share the folder.
+
+## The rest of its kind
+
+**How it showed.** Checkpoints were still resumed if the data was opened `r+`, was read by another program, or was edited between the 16 pieces. Reports from wrong data stayed in the rungs, and pruned good candidates.
+
+**Fix.** Files are compared whole. One that is open for update, or that the problem's own source only names, may be an output, so it is *unsure*. If it has merely grown it is a log. Any other change empties the folder, but a second one does not, so that training still advances. A report carries a digest of the names of its data files, and one of their contents and the code. It is no rival of an evaluation that has other contents under the same names.
+
+**Test.** `tests/host/test_wrong_data.py`.
+
+**Cost.** Each worker that uses `trial()` reads all its data once more, outside the timeout. A named file that another program rewrites costs an interrupted evaluation one restart, until a worker has seen that it is an output.
+
+**Tried and failed.** Demanding equal digests of all rivals was rejected: workers that have read different files, as when the structure picks one, would never prune. Taking a file that changed only while the evaluation was dead for data was rejected too, since other evaluators write a shared log then.
+
+## What cannot be seen
+
+Python's audit hook does not see what native code or another program opens, and tracing them needs privileges that a cluster's user lacks. A file that only a script names is left out, as [its log](training-scripts-log-wipes-its-checkpoints.md) looks the same. A named file is seen when the evaluation begins or resumes, not between. A named file that has only grown, or is wrong for a second time, passes.

@@ -5,7 +5,6 @@ import subprocess
 
 import pytest
 
-from evoring.peer.ports import Evaluated
 from evoring.proving.faults import Join
 from tests.host import test_changing_inputs, test_trial
 from tests.host.support import on_uvloop
@@ -18,19 +17,6 @@ from tests.ring.harness import PATIENCE_S, argv, evoring, until
 from tests.ring.test_noisy_inputs import boot_a_copy, join_from_a_copy, slow_ring
 
 HANGS = 'time.sleep(600 * ("EVORING_TRIALS" in os.environ))\n        return evoring'
-REPORTING = """
-from pathlib import Path
-import evoring
-
-class Steps:
-    random = breed = print
-
-    def evaluate(self, job, parents):
-        value = float(Path("data", "value").read_text()) * job["skill"]
-        for step in range(1, 10):
-            evoring.trial().report(step, value)
-        return evoring.Result(value)
-"""
 
 
 @known("a noisy or very slow run compares only files")
@@ -58,24 +44,10 @@ def test_a_right_founder_stays_though_a_wrong_one_reads_the_data_first(tmp_path,
     demand(not ring.events(0, "fitness_differs"), "the right founder was refused")
 
 
-@known("the rungs keep reports that were made under wrong data")
+@known("what another program reads is not seen")
 @on_uvloop
-async def test_reports_under_wrong_data_prune_nobody(tmp_path, monkeypatch):
-    monkeypatch.setattr(test_trial, "PROBLEM", REPORTING)
-    (tmp_path / "data").mkdir()
-    put(tmp_path, 100)
-    with test_trial.a_pool(tmp_path, prune=True, prune_after=1) as pool:
-        assert isinstance(await test_trial.outcome(pool, skill=1), Evaluated)
-    put(tmp_path, 1)
-    with test_trial.a_pool(tmp_path, prune=True, prune_after=1) as pool:
-        better = await test_trial.outcome(pool, skill=2)
-    demand(isinstance(better, Evaluated), better)
-
-
-@known("checkpoints are held only to files that Python opens for reading alone")
-@on_uvloop
-@pytest.mark.parametrize("reads", ['os.popen("cat data/val*").read()', 'open("data/value", "r+").read()'])
-async def test_checkpoints_of_wrong_data_are_not_resumed_however_it_is_read(tmp_path, reads):
+async def test_checkpoints_of_wrong_data_are_not_resumed_however_it_is_read(tmp_path):
+    reads = 'os.popen("cat data/val*").read()'
     problem = test_changing_inputs.PROBLEM.replace('Path("data", "value").read_text()', reads)
     (tmp_path / "sum.py").write_text(problem)
     (tmp_path / "data").mkdir()

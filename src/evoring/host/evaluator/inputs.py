@@ -16,7 +16,9 @@ import time
 from collections import Counter
 from collections.abc import Callable, Iterable
 from contextlib import suppress
+from itertools import starmap
 from pathlib import Path
+from typing import NamedTuple
 
 from evoring.host.evaluator import contents
 from evoring.host.evaluator.contents import State, digest, state_of
@@ -41,6 +43,14 @@ _SYSTEM = ("/proc/", "/sys/", "/dev/")
 _MACHINES = ("/etc/", "/usr/", "/lib/", "/run/", *_PYTHON, _OURS)  # may differ where the fitness does not
 
 Fingerprints = tuple[bytes, ...]
+
+
+class Use(NamedTuple):
+    """Of a data file, by an evaluation."""
+
+    path: str
+    state: State | None  # None: it is written
+    is_unsure: bool  # it may be written unseen
 
 
 def changed(inputs: Fingerprints, known: Fingerprints) -> bool:
@@ -105,7 +115,7 @@ class Inputs:
         self._expected: set[str] = set()  # inputs of the run, however new they are here
         self._outputs: set[str] = set()
         self._digests: dict[tuple[str, State | None], str] = {}
-        self._follower: Callable[[str, State | None], None] | None = None
+        self._follower: Callable[[Use], None] | None = None
         self.began = math.inf  # the evaluation; a new file that was written since is its output
         sys.addaudithook(self._audit)
 
@@ -138,13 +148,15 @@ class Inputs:
         inputs, self._scripts = self.fingerprints(), scripts
         return inputs
 
-    def follow(self, follower: Callable[[str, State | None], None]) -> None:
-        """It is told of the data that has been read, and then of each file before its use: None, if that writes it."""
+    def follow(self, follower: Callable[[Use], None]) -> None:
+        """It is told of the uses so far, and then of each before it happens."""
         self._follower = follower
-        for path, state in [*(self._data | self._late | self._torn).items(), *self._opened.items()]:
-            self._tell(path, state)
-        for path in tuple(self._written):
-            self._tell(path, None)
+        for use in self.uses():
+            follower(use)
+
+    def uses(self) -> list[Use]:
+        read = [*(self._data | self._late | self._torn).items(), *self._opened.items()]
+        return list(filter(None, starmap(self._use, [*read, *dict.fromkeys(self._written).items()])))
 
     def outputs(self) -> set[str]:
         return set(map(portable_name, filter(self._is_data, self._outputs)))
@@ -274,11 +286,19 @@ class Inputs:
             self._tell(path, state)
 
     def _tell(self, path: str, state: State | None) -> None:
-        first = self._torn.get(path) or self._opened.get(path)
-        is_input = self._follower and (path in self._data or (first and self._is_input(path, first)))
-        may_be_written = state and (path in self._only_named or path in self._updated)
-        if self._follower and is_input and self._is_data(path) and not may_be_written:
-            self._follower(path, None if path in self._outputs else state)
+        if self._follower and (use := self._use(path, state)):
+            self._follower(use)
+
+    def _use(self, path: str, state: State | None) -> Use | None:
+        """A file that only a script names is too likely its output."""
+        first, is_named = self._torn.get(path) or self._opened.get(path), path in self._only_named
+        if not (path in self._data or (first and self._is_input(path, first))) or not self._is_data(path):
+            return None
+        if state is None or path in self._outputs:
+            return Use(path, None, False)
+        if is_named:
+            return Use(path, now, True) if path in self._looks_left and (now := state_of(path)) else None
+        return Use(path, state, path in self._updated)
 
 
 def opens_for_update(event: str, arguments: tuple[object, ...]) -> bool:

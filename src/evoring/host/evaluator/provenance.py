@@ -1,21 +1,23 @@
 """An evaluation resumes only from checkpoints that were made with the code and data that it has itself.
 
 Each file is entered in the folder before the evaluation reads it, as a kill may come at any time after that.
+
+A file is *unsure* if the problem may write it unseen: it is open for update, or only named. One that has merely grown
+is a log. Any other change costs the checkpoints, but only once: at the second the file is taken for an output.
 """
 
-import functools
 import hashlib
-import os
+from collections.abc import Callable
 from contextlib import suppress
 
 import msgspec
 
 from evoring.host.evaluator.checkpoints import Checkpoints
-from evoring.host.evaluator.contents import State, Unwatched, state_of
-from evoring.host.evaluator.inputs import LATE_FILES, Inputs, portable_name
+from evoring.host.evaluator.contents import State, Unwatched, digest, state_of
+from evoring.host.evaluator.inputs import LATE_FILES, Inputs, Use, portable_name
+from evoring.host.evaluator.rungs import Stamp
 
-PIECES = 16  # of a large file, which would take too long to read whole
-PIECE_BYTES = 256 * 1024
+PIECE_BYTES = 1024 * 1024
 _CODE = ""  # in place of a file's name
 
 
@@ -23,34 +25,75 @@ class Entry(msgspec.Struct, array_like=True, frozen=True):
     name: str
     state: State | None = None  # None: the problem writes it
     digest: str = ""
+    is_unsure: bool = False  # without a state: it has cost the checkpoints once
 
-    def holds(self) -> bool:
+
+class Provenance:
+    def __init__(self, inputs: Inputs, is_alive: Callable[[], None]) -> None:
+        """`is_alive` is called while a file is read, which is no part of the evaluation's timeout."""
+        self._inputs, self._is_alive = inputs, is_alive
+        self._digests: dict[tuple[str, State, int], str] = {}
+
+    def follow(self, checkpoints: Checkpoints) -> None:
+        """Empties a folder that other inputs have made, and enters those of this evaluation from now on."""
+        entries, code = _entries(checkpoints.inputs()), Entry(_CODE, (0, 0), self._inputs.hash_of_code)
+        marks = {each for each in entries if each.state is None}
+        outputs = {each.name for each in marks if not each.is_unsure} | self._inputs.outputs()
+        changed = {each for each in entries - marks - {code} if each.name not in outputs and not self._holds(each)}
+        suspects = {each for each in marks if each.is_unsure}
+        if any(not each.is_unsure or _mark(each) not in suspects for each in changed):
+            checkpoints.clear()
+            entries.clear()
+
+        def enter(entry: Entry) -> None:
+            if entry not in entries:
+                entries.add(entry)
+                checkpoints.add_input(b"\n" + msgspec.json.encode(entry))
+
+        def note(use: Use) -> None:
+            if checkpoints.is_open and len(entries) < 2 * LATE_FILES:
+                enter(self._entry(use))
+
+        for entry in (code, *suspects, *(_mark(each) for each in changed if each.is_unsure)):
+            enter(entry)
+        self._inputs.follow(note)
+
+    def stamp(self) -> Stamp:
+        """Of the code, and of the data that this worker has read."""
+        uses = self._inputs.uses()
+        written = {use.path for use in uses if use.state is None}
+        read = sorted({(each.name, each.digest) for each in (self._entry(u) for u in uses if u.path not in written)})
+        return digest(sorted({name for name, _ in read})).hex(), digest((self._inputs.hash_of_code, read)).hex()
+
+    def _entry(self, use: Use) -> Entry:
+        name, state = portable_name(use.path), use.state
+        return Entry(name, state, self._digest(name, state, state[0]), use.is_unsure) if state else Entry(name)
+
+    def _holds(self, entry: Entry) -> bool:
         """A copy has another time, as when a job stages its data at each start, so only its contents can tell."""
-        now = state_of(self.name)
-        return now is None or now == self.state or self.digest == _digest(self.name, now)
+        if entry.name == _CODE or entry.state is None:
+            return False
+        if (now := state_of(entry.name)) is None or now == entry.state:
+            return True
+        size = entry.state[0] if entry.is_unsure else now[0]
+        return bool(entry.digest) and entry.digest == self._digest(entry.name, now, size)
+
+    def _digest(self, name: str, state: State, size: int) -> str:
+        """Of its first bytes. Empty if the file is no longer in that state."""
+        if (key := (name, state, size)) not in self._digests and state_of(name) == state:
+            found = hashlib.sha256()
+            with suppress(OSError), open(Unwatched(name), "rb") as file:
+                for offset in range(0, size, PIECE_BYTES):
+                    found.update(file.read(min(PIECE_BYTES, size - offset)))
+                    self._is_alive()
+            if len(self._digests) > 4 * LATE_FILES:
+                self._digests.clear()
+            self._digests[key] = found.hexdigest()[:16] if state_of(name) == state else ""
+        return self._digests.get(key, "")
 
 
-def follow(checkpoints: Checkpoints, inputs: Inputs) -> None:
-    """Empties a folder that other inputs have made, and enters those of this evaluation from now on."""
-    entries = _entries(checkpoints.inputs())
-    outputs = {each.name for each in entries if each.state is None} | inputs.outputs()
-    code = Entry(_CODE, (0, 0), inputs.hash_of_code)
-    if not all(each == code if each.name == _CODE else each.name in outputs or each.holds() for each in entries):
-        checkpoints.clear()
-        entries.clear()
-
-    def enter(entry: Entry) -> None:
-        if entry not in entries:
-            entries.add(entry)
-            checkpoints.add_input(b"\n" + msgspec.json.encode(entry))
-
-    def note(path: str, state: State | None) -> None:
-        if checkpoints.is_open and len(entries) < 2 * LATE_FILES:
-            name = portable_name(path)
-            enter(Entry(name, state, _digest(name, state)) if state else Entry(name))
-
-    enter(code)
-    inputs.follow(note)
+def _mark(entry: Entry) -> Entry:
+    return Entry(entry.name, is_unsure=True)
 
 
 def _entries(lines: bytes) -> set[Entry]:
@@ -59,13 +102,3 @@ def _entries(lines: bytes) -> set[Entry]:
         with suppress(msgspec.DecodeError, UnicodeError):  # a kill cut it short, so the file was not read
             entries.add(msgspec.json.decode(line, type=Entry))
     return entries
-
-
-@functools.lru_cache(2 * LATE_FILES)
-def _digest(path: str, state: State) -> str:
-    """Empty if the file is no longer in that state."""
-    size, found = state[0], hashlib.sha256(str(state[0]).encode())
-    with suppress(OSError), open(Unwatched(path), "rb") as file:
-        for offset in range(0, size, max(PIECE_BYTES, size // PIECES)):
-            found.update(os.pread(file.fileno(), PIECE_BYTES, offset))
-    return found.hexdigest()[:16] if state_of(path) == state else ""

@@ -4,12 +4,13 @@ The *rungs* are at `prune_after` times 1, 3, 9 and so on steps. An evaluation go
 best third of those that have reached it lately. Nobody waits for anybody.
 
 Each rung is a file of JSON lines, which all evaluators that see the folder append to without a lock. A line that is
-torn or lost changes at most who is pruned.
+torn or lost changes at most who is pruned. One that was made with other contents of the same files is passed over.
 """
 
 import bisect
 import math
 import os
+from collections.abc import Callable
 from contextlib import suppress
 from pathlib import Path
 
@@ -24,16 +25,20 @@ STRUCTURE_BYTES = 2000  # a larger one is left out
 ENDS = "ends"  # holds the last reports of whole evaluations
 
 
+Stamp = tuple[str, str]  # digests of the names of an evaluation's data files, and of their contents and the code
+
+
 class Entry(msgspec.Struct, array_like=True):
     id: str
     step: float
     score: float
     structure: msgspec.Raw
+    stamp: Stamp = ("", "")
 
 
 class Rungs:
-    def __init__(self, folder: Path, first_step: float) -> None:
-        self._folder, self._first_step = folder, first_step
+    def __init__(self, folder: Path, first_step: float, stamp: Callable[[], Stamp] = lambda: ("", "")) -> None:
+        self._folder, self._first_step, self._stamp = folder, first_step, stamp
 
     def rung_of(self, step: float) -> int:
         """The highest that this step has reached, or -1."""
@@ -64,6 +69,7 @@ class Rungs:
     def read(self, name: str) -> list[Entry]:
         """The latest entries, one for each structure."""
         entries: dict[str, Entry] = {}
+        names, contents = self._stamp()
         with suppress(OSError):
             lines = (path := self._folder / name).read_bytes().splitlines(keepends=True)
             if len(lines) > 2 * WINDOW:
@@ -72,11 +78,13 @@ class Rungs:
             for line in lines[-WINDOW:]:
                 with suppress(msgspec.DecodeError, UnicodeError):
                     entry = _decode(line)
-                    entries[entry.id] = entry
+                    if entry.stamp[0] != names or entry.stamp[1] == contents:
+                        entries[entry.id] = entry
         return list(entries.values())
 
     def _append(self, name: str, id: str, structure: bytes, step: float, score: float) -> None:
-        entry = Entry(id, step, score, msgspec.Raw(structure if len(structure) <= STRUCTURE_BYTES else b"null"))
+        shown = msgspec.Raw(structure if len(structure) <= STRUCTURE_BYTES else b"null")
+        entry = Entry(id, step, score, shown, self._stamp())
         with suppress(OSError):
             self._folder.mkdir(parents=True, exist_ok=True)
             with open(self._folder / name, "ab", buffering=0) as file:

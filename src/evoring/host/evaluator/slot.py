@@ -273,8 +273,8 @@ class Slot:
             self._barren_starts = 0
             self._pool.kills.pop(output.job, None)
             self._pool.emit(output)
-            has_folders = self._process.trial.has_folders
-            if has_folders and isinstance(job, Evaluate) and getattr(output, "error", "") != WITHDRAWN:
+            is_put_off = isinstance(output, Failed) and (output.error == WITHDRAWN or not output.began)
+            if self._process.trial.has_folders and isinstance(job, Evaluate) and not is_put_off:
                 self._pool.ended_trials.append(job.id)
         return job
 

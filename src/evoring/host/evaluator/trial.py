@@ -6,6 +6,7 @@ report costs no message.
 
 import atexit
 import math
+import mmap
 import os
 import resource
 import shutil
@@ -19,7 +20,9 @@ from typing import NamedTuple, SupportsFloat
 from evoring.host.evaluator import protocol
 from evoring.host.evaluator.checkpoints import Checkpoints
 from evoring.host.evaluator.devices import SLOT
+from evoring.host.evaluator.inputs import Inputs
 from evoring.host.evaluator.protocol import TrialFields
+from evoring.host.evaluator.provenance import Provenance
 from evoring.host.evaluator.rungs import Rungs
 from evoring.model.candidate import Pruned
 from evoring.model.errors import InvalidInput
@@ -155,21 +158,31 @@ class Trial:
 
 
 class Trials:
-    """A worker's end: it sets `subject` for each evaluation, and ends it with `fail` or `finish`.
+    """A worker's end: it calls `begin` for each evaluation, ends it with `fail` or `finish`, and clears `subject`.
 
     A result needs no `finish` unless there is a `current` trial, or this process `was_signalled`.
     """
 
-    def __init__(self, settings: ProblemSettings, words: memoryview, vet: Callable[[Checkpoints], None]) -> None:
+    def __init__(self, settings: ProblemSettings, words: memoryview, inputs: Inputs) -> None:
         global _worker
         _worker = self
         self.settings, self.shared = settings, protocol.trial_fields(words)
-        self.vet, self.was_signalled = vet, False
+        self.provenance, self.was_signalled = Provenance(inputs, self._show_life), False
         self._pid = os.getpid()
         self._false_alarm_at = -math.inf  # the last signal that no notice followed
         self._loading_programs = _ended_programs()
         self.subject: tuple[bytes, bytes | None, str] | None = None  # id, structure and the suffix of its folder
         self.current: Trial | None = None
+        self._begun, self._begun_by_worker = 0, memoryview(mmap.mmap(-1, 8)).cast("q")  # a fork shares the second
+
+    def begin(self, id: bytes, structure: bytes | None, suffix: str = "") -> None:
+        self.subject = id, structure, suffix
+        self._begun = self._begun_by_worker[0] = self._begun + 1
+
+    @property
+    def is_left_over(self) -> bool:
+        """Whether this process is a fork from an earlier evaluation."""
+        return self._begun != self._begun_by_worker[0]
 
     def finish(self, keep: bool) -> None:
         """For one that has returned. Raises what it has caught."""
@@ -178,6 +191,9 @@ class Trials:
 
     def fail(self, error: BaseException, keep: bool) -> BaseException:
         return self._close(error, keep) or error
+
+    def _show_life(self) -> None:
+        self.shared.reports += 1
 
     def _close(self, error: BaseException | None, keep: bool) -> BaseException | None:
         current, self.current = self.current, None
@@ -200,7 +216,7 @@ class Trials:
         began = time.monotonic()
         notice_s = max(wait_s, min(NOTICE_S, NOTICE_SHARE * (began - self._false_alarm_at)))
         while not self.shared.deadline and time.monotonic() < began + (notice_s if self.was_signalled else wait_s):
-            self.shared.reports += 1  # this wait is no part of the timeout
+            self._show_life()  # this wait is no part of the timeout
             time.sleep(PROGRAM_S / 10)
         if self.was_signalled:
             self._false_alarm_at = time.monotonic()
@@ -223,14 +239,22 @@ def _ended_programs() -> resource.struct_rusage:
 def rungs() -> Rungs | None:
     """In a worker of a search that prunes."""
     root = os.environ.get(protocol.TRIALS) if _worker and _worker.settings.prune else None
-    return Rungs(Path(root, "rungs"), _worker.settings.prune_after) if _worker and root else None
+    return (
+        Rungs(Path(root, "rungs"), _worker.settings.prune_after, _worker.provenance.stamp) if _worker and root else None
+    )
 
 
 def trial() -> Trial:
     """The evaluation that is running. In a plain call of your function it is a new one each time."""
     if _worker is None or _worker.subject is None:
         return Trial(ProblemSettings(), TrialFields(), Subject(""))
+    if _worker.is_left_over:
+        raise InvalidInput(
+            "evoring.trial() was called in a process that an earlier evaluation started; "
+            "call it in the evaluation itself, and pass on `trial.dir`"
+        )
     if _worker.current is None:
         id, structure, suffix = _worker.subject
-        _worker.current = Trial(_worker.settings, _worker.shared, Subject(id.hex() + suffix, structure, _worker.vet))
+        subject = Subject(id.hex() + suffix, structure, _worker.provenance.follow)
+        _worker.current = Trial(_worker.settings, _worker.shared, subject)
     return _worker.current

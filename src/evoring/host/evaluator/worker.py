@@ -23,7 +23,6 @@ from evoring.host.evaluator.protocol import (
     RUNNING_JOB,
     URGENT,
 )
-from evoring.host.evaluator.provenance import follow
 from evoring.host.evaluator.spool import Spooler
 from evoring.host.evaluator.trial import Interrupted, Trials, note_signal
 from evoring.model.candidate import Infeasible, Origin, Problem, Pruned
@@ -70,7 +69,7 @@ class Worker:
         self._peer: int | None = None
         self._previous = 0
         self._blame = Blame()
-        self._trials = Trials(settings, channel.words, partial(follow, inputs=inputs))
+        self._trials = Trials(settings, channel.words, inputs)
         start = self._answer_until(protocol.Start)
         self._taker, self._spool, self._workers = Taker(channel, start), Spooler(start.stem), start.workers
 
@@ -144,7 +143,7 @@ class Worker:
         while reply is None:
             began, tries = time.monotonic(), tries + 1
             channel.words[RUNNING_JOB] = job
-            trials.subject = id, structure if may_prune else None, ""
+            trials.begin(id, structure if may_prune else None)
             inputs: Fingerprints = ()
             try:
                 origin = Origin(peer, self._inputs.begin(is_repeat=tries > 1), self._inputs.code)
@@ -206,7 +205,7 @@ class Worker:
         os.environ[protocol.CHECKING] = "1"
         self._channel.words[RUNNING_JOB] = CHECK_JOB
         peer = os.environ.get("EVORING_PEER", "-1").replace("-1", os.uname().nodename)
-        self._trials.subject = claimed.id, None, f".check-{peer}-{self._inputs.code}"  # no other's checkpoints will do
+        self._trials.begin(claimed.id, None, f".check-{peer}-{self._inputs.code}")  # no other's checkpoints will do
         try:
             origin = Origin(
                 body.origin.peer if body.origin else 0, self._inputs.begin(is_repeat=True), self._inputs.code

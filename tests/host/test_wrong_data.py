@@ -1,0 +1,102 @@
+"""What was made on wrong data is of no use once the data is right: neither a report nor a checkpoint."""
+
+import os
+
+import pytest
+
+from evoring.peer.ports import Evaluated
+from tests.host import test_trial
+from tests.host.support import on_uvloop, until
+from tests.host.test_changing_inputs import PROBLEM, a_pool, hold, put, through
+from tests.host.test_evaluator import collect
+from tests.host.test_trial import job
+
+REPORTING = """
+from pathlib import Path
+import evoring
+
+class Steps:
+    random = breed = print
+
+    def evaluate(self, job, parents):
+        value = float(Path("data", "value").read_text()) * job["skill"]
+        for step in range(1, 10):
+            evoring.trial().report(step, value)
+        return evoring.Result(value)
+"""
+READS = 'Path("data", "value").read_text()'
+
+
+@pytest.fixture
+def home(tmp_path):
+    (tmp_path / "data").mkdir()
+    put(tmp_path, 1)
+    hold(tmp_path)
+    return tmp_path
+
+
+async def resumed(home):
+    for step in (1, 2, 3):
+        (home / f"hold-{step}").unlink(missing_ok=True)
+    with a_pool(home) as pool:
+        pool.submit([job(waits=True)])
+        (output,) = await collect(pool, 1)
+    return output.record.fitness, output.record.open().metrics["resumed"]
+
+
+async def cut_short(home):
+    with a_pool(home) as pool:
+        pool.submit([job(waits=True)])
+        await until((home / "at-1").exists)
+    (home / "at-1").rmdir()
+
+
+@on_uvloop
+@pytest.mark.parametrize("earlier", [100, 3])
+async def test_reports_prune_only_those_with_the_same_data(home, monkeypatch, earlier):
+    monkeypatch.setattr(test_trial, "PROBLEM", REPORTING)
+    for value, skill in ((earlier, 3), (3, 2)):
+        put(home, value)
+        with test_trial.a_pool(home, prune=True, prune_after=1) as pool:
+            last = await test_trial.outcome(pool, skill=skill)
+    assert isinstance(last, Evaluated) == (earlier != 3)
+
+
+@on_uvloop
+async def test_checkpoints_are_held_to_data_that_is_opened_for_update(home):
+    (home / "sum.py").write_text(PROBLEM.replace(READS, 'open(Path("data", "value"), "r+").read()'))
+    with a_pool(home) as pool:
+        pool.submit([job(waits=True)])
+        await through(home, 5)
+    put(home, 1)
+    assert await resumed(home) == (3, 0)
+
+
+@on_uvloop
+async def test_checkpoints_are_held_to_named_data_that_another_program_reads(home):
+    (home / "sum.py").write_text(PROBLEM.replace(READS, 'os.popen("cat " + "data/value").read()'))
+    put(home, 5)
+    await cut_short(home)
+    put(home, 1)
+    assert await resumed(home) == (3, 0)
+
+
+@on_uvloop
+async def test_checkpoints_are_held_to_every_byte_of_a_large_file(home):
+    (home / "sum.py").write_text(PROBLEM.replace(READS, 'Path("data", "large").read_bytes()[300_000]'))
+    for value in (5, 1):
+        (home / "data" / "large").write_bytes(bytes(300_000) + bytes([value]) + bytes(8_000_000))
+        os.utime(home / "data" / "large", (1e9, 1e9 + value))
+        if value == 5:
+            await cut_short(home)
+    assert await resumed(home) == (3, 0)
+
+
+@on_uvloop
+async def test_a_named_file_that_another_program_rewrites_costs_the_checkpoints_once(home):
+    rewrites = 'os.system("date +%N > " + "last.txt"); saved.write_text'
+    (home / "sum.py").write_text(PROBLEM.replace("saved.write_text", rewrites))
+    (home / "last.txt").write_text("none")
+    await cut_short(home)
+    await cut_short(home)
+    assert await resumed(home) == (3, 1)
