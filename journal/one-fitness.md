@@ -77,15 +77,24 @@ It is stopped right after. A wild record is in no list until it has passed, whic
 ## What is left
 
 A machine that goes wrong while it runs, with no file changed, is found by its first wide record or within 2,000 references' worth of time. Its scores count
-until then. With evaluations over 10 minutes, or noisy ones, a difference that no hashed file shows, such as an environment variable or data that only another program finds, passes at the start. Of founders that differ in a file that `init` did not see, the first to read it is taken to be right. A run file with
-neither reference nor hash takes its fitness from whoever founds the ring.
+until then. A run file with neither reference nor hash takes its fitness from whoever founds the ring.
+
+A difference that no hashed file shows, such as an environment variable or data that only another program finds, passes in three cases:
+
+| Case | Why no test closes it |
+|---|---|
+| A noisy run | Nothing bounds the noise, so any finite set of scores is possible on a right machine. A test that catches a shift refuses right machines at some rate, and a small shift passes. Hashing the environment would refuse every cluster |
+| A slow run before its first result | There is nothing to repeat. If founders repeat each other later and disagree, only a vote could say who is right, and that was removed |
+| Evaluations over 10 minutes, on a requeued member or with `trial()` | A test costs a whole evaluation before the first result. A machine that lives for less than two would never contribute. So it is tested after its first result |
+
+Of founders that differ in a file that `init` neither saw read nor found in a folder that the problem names, the first to read it is taken to be right. The others are refused, so scores do not mix.
 
 ## When a machine is checked
 
 | When | What is evaluated again |
 |---|---|
 | A restart with the same code, data, environment and machine | Nothing |
-| A new machine or data folder | The reference, once for all evaluators. If it comes out only nearly, one of the best results too. Nothing, if an evaluation takes over 10 minutes and the hash of the code and data is the run's |
+| A new machine, environment or data folder | The reference, once for all evaluators. If it comes out only nearly, one of the best results too. In the third case above, with the run's hash, that follows the first result |
 | The code or a data file has changed, also under a running peer | The reference, and one of the peer's three best results with its parents. A newcomer fetches those from the ring |
 | A record by 3 times the usual distance from the best, or the peer's first in 4,000 results | The reference, after the record has been handed over |
 | A *wild* record: by 30 times that distance, and by as much as the best itself | The record and the reference, before the record counts. It is in the spool meanwhile |

@@ -12,4 +12,4 @@
 
 **Cost.** `history` has more rows than `status` has evaluations; `minimize`'s `history()` leaves the checks out. A machine that never joins writes no row. If the lowest member never breeds a random structure, as with a budget smaller than the ring, the reference is in the history only.
 
-**Tried and failed.** Rejected: posting the check's own result to the archive, which would list a result that no count has. Also rejected: every peer offering the reference, as they do seeds. Founders that cannot reach its owner yet would each evaluate it.
+**Tried and failed.** At first `init` kept its fixed seeds. All runs of a problem then shared a structure, and a fork evaluated it anew in place of the imported result. Each run now draws its own; so a fork whose data files depend on the structure may score its results again needlessly. Rejected: posting the check's own result to the archive, which would list a result that no count has. Also rejected: every peer offering the reference, as they do seeds. Founders that cannot reach its owner yet would each evaluate it.

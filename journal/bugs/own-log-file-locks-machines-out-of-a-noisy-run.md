@@ -11,3 +11,7 @@
 **Test.** `tests/ring/test_noisy_inputs.py`: `test_the_problems_own_log_locks_nobody_out`.
 
 **Cost.** A `stat` of each such file for each evaluation. A log is still taken for data until an evaluation has ended, unless [`init` saw it grow](log-of-an-earlier-run-keeps-a-noisy-run-from-starting.md). Data that only a script names and reads, and that is edited under a running peer, is taken for an output.
+
+## While the members restart
+
+On a loaded machine the same script refused a newcomer once more. All members were restarting, and it gave up asking for their notes after 2 s. A newcomer with another hash now waits until a member answers. The test is the last in `tests/peer/test_check_of_slow_runs.py`.

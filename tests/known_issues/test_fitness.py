@@ -1,6 +1,5 @@
 """What the check of fitness cannot see."""
 
-import os
 import subprocess
 
 import pytest
@@ -14,12 +13,12 @@ from tests.known_issues.verdict import demand, known
 from tests.peer.test_evaluator_check import evaluations
 from tests.ring import test_noisy_inputs, test_noisy_outputs
 from tests.ring.harness import PATIENCE_S, argv, evoring, until
-from tests.ring.test_noisy_inputs import boot_a_copy, join_from_a_copy, slow_ring
+from tests.ring.test_noisy_inputs import join_from_a_copy, slow_ring
 
 HANGS = 'time.sleep(600 * ("EVORING_TRIALS" in os.environ))\n        return evoring'
 
 
-@known("a noisy or very slow run compares only files")
+@known("a noisy run, or a slow one before its first result, compares only files")
 @pytest.mark.parametrize(
     "kind", [{"noisy": True, "duration_s": 30}, {"cost_s": 610, "duration_s": 1300}], ids=["noisy", "slow"]
 )
@@ -27,21 +26,6 @@ def test_a_machine_that_differs_in_no_file_is_refused(ring, kind):
     run, _ = ring(lambda peer, *_: 100 * (peer == 1), peers=1, spare=1, faults=(Join(at_s=10, victims=(1,)),), **kind)
     assert evaluations(run, 0)
     demand(not evaluations(run, 1), f"it made {evaluations(run, 1)} evaluations")
-
-
-@known("of a file that `init` did not see, the first copy to be read is taken as right")
-def test_a_right_founder_stays_though_a_wrong_one_reads_the_data_first(tmp_path, new_ring, monkeypatch):
-    ring = slow_ring(tmp_path, new_ring, monkeypatch, peers=2)
-    (gate := tmp_path / "gate").touch()
-    boot_a_copy(ring, 1, tmp_path, "data/45")
-    os.utime(tmp_path / "copy-1" / "project" / "data" / "45", (1e9, 1e9))
-    ring.boot(0, env=os.environ | {"GATE": str(gate)})
-    until(lambda: all(client.status() for client in ring.clients), "both to listen")
-    evoring("start", *ring.at)
-    until(lambda: ring.events(1, "fitness_differs") or ring.evaluations(1), "the wrong one's first result")
-    gate.unlink()
-    until(lambda: any(ring.events(peer, "fitness_differs") for peer in ring.ids), "a verdict")
-    demand(not ring.events(0, "fitness_differs"), "the right founder was refused")
 
 
 @known("what another program reads is not seen")
@@ -88,15 +72,3 @@ def test_reevaluate_without_the_folders_knows_a_rare_output(tmp_path, new_ring):
     done = subprocess.run(command, capture_output=True, text=True, timeout=PATIENCE_S)
     assert not done.returncode or "code or data" in done.stderr, done.stderr
     demand(not done.returncode, done.stderr)
-
-
-@known("a cache is taken for data until the evaluation that rebuilds it has ended")
-def test_a_cache_that_another_peer_is_rebuilding_stops_nobody(tmp_path, new_ring):
-    line = '"REBUILDS" in os.environ and (Path("file").write_text("2"), time.sleep(600)); Path("file").read_text()'
-    ring = new_ring(test_noisy_outputs.project(tmp_path / "home", line), 1)
-    ring.boot(0, env=os.environ | {"REBUILDS": "1"})
-    evoring("start", *ring.at, "--wait", 60)
-    until(lambda: (tmp_path / "home" / "file").read_text() == "2", "the new cache")
-    ring.boot(*ring.add(1))
-    until(lambda: ring.events(1, "fitness_differs") or ring.events(1, "joined"), "a verdict")
-    demand(not ring.events(1, "fitness_differs"), ring.events(1, "fitness_differs"))

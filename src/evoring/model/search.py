@@ -139,6 +139,9 @@ class Reference(Section, frozen=True, omit_defaults=True, kw_only=False):
     fitness: float = 0.0
     weights: bytes = b""  # only if the problem has `rescore`
     files: dict[str, str] = {}  # digests of `data_files` and of data outside the problem's folder
+    unread: dict[str, str] = {}  # the same, of files in folders that the problem names; they count once they are read
+    sources: dict[str, str] = {}  # the same, so that a refusal can name one
+    outputs: tuple[str, ...] = ()  # files that the user says are no inputs
 
     def record(self) -> Record | None:
         if not self.structure:

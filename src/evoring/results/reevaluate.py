@@ -16,7 +16,7 @@ from msgspec.structs import replace
 from evoring.host.evaluator.check import Passes, Repeat, Subject
 from evoring.host.evaluator.child import WorkerProcess
 from evoring.host.evaluator.devices import environment_of, within_gpus
-from evoring.host.evaluator.hashing import advice_for, hash_for
+from evoring.host.evaluator.hashing import advice_for, hash_for, which_files
 from evoring.host.evaluator.memory import recall
 from evoring.host.evaluator.pool import WorkerPool
 from evoring.host.evaluator.probe import check_identity
@@ -131,7 +131,7 @@ async def _refuse_another_fitness(run: Run, worker: Subject, leader: Candidate, 
     if not (found := await hash_for(run.reference, outputs, worker.hash)).hash:
         raise InvalidInput(f"cannot read {', '.join(sorted(set(found.data_files) - found.files.keys()))}")
     if found.hash not in run.reference.hashes:
-        raise InvalidInput(f"the problem's code or data is not the run's. {advice_for(found.hash)}")
+        raise InvalidInput(f"the problem's code or data is not the run's.{which_files(found)} {advice_for(found)}")
 
 
 async def _evaluate(pool: WorkerPool, jobs: list[Evaluate]) -> list[Output]:

@@ -2,13 +2,17 @@
 
 import asyncio
 import os
+import secrets
 import time
 from contextlib import suppress
+from itertools import chain
 
 from msgspec.structs import replace
 
 from evoring.host.evaluator.check import TRIES
-from evoring.host.evaluator.contents import State, state_of
+from evoring.host.evaluator.contents import State, file_digest, state_of
+from evoring.host.evaluator.hashing import Digests
+from evoring.host.evaluator.inputs import LATE_FILES, portable_name
 from evoring.host.evaluator.pool import WorkerPool
 from evoring.host.evaluator.protocol import OUTPUT, Hash, Hashed
 from evoring.host.resources import peak_memory
@@ -20,6 +24,8 @@ from evoring.results.trial import do, one_evaluator
 STRUCTURES = 5
 QUICK_S = 0.5  # after which one result will do
 WEIGHTS_BYTES = 256_000
+UNREAD_S = 5.0
+UNREAD_BYTES = 10**9
 
 
 def with_reference(run: Run) -> Run:
@@ -37,14 +43,15 @@ async def _with_reference(run: Run) -> Run:
             hashed = await pool.first_worker.hash(Hash(None))
         elif written := {name for name, state in _states(run.problem, hashed).items() if state != before[name]}:
             hashed = await _without(written, run.problem, hashed)
+        unread = _unread(run.problem, hashed) if is_slow or run.problem.noisy else {}
         if not (results := [each for each in outputs if isinstance(each, Evaluated)]):
             # A problem that only fails has yet to be mended, so its hash is the run's only if nothing else can be.
             is_sound = is_slow or run.problem.noisy or any(getattr(each, "infeasible", False) for each in outputs)
-            return replace(run, reference=_reference(hashed, SLOW_REFERENCE_S * is_slow)) if is_sound else run
+            return replace(run, reference=_reference(hashed, unread, SLOW_REFERENCE_S * is_slow)) if is_sound else run
         # The median, since the reference also gives the tolerance its scale.
         result = sorted(results, key=lambda each: abs(each.record.fitness))[len(results) // 2]
         run = replace(run, candidate_bytes=len(result.record.body), evaluator_bytes=peak_memory(process.pid))
-    reference, body = _reference(hashed, result.seconds), result.record.open()
+    reference, body = _reference(hashed, unread, result.seconds), result.record.open()
     weights = body.weights if process.loaded.rescores else b""
     if not run.problem.noisy and await _repeats(run.problem, result) and len(weights) <= WEIGHTS_BYTES:
         structure = body.structure.decode()
@@ -64,21 +71,39 @@ async def _without(written: set[str], settings: ProblemSettings, hashed: Hashed)
         return replace(await pool.first_worker.hash(Hash(data_files, (), files)), files=files)
 
 
-def _reference(hashed: Hashed, seconds: float) -> Reference:
-    return Reference((hashed.hash,), hashed.data_files, seconds, files=hashed.files)
+def _unread(settings: ProblemSettings, hashed: Hashed) -> Digests:
+    """As many as can be read in a moment. Without them, whichever founder reads a file first would be right."""
+    home, deadline = os.path.realpath(settings.directory), time.monotonic() + UNREAD_S
+    found: Digests = {}
+    for folder, others, names in chain.from_iterable(os.walk(os.path.join(home, each)) for each in hashed.folders):
+        others[:] = sorted(each for each in others if not each.startswith((".", "__")))
+        for path in (os.path.join(folder, name) for name in sorted(names)):
+            if len(found) >= LATE_FILES or time.monotonic() > deadline:
+                return found
+            name, state = portable_name(os.path.abspath(path), home), state_of(path)
+            if state and state[0] <= UNREAD_BYTES and name not in hashed.files and name.isprintable():
+                with suppress(OSError):
+                    found[name] = file_digest(path).hex()
+    return found
+
+
+def _reference(hashed: Hashed, unread: Digests, seconds: float) -> Reference:
+    return Reference(
+        (hashed.hash,), hashed.data_files, seconds, files=hashed.files, unread=unread, sources=hashed.sources
+    )
 
 
 async def _some_outputs(pool: WorkerPool) -> tuple[list[Output], bool]:
-    """Of random structures, and whether the time ran out."""
+    """Of random structures, and whether the time ran out. They are new, as the search evaluates the reference too."""
     outputs: list[Output] = []
     began = time.monotonic()
     with suppress(TimeoutError):
         async with asyncio.timeout(SLOW_REFERENCE_S):
-            for seed in range(STRUCTURES):
+            for number in range(STRUCTURES):
                 if any(isinstance(each, Evaluated) for each in outputs) and time.monotonic() - began > QUICK_S:
                     break
-                if isinstance(child := await do(pool, Breed(2 * seed, seed, ())), Bred):
-                    outputs.append(await do(pool, Evaluate(2 * seed + 1, child.id, child.structure, (), urgent=True)))
+                if isinstance(child := await do(pool, Breed(2 * number, secrets.randbits(63), ())), Bred):
+                    outputs.append(await do(pool, Evaluate(2 * number + 1, child.id, child.structure, (), urgent=True)))
         return outputs, False
     return outputs, True
 

@@ -25,7 +25,7 @@ from typing import NoReturn, Protocol
 
 import msgspec
 
-from evoring.host.evaluator.hashing import Digests, advice_for, announce, hash_for, with_news
+from evoring.host.evaluator.hashing import Digests, advice_for, announce, hash_for, known_files, which_files, with_news
 from evoring.host.evaluator.inputs import LATE_FILES, Fingerprints, changed, is_torn, last_states
 from evoring.host.evaluator.margins import Margins
 from evoring.host.evaluator.problem import ANY_SCORE, is_close
@@ -41,7 +41,7 @@ HASHES = 16
 LONGEST_PAUSE_S = 30.0
 LARGEST_SCALE = 1.0  # a typical fitness may be a penalty, or a million times a good one
 ROUNDING_SCALE = 0.01  # of a typical fitness; the default tolerance makes that 8 steps of a float32
-AFFORDABLE_S = 600.0  # a newcomer with the run's hash repeats no longer evaluation
+AFFORDABLE_S = 600.0  # see `_can_wait`
 RECHECK_SHARE = 0.0005  # of the time spent on evaluations
 RECHECK_AFTER_S = 30.0  # of evaluations, at the least
 SAVE_EVERY_S = 10.0
@@ -102,7 +102,7 @@ class Check:
         self.pass_on: Callable[[Failed | Held], None] = lambda output: None  # the pool's way to the peer
         self._passes, self._samples = kept
         self._began_as = self._passes.standing
-        self.network = Exchange(network, seeds, lambda: (self._passes.hashes, self._passes.files, self._samples))
+        self.network = Exchange(network, seeds, self._told)
         self._problem, self._sign, self._run = run.problem, run.problem.sign, run.reference
         self._reference = run.reference.record()
         self._is_slow = run.reference.seconds >= SLOW_REFERENCE_S
@@ -120,6 +120,8 @@ class Check:
         self._latest: list[Sample] = []  # a noisy problem has no other to show that it evaluates
         self._noise_sought_at = math.inf  # the size of the best then
         self._compared: Digests = {}  # files that have been read here, and were the run's
+        self._unsettled: Digests = {}  # told before they are noted, or two first readers would each keep their own
+        self._hashed = Hashed("", ())  # the last
         self._confirmed = 0
         self._unchecked_s = 0.0
         self._saved_at, self._is_saved = -math.inf, True
@@ -150,7 +152,7 @@ class Check:
                 if not self.trusts(inputs):
                     inputs = await self._examine(worker, inputs)
         if self._notes_files:
-            await announce(self._run.files | self._passes.files, worker.hash)
+            await announce(self._run, self._passes.files, worker.hash)
         if self._notes_files and not set(inputs) <= set(self._passes.fingerprints):
             async with self._turn:
                 if not await self._has_the_rings_files(worker):
@@ -187,7 +189,7 @@ class Check:
             self._confirmed += 1
         return found[-1].record if found and not found[-1].agrees else record
 
-    def note(self, result: Evaluated, parents: Sample) -> bool:
+    def note(self, result: Evaluated, parents: Sample, is_resumable: bool = False) -> bool:
         """For every result that is handed over. Whether it is time for `recheck`."""
         self._latest = [(result.record, *parents)]
         if self._problem.noisy:
@@ -198,6 +200,7 @@ class Check:
         if self._margins.note(record.fitness * self._sign):
             self._unchecked_s = math.inf
         had_enough = self._samples.are_enough
+        self._samples.are_resumable |= is_resumable
         self._is_saved &= result.is_loser or not self._samples.add((record, *parents), self._sign, result.seconds)
         if not self._is_saved and (not had_enough or self._now() - self._saved_at > SAVE_EVERY_S):
             self.save()
@@ -251,22 +254,24 @@ class Check:
         has_new_data = changed(inputs[1:], passes.fingerprints) and inputs[0] in passes.fingerprints
         hash, hashes, inputs = found.hash, passes.hashes, found.inputs or inputs
         is_same = self._is_known(hash) and not has_new_data
-        is_new_and_can_pay = not passes.hashes and 0 < self._samples.seconds < AFFORDABLE_S
+        is_new = inputs[0] not in passes.fingerprints and self._samples.seconds > 0
         if self._problem.noisy:
             if self._run.hashes and hash not in self._run.hashes:
-                await self._refuse_hash(hash, "noisy scores cannot show")
-        elif self._is_doubted or is_new_and_can_pay or not (is_same and self._is_slow):
+                await self._refuse_hash("noisy scores cannot show")
+        elif self._is_doubted or (is_new and self._can_wait()) or not (is_same and self._is_slow):
             self._log("fitness_checking")
             inputs = await self._test(worker, hash, is_same) or inputs
             if not self._typical() and not self._is_known(hash):
                 was_running = self.has_passed.is_set() or self._is_doubted
                 if was_running and self._run.hashes and hash not in self._run.hashes:
-                    await self._refuse_hash(hash, "there is no result yet to show")
+                    await self._refuse_hash("there is no result yet to show")
                 hashes = ()  # the run's fitness begins here, and may not be theirs
                 self._passes = Passes()
+        elif is_new:
+            self._unchecked_s = math.inf
         hashes = (*(each for each in hashes if each != hash), hash)[-HASHES:]
         self._passes, self._is_doubted = Passes(self._passes.fingerprints, hashes, files=self._passes.files), False
-        self._note_files(found.files)
+        self.note_files(found.files)
         self._accept(inputs)
         self._log("fitness_verified", id=next((each[0].id.hex() for each in self._typical()), ""), hash=hash)
         return inputs
@@ -283,6 +288,16 @@ class Check:
         scale = max(self._scale, ROUNDING_SCALE * self._typical_size * is_same)
         return await self._reproduce(worker, self._samples.best, scale=scale) or inputs
 
+    def _told(self) -> tuple[tuple[str, ...], Digests, Samples]:
+        return self._passes.hashes, self._unsettled | self._passes.files, self._samples
+
+    def _can_wait(self) -> bool:
+        """For a test of a machine with the run's hash. Otherwise that follows its first result.
+
+        One that is requeued, or that lives for less than an evaluation, could spend all its time on tests.
+        """
+        return self._samples.seconds < AFFORDABLE_S or not (self._passes.hashes or self._samples.are_resumable)
+
     def _is_known(self, hash: str) -> bool:
         return bool(hash) and hash in (self._passes.hashes or self._run.hashes)
 
@@ -295,27 +310,28 @@ class Check:
         size = abs(self._own.best[0][0].fitness) if self._own.best else math.inf
         return 2 * size < self._noise_sought_at and self._hides_a_difference(size)
 
-    def _note_files(self, seen: Digests) -> None:
+    def note_files(self, seen: Digests) -> None:
         if self._notes_files:
             self._passes = msgspec.structs.replace(self._passes, files=with_news(self._run, self._passes.files, seen))
         self._keep(self._passes)
 
     async def _has_the_rings_files(self, worker: Subject) -> bool:
         """Notes those that an evaluation has read for the first time. Founders could not compare them before."""
-        known = self._run.files | self._passes.files
+        known = known_files(self._run, self._passes.files)
         outputs = {name: each for name, each in known.items() if each == OUTPUT}
         seen = (await worker.hash(Hash((), given=self._compared | outputs))).files
+        self._unsettled |= seen
         within_s = SURVEY_S if self._passes.files else PATIENCE_S
         for answer in await self.network.survey(within_s) if seen.keys() - known else ():
-            self._note_files(answer.files)
-        self._note_files(seen)
-        known = self._run.files | self._passes.files
+            self.note_files(answer.files)
+        self.note_files(seen)
+        known = known_files(self._run, self._passes.files)
         self._compared |= {name: each for name, each in seen.items() if known[name] in (each, OUTPUT)}
         return seen.keys() <= self._compared.keys()
 
     async def _hash(self, worker: Subject) -> Hashed:
         for failures in itertools.count(1):
-            found = await hash_for(self._run, self._passes.files, worker.hash)
+            found = self._hashed = await hash_for(self._run, self._passes.files, worker.hash, self._notes_files)
             if found.hash or not self._problem.noisy:
                 break
             missing = [name for name in found.data_files if name not in found.files]
@@ -333,7 +349,7 @@ class Check:
         while exchange.seeds:
             asked_at, answers = self._now(), await exchange.survey(SURVEY_S + min(self._now() - began, 10) / 2)
             for answer in answers if self._notes_files else ():
-                self._note_files(answer.files)
+                self.note_files(answer.files)
             holders = [answer.asked for answer in answers if answer.has_samples]
             if holders and (samples := await exchange.fetch(holders[-1])):
                 if len(samples.first) > len(self._samples.first):
@@ -346,7 +362,7 @@ class Check:
                 is_futile = all_answer and waited_s > FOUNDERS_PATIENCE_S and passed.isdisjoint(self._run.hashes)
                 gives_up = is_futile or hash in passed
             else:
-                has_proof = self._reference is not None or (is_same and self._notes_files)
+                has_proof = self._reference is not None or (self._notes_files and self._is_known(hash))
                 is_futile = waited_s > PATIENCE_S and (has_proof or not self._is_applicant)
                 gives_up = is_futile or bool(passed) or all_answer
             if gives_up and not holders:
@@ -415,15 +431,16 @@ class Check:
                 self.complain(output)
                 await asyncio.sleep(min(next(failures) ** 2 / 2, LONGEST_PAUSE_S))
 
-    async def _refuse_hash(self, hash: str, why: str) -> NoReturn:
-        await self._refuse(f"its code or data has changed, and {why} whether that matters", advice_for(hash))
+    async def _refuse_hash(self, why: str) -> NoReturn:
+        await self._refuse(f"its code or data has changed, and {why} whether that matters", advice_for(self._hashed))
 
     async def _refuse(self, finding: str, advice: str = ADVICE) -> NoReturn:
         """Never ends, and so keeps the turn from every other worker."""
-        self.refusal, self._is_doubted, self._is_saved = f"{DIFFERS}: {finding}. {advice}", True, True
+        message = f"{DIFFERS}: {finding}.{which_files(self._hashed)}".removesuffix(".")
+        self.refusal, self._is_doubted, self._is_saved = f"{message}. {advice}", True, True
         self._stand(Standing.REFUSED)
-        self._log("fitness_differs", message=f"{DIFFERS}: {finding}")
-        self.pass_on(Failed(COMPLAINT, f"{DIFFERS}: {finding}", "", 0.0))
+        self._log("fitness_differs", message=message)
+        self.pass_on(Failed(COMPLAINT, message, "", 0.0))
         self._refused.set()
         while True:
             await asyncio.sleep(3600)

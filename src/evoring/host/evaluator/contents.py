@@ -1,4 +1,7 @@
-"""Digests of a problem's files that are the same on every machine, and the files that its source names."""
+"""Digests of a problem's files that are the same on every machine, and the files that its source names.
+
+A *listing*, such as `data/*.csv`, stands for a file that holds the names of those files.
+"""
 
 import hashlib
 import importlib.util
@@ -7,6 +10,7 @@ import os
 import re
 import stat
 import tokenize
+import zlib
 from collections.abc import Iterable, Iterator
 from contextlib import suppress
 
@@ -27,7 +31,24 @@ def state_of(path: str) -> State | None:
     with suppress(OSError):
         if stat.S_ISREG((found := os.stat(path)).st_mode):
             return found.st_size, found.st_mtime_ns
-    return None
+    return (len(names), -zlib.crc32(names)) if (names := _listed(path)) else None
+
+
+def listing_of(path: str) -> str:
+    return os.path.join(os.path.dirname(path), "*" + os.path.splitext(path)[1])
+
+
+def opened(path: str) -> io.BufferedIOBase:
+    return io.BytesIO(names) if (names := _listed(path)) else open(Unwatched(path), "rb")
+
+
+def _listed(path: str) -> bytes:
+    if "*" in path and path == listing_of(path):
+        folder, suffix = os.path.dirname(path), os.path.splitext(path)[1]
+        with suppress(OSError), os.scandir(Unwatched(folder)) as entries:
+            files = (each.name for each in entries if os.path.splitext(each.name)[1] == suffix and each.is_file())
+            return os.fsencode("/".join(sorted(name for name in files if not name.startswith("."))))
+    return b""
 
 
 def digest(value: object, size: int = FINGERPRINT_BYTES // 2) -> bytes:
@@ -39,7 +60,7 @@ def source_digest(source: bytes) -> bytes:
 
 
 def file_digest(path: str) -> bytes:
-    with open(Unwatched(path), "rb") as file:
+    with opened(path) as file:
         return source_digest(file.read()) if path.endswith(".py") else hashlib.file_digest(file, "sha256").digest()
 
 
@@ -51,6 +72,11 @@ def read(path: str) -> bytes:
 
 def quoted_files(text: bytes) -> Iterator[str]:
     return existing(name.decode() for name in _QUOTED.findall(text))
+
+
+def quoted_folders(text: bytes) -> Iterator[str]:
+    names = (name.decode() for name in dict.fromkeys(_QUOTED.findall(text)) if name.strip(b"./"))
+    return map(os.path.abspath, filter(os.path.isdir, names))
 
 
 def existing(names: Iterable[str]) -> Iterator[str]:

@@ -4,6 +4,7 @@ A *fingerprint* is 8 bytes: 4 name an input, and 4 its state. The first stands f
 every file that was read while the problem loaded. The others are for files that it first read later, and for
 those that its source or its options name, since what native code opens is not seen. A change only ever leads to a
 check, so a needless one costs an evaluation or two. A file that changed under one evaluation has two fingerprints.
+If it reads from a folder that it has listed, the names of the files of that kind are an input too.
 
 The *hash* is of contents, so it is the same on every machine that has the same code, comments apart, and the same data.
 """
@@ -11,6 +12,7 @@ The *hash* is of contents, so it is the same on every machine that has the same 
 import importlib.util
 import math
 import os
+import re
 import sys
 import time
 from collections import Counter
@@ -21,15 +23,18 @@ from pathlib import Path
 from typing import NamedTuple
 
 from evoring.host.evaluator import contents
-from evoring.host.evaluator.contents import State, digest, state_of
+from evoring.host.evaluator.contents import State, digest, listing_of, state_of
 from evoring.host.evaluator.protocol import OUTPUT, SCRATCH_PREFIX, TRIALS, Hash, Hashed
 from evoring.host.evaluator.scripts import SUFFIXES, scripts_of
+from evoring.host.evaluator.watched import Watched
 from evoring.model.record import SETUP
 from evoring.model.search import ProblemSettings
 
 LATE_FILES = 1000
 RESTLESS_AFTER = 4  # tries of one job under which a file changes; then a program of theirs writes it
 FILE_EVENTS = ("open", "os.rename")  # of audit hooks
+FOLDER_EVENTS = ("os.listdir", "os.scandir")
+LOOKS = 2  # the first evaluations of a worker, which show the named files that it writes
 FILE_CLOCK_S = 0.01  # by which the times of files lag
 _VOLATILE = (  # differ from one launch to the next
     "EVORING_PEER", "EVORING_SLOT", "EVORING_TRIALS", "CUDA_VISIBLE",
@@ -39,7 +44,9 @@ _VOLATILE = (  # differ from one launch to the next
 _PYTHON = tuple(os.path.join(prefix, "") for prefix in (sys.prefix, sys.base_prefix))
 _OURS = os.path.join(Path(__file__).parents[2], "")  # an upgrade is no change to the problem
 _OUTPUT = b"\xff" * len(SETUP)  # the state of a file that the problem names or reads, but also writes
-_SYSTEM = ("/proc/", "/sys/", "/dev/")
+_SYSTEM = re.compile("/proc/|/sys/|/dev/(?!shm/)|/dev/shm/evoring")
+_HIDDEN = re.compile(r"/(\.[^/]*)(?=/([^/]*)|$)")  # with what follows it
+_TEMPORARY = ("/tmp", "/var/tmp", "/dev/shm")
 _MACHINES = ("/etc/", "/usr/", "/lib/", "/run/", *_PYTHON, _OURS)  # may differ where the fitness does not
 
 Fingerprints = tuple[bytes, ...]
@@ -70,9 +77,9 @@ def is_torn(inputs: Fingerprints) -> bool:
     return len(last_states(inputs)) < len(inputs)
 
 
-def portable_name(path: str) -> str:
+def portable_name(path: str, home: str = os.curdir) -> str:
     """A file in or near the problem's folder moves with it."""
-    near = os.path.relpath(path)
+    near = os.path.relpath(path, home)
     return path if near.startswith("../../../") else near
 
 
@@ -108,7 +115,16 @@ class Inputs:
         self._scripts: set[str] = set()  # which another process reads
         self._data: dict[str, State] = {}  # as first read
         self._named: dict[str, State | None] = {}  # that Python has not opened; see `_look_at_named`
-        self._looks_left: dict[str, int] = {}  # at those that the problem's own source names
+        self._named_by_source: set[str] = set()
+        self._looks = 0
+        self._watched = Watched()
+        self._listed: dict[str, set[str]] = {}  # by folder: its listings that have been noted since
+        self._text = ""  # of the source and the options
+        self._folders: tuple[str, ...] = ()
+        self._loaded: dict[str, State] = {}
+        self._stale_sources: list[str] = []
+        self._unread: set[str] = set()
+        self.on_output: Callable[[str], None] = lambda name: None  # for one that the run takes for an input
         self._only_named: set[str] = set()  # any of which may be another program's log
         self._updated: dict[str, State | None] = {}  # as they were when first opened for update
         self._made: set[str] = set()  # by earlier evaluations
@@ -139,7 +155,14 @@ class Inputs:
         indirect = _quoted_data(map(contents.read, scripts))
         for path in (quoted | indirect) - scripts - files.keys() - written:
             self._named[path] = state_of(path)
-        self._looks_left, self._only_named = dict.fromkeys(quoted, 2), set(self._named)
+        self._named_by_source, self._only_named = quoted, set(self._named)
+        self._text = (text := b"".join([options, *users.values()])).decode(errors="replace")
+        folders = contents.quoted_folders(b"".join([text, *map(contents.read, scripts)]))
+        folders = (each for each in folders if each not in _TEMPORARY and not _SYSTEM.match(each + "/"))
+        self._folders = tuple(portable_name(each) for each in folders if self._is_data(each + "/"))
+        self._loaded = {path: files[path] for path in own if path not in sources}
+        self._stale_sources = [path for path in users if state_of(path) != files[path]]
+        self._watched.add_those_held_open(each for each in self._loaded.items() if self._is_data(each[0]))
         for path in sorted((quoted | indirect | scripts) - written):
             if path in files:
                 self._data[path] = files[path]
@@ -161,9 +184,22 @@ class Inputs:
     def outputs(self) -> set[str]:
         return set(map(portable_name, filter(self._is_data, self._outputs)))
 
+    @property
+    def is_unsettled(self) -> bool:
+        """Whether the last evaluation must be made again, to tell an edit from an output; see `watched`."""
+        return bool(self._watched.suspects)
+
+    def stale(self, request: Hash) -> str | None:
+        """One of those files that is no longer as it was loaded, so that its digest says nothing of this worker."""
+        paths = {os.path.abspath(name) for name in (*(request.data_files or ()), *(request.others or ()))}
+        paths -= self._outputs.union(map(os.path.abspath, request.given))
+        stale = (path for path in paths & self._loaded.keys() if state_of(path) != self._loaded[path])
+        return next(map(portable_name, [*self._stale_sources, *stale]), None)
+
     def hash(self, request: Hash) -> Hashed:
         """This reads all the data, so it is asked for only if a fingerprint is new."""
         self._expected.update(map(os.path.abspath, request.others or ()))
+        self._unread.update(map(os.path.abspath, request.unread))
         now = {path: state_of(path) for path in self._data}
         read = [path for path in now.keys() - self._outputs if self._is_data(path) and now[path] == self._data[path]]
         names = sorted(map(portable_name, read))
@@ -178,6 +214,8 @@ class Inputs:
             data_files,
             files | dict.fromkeys(self.outputs(), OUTPUT),
             (self._setup, *states, *(self._fingerprints[path] for path in self._outputs & self._fingerprints.keys())),
+            {portable_name(path): each.hex() for path, each in self._sources.items() if path.isprintable()},
+            self._folders,
         )
 
     def begin(self, is_repeat: bool) -> float:
@@ -192,17 +230,22 @@ class Inputs:
         """After an evaluation."""
         self._look_at_scripts()
         self._look_at_updated()
+        if self._watched and self.began < math.inf:
+            self._look_at_watched()
         if self._named and self.began < math.inf:
             self._look_at_named()
         if not (self._opened or self._written):
             return self._latest
-        torn, self._torn = self._torn, {}
+        torn, self._torn, new = self._torn, {}, {}
         for path, state in (opened := self._take()).items():
             first = torn.get(path, state)
             if self._is_input(path, first):
-                self._data.setdefault(path, first)
+                if path not in self._data:
+                    self._data[path] = new[path] = first
                 if self._late.get(path) != state:
                     self._late[path], self._fingerprints[path] = state, _fingerprint(path, state)
+        if new:
+            self._watched.add_those_held_open(each for each in new.items() if self._is_data(each[0]))
         torn = {path: first for path, first in torn.items() if path in opened and path in self._late}
         self._tears.update(torn.keys())
         self._outputs |= {path for path, count in self._tears.items() if count >= RESTLESS_AFTER}
@@ -216,9 +259,10 @@ class Inputs:
         return path in self._late or (is_old and not path.startswith(_PYTHON) and len(self._late) < LATE_FILES)
 
     def _is_data(self, path: str) -> bool:
-        """Whether every machine must have the same. Hidden folders hold settings and caches."""
+        """Whether every machine must have the same. Hidden folders hold settings and caches, unless it names them."""
         is_inside = path.startswith(os.path.join(os.getcwd(), "")) and not path.startswith((_OURS, *_PYTHON))
-        is_shared = is_inside or not (path.startswith(_MACHINES) or "/." in path)
+        is_hidden = any(part not in self._text for parts in _HIDDEN.findall(path) for part in parts)
+        is_shared = is_inside or not (path.startswith(_MACHINES) or is_hidden)
         return is_shared and path not in self._sources and path.isprintable()
 
     def _digest(self, name: str) -> str:
@@ -233,18 +277,28 @@ class Inputs:
             self._note(path, writes=False)
 
     def _look_at_named(self) -> None:
-        """What another program writes is not seen either. So a named file that changes is taken for an output.
+        """What another program writes is not seen either. So a named file that changes at first is an output.
 
-        One that the problem's own source names is more likely data, unless both of the first evaluations change it.
+        One that the problem's own source names is more likely data, unless all of the first evaluations change it.
         """
+        self._looks += 1
         for path, state in tuple(self._named.items()):
-            now, left = state_of(path), self._looks_left.get(path, 0)
-            if now != state and left <= 1:
+            now, is_own = state_of(path), path in self._named_by_source
+            if now != state and is_own and self._looks < LOOKS:
+                self._named[path] = now
+            elif now != state:
                 self._note(path, writes=True)
-            if now != state and left > 1:
-                self._named[path], self._looks_left[path] = now, left - 1
-            elif now != state or left:
                 self._named.pop(path, None)
+            elif (is_own or self._looks >= LOOKS) and (self._watched.add(path, now) or is_own):
+                self._named.pop(path, None)
+
+    def _look_at_watched(self) -> None:
+        edited, outputs = self._watched.look()
+        for path, before in edited.items():
+            self._torn.setdefault(path, before)
+            self._note(path, writes=False)
+        for path in outputs:
+            self._note(path, writes=True)
 
     def _look_at_updated(self) -> None:
         for path, state in tuple(self._updated.items()):
@@ -274,12 +328,32 @@ class Inputs:
                 ):
                     self._updated.setdefault(path, state_of(path))
                 self._note(path, use[1] and not is_update)
+                self._note_listing(path, use[1] and not is_update)
+        elif event in FOLDER_EVENTS and not sys._getframe(1).f_code.co_filename.startswith("<frozen importlib"):
+            folder, _ = file_use("open", (arguments[0], None, os.O_RDONLY)) or (None, None)
+            if folder and (folder in self._listed or len(self._listed) < LATE_FILES):
+                self._listed[folder] = set()
+
+    def _note_listing(self, path: str, writes: bool) -> None:
+        """Not of the problem's own folder, where people keep other things too."""
+        noted = self._listed.get(folder := os.path.dirname(path))
+        if writes:
+            self._note(listing_of(path), writes=True)
+        elif noted is not None and (listing := listing_of(path)) not in noted and not path.endswith(SUFFIXES):
+            state = self._opened.get(path)
+            if state and self._is_input(path, state) and self._is_data(path) and folder != os.getcwd():
+                noted.add(listing)
+                self._note(listing, writes=False)
 
     def _note(self, path: str, writes: bool) -> None:
         if writes:
+            if path not in self._outputs and (path in self._expected or path in self._unread):
+                self._outputs.add(path)
+                self.on_output(portable_name(path))
+            self._watched.forget(path)
             self._written.add(path)
             self._tell(path, None)
-        elif not path.startswith(_SYSTEM) and (state := state_of(path)) and (before := self._opened.get(path)) != state:
+        elif not _SYSTEM.match(path) and (state := state_of(path)) and (before := self._opened.get(path)) != state:
             self._opened[path] = state
             if before:
                 self._torn.setdefault(path, before)
@@ -297,7 +371,7 @@ class Inputs:
         if state is None or path in self._outputs:
             return Use(path, None, False)
         if is_named:
-            return Use(path, now, True) if path in self._looks_left and (now := state_of(path)) else None
+            return Use(path, now, True) if path in self._named_by_source and (now := state_of(path)) else None
         return Use(path, state, path in self._updated)
 
 

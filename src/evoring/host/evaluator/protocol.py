@@ -109,6 +109,8 @@ class Hash(Message, frozen=True):
     data_files: tuple[str, ...] | None  # None: those that the worker has seen in the problem's folder
     others: tuple[str, ...] | None = None  # whose digests are wanted too; None: all that the worker has seen
     given: dict[str, str] = {}  # digests to take instead of reading those files
+    as_loaded: bool = False  # a worker that has yet to start ends if it has loaded other states of them
+    unread: tuple[str, ...] = ()  # files that may turn out to be inputs
 
 
 class Resume(Message, frozen=True):
@@ -150,6 +152,15 @@ class Hashed(Message, frozen=True):
     data_files: tuple[str, ...]
     files: dict[str, str] = {}  # digests, by name: of those asked for that exist, and of outputs
     inputs: tuple[bytes, ...] = ()  # as they are now
+    sources: dict[str, str] = {}  # digests, by name
+    folders: tuple[str, ...] = ()  # that the problem names
+    differing: tuple[str, ...] = ()  # from the run's; the peer fills it in
+
+
+class Wrote(Message, frozen=True):
+    """A file that the run takes for an input. It is told at once, as others may meet the change before the job ends."""
+
+    name: str
 
 
 class Raised(Message, frozen=True):
@@ -165,7 +176,7 @@ class Raised(Message, frozen=True):
 
 
 Request = Load | Start | Reproduce | Invent | Hash | Resume
-Reply = Loaded | Child | Scored | Raised | Doubted | Hashed
+Reply = Loaded | Child | Scored | Raised | Doubted | Hashed | Wrote
 
 decode_request = msgspec.msgpack.Decoder[Request](Request).decode
 decode_reply = msgspec.msgpack.Decoder[Reply](Reply).decode

@@ -13,7 +13,7 @@ from contextlib import suppress
 import msgspec
 
 from evoring.host.evaluator.checkpoints import Checkpoints
-from evoring.host.evaluator.contents import State, Unwatched, digest, state_of
+from evoring.host.evaluator.contents import State, digest, opened, state_of
 from evoring.host.evaluator.inputs import LATE_FILES, Inputs, Use, portable_name
 from evoring.host.evaluator.rungs import Stamp
 
@@ -82,7 +82,7 @@ class Provenance:
         """Of its first bytes. Empty if the file is no longer in that state."""
         if (key := (name, state, size)) not in self._digests and state_of(name) == state:
             found = hashlib.sha256()
-            with suppress(OSError), open(Unwatched(name), "rb") as file:
+            with suppress(OSError), opened(name) as file:
                 for offset in range(0, size, PIECE_BYTES):
                     found.update(file.read(min(PIECE_BYTES, size - offset)))
                     self._is_alive()

@@ -30,6 +30,7 @@ class Samples(msgspec.Struct, array_like=True):
     first: list[Sample] = []  # typical of the run
     best: list[Sample] = []  # best first
     seconds: float = 0.0  # that the first took
+    are_resumable: bool = False  # evaluations use `trial()`, and so may outlast their machines
 
     @property
     def are_enough(self) -> bool:

@@ -216,6 +216,9 @@ class Slot:
                 self._on_result(Evaluated(reply.job, reply.record, reply.seconds, reply.is_loser))
             elif isinstance(reply, protocol.Loaded):
                 self._on_loaded(reply)
+            elif isinstance(reply, protocol.Wrote):
+                if self._check:
+                    self._check.note_files({reply.name: protocol.OUTPUT})
             elif isinstance(reply, protocol.Doubted):
                 if self._replacing is None:
                     self._spawn(self._confirm(reply.result) if reply.result else self._judge(reply.inputs))
@@ -265,7 +268,12 @@ class Slot:
 
     def _on_result(self, result: Evaluated) -> None:
         job = self._finish(result)
-        if job and self._check and self._check.note(result, job.parents) and self.is_ready:
+        if (
+            job
+            and self._check
+            and self._check.note(result, job.parents, self._process.trial.has_folders)
+            and self.is_ready
+        ):
             self._spawn(self._check.recheck(self))
 
     def _finish(self, output: Output) -> Job | None:

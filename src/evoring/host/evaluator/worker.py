@@ -4,6 +4,7 @@ import gc
 import os
 import signal
 import sys
+import threading
 import time
 from functools import partial
 from typing import NoReturn, TypeVar
@@ -69,8 +70,10 @@ class Worker:
         self._peer: int | None = None
         self._previous = 0
         self._blame = Blame()
+        self._has_started, inputs.on_output = False, self._tell_output
         self._trials = Trials(settings, channel.words, inputs)
         start = self._answer_until(protocol.Start)
+        self._has_started = True
         self._taker, self._spool, self._workers = Taker(channel, start), Spooler(start.stem), start.workers
 
     def work(self) -> None:
@@ -107,11 +110,23 @@ class Worker:
 
     def _answer(self, request: protocol.Request) -> None:
         if isinstance(request, protocol.Hash):
-            self._channel.tell(self._inputs.hash(request))
+            self._channel.tell(self._hash(request))
         elif isinstance(request, protocol.Reproduce):
             self._channel.tell(self._reproduce(*request.sample, scale=request.scale))
         elif isinstance(request, protocol.Invent):
             self._channel.tell(self._child(CHECK_JOB, request.seed, []))
+
+    def _hash(self, request: protocol.Hash) -> protocol.Hashed | protocol.Raised:
+        hashed = self._inputs.hash(request)
+        if request.as_loaded and not self._has_started and (name := self._inputs.stale(request)):
+            return protocol.Raised(NO_JOB, f"{name} changed while it was loaded", "", 0.0)
+        return hashed
+
+    def _tell_output(self, name: str) -> None:
+        """Only from user code in this thread, since any other may find the channel in use."""
+        is_ours = threading.current_thread() is threading.main_thread() and not self._channel.is_fork
+        if is_ours and self._channel.words[RUNNING_JOB] != NO_JOB:
+            self._channel.tell(protocol.Wrote(name))
 
     def _breed(self, order: protocol.BreedOrder) -> None:
         """The children share one write. A crash may lose them, but their seeds give them again."""
@@ -150,18 +165,20 @@ class Worker:
                 record = problem.evaluate(self._problem, id, structure, parents, origin, self._sign, bar)
                 inputs = self._inputs.fingerprints()
                 if trials.current or trials.was_signalled:
-                    trials.finish(keep=inputs == self._passed_inputs)
+                    trials.finish(keep=self._has_passed(inputs))
             except BaseException as error:
                 inputs = inputs or self._inputs.fingerprints()
                 # A second try that resumed behind the step that failed would give a fitness where there is none.
-                keep = isinstance(error, Pruned) and inputs == self._passed_inputs
+                keep = isinstance(error, Pruned) and self._has_passed(inputs)
                 keep = keep or self._blame.may_keep_checkpoints(id, error)
                 reply = self._blame.judge(id, error, _raised(job, trials.fail(error, keep), began, self._previous))
             trials.subject = None
             channel.words[RUNNING_JOB] = NO_JOB
             if channel.is_fork:
                 os._exit(1)
-            if reply is None:
+            if self._inputs.is_unsettled and not (reply and (reply.is_interrupted or reply.blames_machine)):
+                reply, tries = None, tries - 1
+            elif reply is None:
                 seconds, score = time.monotonic() - began, record.fitness * self._sign
                 kept: Record | None = record
                 if inputs != self._passed_inputs or score > self._taker.figures[LIMIT]:
@@ -183,6 +200,9 @@ class Worker:
         if may_lead and not 0 < self._taker.figures[protocol.NEXT_LOOK] - time.monotonic() < protocol.LEADER_S:
             channel.ring()
         return reply.seconds
+
+    def _has_passed(self, inputs: Fingerprints) -> bool:
+        return inputs == self._passed_inputs and not self._inputs.is_unsettled
 
     def _await_verdict(self, result: protocol.Scored) -> Record | None:
         if result.inputs == self._passed_inputs:  # a later entry for the same job replaces this one

@@ -1,0 +1,184 @@
+"""A noisy run is held to its data wherever that lies, however it is read, and whenever it changes."""
+
+import asyncio
+import contextlib
+import itertools
+import os
+import shutil
+import tempfile
+from pathlib import Path
+from types import SimpleNamespace
+
+import pytest
+from msgspec.structs import replace
+
+from evoring.cli.init import new_run
+from evoring.host.evaluator.check import Check, Passes
+from evoring.host.evaluator.child import WorkerProcess
+from evoring.host.evaluator.pool import WorkerPool
+from evoring.host.evaluator.samples import Samples
+from evoring.model.files import load_search
+from evoring.peer.ports import Evaluated
+from tests.host.support import on_uvloop
+from tests.host.test_trial import job
+from tests.ring.harness import write_search
+
+SECONDS = itertools.count(1)
+PROBLEM = """\
+import glob, mmap, os
+from pathlib import Path
+import evoring
+
+class Hill:
+    breed = print
+
+    def __init__(self):
+        {loading}
+
+    def random(self, rng):
+        return dict(x=rng.random())
+
+    def evaluate(self, structure, parents):
+        return evoring.Result(float({value}))
+"""
+SUM = 'sum(float(each.read_text()) for each in Path("{}").glob("*.csv"))'
+
+
+def put(path, text):
+    path.parent.mkdir(exist_ok=True)
+    with path.open("r+" if path.exists() else "w") as file:
+        file.write(text)
+    os.utime(path, (1e9, 1e9 + next(SECONDS)))
+
+
+async def a_noisy_run(home, value, loading="pass"):
+    search = write_search(home, problem="noisy = true")
+    (home / "hill.py").write_text(PROBLEM.format(value=value, loading=loading))
+    return await asyncio.to_thread(new_run, load_search(search), None)
+
+
+@contextlib.contextmanager
+def a_machine(run, home, after_loading=lambda: None):
+    """Gives a function that evaluates one structure: its fitness, or the refusal."""
+    network = SimpleNamespace(address="here", host="here", send=None, attach=lambda *_: None)
+    check = Check(run, network, [], lambda *_, **__: None, (Passes(), Samples()), lambda _: None, False)
+    process = WorkerProcess(run.problem, {})
+    identity = process.wait_until_loaded()
+    after_loading()
+
+    async def evaluate(**structure):
+        pool.submit([job(**structure)])
+        async with asyncio.timeout(60):
+            while not check.refusal:
+                for each in await pool.outputs():
+                    if isinstance(each, Evaluated):
+                        return each.record.fitness
+        return check.refusal
+
+    with contextlib.closing(WorkerPool([process], identity, home / "spool", check)) as pool:
+        yield evaluate
+
+
+@on_uvloop
+@pytest.mark.parametrize("change", ["added", "missing", "added while it runs", "another kind added"])
+async def test_a_listed_folder_must_have_the_same_files(tmp_path, change):
+    for name in ("a.csv", "b.csv"):
+        put(tmp_path / "data" / name, "1")
+    run = await a_noisy_run(home := tmp_path / "project", SUM.format("../data"))
+    if change == "missing":
+        (tmp_path / "data" / "b.csv").unlink()
+    elif change != "added while it runs":
+        put(tmp_path / "data" / ("c.csv" if change == "added" else "notes.txt"), "1")
+    with a_machine(run, home) as evaluate:
+        if change == "added while it runs":
+            assert await evaluate() == 2
+            put(tmp_path / "data" / "c.csv", "1")
+        outcome = await evaluate()
+    assert outcome == 2 if change == "another kind added" else "../data/*.csv" in str(outcome)
+
+
+@on_uvloop
+async def test_a_listed_folder_that_the_problem_adds_to_is_no_input(tmp_path):
+    put(tmp_path / "cache" / "a.csv", "1")
+    run = await a_noisy_run(
+        tmp_path, f'{SUM.format("cache")} * Path(f"cache/{{os.urandom(8).hex()}}.csv").write_text("0")'
+    )
+    with a_machine(run, tmp_path) as evaluate:
+        assert [await evaluate() for _ in range(3)] == [1, 1, 1]
+
+
+@on_uvloop
+@pytest.mark.parametrize("place", ["/dev/shm", ".cache"])
+async def test_data_in_memory_or_in_a_hidden_folder_that_the_source_names_is_compared(tmp_path, place, request):
+    (tmp_path / place).mkdir(exist_ok=True)
+    folder = Path(tempfile.mkdtemp(dir=tmp_path / place))
+    request.addfinalizer(lambda: shutil.rmtree(folder))
+    put(folder / "a.csv", "1")
+    run = await a_noisy_run(home := tmp_path / "project", SUM.format(folder))
+    put(folder / "a.csv", "2")
+    with a_machine(run, home) as evaluate:
+        assert "a.csv" in str(await evaluate())
+
+
+@on_uvloop
+async def test_two_files_that_are_swapped_are_refused(tmp_path):
+    put(tmp_path / "a", "1"), put(tmp_path / "b", "2")
+    run = await a_noisy_run(tmp_path, 'Path("a").read_text() + Path("b").read_text()')
+    put(tmp_path / "a", "2"), put(tmp_path / "b", "1")
+    with a_machine(run, tmp_path) as evaluate:
+        assert "It differs in a, b." in str(await evaluate())
+
+
+@on_uvloop
+async def test_a_refusal_names_the_source_that_was_edited(tmp_path):
+    run = await a_noisy_run(tmp_path, "1")
+    (tmp_path / "hill.py").write_text(PROBLEM.format(value="22", loading="pass"))
+    with a_machine(run, tmp_path) as evaluate:
+        assert "It differs in hill.py." in str(await evaluate())
+
+
+@on_uvloop
+async def test_a_worker_that_loaded_other_data_than_is_there_now_loads_again(tmp_path):
+    put(tmp_path / "a", "1")
+    run = await a_noisy_run(tmp_path, "self.value", 'self.value = Path("a").read_text()')
+    put(tmp_path / "a", "2")
+    with a_machine(run, tmp_path, lambda: put(tmp_path / "a", "1")) as evaluate:
+        assert await evaluate() == 1
+
+
+@on_uvloop
+@pytest.mark.parametrize(
+    ("value", "loading"),
+    [
+        ('os.popen("cat " + "a").read()', "pass"),
+        ('os.popen("sh run.sh").read()', "pass"),
+        ("self.data[:]", 'self.data = mmap.mmap(os.open("a", os.O_RDONLY), 0, access=mmap.ACCESS_READ)'),
+    ],
+)
+async def test_a_named_or_mapped_file_that_changes_under_a_worker_stops_it(tmp_path, value, loading):
+    put(tmp_path / "a", "1"), put(tmp_path / "run.sh", 'cat "a"')
+    with a_machine(await a_noisy_run(tmp_path, value, loading), tmp_path) as evaluate:
+        assert [await evaluate() for _ in range(3)] == [1, 1, 1]
+        put(tmp_path / "a", "2")
+        assert "It differs in a." in str(await evaluate())
+
+
+@on_uvloop
+async def test_a_named_file_that_only_some_structures_have_written_stops_nobody(tmp_path):
+    put(tmp_path / "a", "1")
+    run = await a_noisy_run(tmp_path, '"rare" in structure and os.system("echo 1 >> " + "a")')
+    with a_machine(run, tmp_path) as evaluate:
+        assert [await evaluate(**each) for each in ({}, {}, {}, {"rare": 1}, {})] == [0] * 5
+
+
+@on_uvloop
+async def test_a_file_that_the_run_file_calls_an_output_may_differ(tmp_path):
+    put(tmp_path / "a", "1")
+    run = await a_noisy_run(tmp_path, 'Path("a").read_text()')
+    put(tmp_path / "a", "2")
+    with a_machine(run, tmp_path) as evaluate:
+        assert "add its name to `outputs`" in str(await evaluate())
+    with a_machine(replace(run, reference=replace(run.reference, outputs=("a",))), tmp_path) as evaluate:
+        assert await evaluate() == 2
+        put(tmp_path / "a", "3")
+        assert await evaluate() == 3
