@@ -85,25 +85,31 @@ async def in_turn(turns: asyncio.Semaphore) -> AsyncIterator[None]:
         turns.release()
 
 
-async def first_successes(attempts: Iterable[asyncio.Future[T | None]], needed: int, hedge_s: float) -> list[T]:
-    """Run `needed` attempts at once, and one more whenever one fails or none ends for `hedge_s`.
+async def first_successes(
+    attempts: Iterable[asyncio.Future[T | None]], needed: int, hedge_s: float, slack_s: Callable[[], float] = float
+) -> list[T]:
+    """Run `needed` attempts at once, and one more whenever one fails or none ends for `hedge_s` and the slack.
 
     `attempts` starts each attempt as it is drawn, and None is a failure. Returns fewer than `needed` if they run
-    out. So a silent peer costs `hedge_s`, not a whole timeout.
+    out. So a silent peer costs `hedge_s`, not a whole timeout. The slack is read again while it waits, so an overload
+    delays a hedge only for as long as it lasts.
     """
     unstarted = iter(attempts)
     running: list[asyncio.Future[T | None]] = []
     successes: list[T] = []
     ended = AutoResetEvent()
-    hedges = 0
+    hedges, waited_s = 0, 0.0
     while len(successes) < needed:
         while len(running) + len(successes) < needed + hedges and (attempt := next(unstarted, None)) is not None:
             attempt.add_done_callback(lambda _: ended.set())
             running.append(attempt)
         if not running:
             break
-        if not await ended.wait(hedge_s):
-            hedges += 1
+        step_s = min(hedge_s, hedge_s + slack_s() - waited_s)
+        if step_s <= 0:
+            hedges, waited_s = hedges + 1, 0.0
+        else:
+            waited_s = 0.0 if await ended.wait(step_s) else waited_s + step_s
         for attempt in [attempt for attempt in running if attempt.done()]:
             running.remove(attempt)
             if not attempt.cancelled() and (result := attempt.result()) is not None:

@@ -91,7 +91,7 @@ class Writer:
         owner = self._ctx.members.owner_of(record.id)
         coordinators = [self._ctx.me] if owner in (self._ctx.me, *self._ctx.members.suspects) else [owner, self._ctx.me]
         attempts = (self._ctx.spawn(through(peer)) for peer in coordinators)
-        for kept in await first_successes(attempts, 1, 1.5 * self._hedge_s(request)):
+        for kept in await first_successes(attempts, 1, 1.5 * _hedge_s(request), lambda: 1.5 * self._slack_s()):
             self.offer(record)
             return kept
         return None
@@ -135,7 +135,7 @@ class Writer:
 
         copies = self._register.copies
         attempts = (self._ctx.spawn(keep_on(peer)) for peer in list(self.nearest(record.id, SPARE_HOLDERS)))
-        holders = await first_successes(attempts, copies, self._hedge_s(request))
+        holders = await first_successes(attempts, copies, _hedge_s(request), self._slack_s)
         if len(holders) < copies:
             have_all_answered = all(answers.get(peer) is not None for peer in self._ctx.config.staying)
             return Kept(sorted(holders), is_short=True) if have_all_answered else Kept([])
@@ -161,9 +161,10 @@ class Writer:
     def _timeout_s(self, record: Record) -> float:
         return transfer_timeout_s(len(record.body)) + self._ctx.store.patience_s
 
-    def _hedge_s(self, request: Coordinate) -> float:
+    def _slack_s(self) -> float:
         """A hedge makes a spare copy, which a peer that is only as slow as all the others does not call for."""
-        transfer_s = len(request.record.body) / HEDGE_BYTES_PER_S
-        return (
-            HEDGE_S + request.commit_delay_s + transfer_s + 4 * (self._ctx.health.slack_s + 2 * self._ctx.health.loss_s)
-        )
+        return 4 * (self._ctx.health.slack_s + 2 * self._ctx.health.loss_s)
+
+
+def _hedge_s(request: Coordinate) -> float:
+    return HEDGE_S + request.commit_delay_s + len(request.record.body) / HEDGE_BYTES_PER_S

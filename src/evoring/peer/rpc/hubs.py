@@ -6,6 +6,7 @@ caller at last do the work itself: in a large one, all callers doing so would tu
 
 import enum
 import itertools
+import math
 from collections.abc import Iterator
 
 from evoring.peer.context import Context
@@ -17,6 +18,7 @@ RETRY_S = 0.2  # where packets are lost. Asking the same hub again starts no mor
 HUBS_ASKED = 3
 MOST_HUBS_TRIED = 12
 SMALL_RING = 32
+READERS_SLACK_S = 1.0
 
 
 class Hub(enum.IntEnum):
@@ -33,7 +35,13 @@ async def ask_hub(ctx: Context, hub: Hub, request: Request[Reply], hedge_s: floa
     health = ctx.health
     tries = round(timeout_s / RETRY_S) if health.loss_s and not health.is_overloaded else 1
     calls = (ctx.rpc.call(peer, request, timeout_s / tries, tries) for peer in _in_turn(ctx, hub))
-    replies = await first_successes(calls, 1, hedge_s + 4 * (health.slack_s + health.loss_s))
+
+    def slack_s() -> float:
+        """Poor links to half of the others look like load. So clients of a small ring wait only for a real overload."""
+        is_urgent = hub == Hub.BEST and ctx.members.size <= SMALL_RING and not health.is_overloaded
+        return min(4 * (health.slack_s + health.loss_s), READERS_SLACK_S if is_urgent else math.inf)
+
+    replies = await first_successes(calls, 1, hedge_s, slack_s)
     return replies[0] if replies else None
 
 
