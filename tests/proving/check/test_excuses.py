@@ -211,16 +211,17 @@ def test_a_recover_may_not_decide_again_what_its_own_peer_had_built_on():
     assert "another config was decided" in story.evidence("members")
 
 
-@pytest.mark.parametrize(("has_recovered", "is_excused"), [(True, True), (False, False)])
-def test_retired_members_make_a_majority_only_after_a_recover(has_recovered, is_excused):
+@pytest.mark.parametrize("has_recovered", [True, False])
+@pytest.mark.parametrize(("declarer", "is_larger"), [(0, True), (4, False)])
+def test_retired_members_count_for_both_sides_until_they_are_removed(has_recovered, declarer, is_larger):
     story = Story()
     for peer in (1, 2, 3):
         story.retire(5, peer)
     story.cut_off(10, 100, 0, 1, 2, 3)
     if has_recovered:
         story.call(20, 0, "recover")
-    story.event(50, 0, "finished", declared=True)
-    assert ("smaller side" in story.evidence("members")) != is_excused
+    story.event(50, declarer, "finished", declared=True)
+    assert ("smaller side" in story.evidence("members")) != is_larger
 
 
 @pytest.mark.parametrize(("time", "is_excused"), [(27, True), (60, False)])

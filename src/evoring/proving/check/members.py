@@ -62,11 +62,8 @@ def _given_up_by_few(facts: Facts) -> Iterator[Breach]:
         if facts.conditions.partition_changes(time - QUIET_S, time) or not facts.conditions.partitions:
             continue
         heard, configs = in_reach_of(facts, event.peer, time), facts.epochs.during(time - QUIET_S, time)
-        # A `recover` may have kept members whose retirement had not been completed.
-        sets = [facts.unretired(each.everyone, time - QUIET_S) for each in configs]
-        if any(call.begin < time for call in facts.calls("recover")):
-            sets += [each.everyone for each in configs]
-        if not any(facts.is_majority(heard, time, [of]) for of in sets):
+        # One that is retired counts until it is removed, since only then are all sides sure to know of it.
+        if not any(facts.is_majority(heard, time, [each.everyone]) for each in configs):
             yield facts.breach(time, event.peer, f"logged {event.event} on the smaller side, with peers {heard}")
 
 
