@@ -89,6 +89,7 @@ class Epochs:
     def __init__(self, history: History, machines: Machines, roster: int) -> None:
         self.first = Config.unstarted(roster)
         self.decided: dict[Version, Epoch] = {}  # in order of time
+        self._lines = {id(event): line for line, event in enumerate(history.all(Event))}
         for event in sorted((each for each in history.all(Event) if each.event == "decided"), key=attrgetter("time")):
             config = decided_in(event)
             self.decided.setdefault(config.version, Epoch(event.time, config, event.peer))
@@ -121,6 +122,12 @@ class Epochs:
         count = bisect(events, time, key=attrgetter("time"))
         return self.named(version_in(events[count - 1])) if count else self.first
 
+    def known_when_logged(self, process: Process, event: Event) -> Config:
+        """Only the order of the log tells what came first within one instant."""
+        when = event.time, self._lines[id(event)]
+        earlier = [each for each in process.events.get("epoch", ()) if (each.time, self._lines[id(each)]) < when]
+        return self.named(version_in(earlier[-1])) if earlier else self.first
+
     def followed(self, process: Process) -> Iterator[tuple[float, Config]]:
         return ((event.time, self.named(version_in(event))) for event in process.events.get("epoch", ()))
 
@@ -140,11 +147,14 @@ class Epochs:
 
     def _agreed(self) -> Iterator[tuple[float, Config]]:
         steps: list[tuple[float, int, Version, bool]] = []  # when, where, what it knows, whether a disk may have lost
+        unread: set[int] = set()  # places with another disk, which no process has read yet
         for process in self._machines.processes:
+            unread |= {process.peer} if process.launch.disk != "intact" else set()
             steps += [(time, process.peer, config.version, False) for time, config in self.followed(process)]
             if (loaded := process.first("boot", "applying")) < inf:
                 version = self.known(process, loaded).version
-                steps.append((loaded, process.peer, version, process.launch.disk != "intact" or not version[0]))
+                steps.append((loaded, process.peer, version, process.peer in unread or not version[0]))
+                unread.discard(process.peer)
         steps += [(own[-1].end, own[-1].peer, (0, 0), False) for own in self._machines.of_peer if own]
         known: dict[int, Version] = {}
         agreed: Version = (0, 0)

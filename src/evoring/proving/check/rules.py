@@ -75,7 +75,7 @@ def _unasked_changes(facts: Facts) -> Iterator[Breach]:
 def _needless_stops(facts: Facts, process: Process) -> Iterator[Breach]:
     """By the rules that the peer knew, which may be old ones. So a cut-off peer idles for nothing else."""
     for event in process.events.get("stopping", ()):
-        config, until = facts.epochs.known(process, event.time), event.time + facts.skew_s
+        config, until = facts.epochs.known_when_logged(process, event), event.time + facts.skew_s
         since = facts.continuations.get(config.continuation, -inf) - facts.skew_s
         was_asked = any(
             call.begin <= until and (call.end >= since or call.status != OK) for call in facts.calls("stop")
