@@ -40,6 +40,10 @@ RECORD_SHARE = 0.3
 POOR_BONUS = -1000.0
 
 
+def is_undecided(answer: object) -> bool:
+    return isinstance(answer, Exception) and not isinstance(answer, Conflict | InvalidInput)
+
+
 class Clients:
     def __init__(
         self,
@@ -144,8 +148,7 @@ class Clients:
         peers = cycle(self._rng.sample(at or self._peers, len(at or self._peers)))
         while True:
             answer = await self.call(next(peers), operation, argument)
-            undecided = isinstance(answer, Exception) and not isinstance(answer, Conflict | InvalidInput)
-            if not undecided or loop.time() >= deadline:
+            if not is_undecided(answer) or loop.time() >= deadline:
                 return answer
             await asyncio.sleep(RETRY_S / 10 if isinstance(answer, OSError) else RETRY_S)
 

@@ -13,7 +13,7 @@ from typing import Any, cast
 from evoring.model import views
 from evoring.proving import faults, history
 from evoring.proving.check.epochs import Ids
-from evoring.proving.clients import Clients
+from evoring.proving.clients import Clients, is_undecided
 from evoring.proving.schedule import Peers
 from evoring.proving.sim.disk import Medium
 from evoring.proving.sim.machine import Machine
@@ -28,6 +28,7 @@ class Operator:
     def __init__(self, stage: Stage, machines: Sequence[Machine]) -> None:
         self.clients = Clients(stage.scenario, self._request, stage.history.add, stage.now)
         self.acted_at = -inf  # on advice; infinity while it does
+        self._attends = False
         self._changes: list[asyncio.Task[object]] = []
         self._stage = stage
         self._machines = machines
@@ -47,7 +48,7 @@ class Operator:
             case faults.Stop():
                 ask(self._insist("stop"))
             case faults.Retire() if ids := self.ids(victims):
-                ask(self._insist("retire", ids))
+                ask(self._retire(ids))
             case faults.Drain() if ids := self.ids([peer for peer in victims if self._machines[peer].processes]):
                 ask(self._insist("drain", ids))
             case faults.Recover() if victims:
@@ -62,12 +63,23 @@ class Operator:
     async def attend(self) -> None:
         """Looks at one peer after another, for ever. Every machine that will return is back by now."""
         self._mark("attended")
+        self._attends = True
         for turn in count():
             if awake := self._awake():
                 status = await self.clients.call(peer := awake[turn % len(awake)], "status")
                 for obstacle in status.obstacles if isinstance(status, views.Status) else ():
                     await self._follow(obstacle.remedy, obstacle.peers, peer)
             await asyncio.sleep(LOOK_EVERY_S)
+
+    async def _retire(self, ids: Peers) -> None:
+        """A finished ring lists no obstacle, so only the refusal says what to do."""
+        ends = self._stage.now() + PATIENCE_S
+        while self._stage.now() < ends:
+            answer = await self.clients.insist("retire", ids, REMEDY_S, self._awake())
+            if not is_undecided(answer):
+                return
+            if self._attends and (awake := self._awake()):
+                await self._follow(str(answer), ids, awake[0], "retire")
 
     async def _follow(self, advice: str, ids: Sequence[int], peer: int, *tried: str) -> None:
         """Of the commands that the advice names, the first that needs no machine which is gone."""

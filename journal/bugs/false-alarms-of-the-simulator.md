@@ -1,0 +1,15 @@
+# Five simulated scenarios failed through faults of the checker and the simulated operator
+
+**Found by** a campaign on `3d17761`. Each seed passes on that commit with only these corrections, the first three with the same fingerprint.
+
+| Seeds | How it showed | Cause | Fix |
+|---|---|---|---|
+| 42000639 | A peer "stopped with no rule met" | It logged `stopping` and took new rules in the same instant. The checker went by time, and judged by the new rules | It goes by the order of the log. That also catches a wrong stop which the new rules would have hidden |
+| 42507189 | A lone peer on an old disk "showed a stale epoch" | The first process on that disk died before it read it. The next launch counted as intact, so the checker kept demanding epochs that no disk had | The loss counts when some process first reads the disk |
+| 42006716 | A retirement "on the smaller side", with 3 of 5 members | The checker left out members that were retired and not yet removed. The guarantee and the ring count all members | So does the checker |
+| 42009284, 42022121 | `retire` was refused in the audit | Exactly half of a finished ring's members were up, so the refusal was right. It named `recover`, but the simulated operator followed only what `status` advised | Once the faults have ended, it follows the refusal of a scripted `retire` too. No check changed |
+
+**Test.** `tests/proving/check/test_what_a_peer_knew.py`, `test_retired_members_count_for_both_sides_until_they_are_removed` and `tests/proving/sim/test_operator.py`.
+
+**Cost.** The third check is not only stricter. With 3 of 7 members retired and not removed, it now accepts a finish by them and one other, and refuses one by the remaining 3. It did the reverse. Only a majority of all
+members is safe, since one side may not have heard of a retirement. The test that stated the old rule was replaced.

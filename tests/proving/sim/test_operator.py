@@ -1,0 +1,16 @@
+"""The simulated operator does what a refusal advises."""
+
+from evoring.proving.faults import Join, Leave, Stop
+from evoring.proving.history import OK, Call
+from tests.peer.test_history_copies import SMALL
+from tests.peer.watched import calm, events, watch
+
+
+def test_half_of_a_finished_rings_members_are_given_up_by_recover_when_retire_is_refused():
+    """The newcomers go before they vote, so the ring still has its majority of voters, and `status` advises nothing."""
+    faults = Stop(at_s=1), Join(at_s=10, victims=(3, 4, 5)), Leave(at_s=11.5, victims=(3, 4, 5))
+    run = watch(calm(3, SMALL, spare=3, duration_s=20, faults=faults))
+    calls = run.history.all(Call)
+    assert len(events(run, "joined")) == 6 and events(run, "finished")[0].time < run.zero_s + 10
+    assert any("3 of 6 members" in each.message for each in calls if each.operation == "retire")
+    assert any(len(each.down) == 3 for each in calls if each.operation == "recover" and each.status == OK)
