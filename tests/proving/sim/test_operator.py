@@ -1,7 +1,8 @@
-"""The simulated operator does what a refusal advises."""
+"""The simulated operator does what a refusal advises, and audits only a ring that has had its time."""
 
-from evoring.proving.faults import Join, Leave, Stop
-from evoring.proving.history import OK, Call
+from evoring.proving.faults import Join, Leave, Stop, Twin
+from evoring.proving.history import OK, Call, Exit, Mark
+from evoring.proving.workload import Shape
 from tests.peer.test_history_copies import SMALL
 from tests.peer.watched import calm, events, watch
 
@@ -14,3 +15,11 @@ def test_half_of_a_finished_rings_members_are_given_up_by_recover_when_retire_is
     assert len(events(run, "joined")) == 6 and events(run, "finished")[0].time < run.zero_s + 10
     assert any("3 of 6 members" in each.message for each in calls if each.operation == "retire")
     assert any(len(each.down) == 3 for each in calls if each.operation == "recover" and each.status == OK)
+
+
+def test_the_audit_waits_for_a_process_that_is_still_checking_its_fitness():
+    faults = Stop(at_s=1), Twin(at_s=55, victims=(1,))
+    run = watch(calm(3, SMALL, workload=Shape(cost_s=60, fill_cost_s=60), duration_s=60, faults=faults))
+    refused = next(each for each in run.history.all(Exit) if each.error)
+    audit = next(each for each in run.history.all(Mark) if each.name == "audit")
+    assert run.zero_s + 55 + 60 < refused.time < audit.time

@@ -195,6 +195,7 @@ class _World:
         await self._clients.wait_until_finished(self._live(), scenario.finish_within_s)
         attending.cancel()
         await within(scenario.finish_within_s, self._await_late_results())
+        await within(scenario.finish_within_s, self._await_the_checks())
         await asyncio.sleep(REPAIR_BEFORE_AUDIT_S)
         live = self._live()
         self._mark("audit")
@@ -210,6 +211,15 @@ class _World:
         for peer in [process.peer for process in processes if process.peer]:
             while peer.node.serving and peer.node.register.finished and peer.node.breeder.is_evaluating:
                 await asyncio.sleep(1.0)
+
+    async def _await_the_checks(self) -> None:
+        """A process on an empty disk applies only once it has reproduced a result, which may outlast the run."""
+        while any(
+            process.peer and process.peer.node.ctx.is_applicant and not process.peer.node.ctx.has_passed.is_set()
+            for machine in self._machines
+            for process in machine.processes
+        ):
+            await asyncio.sleep(1.0)
 
     async def _attend(self) -> None:
         await asyncio.sleep(self._stage.scenario.duration_s + ATTEND_AFTER_HEAL_S)
