@@ -8,7 +8,7 @@ on its commit: `evoring simulate --random 1 --seed SEED --timeline`, with `--ela
 On `35cc440`, whose product code is that of `3d17761`, 9 of 29,827 seeds with a fixed roster fail (from 42500000), and 12 of 30,000 with `--elastic` (from 42000000). None is unjudged. The checker was corrected about 60
 times since `b69b13e`, in both directions, so the fall from 1 in 1,000 and 1 in 440 is not all the ring's.
 
-These are traced on that code, and mended in the ring, each with a scripted test. Each seed passes on that code with only its own fix added. No campaign of that size has run since.
+All 21 are traced. These are mended, each with a scripted test. Each seed but 42000873 was replayed on that code with only its own fix added, and passes.
 
 | Seeds | Promise | Cause |
 |---|---|---|
@@ -18,19 +18,18 @@ These are traced on that code, and mended in the ring, each with a scripted test
 | 42523432, 42026704 | P5 | [That a peer had run out was on no disk](bugs/peer-that-ran-out-evaluates-after-done.md) |
 | 42025143 | The budget | [A new hub counted nothing for absent peers](bugs/new-hub-forgets-what-absent-peers-made.md) |
 | 42520350 | The budget | [Every peer rounded its share up](bugs/each-peer-takes-the-last-evaluation.md) |
+| 42000873 | The count | [A former member's work on an old disk was not counted](bugs/former-members-work-on-an-old-disk-is-not-counted.md) |
+| 42000125 | Progress | [An applicant gave way to a twin on a full disk](bugs/applicant-gives-way-to-a-twin-on-a-full-disk.md) |
+| 42502938 | Progress | [A read waited out hubs on poor links](bugs/reads-wait-out-hubs-on-poor-links.md) |
+| 42521247 | P8 | [A poll called nothing exact, as most indexes had moved on](bugs/overtaken-poll-calls-nothing-exact.md) |
+| 42524312 | P8 | [Copies waited for an overload that was over](bugs/copies-wait-for-an-overload-that-is-over.md) |
+| 42000639, 42006716, 42009284, 42022121, 42507189 | None | [The checker or the simulated operator was wrong](bugs/false-alarms-of-the-simulator.md) |
 
-These are open:
+One is open:
 
-| Seeds | What |
+| Seed | What |
 |---|---|
-| 42000873 | **The count lacks 13 evaluations at the finish.** Traced. A peer left with 125, came back on a disk with 24, and made 13 more under its former id while it was cut off. A former member is credited with the larger of two accounts, here 125 and 37. A fix needs credits by session |
-| 42006716 | A retirement is logged with 3 of 5 members in reach. One of the three had been retired and not yet removed. The ring counts it and the checker does not. No two sides can both have 3 of 5, so the check may be what is wrong |
-| 42000639 | A peer logs `stopping` under a rule that it replaces in the same instant, and goes on. The checker orders the two events by time alone, and so judges by the new rule |
-| 42009284, 42022121 | After the finish exactly half of the members are up, and `retire` is refused, as P7 has it. The refusal names `recover`. The simulated operator does not follow it, and the audit demands the retirement. Only the first was read |
-| 42507189 | A lone peer comes back on a disk from before two epochs. Nobody is left to know of them, and the checker demands them. From one reading of the timeline |
-| 42000125 | An applicant and its twin, whose disk is full, wait for the start together. The first exits in the instant that the ring is founded, and so loses nothing. `_incumbent` does not ask whether the other can store |
-| 42512890, 42521247, 42524312 | Too few ranks are exact in a run's first 13 s. In the first, results of 15 peers with 34 evaluators each were overdue in outboxes from 6.9 s to 10.1 s, so the ring was right to be unsure. Why delivery lagged is not traced, nor are the other two |
-| 42502938 | A `top` is not answered in time under seven overlapping faults of the network, with up to 40% loss each. Not traced |
+| 42512890 | **Too few ranks are exact in a run's first 12 s.** 15 peers with 34 evaluators each share one core, and filling their islands keeps it full for 8 s. The ring rightly calls few ranks exact, as the guarantee allows under overload. The checker sees no fault, so it calls the ring calm and demands them all after 10 s. It was not taught about full cores, since that would also excuse a ring that fills them by its own fault |
 
 Two things were tried last, and have only this campaign behind them: a pause when two hubs void each other's shares, which has no test of its own, and polls for a peer whose clock is ahead.
 
@@ -85,7 +84,7 @@ The aim is 30,000 fresh seeds that pass on one commit. It is not met. Every run 
 
 | Seed, commit | What |
 |---|---|
-| 9507332, `07d67a9` | The first process of a newcomer gives way to a twin whose disk is full. Both were launched within 15 ms |
+| 9507332, `07d67a9` | The first process of a newcomer gives way to a twin whose disk is full. Both were launched within 15 ms. The fix for 42000125 should cover it, but it was not replayed |
 
 The failures of those campaigns are traced, and mended in the ring or in the checker: [those after a `recover` or a return on old disks](recover.md#becoming-one-ring-again), and
 [the rest](late-and-stuck.md).
