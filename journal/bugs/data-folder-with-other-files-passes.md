@@ -12,4 +12,4 @@
 
 **Cost.** An evaluation that lists a folder lists it twice. In a noisy run, a folder that the problem lists and another program adds to needs an entry in `outputs`.
 
-**Tried and failed.** Whole listings were rejected, as a note or an editor's backup would refuse a machine. The project's own folder is left out for the same reason: `history` and exports are often written there.
+**Tried and failed.** At first the listing of the pitch problem's cache counted too, and a fork then scored everything again. A listing is now in the hash only while one of its files is. Whole listings were rejected, as a note or an editor's backup would refuse a machine. The project's own folder is left out for the same reason: `history` and exports are often written there.

@@ -182,3 +182,13 @@ async def test_a_file_that_the_run_file_calls_an_output_may_differ(tmp_path):
         assert await evaluate() == 2
         put(tmp_path / "a", "3")
         assert await evaluate() == 3
+
+
+@on_uvloop
+async def test_a_cache_that_is_listed_mapped_and_touched_is_no_data(tmp_path):
+    put(tmp_path / "cache" / "a.bin", "1")
+    loading = '(path,) = glob.glob("cache/*"); self.file = open(path); os.utime(path); self.calls = iter(range(9))'
+    run = await a_noisy_run(tmp_path, "next(self.calls)", loading)
+    assert not run.reference.files
+    with a_machine(run, tmp_path) as evaluate:
+        assert [await evaluate() for _ in range(2)] == [0, 1]

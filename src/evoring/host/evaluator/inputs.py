@@ -202,7 +202,8 @@ class Inputs:
         self._unread.update(map(os.path.abspath, request.unread))
         now = {path: state_of(path) for path in self._data}
         read = [path for path in now.keys() - self._outputs if self._is_data(path) and now[path] == self._data[path]]
-        names = sorted(map(portable_name, read))
+        with_data = {listing_of(path) for path in read if path != listing_of(path)}  # and not only caches
+        names = sorted(portable_name(path) for path in read if path != listing_of(path) or path in with_data)
         inside = tuple(name for name in names if not name.startswith(("../", "/")))
         data_files = inside if request.data_files is None else request.data_files
         wanted = dict.fromkeys([*data_files, *(names[:LATE_FILES] if request.others is None else request.others)])

@@ -30,13 +30,13 @@ class Watched:
         return True
 
     def add_those_held_open(self, files: Iterable[tuple[str, State]]) -> None:
-        """Python's mmap keeps a descriptor too."""
+        """Python's mmap keeps a descriptor too. One that has changed since it was opened is a cache."""
         held = set()
         for descriptor in os.listdir(Unwatched("/proc/self/fd")):
             with suppress(OSError):
                 held.add(os.readlink(f"/proc/self/fd/{descriptor}"))
         for path, state in files:
-            if os.path.realpath(path) in held:
+            if os.path.realpath(path) in held and state_of(path) == state:
                 self.add(path, state)
 
     def forget(self, path: str) -> None:
