@@ -10,6 +10,8 @@
 
 Machines that share no folder have only each other. So peers also stay, for up to 60 s, until the members that were down at the finish are back (`host/lingering.py`). A problem that takes longer than that to load still left its peer behind. So a process now knocks at its seeds each second while it loads, and a peer that misses a member stays until 60 s after the last knock, for an hour at most.
 
+With five real peers and a problem that took 75 s to load, the late peer still waited after 110 s before that change, and all exited at 81 s after it.
+
 **Test** `test_tasks_that_start_after_the_others_have_exited_exit_too` in `tests/ring/test_endings.py`, `tests/host/test_lingering.py` and `tests/ring/test_missed_finish.py`.
 
 **Cost** A launcher looks at one more file every 2 s. If a member is down at the finish, the others exit up to 55 s later. A peer that comes later still does not save the finish, and without a shared folder it waits for ever: it cannot tell a finish from a partition.

@@ -36,6 +36,7 @@ _DEFAULT_TOP_K = 10
 _POLL_FAN_OUT = 24
 _USUAL_PAGE_ROWS = 2000
 _LONGEST_WAIT_S = 60
+_LAST_READ_S = 0.2  # less than a server that is closing gives its calls
 
 
 class _Submission(msgspec.Struct, forbid_unknown_fields=True):
@@ -105,10 +106,16 @@ class Routes:
         return dashboard.page()
 
     async def _overview(self, request: web.BaseRequest) -> web.StreamResponse:
-        """One that has waited reads no best: the peers may be about to exit."""
-        if wait_s := _number("wait_s", request.query.get("wait_s", "0"), 0, _LONGEST_WAIT_S):
-            await self._api.wait_for_finish(wait_s)
-        return as_json(await dashboard.overview(self._api, self._run, read_best=not wait_s))
+        """One that has waited has the best only at the finish, and if that is quick: the peers may be about to exit."""
+        if not (wait_s := _number("wait_s", request.query.get("wait_s", "0"), 0, _LONGEST_WAIT_S)):
+            return as_json(dashboard.overview(self._run, await self._api.status()))
+        await self._api.wait_for_finish(wait_s)
+        if (status := await self._api.status(read_best=False)).state == "finished":
+            with suppress(TimeoutError, EvoringError):
+                async with asyncio.timeout(_LAST_READ_S):
+                    best = await self._api.best()
+                status = msgspec.structs.replace(status, best=views.Ranked(best.id, best.fitness))
+        return as_json(dashboard.overview(self._run, status))
 
     async def _metrics(self, request: web.BaseRequest) -> web.StreamResponse:
         await late.load("evoring.web.metrics")

@@ -4,7 +4,6 @@ import base64
 import hashlib
 import html
 from importlib import resources
-from typing import TYPE_CHECKING
 
 from aiohttp import web
 
@@ -12,9 +11,6 @@ from evoring.model import views
 from evoring.model.health import Health, health
 from evoring.model.search import Run
 from evoring.web.answers import Refused, answer
-
-if TYPE_CHECKING:
-    from evoring.peer.api import PeerApi
 
 _SCRIPTS = ("dom", "format", "read", "chart", "summary", "ring", "peers", "candidates", "failures", "main")
 
@@ -27,8 +23,7 @@ class Overview(views.View, frozen=True):
     status: views.Status
 
 
-async def overview(api: "PeerApi", run: Run, read_best: bool = True) -> Overview:
-    status = await api.status(read_best)
+def overview(run: Run, status: views.Status) -> Overview:
     return Overview(run.run_id, run.problem.factory, run.identity, health(status), status)
 
 

@@ -66,9 +66,11 @@ async function readOverview() {
 
 function doubtTheBest() {
   const status = overview.value?.status;
-  const isFinal = status?.state === "finished" && finalEpoch === status.epoch && (!overview.error || hasExited(overview));
+  const isOver = status?.state === "finished" && (!overview.error || hasExited(overview));
   const doubt = new Error(overview.error ? "there is no news from this peer" : "this peer cannot be sure of the best now");
-  if (!isFinal) best.error = leaders.error = lineages.error = doubt;
+  if (isOver && finalEpoch === status.epoch) return;
+  leaders.error = lineages.error = doubt;
+  if (!isOver || best.finalEpoch !== status.epoch) best.error = doubt;
 }
 
 // What the page shows may be out of date, so it is marked until the peer has answered again.
@@ -158,6 +160,10 @@ function watchForTheFinish() {
   const finish = (answer) => {
     if (answer.status.epoch < overview.value?.status.epoch) return wake(); // the run has been continued, or begun again
     overview.set(answer);
+    if (answer.status.best) {
+      best.set(answer.status.best);
+      best.finalEpoch = answer.status.epoch; // no other read may get through
+    }
     finishedAt = performance.now();
     showVerdict(overview);
     wake();

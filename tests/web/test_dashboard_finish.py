@@ -1,0 +1,43 @@
+"""The answer that waits for the finish may be the last that a page gets."""
+
+import asyncio
+import threading
+
+from playwright.sync_api import expect
+
+from tests.web.browser import needs_chromium
+from tests.web.fakes import FakeApi, make_run, serving
+from tests.web.test_dashboard import browser, page, visit  # noqa: F401
+
+
+class Finishing(FakeApi):
+    def __init__(self):
+        super().__init__(peers=3)
+        self.is_awaited, self.has_finished = threading.Event(), threading.Event()
+
+    async def wait_for_finish(self, timeout_s):
+        self.is_awaited.set()
+        while not self.has_finished.is_set():
+            await asyncio.sleep(0.01)
+        self.changes = {"state": "finished"}
+
+
+@needs_chromium
+def test_the_page_has_the_best_though_its_peer_exits_at_the_finish(page):  # noqa: F811
+    with serving(api := Finishing(), make_run(3)) as served:
+        visit(page, served)
+        assert api.is_awaited.wait(60)
+        page.route("**/v1/**", lambda route: route.abort())
+        expect(page.locator("#offline")).to_contain_text("no connection")
+        api.add("last", 7.0)
+        api.has_finished.set()
+        expect(page.locator("#offline")).to_contain_text("The run has finished, and this peer has exited.")
+        expect(page.locator("#best")).to_have_text("7")
+
+
+def test_a_best_that_is_slow_to_read_does_not_hold_that_answer_up():
+    with serving(api := Finishing(), make_run(3)) as served:
+        api.has_finished.set()
+        api.best = asyncio.Event().wait
+        status = served.ask("GET", "/v1/overview?wait_s=1")[1]["status"]
+        assert (status["state"], status["best"]) == ("finished", None)
