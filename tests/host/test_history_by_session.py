@@ -138,3 +138,19 @@ def test_descents_go_with_the_rows_that_make_room(tmp_path):
 
     assert missing(tmp_path, restart) == 0 and descents()
     assert missing(tmp_path, go_on, limit_bytes=20_000) > 0 and not descents()
+
+
+@pytest.mark.parametrize("is_member", [True, False])
+@pytest.mark.parametrize("turns_up", [True, False])
+def test_work_that_a_crash_took_from_the_count_too_is_missing_once(tmp_path, is_member, turns_up):
+    def story(start):
+        crashed = start(1)
+        saved, _, last = crashed.make(10), crashed.make(5), crashed.make(20, has_rows=False)
+        new = start(2, saved)
+        new.state.record_descent(undone=[last.manifest.version])
+        new.make(5)
+        if turns_up:
+            new.state.merge(last)
+        return new.count
+
+    assert missing(tmp_path, story, is_member) == 20

@@ -197,7 +197,7 @@ async def test_replays_are_not_delivered():
                 tap.sendto(copy, target)
         await until(lambda: b"end" in other.got)
         frame = StreamCipher(key := os.urandom(32)).seal(b"frame")
-        recording = one._postmaster.seal(other.address, key, hello=True) + (LENGTH.pack(len(frame)) + frame) * 2
+        recording = one._postmaster.seal(other.address, key, kind=Kind.HELLO) + (LENGTH.pack(len(frame)) + frame) * 2
         for _ in range(2):
             reader, writer = await asyncio.open_connection(*target)
             writer.write(recording)
@@ -215,7 +215,7 @@ async def test_bad_and_slow_connections_are_dropped(monkeypatch):
         async def connect(data, hello=False):
             reader, writer = await asyncio.open_connection(*parse_address(other.address))
             opened.callback(writer.close)
-            writer.write((one._postmaster.seal(other.address, bytes(32), hello=True) if hello else b"") + data)
+            writer.write((one._postmaster.seal(other.address, bytes(32), kind=Kind.HELLO) if hello else b"") + data)
             return reader
 
         assert await is_dropped(await connect(b"GET / HTTP/1.1\r\n" * 9))

@@ -69,7 +69,7 @@ def test_an_envelope_opens_once_unchanged_at_its_address_with_its_key():
     assert all(receiver.open(mutate(rng, envelope[:30]) + envelope[30:]) is None for _ in range(2000))
     assert Postmaster(b"k" * 32, "b:1", frozenset()).open(envelope) is None
     assert Postmaster(KEY, "c:1", frozenset()).open(envelope) is None
-    assert receiver.open(envelope, hello=True) is None
+    assert receiver.open(envelope, kind=Kind.HELLO) is None
     assert not receiver.has_heard_another_peer
     assert [receiver.open(envelope), receiver.open(envelope)] == [payload, None]
 

@@ -26,6 +26,7 @@ class Descent(msgspec.Struct, frozen=True):
 
     count: Count
     earlier: dict[int, int]  # evaluations by session; the latest few
+    undone: dict[int, int] = {}  # by session: how many it is known to have made, where the state has fewer
 
 
 class Coverage:
@@ -62,6 +63,20 @@ class Coverage:
         ]
         covered = sum(_covered(self._places[session], part) for session, part in placed.items())
         return min(count.evaluations, covered + _covered(by_number, count.evaluations - sum(placed.values())))
+
+    def undone_without_rows(self, count: Count) -> int:
+        """Evaluations that the count has lost too, with a crash."""
+        made, ranges = self._by_session(count), dict[int, Span]()
+        for descent in (each for of_one in self._descents.values() for each in of_one):
+            for session, heard in descent.undone.items():
+                kept, most = ranges.get(session, (made.get(session, 0), 0))
+                ranges[session] = max(kept, descent.earlier.get(session, 0)), max(most, heard)
+        with_rows = {session: self._places.get(session, []) for session in ranges}
+        return sum(
+            most - kept - _covered(with_rows[session], most) + _covered(with_rows[session], kept)
+            for session, (kept, most) in ranges.items()
+            if most > kept
+        )
 
     def last_count(self) -> Count:
         """Of a former member: the highest of any session that nothing descends from."""

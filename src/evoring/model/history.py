@@ -124,13 +124,15 @@ class History:
                 gaps["were rotated away"][peer] = head
             else:
                 gaps["are on a disk that was wiped, replaced or not read"][peer] = head
-            gaps["were lost with a crash or a failing disk"][peer] = missing - head
+            gaps["were lost with a crash or a failing disk"][peer] = missing - head + own.undone_without_rows(count)
         for reason, by_peer in gaps.items():
             if rows := sum(by_peer.values()):
                 self.missing += rows
                 self.notes.append(f"{rows:,} rows {reason}: {_some([f'peer {p}' for p in by_peer if by_peer[p]])}")
-        left = sum(each.covered(each.last_count()) for peer, each in coverage.items() if peer not in self._counts)
-        if (rows := self._total - sum(each.evaluations for each in self._counts.values()) - left) > 0:
+        former = [(each, each.last_count()) for peer, each in coverage.items() if peer not in self._counts]
+        credited = self._total - sum(each.evaluations for each in self._counts.values())
+        rows = max(0, credited - sum(each.covered(count) for each, count in former))
+        if rows := rows + sum(each.undone_without_rows(count) for each, count in former):
             self.missing += rows
             self.notes.append(f"{rows:,} rows are of peers that have left the ring or were retired")
 

@@ -44,6 +44,11 @@ class Kind(enum.IntEnum):
     HELLO = 5
     SEED_DATAGRAM = 6
     SEED_HELLO = 7
+    PARCEL = 8
+    SEED_PARCEL = 9
+
+
+_UNBOUND = {Kind.DATAGRAM: Kind.SEED_DATAGRAM, Kind.HELLO: Kind.SEED_HELLO, Kind.PARCEL: Kind.SEED_PARCEL}
 
 
 def derive(key: bytes, purpose: bytes, salt: bytes | None = None) -> bytes:
@@ -166,17 +171,16 @@ class Postmaster:
         self._own_address = own_address.encode()
         self._seeds = seeds
 
-    def seal(self, address: str, payload: bytes, *, hello: bool = False) -> bytes:
+    def seal(self, address: str, payload: bytes, kind: Kind = Kind.DATAGRAM) -> bytes:
         if address in self._seeds:
-            return self._envelopes.seal(Kind.SEED_HELLO if hello else Kind.SEED_DATAGRAM, payload)
-        return self._envelopes.seal(Kind.HELLO if hello else Kind.DATAGRAM, payload, address.encode())
+            return self._envelopes.seal(_UNBOUND[kind], payload)
+        return self._envelopes.seal(kind, payload, address.encode())
 
-    def open(self, envelope: bytes, *, hello: bool = False) -> bytes | None:
-        bound, unbound = (Kind.HELLO, Kind.SEED_HELLO) if hello else (Kind.DATAGRAM, Kind.SEED_DATAGRAM)
-        if len(envelope) < OVERHEAD_BYTES or envelope[1] not in (bound, unbound):
+    def open(self, envelope: bytes, kind: Kind = Kind.DATAGRAM) -> bytes | None:
+        if len(envelope) < OVERHEAD_BYTES or envelope[1] not in (kind, _UNBOUND[kind]):
             return None
         try:
-            payload = self._envelopes.open(envelope, self._own_address if envelope[1] == bound else b"")
+            payload = self._envelopes.open(envelope, self._own_address if envelope[1] == kind else b"")
         except Replayed:
             return None
         if not self.has_heard_another_peer and payload is not None:

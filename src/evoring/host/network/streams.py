@@ -2,26 +2,31 @@
 
 A connection opens with a hello, an envelope that holds its key, and the listener never writes. The dialer keeps an idle
 connection for IDLE_S and the listener forever, so a connection that ends from the far side means that the process there
-has gone: that is `hung_up`. A timeout is not reported, as silence is for the protocols to judge.
+has gone: that is `hung_up`. Silence is for the protocols to judge, so a timeout only
+gives the payloads that may not have arrived to `stalled`.
 
 Deadlines are counted in sweeps, not in seconds, so that a paused process does not wake up and drop everyone.
 """
 
 import asyncio
 import contextlib
+import fcntl
 import os
 import socket
-from collections import OrderedDict
+import sys
+import termios
+from collections import OrderedDict, deque
 from collections.abc import Callable
 from typing import cast
 
 from evoring.host.background import spawn
 from evoring.host.framing import LENGTH, Deframer, FrameTooLong
-from evoring.host.network.envelope import OVERHEAD_BYTES, TAG_BYTES, Postmaster, StreamCipher
+from evoring.host.network.envelope import OVERHEAD_BYTES, TAG_BYTES, Kind, Postmaster, StreamCipher
 from evoring.host.network.resolver import Target
 from evoring.model import limits
 
 SWEEP_S = 2.0
+STALLED_TIMEOUTS = 2  # in a row, of the kernel's; one will do while it dials, as that takes a second
 CONNECT_S = 3.5  # two lost SYNs
 UNACKNOWLEDGED_S = 8.0  # then a fresh connection beats TCP's back-off
 HELLO_S = 6.0
@@ -38,25 +43,38 @@ ALL_PARTIAL_FRAMES_BYTES = 2 * limits.MESSAGE_BYTES
 
 HELLO_BYTES = OVERHEAD_BYTES + StreamCipher.KEY_BYTES
 _IP_BIND_ADDRESS_NO_PORT = 24  # Python 3.11 has no name for it
+_TCPI_RETRANSMITS = 2  # a byte of `struct tcp_info`
 
 
 class Dialer:
     """All outgoing connections, least recently used first."""
 
-    def __init__(self, local_ip: str, postmaster: Postmaster, hung_up: Callable[[str], None]) -> None:
+    def __init__(
+        self,
+        local_ip: str,
+        postmaster: Postmaster,
+        hung_up: Callable[[str], None],
+        stalled: Callable[[str, list[bytes]], None],
+    ) -> None:
         self.local_ip = local_ip
         self.postmaster = postmaster
         self.hung_up = hung_up
+        self.stalled = stalled
         self.links: OrderedDict[str, _Link] = OrderedDict()
         self.backlogged: set[_Link] = set()
 
-    def send(self, address: str, target: Target, payload: bytes) -> None:
+    def link_to(self, address: str, target: Target) -> "_Link":
+        if address in self.links:
+            self.links[address].end_if_stalled()
         link = self.links.get(address)
         if link is None:
             if len(self.links) >= DIALED:
                 next(iter(self.links.values())).drop()
             link = self.links[address] = _Link(self, address, target)
         self.links.move_to_end(address)
+        return link
+
+    def send(self, link: "_Link", payload: bytes) -> None:
         if self._has_room(link, len(payload)):
             link.send(payload)
 
@@ -65,6 +83,8 @@ class Dialer:
             link.idle_s = 0.0 if link in self.backlogged else link.idle_s + SWEEP_S
             if link.idle_s > IDLE_S:
                 link.drop()
+            else:
+                link.end_if_stalled()
 
     def close(self) -> None:
         for link in list(self.links.values()):
@@ -88,16 +108,37 @@ class _Link(asyncio.Protocol):
         self._cipher = StreamCipher(self._key)
         self._transport: asyncio.Transport | None = None
         self._early = bytearray()
+        self._sent_bytes = 0
+        self._unacknowledged: deque[tuple[int, bytes]] = deque()  # payloads, each with where it ends
         self._is_dialing = True
+        self._unconnected: socket.socket | None = None
         self._connecting = spawn(self._connect(target))
 
     @property
     def queued_bytes(self) -> int:
         return len(self._early) if self._transport is None else self._transport.get_write_buffer_size()
 
+    @property
+    def is_connected(self) -> bool:
+        return self._transport is not None
+
+    def end_if_stalled(self) -> None:
+        """The kernel judges, so a process that is slow or paused, at either end, is no stall."""
+        if self._unconnected is not None and _timeouts(self._unconnected):
+            self.drop(TimeoutError())
+        elif self._unacknowledged and self._transport is not None and not self._transport.is_closing():
+            connection = self._transport.get_extra_info("socket")
+            acknowledged = self._sent_bytes - self.queued_bytes - _unacknowledged_bytes(connection)
+            while self._unacknowledged and self._unacknowledged[0][0] <= acknowledged:
+                self._unacknowledged.popleft()
+            if self._unacknowledged and _timeouts(connection) >= STALLED_TIMEOUTS:
+                self.drop(TimeoutError())
+
     def send(self, payload: bytes) -> None:
         self.idle_s = 0.0
         frame = self._cipher.seal(payload)
+        self._sent_bytes += LENGTH.size + len(frame)
+        self._unacknowledged.append((self._sent_bytes, payload))
         if self._transport is None:
             self._early += LENGTH.pack(len(frame))
             self._early += frame
@@ -105,8 +146,8 @@ class _Link(asyncio.Protocol):
         elif not self._transport.is_closing():
             self._transport.writelines((LENGTH.pack(len(frame)), frame))
 
-    def drop(self) -> None:
-        self._end(None)
+    def drop(self, cause: Exception | None = None) -> None:
+        self._end(cause)
         if self._is_dialing:  # later, uvloop and the socket object would each close the descriptor
             self._connecting.cancel()
 
@@ -116,7 +157,7 @@ class _Link(asyncio.Protocol):
         if not self._is_current:
             self._transport.abort()
             return
-        hello = self._dialer.postmaster.seal(self._address, self._key, hello=True)  # only now, or it might be stale
+        hello = self._dialer.postmaster.seal(self._address, self._key, Kind.HELLO)  # only now, or it might be stale
         self._transport.writelines((hello, bytes(self._early)))
         self._early.clear()
 
@@ -148,10 +189,11 @@ class _Link(asyncio.Protocol):
                 family = socket.AF_INET6 if ":" in target[0] else socket.AF_INET
                 connection = opened.enter_context(socket.socket(family))
                 _prepare_to_dial(connection, self._dialer.local_ip)
+                self._unconnected = connection
                 async with asyncio.timeout(CONNECT_S):
                     await loop.sock_connect(connection, target)
                 opened.pop_all()
-            self._is_dialing = False
+            self._is_dialing, self._unconnected = False, None
             await loop.create_connection(lambda: self, sock=connection)
         except OSError as error:
             self._end(error)
@@ -165,6 +207,16 @@ class _Link(asyncio.Protocol):
             self._transport.abort()  # what the kernel has taken is still delivered
         if isinstance(cause, ConnectionError):
             self._dialer.hung_up(self._address)
+        elif isinstance(cause, TimeoutError):
+            self._dialer.stalled(self._address, [payload for _, payload in self._unacknowledged])
+
+
+def _unacknowledged_bytes(connection: socket.socket) -> int:
+    return int.from_bytes(fcntl.ioctl(connection.fileno(), termios.TIOCOUTQ, bytes(4)), sys.byteorder)
+
+
+def _timeouts(connection: socket.socket) -> int:
+    return connection.getsockopt(socket.IPPROTO_TCP, socket.TCP_INFO, 4)[_TCPI_RETRANSMITS]
 
 
 def _prepare_to_dial(connection: socket.socket, local_ip: str) -> None:
@@ -220,7 +272,7 @@ class _Intake(asyncio.Protocol):
             self._hello, data = self._hello + data[:missing], data[missing:]
             if len(self._hello) < HELLO_BYTES:
                 return
-            if (key := self._listener.postmaster.open(self._hello, hello=True)) is None:
+            if (key := self._listener.postmaster.open(self._hello, Kind.HELLO)) is None:
                 self.drop()
                 return
             self._cipher = StreamCipher(key)

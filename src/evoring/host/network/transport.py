@@ -1,4 +1,4 @@
-"""The Network port: small payloads as datagrams, large ones over `streams`."""
+"""The Network port: small payloads as datagrams, large ones over `streams`, or as `parcels` where those stall."""
 
 import asyncio
 import contextlib
@@ -10,6 +10,7 @@ from typing import Any, cast
 
 from evoring.host.network.envelope import SALT, Kind, Postmaster, derive
 from evoring.host.network.handshake import Handshake
+from evoring.host.network.parcels import Parcels
 from evoring.host.network.resolver import Resolver, Target
 from evoring.host.network.sockets import BACKLOG, Endpoint
 from evoring.host.network.streams import SWEEP_S, Dialer, Listener
@@ -40,7 +41,9 @@ class SocketNetwork(asyncio.DatagramProtocol):
         self._family = endpoint.datagrams.family
         self._detours = 0
         self._resolver = Resolver(self._family)
-        self._dialer = Dialer(endpoint.listener.getsockname()[0], self._postmaster, self._report_hang_up)
+        self.parcels = Parcels(self.address, self._send_small, self._deliver)
+        local_ip = endpoint.listener.getsockname()[0]
+        self._dialer = Dialer(local_ip, self._postmaster, self._report_hang_up, self.parcels.take_over)
         self.listener = Listener(self._postmaster, self._deliver)
         others = [seed for seed in endpoint.seeds if seed != self.address]
         self.handshake = Handshake(run, others, self._send_datagram, lambda: self._postmaster.has_heard_another_peer)
@@ -52,12 +55,12 @@ class SocketNetwork(asyncio.DatagramProtocol):
 
     def send(self, address: str, payload: bytes) -> None:
         if len(payload) <= DATAGRAM_PAYLOAD_BYTES:
-            self._send_datagram(address, self._postmaster.seal(address, payload))
+            self._send_small(address, payload, self.parcels.copies_for(address), Kind.DATAGRAM)
         elif len(payload) <= limits.MESSAGE_BYTES and not self._is_closed:
             if (target := self._resolver.known(address)) is not None:
-                self._dialer.send(address, target, payload)
+                self._send_large(address, payload, target)
             else:
-                self._resolver.when_known(address, lambda target: self._dialer.send(address, target, payload))
+                self._resolver.when_known(address, partial(self._send_large, address, payload))
 
     def connection_made(self, transport: asyncio.BaseTransport) -> None:
         self._datagrams = cast(asyncio.DatagramTransport, transport)
@@ -69,12 +72,15 @@ class SocketNetwork(asyncio.DatagramProtocol):
         elif (payload := self._postmaster.open(data)) is not None:
             self._resolver.heard(addr[0], data[SALT])
             self._deliver(payload)
+        elif (payload := self._postmaster.open(data, Kind.PARCEL)) is not None:
+            self.parcels.hear(payload)
 
     def close(self) -> None:
         self._is_closed = True
         self._sweeper.cancel()
         self._resolver.close()
         self._dialer.close()
+        self.parcels.close()
         self.listener.close()
 
     def _deliver(self, payload: bytes) -> None:
@@ -88,6 +94,21 @@ class SocketNetwork(asyncio.DatagramProtocol):
 
     def _report_hang_up(self, address: str) -> None:
         self._hung_up(address)
+
+    def _send_large(self, address: str, payload: bytes, target: Target) -> None:
+        link = self._dialer.link_to(address, target)
+        if link.is_connected:
+            self.parcels.give_back_if_clean(address)
+        if address in self.parcels.routes:
+            self.parcels.send(address, payload)
+        else:
+            self._dialer.send(link, payload)
+
+    def _send_small(self, address: str, payload: bytes, copies: int, kind: Kind = Kind.PARCEL) -> None:
+        """The receiver opens one of the copies, and takes the others for replays."""
+        datagram = self._postmaster.seal(address, payload, kind)
+        for _ in range(copies):
+            self._send_datagram(address, datagram)
 
     def _send_datagram(self, address: str, datagram: bytes) -> None:
         if (target := self._resolver.known(address)) is not None:
@@ -121,6 +142,7 @@ class SocketNetwork(asyncio.DatagramProtocol):
         self._sweeper = self._loop.call_later(until_tick(time.time(), SWEEP_S, 1.0), self._sweep)
         self._detours = 0
         self._dialer.sweep()
+        self.parcels.sweep()
         self.listener.sweep()
 
 

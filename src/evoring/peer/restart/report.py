@@ -158,7 +158,10 @@ class Reporter:
         reported = max((stamp.reported for stamp in self._merged), default=Watermark())
         missing, kept = self._missing(), {each.session: each.evaluations for each in state.vector.earlier}
         state.reported = functools.reduce(Watermark.moved_past, missing, reported)
-        self.lost_evaluations = sum(max(0, each.evaluations - kept.get(each.session, 0)) for each in missing)
+        lost = sum(max(0, each.evaluations - kept.get(each.session, 0)) for each in missing)
+        if lost and lost != self.lost_evaluations:
+            state.record_descent(undone=missing)
+        self.lost_evaluations = lost
 
     def _judge(self) -> tuple[Outcome, str]:
         evidence, newest = self._evidence, self._newest

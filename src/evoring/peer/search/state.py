@@ -5,6 +5,7 @@ Random state is not part of it. Each incarnation draws a new stream, so no strea
 
 import math
 from collections import deque
+from collections.abc import Iterable
 from dataclasses import dataclass
 
 import msgspec
@@ -209,11 +210,15 @@ class State:
         self._descend_from(msgspec.structs.replace(manifest.head.stamp.vector, current=later))
         return True
 
+    def record_descent(self, undone: Iterable[Session] = ()) -> None:
+        """In the history, with the sessions of which this state lacks some work."""
+        earlier, heard = ({each.session: each.evaluations for each in part} for part in (self._vector.earlier, undone))
+        count = Count(self.evaluations, self._ctx.session, self.made)
+        self._ctx.history.add_descent(self._ctx.me, Descent(count, earlier, heard))
+
     def _descend_from(self, vector: VersionVector) -> None:
         self._began = max(self._began, vector.current.began)  # or a clock that was set back would age this session
         self._vector = self.vector.merge(vector)
         before, self.evaluations = self.evaluations, self._vector.evaluations
         if self.evaluations != before:
-            earlier = {each.session: each.evaluations for each in self._vector.earlier}
-            count = Count(self.evaluations, self._ctx.session, self.made)
-            self._ctx.history.add_descent(self._ctx.me, Descent(count, earlier))
+            self.record_descent()
