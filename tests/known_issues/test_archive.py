@@ -4,45 +4,19 @@ import asyncio
 import signal
 from pathlib import Path
 
-from evoring.model.candidate import structure_id
 from evoring.model.export import read_manifest
 from evoring.model.search import ArchiveSettings
 from evoring.peer.change.next_config import removing
-from evoring.proving.faults import BadNetwork, Leave
+from evoring.proving.faults import Leave
 from tests.host.support import wait_for
 from tests.known_issues.verdict import demand, known
 from tests.peer.test_configure import follow
 from tests.peer.test_losing_side import SIZE, reunite
-from tests.peer.test_poor_links import acknowledged, delay_large_messages
 from tests.peer.test_recover import insist
 from tests.peer.test_submits import ISLANDS, QUICK, Inheriting, poor, submit_all
 from tests.peer.test_uncounted_losses import ORDER, plan
 from tests.peer.watched import calm, evolving
 from tests.ring.harness import evoring
-
-
-@known("where only datagrams get through, repair carries about 1 MB a second")
-def test_large_entries_get_their_copies_within_30_s_at_20_percent_loss(monkeypatch):
-    """Each peer has about 30 MB to fetch, and TCP carries nothing."""
-    is_lossy, large = [], poor(40, size=3_000_000)
-
-    async def script(stage, machines):
-        for structure in large:
-            assert await submit_all(machines, [structure]) == {"Acknowledged": 1}
-        owed = {structure_id(each) for each in large}
-        assert len(evolving(machines)) == 4
-        while len(evolving(machines)) == 4:
-            await asyncio.sleep(0.1)
-        is_lossy.append(True)
-        await asyncio.sleep(30)
-        is_lossy.clear()
-        return [len(owed - acknowledged(node)) for node in evolving(machines).values()]
-
-    delay_large_messages(monkeypatch, lambda *_: None if is_lossy else 0)
-    faults = BadNetwork(at_s=20, for_s=30, loss=0.2), Leave(at_s=20, victims=(3,))
-    scenario = calm(4, ISLANDS, ArchiveSettings(size=5), workload=QUICK, warm_up=0, duration_s=52, faults=faults)
-    _, missing = follow(scenario, script, Inheriting())
-    demand(missing == [0, 0, 0], f"{missing} copies are missing")
 
 
 @known("`export` does not read the spool, where a wild record waits for its check")

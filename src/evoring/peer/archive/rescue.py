@@ -2,7 +2,8 @@
 
 Where a fifth of the packets are lost, a stream carries next to nothing, and what it does carry waits behind leaders and
 islands. So here every message fits a datagram, and is repeated by itself. No piece that has arrived is fetched again,
-and no time limit depends on what an entry weighs.
+and no time limit depends on what an entry weighs. A lost datagram is repeated within a few round trips, so the link
+sets the pace, and no timer.
 
 A process that waits to be let in copies them in the same way from a member that has too few peers in reach. Without a
 majority it gets no id, but it can still outlive that member.
@@ -25,6 +26,8 @@ PAGE_LABELS = 24
 PIECE_BYTES = 900
 PIECES_AT_ONCE = 64
 ENTRIES_AT_ONCE = 8
+QUICK_TRY_S = 0.002  # beyond two round trips
+QUICK_TRIES = 8
 TRY_S = 0.1
 TRIES = 30
 KEPT_S = 5.0
@@ -128,9 +131,14 @@ class Rescue:
 
     async def _ask(self, source: int, request: Request[Reply]) -> Reply | None:
         """A source that has gone must not take up the room of the others."""
+        ctx = self._ctx
         async with self._calls:
-            is_there = source == ANYONE or self._ctx.members.is_alive(source)
-            return await self._ctx.rpc.call(source, request, TRY_S, TRIES) if is_there else None
+            quick_s = min(QUICK_TRY_S + 2 * ctx.health.round_trip_s(source), TRY_S)
+            for try_s, tries in ((quick_s, QUICK_TRIES), (TRY_S, TRIES)):
+                is_there = source == ANYONE or ctx.members.is_alive(source)
+                if is_there and (reply := await ctx.rpc.call(source, request, try_s, tries)) is not None:
+                    return reply
+            return None
 
     def _on_list(self, request: ListAcknowledged, sender: int) -> list[Label]:
         labels = (self._archive.segments.get(request.segment) or Segment()).entries.values()

@@ -56,6 +56,10 @@ class Health:
         """So many in a row are not explained by the loss of packets."""
         return 3 * self.tries(1) - 2
 
+    def round_trip_s(self, peer: int) -> float:
+        """The latest. Infinite if none is known."""
+        return self._round_trips.get(peer, (0.0, math.inf))[1]
+
     def recently_answered(self) -> list[int]:
         return list(self._round_trips)
 
