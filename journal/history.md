@@ -74,7 +74,7 @@ to 90% of the leavers' rows.
 Files only grow, so the whole protocol is one call: "I have this many bytes; here they are from that offset", answered with the receiver's size. Sizes are
 of the rows before compression. Otherwise a writer that came back from an old disk would close its shorter file, and that would replace the longer copy.
 
-A peer that is down keeps its place for 5 minutes, since replacing it at once would move 400 MB for every crash. A wiped peer is refilled by hundreds
+A peer that is down keeps its place for 15 to 90 s, by how much there is to copy, since replacing it at once would move 400 MB for every crash. A wiped peer is refilled by hundreds
 of partners at once, so it refuses what exceeds 8 MB a second.
 
 Six real peers were replaced twice over, and then the one with the most files was killed: it took none of the 2,997 rows of the twelve leavers.
@@ -97,7 +97,7 @@ thread gave 0.12 to 0.15 points in three runs, of which about half was there bef
 ## What the history can lose
 
 Each [file of rows](../src/evoring/host/README.md#the-data-folder) is on its writer's disk and on a second machine, which is brought up to date every 8 s. A copy that is
-gone is made again: within a minute if its peer was wiped or removed, and after 5 minutes if it is only down. The command lists each row once, compares
+gone is made again: at once if its peer comes back wiped, within a minute if it was removed, and after 15 to 90 s if it is only down. The command lists each row once, compares
 the rows with each peer's count, and says how many are missing and why.
 
 | When | The history loses |

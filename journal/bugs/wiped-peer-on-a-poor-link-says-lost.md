@@ -6,8 +6,10 @@
 
 **Cause.** One batch that timed out threw away all that had arrived, and repair and three other peers' copies shared the link. The wait of 60 s counted from the first try.
 
-**Fix.** What has arrived is kept, and the wait counts from the last batch that did.
+**Fix.** What has arrived is kept, and the wait counts from the last batch that did. Meanwhile the peer fetches no copies for others.
 
 **Test.** `tests/peer/test_slow_restore.py`, in which one batch in four arrives.
 
-**Cost.** A peer waits for as long as its copy keeps arriving, and evaluates nothing meanwhile.
+**Cost.** A peer waits for as long as its copy keeps arriving, and evaluates nothing meanwhile. Its predecessors' islands lack one copy for that long.
+
+**Tried and failed.** With only the first two changes it said nothing wrong, but at 5 Mbit/s it was still idle after 150 s, behind 60 MB of others' islands.

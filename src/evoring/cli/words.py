@@ -221,7 +221,8 @@ def _copies(status: Status) -> str:
     missing = {0: "none is missing", 1: "1 is missing"}.get(
         status.missing_copies, f"{status.missing_copies:,} are missing"
     )
-    return f"{status.copies} of each archive entry; {missing}"
+    files = f", {status.missing_files:,} of them of the history" if status.missing_files else ""
+    return f"{status.copies} of each archive entry; {missing}{files}"
 
 
 def _token(status: Status) -> str:

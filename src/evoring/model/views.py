@@ -232,6 +232,7 @@ class Status(View, frozen=True):
     in_flight: tuple[InFlight, ...] = ()  # those that report, the furthest first; in a large ring only some
     former_recovered: int = 0  # `times_recovered` and `times_lost`, of all who are members no longer
     former_lost: int = 0
+    missing_files: int = 0  # how many of the `missing_copies` are of the history
 
     @property
     def absent(self) -> list[int]:

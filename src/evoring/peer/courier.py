@@ -18,7 +18,6 @@ from evoring.peer.archive.writes import Writer
 from evoring.peer.context import Context
 from evoring.peer.history import HistoryCopies
 from evoring.peer.membership.gossip import Gossip, SyncTable
-from evoring.peer.membership.placement import with_fallbacks
 from evoring.peer.node import Node
 from evoring.peer.ports import Ports
 from evoring.peer.quorum.register import Register
@@ -141,7 +140,7 @@ class Courier:
         stored, refusing = set[int](), set[int]()
         while not (members.is_alive(owner) and await rpc.call(owner, Holding(manifest.version), timeout_s / 4, 4)):
             others = members.successors(owner) if owner in members.config.by_id else members.holders(0)
-            for peer in with_fallbacks(others, COPIES, refusing):
+            for peer in members.with_fallbacks(others, COPIES, refusing):
                 if peer not in stored:
                     answer = await rpc.call(peer, Whole(owner, manifest), timeout_s)
                     (stored if answer == Stored.YES else refusing).add(peer)

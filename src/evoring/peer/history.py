@@ -2,7 +2,8 @@
 
 Files only grow, so of two copies the larger has everything, and a peer sends only what the other lacks. Whoever has a
 file sees to its copies, and drops its own once two peers that come before it have confirmed theirs. A peer that is
-down keeps its place for a while, since it usually returns with its disk. New rows do not wait for it.
+down keeps its place for a while, since it usually returns with its disk: the longer, the more there is to copy. New
+rows do not wait for it. One that has restarted is asked at once for all that it held.
 
 A peer goes only once peers that stay have confirmed every file. It gives up none for a fault of theirs or of the
 network, and only such as its own disk will not yield. It takes no files meanwhile.
@@ -25,7 +26,8 @@ from evoring.peer.waiting import AutoResetEvent, now
 COPIES = 2
 EVERY_S = 8.0
 ROUNDS_PER_AUDIT = 4
-AWAITED_S = 300.0
+AWAITED_S = (15.0, 90.0)  # at least, and at most
+AWAITED_BYTES_PER_S = 1_000_000  # of all the files here
 CALL_S = 4.0
 RETRY_S = 0.5
 UNREADABLE_S = 20.0  # after which a leaver does without what its own disk will not yield
@@ -71,6 +73,10 @@ class HistoryCopies:
         self._placed: dict[str, int] = {}  # the size with which each file last had its copies
         self._failing_since: dict[int, float] = ctx.members.by_peer()
         self._intake_free_at = 0.0
+        self._doubted: set[str] = set()  # files of which a holder has gone or restarted since they were placed
+        self._awaiting: set[str] = set()  # files of which a holder is down, and keeps its place
+        self._awaited_s = AWAITED_S[0]
+        self._is_back = AutoResetEvent()
         ctx.members.listeners.append(self._on_change)
         ctx.rpc.serve(ListHistory, lambda request, _: ctx.history.sizes())
         ctx.rpc.serve(FindHistory, lambda request, _: ctx.history.find(request.pattern))
@@ -86,10 +92,14 @@ class HistoryCopies:
         self._ctx.spawn(self._hand_over_when_asked())
         with contextlib.suppress(Unsure):
             self._placed = await self._ctx.history.sizes()
+        if self._placed:
+            self._doubted.update(self._placed)
+            self._is_back.set()
         due: set[str] = set()
         audited = self._ctx.config
         for turn in itertools.count():
-            await asyncio.sleep(self._ctx.tick_in(EVERY_S))
+            if await self._is_back.wait(self._ctx.tick_in(EVERY_S)):
+                await asyncio.sleep(RETRY_S)  # peers return in bursts
             if not self._ctx.members.stays(self._ctx.me) and self._to_hand_over:
                 continue
             with contextlib.suppress(Unsure):
@@ -97,6 +107,10 @@ class HistoryCopies:
                 is_audit = turn % ROUNDS_PER_AUDIT == 0 or not self._ctx.members.stays(self._ctx.me)
                 if is_audit and audited is not self._ctx.config:  # a holder that lost its place has dropped its copy
                     self._confirmed, audited = {}, self._ctx.config
+                self._doubted.intersection_update(sizes)
+                self._awaiting.intersection_update(sizes)
+                self._awaited_s = min(max(AWAITED_S[0], sum(sizes.values()) / AWAITED_BYTES_PER_S), AWAITED_S[1])
+                due |= self._doubted | self._awaiting
                 due = {name for name in sizes if is_audit or name in due or sizes[name] != self._placed.get(name)}
                 self._confirmed = {name: peers for name, peers in self._confirmed.items() if name in sizes}
                 self._placed = {name: size for name, size in self._placed.items() if name in sizes}
@@ -112,6 +126,11 @@ class HistoryCopies:
             for name in sorted(sizes, key=order_of, reverse=True):
                 if sizes[name] != self._placed.get(name):
                     await self._place(name, sizes[name], failed)
+
+    @property
+    def missing_copies(self) -> int:
+        """Of the files here. A holder that is down, and may yet return, is not missed."""
+        return len(self._doubted)
 
     @property
     def left_behind(self) -> list[str]:
@@ -181,7 +200,7 @@ class HistoryCopies:
                 self._failing_since.pop(peer, None)
             else:
                 failed.add(peer)
-                awaited += now() - self._failing_since.setdefault(peer, now()) < AWAITED_S and can_wait
+                awaited += now() - self._failing_since.setdefault(peer, now()) < self._awaited_s and can_wait
             if len(holders) + awaited == copies:
                 break
         self._confirmed[name] = dict.fromkeys(holders, size)
@@ -190,6 +209,9 @@ class HistoryCopies:
         if len(holders) + awaited < copies and any(map(members.is_alive, failed)):
             return False
         self._placed[name] = size
+        is_back = any(map(members.is_alive, failed)) and len(holders) < copies
+        (self._doubted.add if is_back else self._doubted.discard)(name)
+        (self._awaiting.add if awaited else self._awaiting.discard)(name)
         return True
 
     async def _discard(self, name: str, size: int, holders: list[int]) -> None:
@@ -256,5 +278,8 @@ class HistoryCopies:
         return REFUSED
 
     def _on_change(self, peer: int) -> None:
-        for peers in self._confirmed.values():
-            peers.pop(peer, None)
+        held = [name for name, peers in self._confirmed.items() if peers.pop(peer, None) is not None]
+        if peer != self._ctx.me:
+            self._doubted.update(held, self._awaiting)
+            if self._doubted and self._ctx.members.is_alive(peer):
+                self._is_back.set()

@@ -94,7 +94,7 @@ class Node:
             ctx, self.snapshots, surveyor, self.detector, self.register, self.recovery, self.state, ports.evaluator
         )
         self.replicator = Replicator(ctx, self.snapshots, self.state.snapshot, self.restart.take_from)
-        self.replica = SnapshotReplica(ctx, self.snapshots, self.replicator, self._adopt)
+        self.replica = SnapshotReplica(ctx, self.snapshots, self.replicator, self._adopt, self.restart.is_fetching)
 
         self.claims = Claims(ctx, self.progress.settled_claims)
         self.recent = RecentResults(ctx, self.state, self.replicator)
@@ -207,6 +207,7 @@ class Node:
             self.claims.known,
             self.archive,
             self.watchdog,
+            self.history,
         )
 
     def importers(self) -> Importers:

@@ -25,7 +25,6 @@ from evoring.peer.context import Context
 from evoring.peer.membership import peerset
 from evoring.peer.membership.config import Span
 from evoring.peer.membership.peerset import PeerSet
-from evoring.peer.membership.placement import with_fallbacks
 from evoring.peer.quorum.register import Register
 from evoring.peer.rpc.calls import Request, transfer_timeout_s
 from evoring.peer.storage.store import Unreadable
@@ -149,7 +148,7 @@ class Repair:
         """None for a segment that a later config has cut differently."""
         position = self._ctx.config.spans.get(span)
         holders = iter(()) if position is None else self._ctx.members.holders(position)
-        return with_fallbacks(holders, self._register.copies, self._refusing.get(span, ()))
+        return self._ctx.members.with_fallbacks(holders, self._register.copies, self._refusing.get(span, ()))
 
     def _on_run_state(self) -> None:
         if self._config is not self._ctx.config:

@@ -201,6 +201,22 @@ class Members:
     def successors(self, peer: int) -> Iterator[int]:
         return (other for other in self.holders(self.positions[peer]) if other != peer)
 
+    def with_fallbacks(
+        self, peers: Iterator[int], count: int, refusing: Container[int], owner: int | None = None
+    ) -> list[int]:
+        """See `placement.with_fallbacks`. If only those that refuse are on a second host, another host stands in."""
+        chosen = placement.with_fallbacks(peers, count, refusing)
+        willing = [peer for peer in (*chosen, owner) if peer is not None and peer not in refusing]
+        return chosen + placement.with_fallbacks(self.stand_ins(chosen, willing), 1, refusing)
+
+    def stand_ins(self, asked: list[int], willing: list[int]) -> Iterator[int]:
+        """The next peers on other hosts, if two or more that are willing share one, and not all who were asked do."""
+        hosts = {self._host(peer) for peer in willing if peer in self.rows}
+        if len(willing) > len(hosts) == 1 and any(self._host(peer) not in hosts for peer in asked if peer in self.rows):
+            yield from (
+                p for p in self.staying(self.positions[asked[0]]) if self._host(p) not in hosts and p not in asked
+            )
+
     def next_alive(self) -> int:
         """The first live peer after this one, which is this one if it is alone."""
         return next(self.clockwise(self.positions[self.me] + 1))

@@ -110,6 +110,10 @@ class Restart:
                     await self._merge_copies()
                     self._report()
 
+    def is_fetching(self) -> bool:
+        """Whether the peer is idle until a copy of its own state has arrived."""
+        return bool(self._fetched) and self.reporter.latest is None
+
     def _wait_s(self, usual_s: float) -> float:
         return usual_s + WAIT_PER_SLACK * self._ctx.health.slack_s
 

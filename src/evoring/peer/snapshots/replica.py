@@ -9,7 +9,6 @@ The state of a peer that has left the ring is adopted by each peer that holds it
 
 import asyncio
 import contextlib
-import functools
 import itertools
 from collections import Counter
 from collections.abc import Awaitable, Callable, Container
@@ -18,7 +17,6 @@ from evoring.model.record import Record
 from evoring.peer.context import Context
 from evoring.peer.membership import peerset
 from evoring.peer.membership.peerset import PeerSet
-from evoring.peer.membership.placement import with_fallbacks
 from evoring.peer.rpc.calls import transfer_timeout_s
 from evoring.peer.snapshots.manifest import Manifest, Session, Snapshot
 from evoring.peer.snapshots.replicator import COPIES, Replicator
@@ -46,10 +44,16 @@ CACHED_OWNERS = 5
 
 class SnapshotReplica:
     def __init__(
-        self, ctx: Context, snapshots: SnapshotStore, replicator: Replicator, adopt: Callable[[int, Snapshot], None]
+        self,
+        ctx: Context,
+        snapshots: SnapshotStore,
+        replicator: Replicator,
+        adopt: Callable[[int, Snapshot], None],
+        is_restoring: Callable[[], bool],
     ) -> None:
         self.hurry = AutoResetEvent()
         self._adopt = adopt
+        self._is_restoring = is_restoring
         self._adopted: set[tuple[int, Session]] = set()
         self._ctx = ctx
         self._snapshots = snapshots
@@ -136,7 +140,7 @@ class SnapshotReplica:
 
     async def _pass_on(self, owner: int) -> None:
         members = self._ctx.members
-        holders = with_fallbacks(members.successors(owner), COPIES, self._refusing)
+        holders = members.with_fallbacks(members.successors(owner), COPIES, self._refusing)
         passed = self._passed_on.setdefault(owner, set())
         for peer, manifest in itertools.product(holders, self._snapshots.of(owner)):
             mark = (peer, members.incarnation_of(peer), manifest.version)
@@ -193,11 +197,17 @@ class SnapshotReplica:
             return Stored.YES
         if self._ctx.store.has_just_failed:
             return Stored.CANNOT
+        if self._is_restoring() and not records:
+            return Stored.NOT_YET
         self._changing.add(owner)
         records = [record for record in records if record.is_intact()]
         plan = self._snapshots.plan(owner, manifest)
         lacking = plan.lacking.difference(record.ref for record in records)
-        stage = functools.partial(self._snapshots.stage, owner)
+
+        async def stage(batch: list[Record]) -> bool:
+            """On a slow link, this peer's own state comes first. What is staged is not fetched again."""
+            return await self._snapshots.stage(owner, batch) and not self._is_restoring()
+
         absent = await pull_records(self._ctx, source, owner, sorted(lacking), stage)
         # Another holder's copy may be damaged and yet be the only one; the owner's is whole, or it has moved on.
         complete = absent is not None and (not absent or (source != owner and not self._snapshots.of(owner)))

@@ -23,7 +23,6 @@ from typing import NamedTuple
 from evoring.model.record import Record
 from evoring.peer.context import Context
 from evoring.peer.membership.peerset import PeerSet
-from evoring.peer.membership.placement import with_fallbacks
 from evoring.peer.rpc.calls import transfer_timeout_s
 from evoring.peer.snapshots import witness
 from evoring.peer.snapshots.manifest import Manifest, Session, Snapshot
@@ -191,9 +190,10 @@ class Replicator:
         if now() < self._keeps_holders_until:
             kept = [peer for peer in self._confirmed if members.is_alive(peer) and members.stays(peer)]
             successors = itertools.chain(kept, (peer for peer in successors if peer not in kept))
-        holders = with_fallbacks(successors, max(COPIES - self._awaited(), LEAST_COPIES), self._refusing)
+        count = max(COPIES - self._awaited(), LEAST_COPIES)
+        holders = members.with_fallbacks(successors, count, self._refusing, self._ctx.me)
         if all(map(self._is_lagging, holders)) or not any(map(self._is_far, holders)):
-            holders += itertools.islice(successors, 1)
+            holders += itertools.islice((peer for peer in successors if peer not in holders), 1)
         return holders
 
     def _take(self, holders: list[int]) -> _Taken:

@@ -71,6 +71,7 @@ class Row(Message, frozen=True, gc=False):
     done_under: int = -1  # this version of the rules, so that these counts are its last
     reach: Reach | None = None
     lacks: int = 0  # see `watchdog`
+    missing_files: int = 0  # of the history
 
     @property
     def totals(self) -> Totals:

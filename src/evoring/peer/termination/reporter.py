@@ -9,6 +9,7 @@ from evoring.peer.archive.repair import Repair
 from evoring.peer.archive.room import submits_share_bytes
 from evoring.peer.archive.store import ArchiveStore
 from evoring.peer.context import Context
+from evoring.peer.history import HistoryCopies
 from evoring.peer.quorum.register import Register
 from evoring.peer.restart.report import Reporter
 from evoring.peer.search.breeder import Breeder
@@ -41,6 +42,7 @@ class ProgressReporter:
         known: KnownIds,
         archive: ArchiveStore,
         watchdog: Watchdog,
+        history: HistoryCopies,
     ) -> None:
         self._ctx = ctx
         self._progress = progress
@@ -55,6 +57,7 @@ class ProgressReporter:
         self._known = known
         self._archive = archive
         self._watchdog = watchdog
+        self._history = history
         self._rate = RateMeter()
         self._ticks = itertools.count()
         self._is_restored = False
@@ -115,6 +118,7 @@ class ProgressReporter:
             failures=state.failures,
             settled_claims=self._replicator.settled_claims,
             missing_copies=self._repair.missing_copies(),
+            missing_files=self._history.missing_copies,
             disk_fails=ctx.store.trouble is not None,
             outcome=OUTCOMES.index(report.outcome),
             started=ctx.began,
