@@ -15,6 +15,7 @@ from msgspec.structs import replace
 from evoring.cli.init import new_run
 from evoring.host.evaluator.check import Check, Passes
 from evoring.host.evaluator.child import WorkerProcess
+from evoring.host.evaluator.inputs import is_checkpoint
 from evoring.host.evaluator.pool import WorkerPool
 from evoring.host.evaluator.samples import Samples
 from evoring.model.files import load_search
@@ -192,3 +193,29 @@ async def test_a_cache_that_is_listed_mapped_and_touched_is_no_data(tmp_path):
     assert not run.reference.files
     with a_machine(run, tmp_path) as evaluate:
         assert [await evaluate() for _ in range(2)] == [0, 1]
+
+
+@on_uvloop
+@pytest.mark.parametrize("name", ["a.sh", "a.db"])
+@pytest.mark.parametrize("path", ['Path(__file__).parent / "tools" / "{}"', 'os.path.join("tools", "{}")'])
+async def test_a_file_that_is_named_by_a_joined_path_is_in_the_hash(tmp_path, name, path):
+    put(tmp_path / "tools" / name, "1")
+    run = await a_noisy_run(tmp_path, f'os.popen("cat " + str({path.format(name)})).read()')
+    assert run.reference.data_files == (f"tools/{name}",)
+
+
+@on_uvloop
+async def test_data_that_is_copied_again_costs_a_slow_run_no_test(tmp_path):
+    put(tmp_path / "a", "1")
+    run = await a_noisy_run(tmp_path, 'Path("a").read_text() + str(int("EVORING_CHECK" in os.environ))')
+    run = replace(run, problem=replace(run.problem, noisy=False), reference=replace(run.reference, seconds=11.0))
+    with a_machine(run, tmp_path) as evaluate:
+        assert await evaluate() == 10  # a test would give another score
+        put(tmp_path / "a", "1")
+        assert await evaluate(n=2) == 10
+
+
+def test_checkpoints_behind_a_link_are_no_data(tmp_path, monkeypatch):
+    (tmp_path / "link").symlink_to(tmp_path / "real")
+    monkeypatch.setenv("EVORING_TRIALS", str(tmp_path / "link"))
+    assert is_checkpoint(str(tmp_path / "real" / "state")) and not is_checkpoint(str(tmp_path / "data"))

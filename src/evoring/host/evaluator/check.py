@@ -251,7 +251,8 @@ class Check:
             await self._fetch_samples(found.hash, self._problem.noisy or self._is_known(found.hash))
             found = await self._hash(worker)
         # The hash cannot cover every file that is first opened during an evaluation.
-        has_new_data = changed(inputs[1:], passes.fingerprints) and inputs[0] in passes.fingerprints
+        uncovered = tuple(each for each in inputs[1:] if not each.startswith(found.compared))
+        has_new_data = changed(uncovered, passes.fingerprints) and inputs[0] in passes.fingerprints
         hash, hashes, inputs = found.hash, passes.hashes, found.inputs or inputs
         is_same = self._is_known(hash) and not has_new_data
         is_new = inputs[0] not in passes.fingerprints and self._samples.seconds > 0

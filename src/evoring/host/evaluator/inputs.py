@@ -9,6 +9,7 @@ If it reads from a folder that it has listed, the names of the files of that kin
 The *hash* is of contents, so it is the same on every machine that has the same code, comments apart, and the same data.
 """
 
+import functools
 import importlib.util
 import math
 import os
@@ -25,7 +26,7 @@ from typing import NamedTuple
 from evoring.host.evaluator import contents
 from evoring.host.evaluator.contents import State, digest, listing_of, state_of
 from evoring.host.evaluator.protocol import OUTPUT, SCRATCH_PREFIX, TRIALS, Hash, Hashed
-from evoring.host.evaluator.scripts import SUFFIXES, scripts_of
+from evoring.host.evaluator.scripts import SUFFIXES, joined_files, scripts_of
 from evoring.host.evaluator.watched import Watched
 from evoring.model.record import SETUP
 from evoring.model.search import ProblemSettings
@@ -84,7 +85,12 @@ def portable_name(path: str, home: str = os.curdir) -> str:
 
 
 def is_checkpoint(path: str) -> bool:
-    return path.startswith(os.environ.get(TRIALS, "\0")) or f"/{SCRATCH_PREFIX}" in path
+    return path.startswith(_spellings(os.environ.get(TRIALS))) or f"/{SCRATCH_PREFIX}" in path
+
+
+@functools.cache
+def _spellings(folder: str | None) -> tuple[str, ...]:
+    return (folder, os.path.realpath(folder)) if folder else ()
 
 
 def file_use(event: str, arguments: tuple[object, ...]) -> tuple[str, bool] | None:
@@ -152,6 +158,7 @@ class Inputs:
         self._setup, options = setup, ascii(settings.options).encode()
         scripts = scripts_of({"": options} | users) - files.keys() - written
         quoted = _quoted_data([options, *sources.values()])
+        quoted |= {path for path in joined_files(users) if not path.endswith(SUFFIXES)}
         indirect = _quoted_data(map(contents.read, scripts))
         for path in (quoted | indirect) - scripts - files.keys() - written:
             self._named[path] = state_of(path)
@@ -217,6 +224,7 @@ class Inputs:
             (self._setup, *states, *(self._fingerprints[path] for path in self._outputs & self._fingerprints.keys())),
             {portable_name(path): each.hex() for path, each in self._sources.items() if path.isprintable()},
             self._folders,
+            tuple(digest(os.path.abspath(name)) for name in request.others or () if name in files),
         )
 
     def begin(self, is_repeat: bool) -> float:

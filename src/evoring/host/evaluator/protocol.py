@@ -154,6 +154,7 @@ class Hashed(Message, frozen=True):
     inputs: tuple[bytes, ...] = ()  # as they are now
     sources: dict[str, str] = {}  # digests, by name
     folders: tuple[str, ...] = ()  # that the problem names
+    compared: tuple[bytes, ...] = ()  # how the fingerprints of the `others` begin
     differing: tuple[str, ...] = ()  # from the run's; the peer fills it in
 
 

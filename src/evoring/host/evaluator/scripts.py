@@ -9,6 +9,7 @@ import re
 import warnings
 from collections.abc import Iterator, Mapping
 from contextlib import suppress
+from itertools import takewhile
 
 from evoring.host.evaluator.contents import existing, read
 
@@ -16,6 +17,7 @@ SUFFIXES = (".py", ".sh")
 _SCRIPT = re.compile(r"[\w./-]+\.(?:py|sh)\b")
 _MODULE = re.compile(r"""(?:(?<!\S)-m|(?:^|["';])\s*(?:import|from))\s+([\w.]+)""", re.MULTILINE)
 _SHELL_REMARK = re.compile(r"(?:^|\s)#.*|^\s*echo\b[^;&|$`\n]*", re.MULTILINE)
+_JOINERS = {"join", "joinpath", "Path"}
 _IMPORTERS = {"__import__", "import_module", "run_module"}
 _SPEAKER = re.compile(r"print|debug|info|warn|warning|critical|\w*(?:error|exception|exit)|infeasible", re.IGNORECASE)
 
@@ -34,16 +36,52 @@ def scripts_of(sources: Mapping[str, bytes]) -> set[str]:
     return found
 
 
+def joined_files(sources: Mapping[str, bytes]) -> set[str]:
+    """Those that Python sources name in parts, as in `Path(__file__).parent / "data" / "flights.db"`."""
+    return {
+        file
+        for path, source in sources.items()
+        for tree in _parsed(source)
+        for node in ast.walk(tree)
+        for file in existing(_joined(node, os.path.dirname(path)))
+    }
+
+
+def _parsed(source: bytes) -> list[ast.AST]:
+    with suppress(SyntaxError, ValueError, RecursionError), warnings.catch_warnings(action="ignore"):
+        return [ast.parse(source)]
+    return []
+
+
+def _joined(node: ast.AST, folder: str) -> list[str]:
+    """The literal end of such a path, in the working folder and in the source's own."""
+    parts = [*takewhile(lambda part: part is not None, reversed(_parts(node)))]
+    if isinstance(node, ast.Constant) or not parts:
+        return []
+    name = os.path.join(*map(str, reversed(parts)))
+    return [name, os.path.join(folder, name)]
+
+
+def _parts(node: ast.AST) -> list[str | None]:
+    """None for what is no literal."""
+    parts: list[str | None] = []
+    while isinstance(node, ast.BinOp) and isinstance(node.op, ast.Div):
+        parts = _parts(node.right) + parts
+        node = node.left
+    if isinstance(node, ast.Call) and _name_of(node.func) in _JOINERS:
+        return [part for each in node.args for part in _parts(each)] + parts
+    return [node.value if isinstance(node, ast.Constant) and isinstance(node.value, str) else None, *parts]
+
+
 def _names_in(path: str, source: bytes) -> Iterator[str]:
     if path.endswith(".sh"):
         yield from _in_command(_SHELL_REMARK.sub("", source.decode(errors="replace")))
         return
-    nodes: list[ast.AST] = []
-    with suppress(SyntaxError, ValueError, RecursionError), warnings.catch_warnings(action="ignore"):
-        nodes.append(ast.parse(source))
+    nodes = _parsed(source)
     while nodes:
         node = nodes.pop()
         yield from _in_node(node, os.path.dirname(path))
+        yield from (name for name in _joined(node, os.path.dirname(path)) if name.endswith(SUFFIXES))
         nodes += (each for each in ast.iter_child_nodes(node) if not _is_prose(each, node))
 
 
