@@ -2,6 +2,7 @@
 
 An entry has its copies once the first peers that answer, from its key clockwise, have synced it. A fallback replica for
 a dead or slow peer is a full replica. The owner normally coordinates, but any peer may, so one bad link blocks nothing.
+If that leaves all copies on one machine, a peer on another is asked too.
 
 Archiving takes two rounds: enough holders pin the entry, and then they are told so. One holder's word that an entry is
 archived can therefore be passed on to a client while the others are away.
@@ -19,6 +20,7 @@ from evoring.model.record import Record
 from evoring.peer.archive.index import Index
 from evoring.peer.archive.store import ArchiveStore
 from evoring.peer.context import Context
+from evoring.peer.membership.placement import FALLBACKS
 from evoring.peer.quorum.register import Register
 from evoring.peer.quorum.run_state import Best, RunState
 from evoring.peer.rpc.calls import Message, Request, transfer_timeout_s
@@ -134,12 +136,16 @@ class Writer:
             return peer if answers[peer] else None
 
         copies = self._register.copies
-        attempts = (self._ctx.spawn(keep_on(peer)) for peer in list(self.nearest(record.id, SPARE_HOLDERS)))
+        nearest = list(self.nearest(record.id, SPARE_HOLDERS))
+        attempts = (self._ctx.spawn(keep_on(peer)) for peer in nearest)
         holders = await first_successes(attempts, copies, _hedge_s(request), self._slack_s)
         if len(holders) < copies:
             have_all_answered = all(answers.get(peer) is not None for peer in self._ctx.config.staying)
             return Kept(sorted(holders), is_short=True) if have_all_answered else Kept([])
         self.offer(record)
+        if stand_ins := list(itertools.islice(self._ctx.members.stand_ins(nearest[:copies], holders), FALLBACKS)):
+            elsewhere = first_successes((self._ctx.spawn(keep_on(peer)) for peer in stand_ins), 1, _hedge_s(request))
+            holders += await within(2 * _hedge_s(request) + self._slack_s(), elsewhere) or ()
         if request.submitted:
             await self.raise_retention([record.id], holders, Retention.ARCHIVED, HEDGE_S)
         return Kept(sorted(holders))

@@ -170,10 +170,10 @@ class Reporter:
         if newest is None and self._is_first_start:
             return "new", "First start."
         if newest is None:
-            return "lost", (
-                f"Warning: no copy of this peer's state was found, so it is lost (or the peer joined late).{last_heard}"
-                " Its islands are refilled from other peers."
-            )
+            cause = "no copy of this peer's state was found, so it is lost (or the peer joined late)."
+            if evidence.copies:
+                cause = "no copy of this peer's state could be fetched, so it is lost until one can."
+            return "lost", f"Warning: {cause}{last_heard} Its islands are refilled from other peers."
         when = _clock(newest.stamp.time)
         forks = len(self._merged) - 1
         merged = f" {forks} other version(s) of its history were merged in." if forks else ""
