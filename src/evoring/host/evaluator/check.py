@@ -42,6 +42,7 @@ LONGEST_PAUSE_S = 30.0
 LARGEST_SCALE = 1.0  # a typical fitness may be a penalty, or a million times a good one
 ROUNDING_SCALE = 0.01  # of a typical fitness; the default tolerance makes that 8 steps of a float32
 AFFORDABLE_S = 600.0  # see `_can_wait`
+SLOWER = 5  # than a typical evaluation; a repeat gets that long, and twice as long after each that overran
 RECHECK_SHARE = 0.0005  # of the time spent on evaluations
 RECHECK_AFTER_S = 30.0  # of evaluations, at the least
 SAVE_EVERY_S = 10.0
@@ -99,6 +100,7 @@ class Check:
         """`kept` is what an earlier process gave to `keep`. The peer must use `self.network`."""
         self.has_passed = asyncio.Event()
         self.refusal: str | None = None
+        self.overruns = 0
         self.pass_on: Callable[[Failed | Held], None] = lambda output: None  # the pool's way to the peer
         self._passes, self._samples = kept
         self._began_as = self._passes.standing
@@ -130,6 +132,10 @@ class Check:
     def limit(self) -> float:
         """A worker asks before it hands over a result with a higher score."""
         return self._margins.limit
+
+    def timeout_s(self, of_jobs_s: float) -> float:
+        """For a repeat. The run's own may have been lowered since, or raised where an applicant cannot know of it."""
+        return max(of_jobs_s, SLOWER * max(self._run.seconds, self._samples.seconds)) * 2.0**self.overruns
 
     def trusts(self, inputs: Fingerprints) -> bool:
         return not self._is_doubted and not changed(inputs, self._passes.fingerprints)

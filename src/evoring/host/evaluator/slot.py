@@ -104,6 +104,8 @@ class Slot:
         reports = self._process.trial.reports
         self._silent_s = min(self._silent_s + elapsed_s, self._running_s) if reports == self._reports else 0.0
         self._last_seen_job, self._reports = running, reports
+        if running == protocol.CHECK_JOB and self._check:
+            timeout_s = self._check.timeout_s(timeout_s)
         if not self._is_loaded and self._running_s > max(self._process.load_timeout_s, timeout_s):
             self._load_error = str(cannot_load(self._settings, f"it took more than {self._running_s:.0f} s"))
             self._replace()
@@ -313,6 +315,7 @@ class Slot:
         if self._has_notice:
             failure = Failed(failure.job, WITHDRAWN, "", failure.seconds)
         elif failure.job == protocol.CHECK_JOB and self._check:
+            self._check.overruns += overdue is not None
             self._check.complain(failure)
         self._sentence(is_guilty=False)
         is_from_outside = (ending or "").startswith(FROM_OUTSIDE) and not (overdue or self._has_notice)
