@@ -31,6 +31,7 @@ Most arguments have one form. Two runs give a peer the same disk and the same me
 | A ring of one or two keeps that many copies, as does one that is shrinking to that | Three copies need three peers. A leaver's copy is about to go, so waiting for it adds nothing. The only other choice is to acknowledge nothing, and `minimize` would never answer |
 | A peer that is cut off and then loses its disk loses its work since the cut | P7 demands that it works, and nobody else is in reach. It says so, as P2 demands |
 | Snapshots of every disk, or of the founders' while the rest are silent, pass for the present | They are the disks of a ring that lost power at that moment, and [that ring must resume](lost-disks.md#snapshots) |
+| So do backups that an earlier release wrote | They have no mark, so they are the folders of a ring that was moved and is now upgraded. Its data must open as it is |
 | A chain of four snapshots during one recovery of five voters can lower the best | Any protocol [waits until all are up at once, or can be fooled](wrong-answers.md#the-best-moves-off-the-last-good-disk) by a long enough chain. At 600 peers under churn that moment never comes |
 | If no disk takes any write and the power then fails, up to 10 s of work passes for `resumed` | The disks are those of a ring that lost power at the first failed write. The loss is within P2's 15 s |
 | After a power cut, one absent voter holds up reads and the finish | It may have the only copy of the best. A refusal is no fall |
@@ -61,6 +62,7 @@ Most arguments have one form. Two runs give a peer the same disk and the same me
 | Two machines that vanish at once lose history that only they had | The history is no archive. The command counts the missing rows |
 | Checkpoints are not copied | An evaluation in flight is not yet work that was done, and it runs again |
 | A fork takes its settings from its search file, and keeps the descendants of dropped results | It is a new run. Those descendants have scores of their own |
+| In the fork of a fork, `--drop-peer` also takes inherited results with that id | It goes by the `origin` that every list shows, as `ec17ae2` documents. The command says so, and the old folders are only read |
 | On a member's own disk, a machine with a wrong fitness votes and holds copies until its check fails | Neither depends on its fitness. It evaluates nothing |
 | A run on logs that an earlier release misread does not resume | Its data opens whole, and a fork takes it over. Going on would mix scores from two readings of the logs |
 | The estimate of disk does not foresee quotas; some platforms are untested | These are statements about what was measured |

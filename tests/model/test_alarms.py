@@ -8,7 +8,7 @@ import pytest
 
 from evoring.model.causes import cause_of, combined, gathered
 from evoring.model.views import Cause, Failure
-from evoring.model.vitals import Build, Gauge, outliers
+from evoring.model.vitals import Build, Gauge, Vitals, outliers
 
 
 def watch(peers, evaluate, steps, every=10):
@@ -100,3 +100,8 @@ def test_a_line_that_raises_with_plain_names_is_one_cause():
     headlines = [Cause("OSError: no file one", 0, 1.0), Cause("KeyError: 1", 0, 1.0)]
     found = gathered({"0": msgspec.json.encode(table)}, headlines, []).causes
     assert [each.count for each in found] == [3, 1, 1]
+
+
+def test_a_slow_peer_is_named_though_its_many_evaluators_have_made_the_most():
+    usual, wide = Vitals(cost_ms=200, costly_ms=250, seen=500), Vitals(cost_ms=1200, seen=1500, evaluators=8)
+    assert [(each.kind, each.peers) for each in outliers({0: usual, 1: wide, 2: usual}, [])] == [("slow", [1])]

@@ -71,6 +71,11 @@ def fork(
     )
     write_run(run, out)
     say(f"Wrote {out}: run {run.run_id}, a fork of {old.run_id}. Keep it private. {describe(run, folders_in)}")
+    if drop_peer and old.fork.run_id and not old.fork.rescore:
+        say(
+            "An origin names no run, so --drop-peer also leaves out what was inherited from an earlier peer of that id."
+        )
+        say("To keep those, give --rescore instead.")
     if not search:
         say("Its search is the old run file's. To keep what `configure` or `stop-rules` changed, give a --search.")
     say("End the old run's peers, and start the new ones in new folders, with `--from` naming the old ones.")

@@ -35,6 +35,7 @@ class Vitals(msgspec.Struct, array_like=True, frozen=True, gc=False):
     steady_percent: int = 0  # follows `failing_percent` with a deadband, which gives every threshold hysteresis
     costly_ms: int = 0  # nine in ten recent evaluations took no longer; 0: none has succeeded
     seen: int = 0  # evaluations of this process
+    evaluators: int = 1
 
 
 class Build(msgspec.Struct, array_like=True, frozen=True):
@@ -100,13 +101,14 @@ def _failing(peers: Mapping[int, Vitals], all_fail: list[int]) -> Iterator[Obsta
 
 def _slow(peers: Mapping[int, Vitals]) -> Iterator[Obstacle]:
     """Structures differ in cost, and often grow costlier as a search goes on. So a peer is compared only with those
-    that have come further, and its typical evaluation must also take longer than their costly ones."""
+    whose evaluators have come further, and its typical evaluation must also outlast their costly ones."""
     usual_ms = statistics.median_low([each.cost_ms for each in peers.values()] or [0])
 
     def is_slow(own: Vitals) -> bool:
         if own.cost_ms < FAR * usual_ms + SLOW_MARGIN_MS:
             return False
-        ahead = [each for each in peers.values() if each.seen >= own.seen and each is not own]
+        ahead = [each for each in peers.values() if each.seen * own.evaluators >= own.seen * each.evaluators]
+        ahead.remove(own)
         bars = [max(FAR * each.cost_ms, each.costly_ms) + SLOW_MARGIN_MS for each in ahead]
         return bool(bars) and own.cost_ms >= statistics.median_low(bars)
 

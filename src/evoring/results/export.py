@@ -84,7 +84,7 @@ def write_export(run: Run, collected: Collected, top: int, out: Path, ranking: S
 
 def _inspect(export: Path, to_average: Path, timeout_s: float) -> Manifest:
     """A fresh process has nothing but the files, as any later user of them. It adds its findings to the manifest."""
-    command = [sys.executable, "-P", "-m", "evoring.results.inspector", str(export), str(to_average)]
+    command = [sys.executable, "-P", "-m", "evoring.results.inspector", str(export), str(to_average), str(os.getpid())]
     try:
         status = subprocess.run(
             command, stdin=subprocess.DEVNULL, stdout=2, env={**os.environ, **ONE_THREAD}, timeout=min(timeout_s, 1e6)

@@ -5,8 +5,10 @@ arguments, which it is free to change.
 """
 
 import math
+import os
 import pkgutil
 import sys
+import threading
 import time
 from collections.abc import Iterator
 from contextlib import contextmanager, suppress
@@ -84,6 +86,14 @@ def _noting(notes: list[str], consequence: str) -> Iterator[None]:
         notes.append(f"{consequence}: {describe(error)[0]}")
 
 
+def _end_with(parent: int) -> None:
+    """Only the command limits this process's time, and it may be killed."""
+    while os.getppid() == parent:
+        time.sleep(1)
+    os._exit(1)
+
+
 if __name__ == "__main__":
+    threading.Thread(target=_end_with, args=[int(sys.argv.pop())], daemon=True).start()
     candidates = msgspec.json.decode(Path(sys.argv.pop()).read_bytes(), type=list[Candidate])
     inspect(Path(sys.argv.pop()), candidates)  # popped, as user modules may parse arguments on import

@@ -4,6 +4,8 @@ import asyncio
 import itertools
 import math
 
+import msgspec
+
 from evoring.peer.archive.losses import own_tally
 from evoring.peer.archive.repair import Repair
 from evoring.peer.archive.room import submits_share_bytes
@@ -132,7 +134,7 @@ class ProgressReporter:
             open_lineage=int(f"1{lineages[0][:7]}", 16) if lineages else 0,
             sheltered_lineages=len(set(lineages)) - bool(lineages),
             successes=None if islands.success_share is None else round(1000 * islands.success_share),
-            vitals=vitals,
+            vitals=msgspec.structs.replace(vitals, evaluators=max(1, breeder.slots)),
             per_hour=self._per_hour(),
             archive_percent=math.ceil(100 * pinned_bytes / submits_share_bytes(ctx, self._archive)),
             http=ctx.http,
