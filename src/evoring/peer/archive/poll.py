@@ -307,11 +307,13 @@ class LeaderPoll:
         self._is_pulling = False
 
     def _accept(self, outcome: Outcome) -> None:
+        """The epoch goes first. A poll that this peer asked for counts for its own, which the hub may not know yet."""
         self._index.save_soon()
-        if outcome.began > self.outcome.began and outcome.unsure < HIGHEST:
+        is_later = (outcome.epoch, outcome.began) > (self.outcome.epoch, self.outcome.began)
+        if is_later and outcome.unsure < HIGHEST:
             self.outcome, self.ranking = outcome, self._index.ranking
             self._complete = outcome if outcome.is_complete else self._complete
-        elif outcome.began > self.outcome.began and outcome.committed == outcome.digest:
+        elif is_later and outcome.committed == outcome.digest:
             # No list is exact, but the finish must not wait for leaders that are archived already.
             self.outcome = replace(self.outcome, unarchived=outcome.unarchived)
         if missing := set(outcome.missing):
