@@ -33,6 +33,13 @@ One is open:
 
 Two things were tried last, and have only this campaign behind them: a pause when two hubs void each other's shares, which has no test of its own, and polls for a peer whose clock is ahead.
 
+## Campaigns since
+
+| Seeds | Commit | Cause, now mended |
+|---|---|---|
+| 80002246 | `5e82435` | [A `top` just after the finish called no rank exact](bugs/top-just-after-the-finish-is-not-exact.md) |
+| 80001516, 80001653, 81003631; 84000156 | `5e82435`; `9429a7b` | [The simulator did not wait for long checks of the fitness function](bugs/false-alarms-of-the-simulator.md) |
+
 ## A fixed roster
 
 | Commit | Seeds | Failed |

@@ -1,6 +1,6 @@
 """The simulated operator does what a refusal advises, and audits only a ring that has had its time."""
 
-from evoring.proving.faults import Join, Leave, Stop, Twin
+from evoring.proving.faults import Join, Kill, Leave, Stop, Twin
 from evoring.proving.history import OK, Call, Exit, Mark
 from evoring.proving.workload import Shape
 from tests.peer.test_history_copies import SMALL
@@ -23,3 +23,10 @@ def test_the_audit_waits_for_a_process_that_is_still_checking_its_fitness():
     refused = next(each for each in run.history.all(Exit) if each.error)
     audit = next(each for each in run.history.all(Mark) if each.name == "audit")
     assert run.zero_s + 55 + 60 < refused.time < audit.time
+
+
+def test_the_last_stop_waits_for_a_start_that_long_checks_put_off():
+    faults = Kill(at_s=205, for_s=1, victims=(1, 2), disk="empty"), Leave(at_s=212, victims=(0,))
+    shape = Shape(cost_s=200, fill_cost_s=200)
+    run = watch(calm(3, SMALL, workload=shape, duration_s=215, finish_within_s=700, faults=faults))
+    assert events(run, "finished")[0].time > events(run, "applying")[-1].time > run.zero_s + 205 + 200

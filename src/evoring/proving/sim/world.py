@@ -195,7 +195,6 @@ class _World:
         await self._clients.wait_until_finished(self._live(), scenario.finish_within_s)
         attending.cancel()
         await within(scenario.finish_within_s, self._await_late_results())
-        await within(scenario.finish_within_s, self._await_the_checks())
         await asyncio.sleep(REPAIR_BEFORE_AUDIT_S)
         live = self._live()
         self._mark("audit")
@@ -211,15 +210,6 @@ class _World:
         for peer in [process.peer for process in processes if process.peer]:
             while peer.node.serving and peer.node.register.finished and peer.node.breeder.is_evaluating:
                 await asyncio.sleep(1.0)
-
-    async def _await_the_checks(self) -> None:
-        """A process on an empty disk applies only once it has reproduced a result, which may outlast the run."""
-        while any(
-            process.peer and process.peer.node.ctx.is_applicant and not process.peer.node.ctx.has_passed.is_set()
-            for machine in self._machines
-            for process in machine.processes
-        ):
-            await asyncio.sleep(1.0)
 
     async def _attend(self) -> None:
         await asyncio.sleep(self._stage.scenario.duration_s + ATTEND_AFTER_HEAL_S)
@@ -244,6 +234,8 @@ class _World:
 
     async def _await_the_last_stop(self) -> None:
         """It must not overtake a `continue` or cut an import short, and a mended ring needs its time to repair."""
+        if self._is_an_applicant_checked():
+            await within(self._stage.scenario.finish_within_s, self._await_the_checks())
         stage, deadline = self._stage, self._stage.now() + LAST_STOP_WITHIN_S
         while stage.now() < deadline + self._scoring_s() and (
             stage.now() < self._operator.acted_at + QUIET_S
@@ -251,6 +243,16 @@ class _World:
             or (stage.old and unfinished_imports(stage.history, len(stage.old.images)))
         ):
             await asyncio.sleep(1.0)
+
+    def _is_an_applicant_checked(self) -> bool:
+        contexts = (process.peer.node.ctx for each in self._machines for process in each.processes if process.peer)
+        return any(ctx.is_applicant and not ctx.has_passed.is_set() for ctx in contexts)
+
+    async def _await_the_checks(self) -> None:
+        """A process on an empty disk applies only once it has reproduced a result, which may take minutes."""
+        while self._is_an_applicant_checked():
+            await asyncio.sleep(1.0)
+        await asyncio.sleep(QUIET_S)
 
     def _scoring_s(self) -> float:
         """Time to score every old result again, if an import is left and no stop puts it off."""
