@@ -22,4 +22,4 @@
 
 **Test.** `tests/host/test_deadly_submits.py` and `tests/ring/test_deadly_submit.py`.
 
-**Cost.** A submit waits for one unsynced write, or 0.5 s if the disk hangs. A crash counts only once its peer has started again, so a loop that moves on at once can take down more than six. The file may not outlast a crash of the whole machine.
+**Cost.** A submit waits for one unsynced write, and the first on a disk that hangs for 5 s. A crash counts only once its peer has started again, so a loop that moves on at once can take down more than six. The file may not outlast a crash of the whole machine.

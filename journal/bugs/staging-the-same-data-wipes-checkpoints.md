@@ -10,6 +10,6 @@
 
 **Test.** `tests/host/test_unrelated_files.py`.
 
-**Cost.** An edit that keeps the size and falls between the pieces leaves the checkpoints in use.
+**Cost.** An edit that kept the size and fell between the pieces left the checkpoints in use, so files are [now compared whole](checkpoints-of-wrong-data-are-resumed.md#the-rest-of-its-kind).
 
 **Tried and failed.** Considered and rejected: a digest of the whole file. Every worker would read all the data before its first checkpoint.

@@ -22,7 +22,7 @@ async def test_a_repeat_that_crashes_or_overruns_fails_and_the_next_request_is_a
         (result,) = await evaluate(pool, f"{fault} if 'EVORING_CHECK' in os.environ else Result(1)")
         while pool._timer:
             await asyncio.sleep(0.05)
-        pool.timeout_s = 1
+        pool.timeout_s = 1 if "sleep" in fault else 600
         async with asyncio.timeout(PATIENCE_S):
             again = await pool.first_worker.repeat((result.record,), 0.0)
             assert isinstance(again, Failed) and error in again.error

@@ -41,7 +41,9 @@ def test_status_says_so_if_nothing_at_all_evaluates(tmp_path):
         try:
             log = new / "peer-0" / "events.jsonl"
             until(lambda: log.exists() and "evaluations fail" in log.read_text(), "the import to wait")
-            kinds = {each["kind"] for each in ask("status", "--dir", new, "--wait", 60)["obstacles"]}
+            status = until(
+                lambda: "nothing can be" in str(said := ask("status", "--dir", new, "--wait", 60)) and said, "a cause"
+            )
         finally:
             process.send_signal(signal.SIGINT)
-    assert "not_imported" in kinds
+    assert "not_imported" in {each["kind"] for each in status["obstacles"]}

@@ -18,7 +18,7 @@ from evoring.host.evaluator.samples import Samples
 
 T = TypeVar("T", Passes, Samples, Attempts)
 CLOSE_S = 1.0
-WRITE_S = 0.5
+WRITE_S = 5.0
 _NAMES = {Passes: "check.passes", Samples: "check.samples", Attempts: "submits"}
 
 
@@ -37,6 +37,7 @@ class Memory:
         self._folder = folder
         self._latest: dict[str, Passes | Samples | Attempts] = {}
         self._wake: queue.SimpleQueue[concurrent.futures.Future[None] | bool] = queue.SimpleQueue()
+        self._awaited: concurrent.futures.Future[None] | None = None
         self._thread = threading.Thread(target=self._write_all, daemon=True, name="checks")
         self._thread.start()
 
@@ -48,9 +49,11 @@ class Memory:
         self._wake.put(True)
 
     async def written(self) -> None:
-        """All that was given to `keep`, unsynced. It waits only a moment for a disk that hangs."""
-        self._wake.put(done := concurrent.futures.Future[None]())
-        await asyncio.wait([asyncio.wrap_future(done)], timeout=WRITE_S)
+        """All that was given to `keep`, unsynced. A disk that hangs is waited for only once."""
+        if self._awaited is None or self._awaited.done():
+            self._awaited = concurrent.futures.Future()
+            self._wake.put(self._awaited)
+            await asyncio.wait([asyncio.wrap_future(self._awaited)], timeout=WRITE_S)
 
     def close(self) -> None:
         self._wake.put(False)
