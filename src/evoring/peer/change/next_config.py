@@ -19,7 +19,6 @@ from evoring.peer.quorum.run_state import RunState
 from evoring.peer.rpc.calls import Message
 
 LEAST_VOTERS = 3
-RETIRED_KEPT = 64
 
 
 class Application(Message, frozen=True):
@@ -86,7 +85,7 @@ def next_config(config: Config, run_state: RunState, seen: Seen) -> Config:
 
 
 def removing(config: Config, peers: Sequence[int], retired: Iterable[int], totals: Mapping[int, Account]) -> Config:
-    retired = (*config.retired, *retired)[-RETIRED_KEPT:]
+    retired = (*config.retired, *retired)
     return replace(config.without(set(peers)), retired=retired, former=config.former.credited(totals, peers))
 
 

@@ -67,7 +67,7 @@ class Config(msgspec.Struct, array_like=True, frozen=True, dict=True):
     done: bytes = b""  # when those rules began
     stop: StopRules | None = None  # None: the run file's
     settings: dict[str, Any] = {}  # those that replace the run file's, by dotted name
-    retired: tuple[int, ...] = ()  # the latest that an operator gave up on
+    retired: tuple[int, ...] = ()  # all that an operator gave up on
     former_evaluations: int = 0  # of members that format 2 removed
     removed_in: int = 0  # no longer used
     founded_on_islands: bool = False  # some founders had those of an earlier ring, so all look for their own
