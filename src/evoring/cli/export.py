@@ -15,6 +15,7 @@ from evoring.model.export import MANIFEST, REEVALUATED, Averaged, Exported
 from evoring.results.collect import Collected, from_disks, from_ring
 from evoring.results.export import destination, weights_needed, write_export
 from evoring.results.halving import field_for
+from evoring.results.held import with_held_records
 from evoring.results.reevaluate import reevaluate
 
 Disks = Annotated[
@@ -78,7 +79,8 @@ def collect(
     run_file: str | None, target: Target, data: tuple[Path, ...], with_weights: int, partial: bool = False
 ) -> Collected:
     if disks := stopped_disks(target, data):
-        return from_disks(target.load_run(run_file), disks, with_weights)
+        run = target.load_run(run_file)
+        return with_held_records(from_disks(run, disks, with_weights), run, disks)
     with target.connect(run_file, usual_wait_s=10.0) as client, offering_partial(client):
         return from_ring(client, with_weights, warn, partial)
 

@@ -22,7 +22,7 @@ from evoring.optimize.inputs import Read, Seen, gathered
 from evoring.peer.storage import meta
 from evoring.peer.termination import progress
 from evoring.results.collect import from_disks, untouched
-from evoring.results.held import held_records, weights_of
+from evoring.results.held import weights_of, with_held_records
 from evoring.results.history import COLUMNS, history_of_disks
 
 if TYPE_CHECKING:
@@ -154,11 +154,7 @@ def stored(folder: RingFolder, with_held: bool = False) -> SearchResult:
     if folder.any_running():
         raise Conflict(f"the search in {dir} is running; `evoring top --dir {dir}` asks its peers")
     disks = folder.all_data()
-    ranked, notes, *_ = from_disks(run, disks, top=1)
-    listed = {each.id for each in ranked}
-    if held := [each.candidate() for each in held_records(disks if with_held else []) if each.id.hex() not in listed]:
-        ranked = sorted([*held, *ranked], key=lambda each: -each.fitness * run.problem.sign)
-        notes.append("the best stands far out, and was being evaluated again when the search stopped")
+    ranked, notes, *_ = with_held_records(from_disks(run, disks, top=1), run, disks if with_held else [])
     for note in notes:
         warnings.warn(note, stacklevel=2)
     if not ranked:

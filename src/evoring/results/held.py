@@ -11,8 +11,9 @@ from evoring.host.evaluator.protocol import Scored
 from evoring.host.evaluator.spool import Spool
 from evoring.host.folder import DATABASE, SPOOL
 from evoring.model.record import Record
+from evoring.model.search import Run
 from evoring.peer.storage import archive
-from evoring.results.collect import saved_records, untouched
+from evoring.results.collect import Collected, saved_records, untouched
 
 
 def held_records(folders: Sequence[Path]) -> Iterator[Record]:
@@ -22,6 +23,20 @@ def held_records(folders: Sequence[Path]) -> Iterator[Record]:
             with suppress(OSError):
                 latest = {each.job: each for each in Spool(folder / SPOOL).salvage()}
                 yield from (each.record for each in latest.values() if isinstance(each, Scored) and each.inputs)
+
+
+def with_held_records(collected: Collected, run: Run, folders: Sequence[Path]) -> Collected:
+    """They come first, and no rank is exact until they are confirmed."""
+    listed = {each.id for each in collected.candidates}
+    held = [each.candidate() for each in held_records(folders) if each.id.hex() not in listed]
+    if not held:
+        return collected
+    return collected._replace(
+        candidates=sorted([*held, *collected.candidates], key=lambda each: -each.fitness * run.problem.sign),
+        notes=[*collected.notes, "the best stands far out, and was being evaluated again when the search stopped"],
+        exact_to=0,
+        with_weights=collected.with_weights + len(held),
+    )
 
 
 def weights_of(folders: Sequence[Path], results: Iterable[tuple[str, float]]) -> Iterator[bytes]:

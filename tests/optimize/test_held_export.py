@@ -1,0 +1,20 @@
+"""An export of a search that was stopped while a wild record was evaluated again."""
+
+import signal
+from pathlib import Path
+
+from evoring.model.export import read_manifest
+from tests.host.support import wait_for
+from tests.optimize.test_whole_answers import caller  # noqa: F401
+from tests.ring.harness import evoring
+
+
+def test_export_has_a_wild_record_whose_check_was_interrupted(caller):  # noqa: F811
+    Path("leap").mkdir()
+    wait_for(Path("held").exists)
+    caller.send_signal(signal.SIGINT)
+    caller.wait(60)
+    evoring("export", "--dir", "search", "--out", "export")
+    manifest = read_manifest(Path("export"))
+    assert manifest.candidates[0].fitness == 0 and len(manifest.candidates) == 5 and manifest.exact_to == 0
+    assert any("was being evaluated again" in note for note in manifest.notes)
