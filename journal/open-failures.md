@@ -109,7 +109,7 @@ a majority may be lost. After a fork that a fault allowed, P5 to P7 are not judg
 |---|---|
 | P1 | While all but one or two members are leaving, an acknowledgement has only that many copies, though more peers are up |
 | P1, P4 | The sides of a fork need not meet until 20 s after the *last* fault of a run, however long they have been in reach. If one side is gone for good, an entry whose holders the checker cannot name is never demanded |
-| P2 | A copy that was damaged on its holder's disk need never be mended, so two damaged disks add up however far apart |
+| P2 | The checker does not demand that a copy which was damaged on its holder's disk is mended, though [it is](bugs/damaged-copy-of-islands-is-never-mended.md) |
 | P2 | A state from a copy may lack named candidates that the checker cannot date, if any other peer came back on a damaged disk about then, holder or not |
 | P4 | After a return on old disks the best may fall although a later member has the value, until the two meet |
 | P7 | A smaller side may idle once the whole budget or space has been begun, even if a crash then undid some of that work |

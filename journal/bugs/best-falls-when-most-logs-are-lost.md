@@ -7,9 +7,10 @@
 **Cause.** Two fixes that were made side by side did not meet. The witness told the restart's report that the database was behind, and did not tell the register.
 
 **Fix.** The note says whether this very disk took the commit. If the database lacks such a commit, the disk counts as [lost](../lost-disks.md).
+At first the note counted only commits with new results. A voter that had evaluated nothing since its vote, as in a long training job, could so lose its log unseen. Now any commit counts, and an idle peer makes one every 2 s.
 
-**Test.** `test_a_lone_peer_whose_log_was_lost_shows_no_best` in `tests/ring/test_restores.py`.
+**Test.** `test_a_lone_peer_whose_log_was_lost_shows_no_best` in `tests/ring/test_restores.py`, and `test_a_voter_that_has_evaluated_nothing_since_notices_a_lost_log` in `tests/peer/test_damaged_copies.py`.
 
-**Cost.** A byte in the note.
+**Cost.** A byte in the note. An idle peer overwrites and syncs it as a busy one does. Damage to only the part of the log after the last such commit still goes unseen.
 
 **Tried and failed.** Using the note as it was would have called a full disk lost, since the note also counts work that only a holder has saved.

@@ -89,6 +89,7 @@ class SnapshotReplica:
 
     async def run(self) -> None:
         self._ctx.spawn(self._clear_unfinished())
+        self._ctx.spawn(self._snapshots.scrub())
         while True:
             await self.hurry.wait(self._ctx.tick_in(LOOK_EVERY_S))
             for owner, manifests in self._snapshots.manifests.items():

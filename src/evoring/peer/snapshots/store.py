@@ -5,14 +5,18 @@ it covers deleted, with the candidates that nothing refers to. So an incomplete 
 Forks stay side by side. Callers change one owner's state one at a time.
 """
 
+import asyncio
+import functools
 import sqlite3
 from collections.abc import Container, Sequence
 from typing import NamedTuple
 
 from evoring.model.record import Record
+from evoring.peer.archive.store import SCRUB_AFTER_S, SCRUB_BATCH, SCRUB_EVERY_S, SCRUB_PAUSE_S
 from evoring.peer.context import Context
 from evoring.peer.snapshots.manifest import Head, Manifest, Session
 from evoring.peer.storage import blobs, meta
+from evoring.peer.storage.store import until_readable
 
 
 class Plan(NamedTuple):
@@ -66,6 +70,17 @@ class SnapshotStore:
             self._without_extras.discard(owner)
             self._damage_seen += 1
         return records
+
+    async def scrub(self) -> None:
+        """Reads the copies of others' states. What is damaged then comes again with the owner's next change."""
+        await asyncio.sleep(SCRUB_AFTER_S)
+        while True:
+            for owner in sorted(self._refs.keys() - {self._ctx.me}):
+                refs = sorted(self._refs.get(owner, ()))
+                for start in range(0, len(refs), SCRUB_BATCH):
+                    await until_readable(functools.partial(self.read, owner, refs[start : start + SCRUB_BATCH]))
+                    await asyncio.sleep(SCRUB_PAUSE_S)
+            await asyncio.sleep(SCRUB_EVERY_S)
 
     async def stage(self, owner: int, records: Sequence[Record]) -> bool:
         """Store candidates ahead of their manifest."""
