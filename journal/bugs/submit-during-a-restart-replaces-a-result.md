@@ -7,9 +7,13 @@
 **Cause.** The best of a lineage that is no leader is only on its maker's islands. The [first fix](submit-replaces-a-result-with-a-worse-one.md) counted on the archive to keep the better after the heal, but nothing sent it there.
 
 **Fix.** A peer tells the owners of its lineages' bests their scores: within 5 s of a restart or of being believed down, and then at intervals that double up to 2 minutes. An owner that holds a worse result fetches the better, and repair spreads it (`peer/search/better.py`).
+For 4 minutes after its return it also tells of former bests that are still on its islands. Without that, a lineage that moved on within those 5 s left the worse result for good.
 
-**Test.** `tests/peer/test_submits_under_strain.py`, `test_a_result_whose_maker_was_silent_during_a_submit_replaces_the_worse_one`.
+**Test.** `tests/peer/test_submits_under_strain.py`, `test_a_result_whose_maker_was_silent_during_a_submit_replaces_the_worse_one`, and `tests/peer/test_submits_and_children.py`.
 
-**Cost.** Up to 16 small messages from each peer every 2 minutes. The submit is still acknowledged with the lower fitness, and `get` shows that until some seconds after the maker is back, or 2 minutes after a silence too short to notice. If the lineage has a new best by then, the older result is not sent.
+**Cost.** Up to 16 small messages from each peer every 2 minutes. The submit is still acknowledged with the lower fitness, and `get` shows that until some seconds after the maker is back, or 2 minutes after a silence too short to notice.
+
+That answer is within the promises. It is a true result of that structure, P3 allows a second evaluation, and P8 lets a result on an absent peer appear when it is back. The fitness of the entry only ever rises. A better result that is a leader wins through the outbox, and one that `get`
+has shown wins as above. One that its maker no longer keeps at all cannot win, and would not have with every peer up.
 
 **Tried and failed.** Telling every 10 s took a calm peer from 7.6 to 8.5 messages a second (simulated), past the limit of its test. Rejected: 503 while any peer is silent, since a large ring would then take no submits at all. Also rejected: sending once, at a restart, which misses a pause, a cut, and an evaluation that outlasts the restart.

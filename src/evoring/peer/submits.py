@@ -1,7 +1,8 @@
 """A client's structure, from the request to the acknowledgement.
 
 It is evaluated only if the ring has no result for it, and only when a child could be: within the budget of
-evaluations, and before the stop. It is archived only into room that was set aside for it.
+evaluations, and before the stop. It is archived only into room that was set aside for it. Once archived, it is
+known to the owners of claims, so no child repeats it.
 """
 
 import asyncio
@@ -13,9 +14,11 @@ from evoring.model.errors import Conflict, EvaluationFailed, EvoringError, Unsur
 from evoring.model.record import Record
 from evoring.peer.node import Node
 from evoring.peer.ports import WITHDRAWN, Failed
+from evoring.peer.search.claims import Known, replicas
 from evoring.peer.waiting import within
 
 ACKNOWLEDGE_S = 10.0
+TELL_S = 0.25
 
 
 def refuse_if_stopping(node: Node) -> None:
@@ -48,6 +51,9 @@ class Submit:
         holders = await within(ACKNOWLEDGE_S, asyncio.shield(node.migration.send_with_receipt(record)))
         if holders is None:
             raise Unsure(f"{id.hex()} is evaluated, but does not have {node.register.copies} copies yet; try again")
+        node.state.note_finished(id)
+        for peer in replicas(node.ctx, node.ctx.members.position_of(id)):
+            node.ctx.rpc.call(peer, Known([id]), TELL_S, node.ctx.health.tries(4))
         shown = node.token.best_score
         if shown is None or record.fitness * node.ctx.sign > shown:
             with contextlib.suppress(Unsure):  # without a majority it is answered all the same: the entry is safe
@@ -62,17 +68,20 @@ class Submit:
             record = await node.lookup.fetch_found(id, found)
             refuse_if_stopping(node)
             return record
+        result = None
         try:
             await node.room.reserve(id)
             earlier = await node.earlier.find(id)
             refuse_if_stopping(node)
             with node.breeder.submits.holding_up_the_finish():
-                record = earlier or await self._evaluate()
-                await node.room.reserve(id, len(record.body))
+                result = earlier or await self._evaluate()
+                await node.room.reserve(id, len(result.body))
         except EvoringError:
+            if result:
+                node.earlier.keep_refused(result)
             node.room.release(id)
             raise
-        return record
+        return result
 
     async def _evaluate(self) -> Record:
         while self._is_wanted():

@@ -3,12 +3,14 @@
 A submit does not wait for a maker that is down, and so may archive a worse result under the same id. Every peer
 therefore tells the owners of its lineages' bests what it has. An owner that holds a worse result fetches the better,
 and repair takes that to the other holders. A peer tells them soon after a restart, or after it was believed down, and
-then ever more seldom, but for ever: the submit's evaluation may take long.
+then ever more seldom, but for ever: the submit's evaluation may take long. At first it also tells of former bests that
+are still on its islands, as a lineage may have moved on during the silence or just after.
 """
 
 import asyncio
 import math
 from collections import defaultdict
+from collections.abc import Iterable
 
 from evoring.peer.archive.index import Index
 from evoring.peer.archive.store import ArchiveStore
@@ -36,6 +38,7 @@ class BetterResults:
         self._archive = archive
         self._writer = writer
         self._index = index
+        self._shown: dict[bytes, Result] = {}  # by id: the bests, and the former ones
         ctx.rpc.serve(Keeps, self._on_keeps)
 
     async def run(self) -> None:
@@ -43,19 +46,27 @@ class BetterResults:
         version, told_at = members.mine.version, now()
         back_at = now() if self._islands.bests else -math.inf
         while True:
+            self._note_the_bests()
             await asyncio.sleep(self._ctx.tick_in(LOOK_EVERY_S))
             if version != members.mine.version:  # as when it refutes that it is down
                 version, back_at = members.mine.version, now()
             if now() - told_at >= min(told_at - back_at, LONGEST_PAUSE_S):
                 told_at = now()
-                self._tell_the_owners()
+                self._note_the_bests()
+                bests = {record.id for record in self._islands.bests.values()}
+                self._tell_the_owners(self._shown if now() - back_at < 2 * LONGEST_PAUSE_S else bests)
 
-    def _tell_the_owners(self) -> None:
+    def _note_the_bests(self) -> None:
+        self._shown = {id: result for id, result in self._shown.items() if id in self._islands}
+        for record in self._islands.bests.values():
+            self._shown[record.id] = record.fitness * self._ctx.sign + 0.0, record.id, len(record.body)
+
+    def _tell_the_owners(self, ids: Iterable[bytes]) -> None:
         """A leader has reached its holders already."""
         ctx, by_owner = self._ctx, defaultdict[int, list[Result]](list)
-        for record in self._islands.bests.values():
-            if not self._index.has(rank := (record.fitness * ctx.sign + 0.0, record.id)):
-                by_owner[next(self._writer.nearest(record.id), ctx.me)].append((*rank, len(record.body)))
+        for id in sorted(ids):
+            if not self._index.has(self._shown[id][:2]):
+                by_owner[next(self._writer.nearest(id), ctx.me)].append(self._shown[id])
         self._on_keeps(Keeps(by_owner.pop(ctx.me, [])), ctx.me)
         for owner, results in by_owner.items():
             ctx.rpc.tell([owner], Keeps(results))

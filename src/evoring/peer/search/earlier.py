@@ -1,12 +1,13 @@
 """The best result that a structure already has, wherever in the ring it is kept.
 
 A submit is evaluated without parents, so it may score far less than the same structure did as a child. It therefore
-takes that result if there is one: from an archive, an outbox, an island or the best of a lineage. For one that
-only a silent peer knows of, see `better`.
+takes that result if there is one: from an archive, an outbox, an island or the best of a lineage, or that of
+an earlier submit which found no room. For one that only a silent peer knows of, see `better`.
 """
 
 from evoring.model.errors import Unsure
 from evoring.model.record import Record
+from evoring.peer.archive.budget import charge
 from evoring.peer.archive.index import Index
 from evoring.peer.archive.store import ArchiveStore
 from evoring.peer.context import Context
@@ -15,6 +16,7 @@ from evoring.peer.rpc.scatter_gather import Query, ScatterGather
 from evoring.peer.search.state import State
 
 KEEPERS = 3
+REFUSED_BYTES = 64_000_000
 
 Keeper = tuple[float, int, int]  # a score, a peer, and the size in bytes
 
@@ -38,8 +40,16 @@ class EarlierResults:
         self._archive = archive
         self._index = index
         self._scatter = scatter
+        self._refused: dict[bytes, Record] = {}  # by id, oldest first
         ctx.rpc.serve(WhoKeeps, self._on_who_keeps)
         ctx.rpc.serve(FetchKept, self._on_fetch)
+
+    def keep_refused(self, record: Record) -> None:
+        """In memory, for when its client tries again."""
+        self._refused[record.id] = record
+        excess = sum(charge(len(each.body)) for each in self._refused.values()) - REFUSED_BYTES
+        while excess > 0:
+            excess -= charge(len(self._refused.pop(next(iter(self._refused))).body))
 
     async def find(self, id: bytes) -> Record | None:
         """Raises Unsure if a result is known of that cannot be fetched now."""
@@ -66,7 +76,13 @@ class EarlierResults:
     def _in_the_state(self, id: bytes) -> list[Record]:
         islands, outbox = self._state.islands, self._state.outbox
         members = islands.records.values() if id in islands else ()
-        kept = (*members, *islands.bests.values(), outbox.records.get(id), outbox.delivered.get(id))
+        kept = (
+            *members,
+            *islands.bests.values(),
+            outbox.records.get(id),
+            outbox.delivered.get(id),
+            self._refused.get(id),
+        )
         return [record for record in kept if record and record.id == id]
 
     def _score(self, record: Record) -> float:
