@@ -9,7 +9,7 @@ from evoring import Result
 from evoring.model.record import seal
 from evoring.model.search import Search
 from evoring.peer.archive.outbox import Outbox
-from evoring.peer.ports import Evaluated
+from evoring.peer.ports import Evaluated, History
 from evoring.peer.quorum.run_state import RunState
 from evoring.peer.search.state import State
 from evoring.peer.snapshots.manifest import Waiting
@@ -22,7 +22,15 @@ def result(job, previous=0):
 def state_of(life):
     members = SimpleNamespace(mine=SimpleNamespace(incarnation=life), listeners=[])
     ctx = SimpleNamespace(
-        run=Search(), sign=1, rng=Random(life), began=0, session=life, members=members, wall_clock=float
+        run=Search(),
+        sign=1,
+        rng=Random(life),
+        began=0,
+        session=life,
+        members=members,
+        wall_clock=float,
+        me=0,
+        history=History(),
     )
     return State(ctx, Outbox(ctx, SimpleNamespace(run_state=RunState()), SimpleNamespace(has=lambda rank: False)))
 
