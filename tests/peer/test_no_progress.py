@@ -60,7 +60,7 @@ def test_a_peer_that_cannot_send_streams_does_not_trap_the_token(mute, monkeypat
 
     def note(stage, nodes):
         if stage.now() > 5 and 2 in nodes:
-            hops.append((stage.now(), nodes[2].token._visited_at))
+            hops.append((stage.now(), nodes[2].token._visited))
 
     block_streams(monkeypatch, lambda sender, _, time: sender == mute and 8 < time < 55)
     observe(calm(7, SMALL, duration_s=55, settle_s=5), Padded(100), must_pass=False, also=note)

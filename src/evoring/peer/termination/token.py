@@ -9,6 +9,8 @@ a lost one can be replaced eagerly:
   that sits before it on the ring answers and so takes that on (the bully rule). Each asks only a few, so silence costs
   a peer a few calls, where a token of its own would cost a poll. The highest identity wins, and a lower token is merged
   into the progress table of the peer that stops it.
+- The token with its table needs a stream. So a peer that does not take it is also sent a bare copy, as a datagram, and
+  the table goes to the next that takes it. Where only streams are cut, each side so keeps the token and its counts.
 - The token is alive only while it moves. A holder that cannot pass it to any live peer drops it. That peer is *mute*
   until a void token of its own has got through: it takes no token, and makes one only if nobody else does.
 """
@@ -50,6 +52,10 @@ class Token(Request[bool], frozen=True):
     best_score: float | None
 
 
+class BareToken(Request[None], frozen=True):
+    mark: Mark
+
+
 class Defer(Request[bool], frozen=True):
     """Will you see to it that there is a token, and one that is no lower than this?"""
 
@@ -85,7 +91,8 @@ class TokenRing:
         self._visited = self.seen  # the token when it was last here
         self._best_score: float | None = None
         self._passed_to: int | None = None
-        self._heard_at = self._heartbeat_at = self._visited_at = now()
+        self._table_pass: asyncio.Task[None] | None = None
+        self._heard_at = self._heartbeat_at = self._table_at = now()
         self._moved_s = 0.0  # of time awake, when the token came from another peer or was made
         self._arrived = AutoResetEvent()
         self._is_mute = self._all_done = False
@@ -93,6 +100,7 @@ class TokenRing:
         register.listeners.append(self._on_run_state)
         ctx.members.listeners.append(self._on_change)
         ctx.rpc.serve(Token, self._on_token)
+        ctx.rpc.serve(BareToken, lambda token, sender: None if self._is_mute else self._take_if_new(token.mark, sender))
         ctx.rpc.serve(Exchange, self._on_exchange)
 
     @property
@@ -143,9 +151,21 @@ class TokenRing:
             tried.add(peer)
             if is_taken is False:
                 refused.add(peer)
+            else:
+                self._ctx.rpc.tell([peer], BareToken(onward))
             mark = self._heartbeat_if_due(mark)
+        else:
+            if tried and (self._table_pass is None or self._table_pass.done()):
+                self._table_pass = self._ctx.spawn(self._pass_the_table(tried))
         if self.held is arrived:
             self.held = None
+
+    async def _pass_the_table(self, tried: set[int]) -> None:
+        """The token has gone on, perhaps without it."""
+        ctx = self._ctx
+        for peer in list(ctx.members.clockwise(ctx.members.positions[ctx.me] + 1)):
+            if peer not in tried and await ctx.rpc.call(peer, self._token(VOID), MAX_PASS_S) is not None:
+                return
 
     def _token(self, mark: Mark) -> Token:
         return Token(mark, self._progress.snapshot(), self._register.run_state, self.best_score)
@@ -182,10 +202,13 @@ class TokenRing:
         self._best_score = _higher(self._best_score, token.best_score)
         if self._is_mute and sender != self._ctx.me:
             return False
-        self._visited_at = now()
-        if token.mark.identity >= self.seen.identity and _progress(token.mark) > _progress(self._visited):
-            self._take(token.mark, has_moved=sender != self._ctx.me)
+        self._table_at = now()
+        self._take_if_new(token.mark, sender)
         return True
+
+    def _take_if_new(self, mark: Mark, sender: int) -> None:
+        if mark.identity >= self.seen.identity and _progress(mark) > _progress(self._visited):
+            self._take(mark, has_moved=sender != self._ctx.me)
 
     def _take(self, mark: Mark, has_moved: bool = True) -> None:
         self._moved_s = self._progress.clock.awake_s if has_moved else self._moved_s
@@ -283,7 +306,7 @@ class TokenRing:
         while True:
             for peer in self._ctx.members.others(1) if self._is_mute else ():
                 self._is_mute = await self._ctx.rpc.call(peer, self._token(VOID), MAX_PASS_S) is None
-            if not has_history or now() - self._visited_at > 3 * self._lap_s:
+            if not has_history or now() - self._table_at > 3 * self._lap_s:
                 has_history |= await self.exchange(self._ctx.members.others(1))
             await asyncio.sleep(self._ctx.tick_in(2 * self._lap_s if has_history else 1 + self._ctx.health.slack_s))
 
