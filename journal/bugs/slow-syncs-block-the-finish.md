@@ -20,3 +20,21 @@
 **Test.** `tests/peer/test_slow_disks.py`.
 
 **Cost.** After a stall of its own disk, a peer without a majority takes longer to give up a poll, for its next few dozen writes.
+
+## Commands that never got through
+
+**How it showed.** With 5 s syncs, `stop` did not get through in 6 of 16 simulated runs. On five real peers with slept syncs, `stop` and `stop-rules` both failed with "no answer in time", and the rules stayed as they were.
+
+**Cause.** `stop` began with a read that writes back, and so with one or two syncs. Its client gave up first, and a command whose client has gone is dropped. A change of config takes at least four syncs, against the client's 15 s.
+
+**Fix.** `stop` reads from a majority without waiting for a disk, takes effect, and is answered after one round of syncs. A client waits for any command while its peer answers on the side, for up to 8 timeouts. A frozen peer still gets only one.
+
+| 5 peers, 5 s syncs | Afterwards |
+|---|---|
+| Simulated `stop`, 16 seeds | In effect within a second, answered after 7 to 27 s, finished after 56 to 75 s |
+| Real `stop`, one run | Answered after 10 s |
+| Real `stop-rules`, one run | Answered after 61 s |
+
+**Test.** `tests/peer/test_slow_stop.py` and `tests/web/test_slow_commands.py`.
+
+**Cost.** A peer that answers on the side and never ends a command holds its client for 2 minutes. A `stop` that is refused because most disks are full has still taken effect.

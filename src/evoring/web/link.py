@@ -14,8 +14,9 @@ import secrets
 import select
 import socket
 import ssl
+import time
 from collections import defaultdict, deque
-from contextlib import suppress
+from contextlib import closing, suppress
 from typing import NamedTuple, Self
 from urllib.parse import urlsplit
 
@@ -25,6 +26,7 @@ from evoring.web.access import PEER_NAME, is_loopback, proof_at
 
 _CONNECT_TIMEOUT_S = 3.0
 _LONGEST_QUIET_S = 30
+_COMMAND_TIMEOUTS = 8
 
 
 class Request(NamedTuple):
@@ -151,6 +153,8 @@ class Link:
             connection.request(request.method, request.path, request.body, self._headers)
             if request.evaluates:
                 self._wait_while_alive(connection.sock)
+            elif request.commands:
+                self._wait_for_slow_disks(connection.sock)
             response = connection.getresponse()
             body = response.read()
         except BaseException:
@@ -167,6 +171,18 @@ class Link:
                 self.exchange(Request("GET", "/v1/peer"))
             except Unsure as error:
                 raise Dropped(str(error)) from None
+
+    def _wait_for_slow_disks(self, sock: socket.socket) -> None:
+        """A command takes several syncs, one after another. A frozen peer still gets no more than the timeout."""
+        half_s, ends = self._timeout_s / 2, time.monotonic() + _COMMAND_TIMEOUTS * self._timeout_s
+        with closing(Link(self._run, self.endpoint, half_s)) as aside:
+            while not _can_be_read(sock, half_s):
+                try:
+                    aside.exchange(Request("GET", "/v1/peer"))
+                except Unsure:
+                    ends = 0.0
+                if time.monotonic() > ends and not _can_be_read(sock, 0):
+                    raise TimeoutError
 
 
 def _keep_alive(sock: socket.socket, timeout_s: float) -> None:

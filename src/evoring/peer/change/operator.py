@@ -57,8 +57,9 @@ class Operator:
         self._rule_met = rule_met
 
     async def stop(self, command: Command) -> None:
+        """It takes effect before any disk has synced, since a client may not wait for slow ones."""
         register = self._register
-        await register.decide()
+        await register.exchange_with_a_quorum(synced=False)
         if command.is_in(self._ctx.config):
             return
         if register.finished:  # a `continue` may still be on its way
@@ -66,7 +67,8 @@ class Operator:
         else:
             command.check(self._ctx.config)
         continuation = register.run_state.continuation
-        await register.decide(RunState(continuation=continuation, stop_asked=True, stop_ids=command.ids))
+        register.merge(RunState(continuation=continuation, stop_asked=True, stop_ids=command.ids))
+        await register.exchange_with_a_quorum(synced=True)
 
     async def change_rules(self, command: Command, patch: RulesPatch, confirmed: bool) -> None:
         """Peers that are done by now stay done."""

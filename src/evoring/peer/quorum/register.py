@@ -261,6 +261,19 @@ class Register:
             raise self.no_majority()
         return committed.run_state
 
+    async def exchange_with_a_quorum(self, synced: bool) -> None:
+        """Half of `decide`: takes in what a quorum has, or also has it sync what is here. Raises Unsure."""
+        members = self._ctx.members
+        for attempt in range(ROUNDS_PER_READ):
+            electorates = members.electorates
+            replies = await self.quorum_round(by_digest=not synced, retry=attempt > 0)
+            counted = replies.answer.voters(caught_up=False) if synced else replies.answered
+            if electorates is members.electorates and self._is_quorum(counted):
+                return
+            if electorates is members.electorates and not members.is_majority(replies.answered):
+                break
+        raise self.no_majority()
+
     async def read_with_writeback(
         self, thorough: bool = False, caught_up: bool = False, present: PeerSet = NOBODY
     ) -> Committed | None:
@@ -363,7 +376,10 @@ class Register:
 
     def has_quorum(self, replies: Replies[Votes], caught_up: bool) -> bool:
         voters = replies.answer.voters(caught_up)
-        members, voters = self._ctx.members, voters & self.required_voters if caught_up else voters
+        return self._is_quorum(voters & self.required_voters if caught_up else voters)
+
+    def _is_quorum(self, voters: PeerSet) -> bool:
+        members = self._ctx.members
         return members.is_majority(voters) and all(meets_every_read_quorum(voters, of) for of in members.electorates)
 
     def absent(self) -> list[int]:
