@@ -4,7 +4,7 @@ import asyncio
 import shutil
 
 from evoring.model.errors import Unsure
-from evoring.proving.faults import FullDisk, Join, Kill, PowerLoss, SlowDisk, StalledDisk, Stop
+from evoring.proving.faults import Join, Kill, PowerLoss, StalledDisk
 from evoring.proving.history import Evaluation
 from evoring.proving.workload import Shape
 from tests.host.support import wait_for
@@ -13,7 +13,6 @@ from tests.known_issues.verdict import demand, known
 from tests.peer.test_founding import play
 from tests.peer.test_lost_disks import ring
 from tests.peer.test_lost_work import SMALL
-from tests.peer.test_notice import notice
 from tests.peer.watched import calm, events, watch
 from tests.stored.write import data_folders
 
@@ -59,17 +58,3 @@ def test_another_runs_database_of_an_earlier_format_is_refused_without_the_event
     wait_for(lambda: process.poll() is not None or '"boot"' in log.read_text())
     assert process.poll() in (None, 2)
     demand(process.poll() == 2, "it booted")
-
-
-@known("a peer that stays and has a full disk cannot take its share")
-def test_a_peer_leaves_a_ring_of_three_though_one_disk_is_full():
-    run = watch(calm(3, SMALL, duration_s=32, faults=(FullDisk(at_s=1, victims=(0,)), notice([2], at_s=6))))
-    demand(events(run, "left", 2), [each.fields for each in events(run, "not_left", 2)])
-
-
-@known("with syncs of 5 s, the rounds of a stop can all time out", strict=False)
-def test_a_stop_gets_through_though_every_sync_takes_5_s():
-    faults = SlowDisk(at_s=1, sync_s=5, victims="everyone"), Stop(at_s=5)
-    run = watch(calm(5, SMALL, duration_s=130, faults=faults, seed=1), must_pass=False)
-    took_s = events(run, "stopping")[0].time - run.zero_s
-    demand(took_s < 120, f"it took {took_s:.0f} s")

@@ -19,6 +19,8 @@ _LINES = {
     "applying": "Looking for a ring to join. If none has been started, `evoring start` does that.",
     "joined": "Joined the ring.",
     "removed": "This id is a member no longer. Joining as a new peer.",
+    "few_copies": "Warning: only {holders} of the peers that stay could take copies; the rest are down or have failing "
+    "disks. Keep this peer's folder until they are mended.",
     "left": "Has handed everything over and left the ring.",
     "replaced": "The process at {by} has this id. Handing over what is here.",
     "voting": "Caught up with the ring.",

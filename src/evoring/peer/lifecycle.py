@@ -104,6 +104,9 @@ class Lifecycle:
             return "it has had no answer to its application, which may have been granted"
         if members.margin < 0 or not self._node.register.caught_up:
             return "it reached no majority"
+        able = members.up - self._node.progress.failing_disks()
+        if not members.is_majority(able) or not (able & self._ctx.config.staying or members.stays(members.me)):
+            return "too many disks are full or fail; what it holds may be only in its folder"
         if members.stays(members.me):
             return "no other member stays"
         work = "work" if self._node.history.has_handed_over(self._node.evaluates_until) else "work and its history"

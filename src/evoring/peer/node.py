@@ -235,9 +235,11 @@ class Node:
         self.ctx.spawn(self.coordinator.on_heartbeat())
 
     def _heirs(self) -> PeerSet:
-        """Those that stay. A peer with notice goes in any case, so it waits only a while for those that are down."""
+        """Those that stay. A peer with notice goes in any case, so it waits only a while for those that cannot store."""
         members, staying = self.ctx.members, self.ctx.config.staying
-        return (staying & members.up if now() > self.evaluates_until and members.margin >= 0 else None) or staying
+        if now() <= self.evaluates_until or members.margin < 0:
+            return staying
+        return staying & members.up - self.progress.failing_disks() or staying & members.up or staying
 
     def _hand_over(self) -> bool:
         """Stops the search. Whether peers that stay have confirmed all that this one holds."""
@@ -258,4 +260,6 @@ class Node:
             hurry.set()
         if is_complete := self.index_heirs.hand_over() and not is_working and not behind:
             self.token.tell_everyone()
+            if len(heirs) < self.register.copies:
+                self.ctx.log("few_copies", holders=len(heirs))
         return is_complete

@@ -13,7 +13,9 @@ from evoring.model.causes import HEADLINE_CHARACTERS, latest
 from evoring.model.views import Cause, InFlight, Outcome
 from evoring.model.vitals import Build, Vitals
 from evoring.peer.context import Context
+from evoring.peer.membership import peerset
 from evoring.peer.membership.config import Config
+from evoring.peer.membership.peerset import PeerSet
 from evoring.peer.membership.totals import Account, Totals
 from evoring.peer.quorum.imports import Reach
 from evoring.peer.restart.survey import Heard
@@ -181,6 +183,10 @@ class ProgressTable:
 
     def tally_of(self, peer: int) -> tuple[int, int]:
         return self.rows[peer].tally if peer in self.rows else (0, 0)
+
+    def failing_disks(self) -> PeerSet:
+        incarnation_of = self._ctx.members.incarnation_of
+        return peerset.of(p for p, row in self.rows.items() if row.disk_fails and row.incarnation == incarnation_of(p))
 
     def is_stuck(self, peer: int) -> bool:
         return peer in self.rows and self.rows[peer].stuck
