@@ -114,9 +114,9 @@ a majority may be lost. After a fork that a fault allowed, P5 to P7 are not judg
 | P4 | After a return on old disks the best may fall although a later member has the value, until the two meet |
 | P7 | A smaller side may idle once the whole budget or space has been begun, even if a crash then undid some of that work |
 | P8 | A wild record is listed up to three evaluations late, where 5 s are promised. No rank is called exact meanwhile, but the checker demands that only in a calm ring, and a drill cannot see it |
-| P8 | After a majority has lost its disks, new leaders fill the index again, and ranks are then called exact without the forgotten ones |
+| P8 | After a majority has lost its disks, new leaders fill the index again, and ranks are then called exact without the forgotten ones. [No stricter rule is of use](what-cannot-be-known.md) |
 | A wrong machine is never a member | On a member's own disk it votes and holds copies until its check fails |
-| Right machines found a ring | Not if every join address is a wrong machine. They could before founders waited for their check, and the test gave up that case |
+| Right machines found a ring | Not if every join address is a wrong machine. They could before founders waited for their check, and the test gave up that case. [Such addresses are dead](what-cannot-be-known.md) |
 | Reads under overload | `crowd-at-one-peer` allows unanswered requests in its first 5 s. That was added after it had failed on a machine with a load of 5.7 a core |
 
 ## On real processes
