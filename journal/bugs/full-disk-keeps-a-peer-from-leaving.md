@@ -1,6 +1,6 @@
 # In a ring of three, a full disk kept another peer with notice from leaving
 
-**Found by** a test of the known issues, in the simulator.
+**Found by** a model; it was listed as a known issue.
 
 **How it showed.** The peer exited with status 3, and blamed too little time. It stayed a member, and so held up the finish.
 
