@@ -235,7 +235,7 @@ class Node:
         self.ctx.spawn(self.coordinator.on_heartbeat())
 
     def _heirs(self) -> PeerSet:
-        """Those that stay. A peer with notice goes in any case, so it waits only a while for those that cannot store."""
+        """Those that stay. A peer with notice goes in any case, so it waits only a while for any that cannot store."""
         members, staying = self.ctx.members, self.ctx.config.staying
         if now() <= self.evaluates_until or members.margin < 0:
             return staying
