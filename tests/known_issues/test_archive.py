@@ -1,1 +1,0 @@
-"""Copies, exports and counts."""
