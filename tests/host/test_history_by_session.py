@@ -1,6 +1,7 @@
 """What `history` calls missing is exactly what the count stands for and no file has, whatever the sessions did."""
 
 import asyncio
+import shutil
 from random import Random
 from types import SimpleNamespace
 
@@ -154,3 +155,23 @@ def test_work_that_a_crash_took_from_the_count_too_is_missing_once(tmp_path, is_
         return new.count
 
     assert missing(tmp_path, story, is_member) == 20
+
+
+def test_an_old_segment_that_outlives_a_later_one_is_no_sign_of_a_crash(tmp_path):
+    idle, busy = tmp_path / "idle", tmp_path / "busy"
+
+    async def work():
+        process = Process(log := HistoryLog(busy, 20_000), 1)
+        process.make(100)
+        await log.sizes()
+        shutil.copytree(busy, idle)
+        process.make(20_000)
+        await log.sizes()
+        log.close()
+        return process.count
+
+    count = asyncio.run(work())
+    stores = [Store("", lambda f=f: sizes(f), lambda name, f=f: find(f, name)[name]) for f in (idle, busy)]
+    history = History(stores, {0: count}, count.evaluations)
+    rows = list(history)
+    assert rows[0].number == 1 and history.notes == [f"{20_100 - len(rows):,} rows were rotated away: peer 0"]

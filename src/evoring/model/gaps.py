@@ -33,22 +33,30 @@ class Coverage:
     """Of one peer."""
 
     def __init__(self) -> None:
-        self._descents: dict[int, list[Descent]] = defaultdict(list)  # these three by session
+        self._descents: dict[int, list[Descent]] = defaultdict(list)  # these four by session
         self._numbers: dict[int, list[Span]] = defaultdict(list)
         self._places: dict[int, list[Span]] = defaultdict(list)
+        self._segments: dict[int, list[Span]] = defaultdict(list)
 
     def add_descent(self, descent: Descent) -> None:
         self._descents[descent.count.session].append(descent)
 
     def add_rows(self, session: int, numbers: list[int], places: list[int]) -> None:
-        """Each row has a number in the peer's count, and a place in its session's."""
+        """Of one segment. Each row has a number in the peer's count, and a place in its session's."""
         self._numbers[session] += _spans(numbers)
         if session != NO_SESSION:
             self._places[session] += _spans(places)
+        counts = numbers if session == NO_SESSION else places
+        self._segments[session].append((min(counts), max(counts)))
 
     def head(self, count: Count) -> int:
         """How many come before the first row."""
         return min([count.evaluations + 1, *(first for spans in self._numbers.values() for first, _ in spans)]) - 1
+
+    def between_segments(self) -> int:
+        """How many lie between two segments of one session, where no crash takes any."""
+        ends = [(min(spans)[0], max(last for _, last in spans), spans) for spans in self._segments.values()]
+        return sum(last - first + 1 - _covered(spans, last) for first, last, spans in ends)
 
     def covered(self, count: Count) -> int:
         """How many of these evaluations have a row."""

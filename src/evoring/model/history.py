@@ -119,12 +119,13 @@ class History:
         for peer, count in self._counts.items():
             own = coverage.get(peer) or Coverage()
             missing = count.evaluations - own.covered(count)
-            head = min(own.head(count), missing)
-            if peer in rotated:
-                gaps["were rotated away"][peer] = head
+            lost = "were lost with a crash or a failing disk"
+            if peer in rotated:  # each disk rotates by itself, so an old segment may outlive a later one
+                gaps["were rotated away"][peer] = gone = min(own.head(count) + own.between_segments(), missing)
+                lost = "were rotated away, or lost with a crash or a failing disk"
             else:
-                gaps["are on a disk that was wiped, replaced or not read"][peer] = head
-            gaps["were lost with a crash or a failing disk"][peer] = missing - head + own.undone_without_rows(count)
+                gaps["are on a disk that was wiped, replaced or not read"][peer] = gone = min(own.head(count), missing)
+            gaps[lost][peer] = missing - gone + own.undone_without_rows(count)
         for reason, by_peer in gaps.items():
             if rows := sum(by_peer.values()):
                 self.missing += rows
