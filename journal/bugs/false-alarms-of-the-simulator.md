@@ -1,4 +1,4 @@
-# Nine simulated scenarios failed through faults of the checker and the simulated operator
+# Ten simulated scenarios failed through faults of the checker and the simulated operator
 
 **Found by** campaigns on `3d17761` and, for the last row, `5e82435` and `9429a7b`. Each seed passes on its commit with only these corrections, the first three with the same fingerprint.
 
@@ -8,7 +8,7 @@
 | 42507189 | A lone peer on an old disk "showed a stale epoch" | The first process on that disk died before it read it. The next launch counted as intact, so the checker kept demanding epochs that no disk had | The loss counts when some process first reads the disk |
 | 42006716 | A retirement "on the smaller side", with 3 of 5 members | The checker left out members that were retired and not yet removed. The guarantee and the ring count all members | So does the checker |
 | 42009284, 42022121 | `retire` was refused in the audit | Exactly half of a finished ring's members were up, so the refusal was right. It named `recover`, but the simulated operator followed only what `status` advised | Once the faults have ended, it follows the refusal of a scripted `retire` too. No check changed |
-| 80001516, 80001653, 81003631, 84000156 | A peer "never voted", or a run "never finished" | A process on an empty disk was still in the long evaluation that checks its fitness, or just out of it, at the audit. In the last, the operator's stop was spent before any process had passed | The last stop waits for the checks of applicants, and 10 s more. No check changed |
+| 80001516, 80001653, 80002970, 81003631, 84000156 | A peer "never voted", or a run "never finished" | A process on an empty disk was still in the long evaluation that checks its fitness, or just out of it, at the audit. In the last, the operator's stop was spent before any process had passed | The last stop waits for the checks of applicants, and 10 s more. No check changed |
 
 **Test.** `tests/proving/check/test_what_a_peer_knew.py`, `test_retired_members_count_for_both_sides_until_they_are_removed` and `tests/proving/sim/test_operator.py`.
 

@@ -8,7 +8,8 @@
 
 **Fix.** Whoever adopts a former member's state reports its counts by session, and accounts merge session by session, as a member's own states do. A row of the progress table has only totals, and stays a lower bound.
 
-**Test.** `tests/peer/test_former_counts.py`. Without the fix its two simulated rings count 30 evaluations and 7 failures too few.
+**Test.** `tests/peer/test_former_counts.py`. Without the fix its two simulated rings count 30 evaluations and 7 failures too few. In one drill each of those faults on five real peers, the count was 1,268 of 1,301
+evaluations before, and 1,314 of 1,315 after. The last one was not traced.
 
 **Cost.** About 25 bytes in the config for each session of a former member, for the latest 2,048 sessions. Members from before those keep their totals, and the larger account wins for them. The token carries the sessions of the members that were removed last, until the next removal puts them into the config.
 

@@ -191,10 +191,16 @@ def _remaining_s(node: Node) -> float | None:
     return max(0.0, min(estimates)) if estimates else None
 
 
+def awaits_its_check(node: Node) -> bool:
+    """Of its fitness function, before it may ask for an id. That holds for a peer that has been removed too."""
+    ctx = node.ctx
+    return (ctx.is_applicant or ctx.me not in ctx.config.by_id) and not ctx.has_passed.is_set()
+
+
 def _obstacles(node: Node, best_refused: bool) -> Iterator[views.Obstacle]:
     members, run_state, config = node.ctx.members, node.register.run_state, node.ctx.config
     yield from _obstacles_to_membership(node)
-    if node.ctx.is_applicant and not node.ctx.has_passed.is_set():
+    if awaits_its_check(node):
         yield views.Obstacle("applying", f"{UNCHECKED.capitalize()}.", [], "Wait. If that fails, its log says why.")
         return
     if config.is_started and (node.ctx.is_applicant or node.ctx.me not in config.by_id):

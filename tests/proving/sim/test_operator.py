@@ -1,6 +1,6 @@
 """The simulated operator does what a refusal advises, and audits only a ring that has had its time."""
 
-from evoring.proving.faults import Join, Kill, Leave, Stop, Twin
+from evoring.proving.faults import Join, Kill, Leave, Retire, Stop, Twin
 from evoring.proving.history import OK, Call, Exit, Mark
 from evoring.proving.workload import Shape
 from tests.peer.test_history_copies import SMALL
@@ -30,3 +30,11 @@ def test_the_last_stop_waits_for_a_start_that_long_checks_put_off():
     shape = Shape(cost_s=200, fill_cost_s=200)
     run = watch(calm(3, SMALL, workload=shape, duration_s=215, finish_within_s=700, faults=faults))
     assert events(run, "finished")[0].time > events(run, "applying")[-1].time > run.zero_s + 205 + 200
+
+
+def test_a_retired_peer_that_is_being_checked_is_waited_for_and_advises_no_recover():
+    faults = Kill(at_s=205, for_s=15, victims=(3,), disk="old", old_by_s=200), Retire(at_s=212, victims=(3,))
+    shape = Shape(cost_s=200, fill_cost_s=200)
+    run = watch(calm(4, SMALL, workload=shape, duration_s=222, finish_within_s=700, faults=faults))
+    assert events(run, "joined", 3)[-1].time > events(run, "removed", 3)[0].time + 100
+    assert not [each for each in run.history.all(Call) if each.operation == "recover"]

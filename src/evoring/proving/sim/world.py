@@ -14,6 +14,7 @@ from msgspec.structs import replace
 from evoring.model import views
 from evoring.model.candidate import Problem
 from evoring.model.errors import EvoringError
+from evoring.peer.status import awaits_its_check
 from evoring.peer.waiting import within
 from evoring.proving import aged, describe
 from evoring.proving.check import Report, check
@@ -245,8 +246,8 @@ class _World:
             await asyncio.sleep(1.0)
 
     def _is_an_applicant_checked(self) -> bool:
-        contexts = (process.peer.node.ctx for each in self._machines for process in each.processes if process.peer)
-        return any(ctx.is_applicant and not ctx.has_passed.is_set() for ctx in contexts)
+        peers = (process.peer for machine in self._machines for process in machine.processes)
+        return any(peer and awaits_its_check(peer.node) for peer in peers)
 
     async def _await_the_checks(self) -> None:
         """A process on an empty disk applies only once it has reproduced a result, which may take minutes."""
