@@ -6,14 +6,14 @@
 
 **Cause.** Only a label beside the database said whose it was.
 
-**Fix.** Every transaction ends by making sure that the database names its run and each id that its peer has had (`host/owner.py`). A database that names another run, or none of its folder's ids, is refused when it is opened, with the remedy. Commands that read stopped disks refuse another run's too.
+**Fix.** Every transaction ends by making sure that the database names its run and each id that its peer has had (`host/owner.py`). A database that names another run, or none of its folder's ids, is refused when it is opened, with the remedy. Commands that read stopped disks refuse another run's too. A database of an earlier format names nobody, so it is trusted as before, and signed when it is upgraded.
 
-A database of format 1 or 2 names nobody. But its island states name their last 16 sessions, by random numbers that the event log beside it has too (`host/unsigned.py`). If the log goes back to the peer's first start in a started ring, and shares no session with the database, that is refused, unless its state can have forgotten that start: it began later, and has dropped sessions or was once lost. With two runs of three peers made by each release, all four exchanges were refused and the own databases opened.
-
-**Test.** `test_a_database_from_the_wrong_backup_is_refused` in `tests/host/test_trusted_database.py`, and `tests/stored/test_foreign_databases.py`.
+**Test.** `test_a_database_from_the_wrong_backup_is_refused` in `tests/host/test_trusted_database.py`.
 
 **Cost.** One cached row is read in each transaction.
 
-**Still open.** Without such a log, an old database is trusted, and signed when it is upgraded. A right one can be in the same place: a backup that is put into a new folder.
+**Still open.** A database of format 1 or 2 is trusted, whichever run it is from.
 
-**Tried and failed.** None of these tells two runs apart, as the stored data showed. The digest of the founding config was the same in two runs of three peers. Checksums have no key. Addresses change at each start. The run file's format is rewritten by later releases. A log that says `new` is not enough by itself: so does a peer on a wiped disk that waits for its backup. Which peer of the right run a founder's old database is from cannot be told either, since it stores its own state just as it stores copies.
+**Tried and failed.** Its island states name their last 16 sessions, by random numbers that the event log beside it has too. So one was refused if it shared none with a log that went back to the peer's first start. That caught all four exchanges between runs of the two releases. But a model that tested the fix had a release's own database refused, with advice to move it away, in two ways: a backup was put back after the emptied ring had been started again, and a peer was started 17 times with `--events` elsewhere. The first leaves the very files that another run's database would, so the log is no proof, and the check was taken out. `tests/stored/test_restored_databases.py` shows that such a backup opens.
+
+Nor does any of these tell two runs apart, as the stored data showed. The digest of the founding config was the same in two runs of three peers. Checksums have no key. Addresses change at each start. The run file's format is rewritten by later releases. A log that says `new` is not enough by itself: so does a peer on a wiped disk that waits for its backup. Which peer of the right run a founder's old database is from cannot be told either, since it stores its own state just as it stores copies.

@@ -42,14 +42,14 @@ def test_a_restart_says_that_work_which_no_disk_took_is_lost():
     demand(last.fields["outcome"] != "resumed" or lost_s < 3, f"resumed without the last {lost_s:.1f} s")
 
 
-@known("a database of format 1 or 2 names no run, and only the event log can show that it is another's")
-def test_another_runs_database_of_an_earlier_format_is_refused_without_the_event_log(tmp_path, held, sample):
+@known("a database of format 1 or 2 names no run")
+def test_another_runs_database_of_an_earlier_format_is_refused(tmp_path, held, sample):
     one = OnePeer(tmp_path, held)
     process = one.launch()
     one.start()
     process.terminate()
     assert process.wait(60) == 0
-    for path in (*one.data.glob("peer.db*"), one.data / "events.jsonl"):
+    for path in one.data.glob("peer.db*"):
         path.unlink()
     for path in (sample(2) / data_folders()[0]).glob("peer.db*"):
         shutil.copy(path, one.data)

@@ -2,13 +2,11 @@
 
 import sqlite3
 from functools import partial
-from pathlib import Path
 
 import msgspec
 
 from evoring.host.database import Hooks
-from evoring.host.folder import DATABASE, EVENTS, DataFolder
-from evoring.host.unsigned import contradicts_its_log
+from evoring.host.folder import DATABASE, DataFolder
 from evoring.peer.ports import PeerStopped
 from evoring.peer.storage import meta, schema
 
@@ -26,28 +24,23 @@ def owner_of(connection: sqlite3.Connection) -> Owner | None:
     return owner
 
 
-def other_run(connection: sqlite3.Connection, folder: Path, run_id: str | None) -> str:
-    """In words, if the database is not of its folder's run."""
-    if owner := owner_of(connection):
-        return "" if run_id in (None, owner.run_id) else f"another run ({owner.run_id!r}, not {run_id!r})"
-    if not schema.is_current(connection) and contradicts_its_log(connection, folder):
-        return f"another run than the {EVENTS} beside it (unless that log is the wrong file)"
-    return ""
-
-
 def owned(folder: DataFolder) -> Hooks:
     return Hooks(partial(_check, folder), partial(_sign, folder), partial(_adopt, folder))
 
 
 def _check(folder: DataFolder, connection: sqlite3.Connection) -> None:
-    whose = other_run(connection, folder.path, folder.run_id)
-    if not whose and (owner := owner_of(connection)) and owner.ids and folder.ids and not owner.ids & folder.ids:
+    if (owner := owner_of(connection)) is None:
+        return
+    if owner.run_id != folder.run_id:
+        whose = f"another run ({owner.run_id!r}, not {folder.run_id!r})"
+    elif owner.ids and folder.ids and not owner.ids & folder.ids:
         whose = f"peer {max(owner.ids)}, not peer {max(folder.ids)}"
-    if whose:
-        raise PeerStopped(
-            f"{folder.path / DATABASE} belongs to {whose}. Put this peer's own in its place, or move it away with "
-            f"{DATABASE}-wal, so that the peer fetches its state from the ring"
-        )
+    else:
+        return
+    raise PeerStopped(
+        f"{folder.path / DATABASE} belongs to {whose}. Put this peer's own in its place, or move it away with "
+        f"{DATABASE}-wal, so that the peer fetches its state from the ring"
+    )
 
 
 def _sign(folder: DataFolder, connection: sqlite3.Connection) -> None:

@@ -16,7 +16,7 @@ from msgspec.structs import replace
 
 from evoring.client import Client
 from evoring.host.folder import DATABASE, id_in, refuse_later_format, run_in
-from evoring.host.owner import other_run
+from evoring.host.owner import owner_of
 from evoring.model import limits
 from evoring.model.candidate import ID_BYTES, Candidate
 from evoring.model.causes import latest
@@ -335,8 +335,8 @@ def untouched(database: Path) -> Iterator[sqlite3.Connection]:
             connection = sqlite3.connect(database.absolute().as_uri() + "?mode=ro&immutable=1", uri=True)
         with closing(connection):
             with suppress(sqlite3.Error, UnicodeDecodeError):  # whoever reads it meets the damage again
-                if whose := other_run(connection, database.parent, run_in(database.parent)):
-                    raise InvalidInput(f"{database} belongs to {whose}; move it away")
+                if (owner := owner_of(connection)) and run_in(database.parent) not in (None, owner.run_id):
+                    raise InvalidInput(f"{database} belongs to another run than its folder; move it away")
                 if format1.is_used_by(connection):
                     format1.view_entries(connection)
                     format1.view_values(connection)
