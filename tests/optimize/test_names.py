@@ -9,13 +9,23 @@ import evoring
 from evoring.optimize.fingerprint import Fingerprint
 
 MODELS = """\
-import random, threading, time, types
+import dataclasses, functools, random, threading, time, types
 STARTED = time.time_ns()
 deep = {0}
 def model_deep(): return {0}
 def by_kind(kind): return globals()["model_" + kind]()
 def report(): return time.time_ns() - STARTED
 settings = types.SimpleNamespace(base={0}, rng=random.Random(), more=dict(base={0}, lock=threading.Lock()))
+settings.started = STARTED
+curried = functools.partial(max, {0}, key=random.Random())
+@dataclasses.dataclass(slots=True)
+class Slots:
+    base: int
+    rng: random.Random
+slots = Slots({0}, random.Random())
+@functools.singledispatch
+def dispatched(value): return 0
+dispatched.register(str, lambda value: {0})
 """
 USES = [
     "getattr(models, kind)",
@@ -23,6 +33,10 @@ USES = [
     "vars(models)[kind]",
     "models.by_kind(kind)",
     "models.settings.base",
+    "models.curried()",
+    "models.slots.base",
+    "models.dispatched(kind)",
+    "getattr(models, kind) + len(open('data', 'r').read())",  # which does not name `report`
     "models.settings.more['base']",
 ]
 
@@ -44,7 +58,7 @@ def load(tmp_path, monkeypatch):
 
 @pytest.mark.parametrize("use", USES)
 def test_an_edit_changes_a_hash_and_another_start_does_not(load, use):
-    first, again, edited = (Fingerprint(load(use, value), {}, ["deep"]).imported for value in (1, 1, 2))
+    first, again, edited = (Fingerprint(load(use, value), {}, ["deep", "t"]).imported for value in (1, 1, 2))
     assert first == again
     assert [name for name in first if edited[name] != first[name]]
 

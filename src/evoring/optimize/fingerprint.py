@@ -4,14 +4,14 @@ It covers the function's code, its defaults, and the globals and closed-over val
 follows calls through all the user's modules; installed packages count by name alone. Comments, layout and line numbers
 do not count, and nor does the process: a serialisation would differ from one to the next.
 
-Code that looks names up as it runs may mean any value that a string in it or in the space names, and any function or
-class whose name begins or ends with such a string.
+Code that looks names up as it runs may mean whatever a string in it or in the space names, or one of each joined.
 """
 
 import copyreg
 import dis
 import hashlib
 import os
+import re
 import site
 import sys
 import sysconfig
@@ -23,6 +23,7 @@ from typing import Any, NamedTuple
 _DIGITS = 16
 _GENERATORS = ("random.", "numpy.random.")
 _LOOKS_INTO_A_MODULE = {"getattr", "vars", "__dict__", "attrgetter", "methodcaller", "getmembers", "import_module"}
+_TAKES_ALL_FIELDS = {"vars", "__dict__", "asdict"}
 _LIBRARIES = sysconfig.get_path("stdlib"), *site.getsitepackages(), site.getusersitepackages()
 _INSTALLED = tuple(os.path.join(each, "") for each in (*_LIBRARIES, os.path.dirname(os.path.dirname(__file__))))
 
@@ -47,9 +48,13 @@ class Fingerprint:
         self.settings: dict[tuple[str, str], object] = {}  # what it names in other modules, by module and name
         found = self._follow(hasher, by_name=False)  # first, as a hash within a cycle depends on the order
         found |= self._follow(hasher, by_name=True)
+        lasting = _Hasher(hasher.own, set(), minds_generators=False)
         for name in [name for name, value in found.items() if id(value) in hasher.live]:
             del self.imported[name]
-            self.imported |= hasher.each(dict(hasher.lasting_parts(name, found[name], set())))
+            parts = dict(hasher.parts_of_live(name, found[name], set()))
+            self.imported |= {
+                key: hash for key, hash in lasting.each(parts).items() if id(parts[key]) not in lasting.live
+            }
 
     def _follow(self, hasher: "_Hasher", by_name: bool) -> dict[str, object]:
         while True:
@@ -63,9 +68,11 @@ class Fingerprint:
 
 
 class _Hasher:
-    def __init__(self, own_modules: set[str], words: set[str]) -> None:
-        self._own = own_modules
-        self._words = words  # that may be names: the space's, and the strings in all the code so far
+    def __init__(self, own_modules: set[str], words: set[str], minds_generators: bool = True) -> None:
+        self.own = own_modules
+        self._minds_generators = minds_generators  # or else they count by their type
+        self._words = {word.lower() for word in words}  # the space's
+        self._strings: set[str] = set()  # the words in the strings of all the code so far
         self._homes: set[str] = set()  # the modules whose functions may look into their own globals
         self._seen: dict[int, tuple[object, bytes]] = {}  # the object is held so that its id is not used again
         self.live: set[int] = set()  # ids of what holds a lock, a connection or a generator, and differs at each start
@@ -85,32 +92,39 @@ class _Hasher:
 
     def by_name(self) -> dict[str, object]:
         """What the code so far could look up as it runs."""
-        modules = set(self._homes)
+        modules, found = set(self._homes), dict[str, object]()
         if self._names & _LOOKS_INTO_A_MODULE:
-            modules.update(filter(self._is_imported, self._modules | self._names | self._words))
-        members = ((module, *each) for module in sorted(modules) for each in vars(sys.modules[module]).items())
-        ends = tuple(word.lower() for word in self._words if word)
+            modules.update(filter(self._is_imported, self._modules | self._names | self._strings | self._words))
+            for module in filter(self._is_imported, list(sys.modules)) if "import_module" in self._names else ():
+                self._modules.update([module] if self._is_meant(module.rpartition(".")[2]) else [])
+        for module in sorted(modules):
+            found |= {
+                f"{module}.{name}": each for name, each in vars(sys.modules[module]).items() if self._is_meant(name)
+            }
+        return found
 
-        def is_meant(name: str, value: object) -> bool:
-            is_near = name.lower().startswith(ends) or name.lower().endswith(ends)
-            return not name.startswith("__") and (
-                is_near if isinstance(value, FunctionType | type) else name in self._words
-            )
+    def _is_meant(self, name: str) -> bool:
+        name, ends = name.lower(), self._strings | {""}
+        splits = (name.partition(word) for word in self._words if word in name)
+        return not name.startswith("__") and (name in ends or any({head, tail} <= ends for head, _, tail in splits))
 
-        return {f"{module}.{name}": value for module, name, value in members if is_meant(name, value)}
-
-    def lasting_parts(self, name: str, value: object, seen: set[int]) -> Iterator[tuple[str, object]]:
-        """Of settings that also hold something live. Not of a library's own objects, which keep counts and caches."""
-        if id(value) not in self.live:
+    def parts_of_live(self, name: str, value: object, seen: set[int]) -> Iterator[tuple[str, object]]:
+        """Settings may also hold a lock or the time of the start. So they count by the fields that the code names."""
+        home = type(value).__module__
+        is_settings = home in ("types", "argparse", *self.own) or self._is_imported(home)
+        if id(value) not in self.live or not (is_settings or isinstance(value, dict | list | tuple)):
             yield name, value
         elif id(value) not in seen:
             seen.add(id(value))
-            is_plain = type(value).__module__ in ("types", "argparse", *self._own) or self._is_imported(
-                type(value).__module__
-            )
-            fields = value if isinstance(value, dict) else getattr(value, "__dict__", {}) if is_plain else {}
-            for key, part in enumerate(value) if isinstance(value, list | tuple) else fields.items():
-                yield from self.lasting_parts(f"{name}.{key}", part, seen) if isinstance(key, str | int) else ()
+            fields: dict[Any, object]
+            if isinstance(value, dict | list | tuple):
+                fields = value if isinstance(value, dict) else dict(enumerate(value))
+            else:
+                names = (*getattr(value, "__dict__", ()), *getattr(value, "__slots__", ()))
+                wanted = (each for each in names if each in self._names or self._names & _TAKES_ALL_FIELDS)
+                fields = {each: getattr(value, each, None) for each in wanted}
+            for key, part in fields.items():
+                yield from self.parts_of_live(f"{name}.{key}", part, seen) if isinstance(key, str | int) else ()
 
     def digest(self, value: object) -> bytes:
         if value is None or type(value) in (bool, int, float, complex, str):
@@ -119,15 +133,23 @@ class _Hasher:
             return hashlib.sha256(value.view if isinstance(value, _Bytes) else value).digest()
         if id(value) not in self._seen:
             self._seen[id(value)] = value, b"a cycle"
-            parts = self._parts(value)
+            is_generator = f"{type(value).__module__}.".startswith(_GENERATORS)
+            parts = [] if is_generator and not self._minds_generators else self._parts(value)
             digests = [self.digest(part) for part in parts]
-            if f"{type(value).__module__}.".startswith(_GENERATORS) or not self.live.isdisjoint(map(id, parts)):
+            if (is_generator and self._minds_generators) or not self.live.isdisjoint(map(id, parts)):
                 self.live.add(id(value))
             whole = b"".join(sorted(digests) if isinstance(value, set | frozenset) else digests)
             self._seen[id(value)] = value, hashlib.sha256(type(value).__name__.encode() + whole).digest()
         return self._seen[id(value)][1]
 
     def _parts(self, value: Any) -> list[object]:
+        if isinstance(value, FunctionType) and hasattr(value, "dispatch") and hasattr(value, "registry"):
+            cases = value.registry.items()  # of `functools.singledispatch`
+            self.definitions |= {
+                f"{value.__qualname__} for {kind.__qualname__}": _body(case)
+                for kind, case in cases
+                if isinstance(case, FunctionType)
+            }
         match value:
             case list() | tuple() | set() | frozenset():
                 return list(value)
@@ -135,12 +157,13 @@ class _Hasher:
                 return list(value.items())
             case CodeType():
                 self._names.update(value.co_names)
-                self._words.update(each for each in value.co_consts if isinstance(each, str))
+                texts = (each.lower() for each in value.co_consts if isinstance(each, str))
+                self._strings.update(re.findall(r"\w+", " ".join(texts)))
                 return [value.co_code, value.co_consts, value.co_names, value.co_exceptiontable]
             case ModuleType():
                 self._modules.add(value.__name__)
                 return [value.__name__]
-            case FunctionType() | type() if self.meets(value) in self._own:
+            case FunctionType() | type() if self.meets(value) in self.own:
                 return _definition(value)
             case FunctionType() | type():
                 if self._is_imported(value.__module__):
@@ -168,7 +191,7 @@ class _Hasher:
     def meets(self, definition: FunctionType | type) -> str:
         """Gives its module."""
         module = definition.__module__
-        is_users = module in sys.modules and (module in self._own or self._is_imported(module))
+        is_users = module in sys.modules and (module in self.own or self._is_imported(module))
         if is_users and isinstance(definition, FunctionType) and _looks_into_its_module(definition):
             self._homes.add(module)
         return module
