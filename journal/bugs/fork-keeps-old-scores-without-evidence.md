@@ -6,10 +6,13 @@
 
 **Cause.** Unknown was taken for the same: a run file without hashes, and a result without an origin. The digests of files outside the folder were recorded, and not compared.
 
-**Fix.** Scores are kept only on evidence. Both run files must have a hash in common and the same digests of outside data, and the result must name the same code. A noisy problem whose evaluations outlast `init` has no such evidence.
+**Fix.** Scores are kept only on evidence. Both run files must have a hash in common and one hash of all other files: the data outside, and whatever lies in the folders and modules that the source names. If those are too many to read in 5 s, there is none. And the result must name the same code. A noisy problem whose evaluations outlast `init` has no such evidence.
 
 **Test.** `tests/ring/test_forks_keep_no_wrong_score.py`. The test of a fork from 0.2.0 had rationed its problem to five evaluations, and so demanded the old rule. It now allows 50, with the same assertions.
 
 **Cost.** The fork of a run that an earlier release began spends an evaluation on each result, as does that of a slow noisy search. The changelog has the step.
 
 **Tried and failed.** Always scoring again would end the whole kind, and delete the samples. It was not taken: both releases promise that a fork for new keys keeps the scores, and a search of trainings would be trained anew.
+
+The first fix compared only the files that `init` had read, without their names. A model that tested it changed a file that only later structures read, and swapped two others.
+What is left is a change that no file shows, or in a file that the source does not name, which the samples also miss. That is what `--rescore` is for.

@@ -40,3 +40,27 @@ def test_and_a_noisy_one_of_which_init_saw_no_evaluation_end(tmp_path, search):
     run = load_run(old)
     write_run(replace(run, reference=replace(run.reference, seconds=SLOW_REFERENCE_S)), slow := tmp_path / "slow.toml")
     assert rescores(slow, "new.toml") == run.problem.noisy
+
+
+@pytest.mark.parametrize("name", ["sets/29.txt", "late.py", "zoo/deep.py"])
+def test_so_has_a_change_of_what_only_some_structures_read(tmp_path, name):
+    code = PROBLEM + '\ndef rarely(k):\n    import late, zoo.deep\n    return Path("sets", f"{k}.txt").read_text()\n'
+    search = write_search(tmp_path / "project", code=code)
+    (changed := search.parent / name).parent.mkdir(exist_ok=True)
+    changed.write_text("VALUE = 1")
+    evoring("init", search, "--out", old := tmp_path / "old.toml")
+    (search.parent / "unrelated.py").write_text("VALUE = 2")
+    assert not rescores(old, "same.toml")
+    changed.write_text("VALUE = 2")
+    assert rescores(old, "changed.toml")
+
+
+def test_so_have_two_files_that_are_swapped(tmp_path):
+    (one := tmp_path / "one").write_text("1")
+    (other := tmp_path / "other").write_text("2")
+    peak = f"float(Path({str(one)!r}).read_text()) - float(Path({str(other)!r}).read_text())"
+    search = noisy_search(tmp_path / "project", code=PROBLEM.replace('float(Path("peak").read_text())', peak))
+    evoring("init", search, "--out", old := tmp_path / "old.toml")
+    one.write_text("2")
+    other.write_text("1")
+    assert rescores(old, "changed.toml")

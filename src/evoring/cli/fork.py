@@ -13,7 +13,6 @@ from evoring.cli.init import new_run
 from evoring.cli.terminal import say
 from evoring.fork import folders
 from evoring.fork.results import PROBES, opened
-from evoring.host.evaluator.protocol import OUTPUT
 from evoring.host.evaluator.seeding import without_seeds
 from evoring.launch.folder import RingFolder
 from evoring.launch.resume import as_written
@@ -132,12 +131,9 @@ def _is_known_to_score_alike(run: Run, old: Run) -> bool:
     """Earlier releases recorded no hashes. `init` sees only what an evaluation reads in its first seconds, and with a
     noisy fitness no sample can make up for that."""
     is_unseen = run.problem.noisy and max(run.reference.seconds, old.reference.seconds) >= SLOW_REFERENCE_S
-    has_same_hash = not set(run.reference.hashes).isdisjoint(old.reference.hashes)
+    has_same_hash = bool(run.reference.all_files) and not set(run.reference.hashes).isdisjoint(old.reference.hashes)
     return has_same_hash and not is_unseen and _fitness_of(run) == _fitness_of(old)
 
 
 def _fitness_of(run: Run) -> Sequence[object]:
-    """But for the code and the data in the problem's folder, which the hashes stand for."""
-    files = run.reference.files
-    outside = sorted(files[name] for name in files.keys() - set(run.reference.data_files) if files[name] != OUTPUT)
-    return run.problem.factory, as_written(run.problem).options, without_seeds(run.identity), outside
+    return run.problem.factory, as_written(run.problem).options, without_seeds(run.identity), run.reference.all_files

@@ -142,6 +142,7 @@ class Reference(Section, frozen=True, omit_defaults=True, kw_only=False):
     unread: dict[str, str] = {}  # the same, of files in folders that the problem names; they count once they are read
     sources: dict[str, str] = {}  # the same, so that a refusal can name one
     outputs: tuple[str, ...] = ()  # files that the user says are no inputs
+    all_files: str = ""  # a hash of `files` and of those that could be `unread`, for a fork. Empty: there are too many
 
     def record(self) -> Record | None:
         if not self.structure:

@@ -2,15 +2,17 @@
 
 import asyncio
 import os
+import re
 import secrets
 import time
+from collections.abc import Iterable, Iterator
 from contextlib import suppress
 from itertools import chain
 
 from msgspec.structs import replace
 
 from evoring.host.evaluator.check import TRIES
-from evoring.host.evaluator.contents import State, file_digest, state_of
+from evoring.host.evaluator.contents import State, digest, file_digest, read, state_of
 from evoring.host.evaluator.hashing import Digests
 from evoring.host.evaluator.inputs import LATE_FILES, portable_name
 from evoring.host.evaluator.pool import WorkerPool
@@ -43,15 +45,15 @@ async def _with_reference(run: Run) -> Run:
             hashed = await pool.first_worker.hash(Hash(None))
         elif written := {name for name, state in _states(run.problem, hashed).items() if state != before[name]}:
             hashed = await _without(written, run.problem, hashed)
-        unread = _unread(run.problem, hashed) if is_slow or run.problem.noisy else {}
+        reference = _reference(run.problem, hashed, is_slow)
         if not (results := [each for each in outputs if isinstance(each, Evaluated)]):
             # A problem that only fails has yet to be mended, so its hash is the run's only if nothing else can be.
             is_sound = is_slow or run.problem.noisy or any(getattr(each, "infeasible", False) for each in outputs)
-            return replace(run, reference=_reference(hashed, unread, SLOW_REFERENCE_S * is_slow)) if is_sound else run
+            return replace(run, reference=reference) if is_sound else run
         # The median, since the reference also gives the tolerance its scale.
         result = sorted(results, key=lambda each: abs(each.record.fitness))[len(results) // 2]
         run = replace(run, candidate_bytes=len(result.record.body), evaluator_bytes=peak_memory(process.pid))
-    reference, body = _reference(hashed, unread, result.seconds), result.record.open()
+    reference, body = replace(reference, seconds=result.seconds), result.record.open()
     weights = body.weights if process.loaded.rescores else b""
     if not run.problem.noisy and await _repeats(run.problem, result) and len(weights) <= WEIGHTS_BYTES:
         structure = body.structure.decode()
@@ -71,25 +73,48 @@ async def _without(written: set[str], settings: ProblemSettings, hashed: Hashed)
         return replace(await pool.first_worker.hash(Hash(data_files, (), files)), files=files)
 
 
-def _unread(settings: ProblemSettings, hashed: Hashed) -> Digests:
-    """As many as can be read in a moment. Without them, whichever founder reads a file first would be right."""
+def _unread(settings: ProblemSettings, hashed: Hashed) -> tuple[Digests, bool]:
+    """Of the folders and modules that the problem names: as many files as can be read in a moment, and whether that
+    is all. Without them, whichever founder reads a file first would be right, and a fork would miss a change."""
     home, deadline = os.path.realpath(settings.directory), time.monotonic() + UNREAD_S
     found: Digests = {}
-    for folder, others, names in chain.from_iterable(os.walk(os.path.join(home, each)) for each in hashed.folders):
+    is_all = True
+    for path in chain(_files_in(os.path.join(home, each) for each in hashed.folders), _modules_named(home, hashed)):
+        if len(found) >= LATE_FILES or time.monotonic() > deadline:
+            return found, False
+        name, state = portable_name(os.path.abspath(path), home), state_of(path)
+        if state and name not in hashed.files and name not in hashed.sources and name.isprintable():
+            is_all &= state[0] <= UNREAD_BYTES
+            with suppress(OSError):
+                found |= {name: file_digest(path).hex()} if state[0] <= UNREAD_BYTES else {}
+    return found, is_all
+
+
+def _files_in(folders: Iterable[str]) -> Iterator[str]:
+    for folder, others, names in chain.from_iterable(map(os.walk, folders)):
         others[:] = sorted(each for each in others if not each.startswith((".", "__")))
-        for path in (os.path.join(folder, name) for name in sorted(names)):
-            if len(found) >= LATE_FILES or time.monotonic() > deadline:
-                return found
-            name, state = portable_name(os.path.abspath(path), home), state_of(path)
-            if state and state[0] <= UNREAD_BYTES and name not in hashed.files and name.isprintable():
-                with suppress(OSError):
-                    found[name] = file_digest(path).hex()
-    return found
+        yield from (os.path.join(folder, name) for name in sorted(names))
 
 
-def _reference(hashed: Hashed, unread: Digests, seconds: float) -> Reference:
+def _modules_named(home: str, hashed: Hashed) -> Iterator[str]:
+    """An evaluation may import them only for some structures."""
+    texts = (read(os.path.join(home, name)).decode(errors="replace") for name in hashed.sources)
+    paths = [os.path.join(home, word) for word in sorted({word for text in texts for word in re.findall(r"\w+", text)})]
+    yield from (f"{path}.py" for path in paths)
+    yield from (path for path in _files_in(paths) if path.endswith(".py"))
+
+
+def _reference(problem: ProblemSettings, hashed: Hashed, is_slow: bool) -> Reference:
+    unread, is_all = ({}, True) if problem.is_pitch else _unread(problem, hashed)  # pitch's identity has all its logs
+    inputs = {name: each for name, each in (unread | hashed.files).items() if each != OUTPUT}
     return Reference(
-        (hashed.hash,), hashed.data_files, seconds, files=hashed.files, unread=unread, sources=hashed.sources
+        (hashed.hash,),
+        hashed.data_files,
+        SLOW_REFERENCE_S * is_slow,
+        files=hashed.files,
+        unread=unread if is_slow or problem.noisy else {},
+        sources=hashed.sources,
+        all_files=digest(sorted(inputs.items()), 8).hex() if is_all else "",
     )
 
 
