@@ -15,6 +15,7 @@ from evoring.proving.drill.layout import on_this_machine
 from evoring.proving.drill.logs import collect
 from evoring.proving.drill.outside import OutsideFaults
 from evoring.proving.scenario import RingSettings, load
+from tests.ring.harness import until
 
 SMALL = """
 warm_up = 2
@@ -125,6 +126,7 @@ def test_a_machine_whose_drill_dies_rejoins_the_schedule(tmp_path):
     drills = [evoring(*command) for command in commands]
     try:
         wait_for(tmp_path / "logs" / "machine-1", '["exit"')
+        until(lambda: any((tmp_path / "data").glob("**/peer-2*/evoring-v*")), "the folder that is to stay intact")
         drills[1].kill()
         cut = time.time()
         finish(drills[1])
