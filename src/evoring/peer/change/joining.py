@@ -1,7 +1,8 @@
 """How a process that is no member gets an id. Until it has one it is an *applicant*, and answers nothing else.
 
 It asks at its join addresses. A member answers with the config and the applicant's id: a new one, or the one that its
-machine and folder had before a wipe. Where nobody knows of a ring, the applicants can found one (`founding`).
+machine and folder had before a wipe, unless that was last started on another machine. Where nobody knows of a ring, the
+applicants can found one (`founding`).
 
 An applicant passes on the rows of the members that answer it, since it may be the only join address that they share.
 """
@@ -29,6 +30,7 @@ from evoring.peer.waiting import AutoResetEvent, now, until, within
 
 SEEDS_AT_ONCE = 3
 ROWS_PASSED_ON = 4
+SEATS = 16  # of one machine and folder: each id that moves away takes one with it
 GRANT_S = 3.0
 FIRST_ROUND_S = 0.05
 
@@ -131,18 +133,28 @@ class Joining:
 
     @property
     def id(self) -> int | None:
-        return id_of(self._me, self._ctx.config)
+        return id_of(self._seated(), self._ctx.config)
+
+    def _seated(self) -> Applicant:
+        """At the seat whose member was last on this machine, or else at a free one."""
+        me, by_seat = self._me, self._ctx.config.by_seat
+        moved = {row.peer for row in self._rows or self._ctx.members.table() if row.host != me.host}
+        seats = range(me.seat, me.seat + SEATS)
+        own = (seat for seat in seats if seat in by_seat and by_seat[seat].id not in moved)
+        free = (seat for seat in seats if seat not in by_seat)
+        return replace(me, seat=next(own, next(free, me.seat)))
 
     def _on_run_state(self) -> None:
         if self._is_applying and self.id is not None:
             self._wake.set()
 
     async def _ask(self, address: str) -> None:
-        config, me, application = self._ctx.config, self._me, None
+        config, me, application = self._ctx.config, self._seated(), None
         if config.is_started and not _is_unknown(me, config):
             id = None if me.id is None or config.is_former(me.id) or me.id in config.by_id else me.id
             application = Application(id, me.seat, me.nonce, config.next_id)
-        request = Apply(self.founding.view, application, list(self._heard))
+        election = Election(me, me) if config.is_started else self.founding.view
+        request = Apply(election, application, list(self._heard))
         answer = await self._ctx.rpc.call(ANYONE, request, ASK_S, 8 if application else 2, address) or ApplyReply()
         self._asking.discard(address)
         self.founding.on_answer(address, answer.election)
