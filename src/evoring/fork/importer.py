@@ -2,7 +2,7 @@
 
 The ring knows which folders it owes (`peer/quorum/imports.py`), and shares them out (`peer/termination/importers.py`).
 A peer begins with its own, so that it keeps its islands. A folder also holds copies of other old peers' islands. Such a
-copy is imported once no member can read that peer's own folder, or that has proved to be damaged.
+copy is imported once no member can read that peer's own folder, or that has proved to be damaged or older.
 """
 
 import asyncio
@@ -16,6 +16,7 @@ from evoring.fork.results import OldResults
 from evoring.peer.membership import peerset
 from evoring.peer.membership.peerset import NOBODY, PeerSet
 from evoring.peer.node import Node
+from evoring.peer.quorum.folder_versions import FolderVersions, Version
 from evoring.peer.quorum.imports import Imports, Reach
 from evoring.peer.waiting import now, within
 
@@ -57,6 +58,7 @@ class _Importer:
         self._seen = NOBODY  # by this process
         self._look_at, self._look_every_s = 0.0, LOOK_AGAIN_S[0]
         self._counts: dict[str, dict[str, int]] = {}  # by where the folder is
+        self._versions: dict[str, Version] = {}  # likewise, of those that it has opened
         self._has_said_imported = False
 
     async def run(self) -> None:
@@ -121,7 +123,10 @@ class _Importer:
         return [part for part in self._parts(done=False) if part.copy_of is None or part.copy_of not in read]
 
     def _unread(self) -> PeerSet:
-        return peerset.of(self._folders) & self._intake.owed
+        """An abandoned folder is no way to the one that is owed."""
+        awaited, opened = self._intake.awaited, self._versions
+        abandoned = (id for id, at in self._folders.items() if at in opened and opened[at].started < awaited.get(id, 0))
+        return (peerset.of(self._folders) - peerset.of(abandoned)) & self._intake.owed
 
     def _taken(self) -> PeerSet:
         """Even if the ring has them as read: this peer may have come late, or lost its state."""
@@ -136,7 +141,7 @@ class _Importer:
         if self._share():
             await self._intake.catch_up()
         for folder in self._share():
-            if folder not in self._intake.read:
+            if folder not in self._intake.read or folder in self._intake.awaited:
                 self._tell_reach(peerset.of([folder]))
                 return Part(folder)
             for part in (Part(*each) for each in self._intake.needed_copies if each[0] == folder):
@@ -173,7 +178,11 @@ class _Importer:
         try:
             async with self._reader.opened(where, part.copy_of) as old:
                 copies = [(part.folder, owner) for owner in old.copies if part.copy_of is None]
-                intake.note(Imports(members=old.members, copies=tuple(copies)))
+                version = self._versions[where] = old.versions.get(part.folder, Version())
+                own, newest = ((part.folder, version),), tuple((owner, old.versions[owner]) for owner in old.copies)
+                intake.note(Imports(old.members, copies=tuple(copies), versions=FolderVersions(own, newest)))
+                if part.copy_of is None:
+                    intake.note(Imports(heirs=((part.folder, intake.peer),)))
                 for each in copies:
                     intake.progress.setdefault(Part(*each).name, UNBEGUN)
                 await intake.await_room(old.archive_bytes)
@@ -189,6 +198,8 @@ class _Importer:
         self._counts[where] = {kind: counts[kind] + before[kind] for kind in COUNTED}
         self._has_said_imported = False
         await intake.save()
+        if part.copy_of is None:
+            intake.note(Imports(versions=FolderVersions(read=own)))
         intake.log("import_read", folder=where, copy_of=part.copy_of, **{kind: counts[kind] for kind in COUNTED})
 
     async def _await_the_samples(self, old: OldResults, folder: int) -> None:

@@ -5,7 +5,7 @@ They take the paths of the peer's own results, so every promise covers them from
 
 import asyncio
 import math
-from collections.abc import Awaitable, Callable, Iterable
+from collections.abc import Awaitable, Callable, Iterable, Mapping
 from typing import Literal
 
 from msgspec.structs import replace
@@ -18,6 +18,7 @@ from evoring.peer.node import Node
 from evoring.peer.ports import WITHDRAWN, Failed
 from evoring.peer.quorum.imports import Imports, Reach
 from evoring.peer.quorum.run_state import RunState
+from evoring.peer.rpc.calls import Request, transfer_timeout_s
 from evoring.peer.termination.importers import Importers
 from evoring.peer.waiting import until
 
@@ -26,6 +27,14 @@ RETRY_S = 2.0
 OLD_ARCHIVE_SHARE = 2 - LEADERS_SHARE  # with the new leaders, no disk then holds over twice its budget
 
 Outcome = Literal["known", "added", "failed"]
+
+
+class Inherit(Request[bool], frozen=True):
+    """A member of a copy, for the peer that has imported the same islands. The answer says that it is saved."""
+
+    traffic = "repair"
+    island: int
+    record: Record
 
 
 class Intake:
@@ -41,6 +50,7 @@ class Intake:
         self._results_before = self._results()
         self._submitted: dict[bytes, None] = {}
         node.register.listeners += [self._changed.set, self._heed_a_stop]
+        node.ctx.rpc.serve(Inherit, self._on_inherit)
 
     def begin(self, work: Callable[[], Awaitable[object]]) -> None:
         """The peer is not done, and does not leave, until the work has ended."""
@@ -73,6 +83,10 @@ class Intake:
     @property
     def read(self) -> PeerSet:
         return peerset.unpack(self._node.register.run_state.imports.read)
+
+    @property
+    def awaited(self) -> Mapping[int, int]:
+        return self._node.register.run_state.imports.versions.awaited
 
     @property
     def read_whole(self) -> PeerSet:
@@ -154,7 +168,12 @@ class Intake:
             await asyncio.sleep(RETRY_S)
 
     async def add(
-        self, old: Record, island: int | None, archived: bool, rescore: Callable[[], Awaitable[Record | None]] | None
+        self,
+        old: Record,
+        island: int | None,
+        archived: bool,
+        rescore: Callable[[], Awaitable[Record | None]] | None,
+        copy_of: int | None = None,
     ) -> Outcome:
         """Without `rescore` it keeps its old score. A saved outbox forgets which results are for the archive, so such
         a one is added only once it is there."""
@@ -168,7 +187,8 @@ class Intake:
             if scored is None:
                 return "failed"
             record = scored
-        node.state.islands.inherit(island, record)
+        if island is None or copy_of is None or not await self._pass_on(copy_of, Inherit(island, record)):
+            node.state.islands.inherit(island, record)
         if archived:
             await asyncio.shield(node.migration.send_with_receipt(record))
             return "added"
@@ -180,6 +200,21 @@ class Intake:
     async def save(self) -> None:
         self._node.replicator.changed()
         await self._node.replicator.flush()
+
+    async def _pass_on(self, owner: int, request: Inherit) -> bool:
+        """Here it would displace a member of another old peer's islands."""
+        ctx, heir = self._node.ctx, dict(self._node.register.run_state.imports.heirs).get(owner)
+        if heir is None or heir == ctx.me or not ctx.members.is_alive(heir):
+            return False
+        return bool(await ctx.rpc.call(heir, request, transfer_timeout_s(len(request.record.body)), tries=2))
+
+    async def _on_inherit(self, request: Inherit, sender: int) -> bool:
+        node = self._node
+        if node.register.exiting or not (node.ctx.members.stays(node.ctx.me) and request.record.is_intact()):
+            return False
+        node.state.islands.inherit(request.island, request.record)
+        node.replicator.changed()
+        return await asyncio.shield(node.replicator.commit())
 
     def _results(self) -> int:
         state = self._node.state

@@ -122,8 +122,9 @@ class Reader:
             return scored
 
         origin = record.open().origin
-        is_kept = origin is not None and origin.code == self._same_code and not self._intake.scores_differ
-        outcome = await self._intake.add(record, item.island, item.archived, None if is_kept else rescore)
+        is_doubted = item.is_doubted or self._intake.scores_differ
+        is_kept = origin is not None and origin.code == self._same_code and not is_doubted
+        outcome = await self._intake.add(record, item.island, item.archived, None if is_kept else rescore, old.copy_of)
         self._counts[outcome] += 1
         self._counts["kept"] += is_kept and outcome != "known"
 

@@ -13,18 +13,21 @@ from evoring.model.candidate import ID_BYTES
 from evoring.model.errors import InvalidInput
 from evoring.model.record import Record
 from evoring.model.search import Fork
+from evoring.peer.archive import best_copy
 from evoring.peer.archive.budget import charge
 from evoring.peer.membership import peerset
 from evoring.peer.membership.config import KEYS, Config
 from evoring.peer.ports import DiskDamaged
 from evoring.peer.quorum import stored
-from evoring.peer.snapshots.manifest import EMPTY_SLOT
+from evoring.peer.quorum.folder_versions import Version
+from evoring.peer.snapshots.manifest import EMPTY_SLOT, Manifest
 from evoring.peer.snapshots.store import read_everything
-from evoring.peer.storage import archive, blobs, schema
+from evoring.peer.storage import archive, blobs, meta, schema
 from evoring.peer.storage.archive import Retention
 from evoring.peer.storage.errors import translate
 from evoring.peer.storage.salvage import salvage
 from evoring.results.collect import untouched
+from evoring.results.held import held_records
 
 PROBES = 3
 
@@ -33,15 +36,17 @@ class Item(NamedTuple):
     id: bytes
     island: int | None = None
     archived: bool = False
+    is_doubted: bool = False  # its check was cut short, so its score is never kept
 
 
 class OldResults:
-    """Its own islands come first, then the outboxes, then the entries of the leaderboard and the archive."""
+    """Its own islands come first, then the outboxes, the entries of the leaders and the archive, and the loose."""
 
     def __init__(self, connection: sqlite3.Connection, fork: Fork, me: int, copy_of: int | None = None) -> None:
         """With the islands of peers that have left. `copy_of` takes nothing but the copy of that peer's islands."""
         self._connection = connection
         self._fork = fork
+        self.copy_of = copy_of
         run_state, config = stored.read(connection, fork.peers)
         config = config or Config.of_roster(fork.peers)
         members = config.everyone - peerset.unpack(run_state.retired)
@@ -49,6 +54,7 @@ class OldResults:
         self.is_damaged = me not in manifests
         self.members = config.epoch, peerset.pack(members)
         self.copies = sorted(owner for owner in manifests if owner != me and owner in members)
+        self.versions = {owner: max(map(_version, held.values())) for owner, held in manifests.items()}
         self._blobs = {ref[:ID_BYTES]: (owner, ref) for owner in sorted(refs) for ref in sorted(refs[owner])}
         self._results: dict[bytes, tuple[int, bytes]] = {}  # a fork's other blobs may have scores of the run before
         items: dict[bytes, Item] = {}
@@ -78,10 +84,18 @@ class OldResults:
                 items[id] = items.get(id, Item(id))._replace(archived=retention > Retention.LEADER)
         self.items = list(items.values())
         self._twins: list[OldResults] = []
+        self._loose: dict[bytes, Record] = {}  # that are neither entries nor in an island state
+        if copy_of is None and (best := meta.get(connection, best_copy.KEY, Record)) and best.is_intact():
+            self.add_loose(best)
 
     @property
     def digest(self) -> bytes:
         return hashlib.blake2b(b"".join(item.id for item in self.items), digest_size=4).digest()
+
+    def add_loose(self, record: Record, is_doubted: bool = False) -> None:
+        if record.id not in self._loose and all(item.id != record.id for item in self.items):
+            self.items.append(Item(record.id, is_doubted=is_doubted))
+        self._loose.setdefault(record.id, record)
 
     def add_twin(self, twin: "OldResults") -> None:
         """Another folder of the same peer. Either may hold what the other lacks."""
@@ -91,13 +105,15 @@ class OldResults:
             items[item.id] = mine._replace(archived=mine.archived or item.archived)
         self.items = list(items.values())
         self.members, self.copies = max(self.members, twin.members), sorted({*self.copies, *twin.copies})
+        self.versions = dict(sorted([*self.versions.items(), *twin.versions.items()]))
         self.archive_bytes = max(self.archive_bytes, twin.archive_bytes)
         self.is_damaged |= twin.is_damaged
         self._twins.append(twin)
 
     def read(self, id: bytes) -> Record | None:
         """None if it is damaged. Of two evaluations, that in the archive."""
-        return next(filter(None, (each._among(each._results, id) for each in (self, *self._twins))), None)
+        found = (each._among(each._results, id) or each._loose.get(id) for each in (self, *self._twins))
+        return next(filter(None, found), None)
 
     def is_dropped(self, record: Record) -> bool:
         origin = record.open().origin
@@ -111,7 +127,8 @@ class OldResults:
         """A few results that should come out the same if the fitness is unchanged, so with all their parents."""
         complete: list[tuple[Record, ...]] = []
         any_one = complete[:]
-        for record in filter(None, map(self._any, dict.fromkeys(self._references + [each.id for each in self.items]))):
+        ids = self._references + [each.id for each in self.items if not each.is_doubted]
+        for record in filter(None, map(self._any, dict.fromkeys(ids))):
             if not self.is_dropped(record):
                 any_one = [probe := self.with_parents(record)]
                 complete += [probe] * (len(probe) > len(record.open().parents))
@@ -131,6 +148,12 @@ class OldResults:
 
     def _among(self, saved: dict[bytes, tuple[int, bytes]], id: bytes) -> Record | None:
         return archive.get(self._connection, id) or (blobs.get(self._connection, *saved[id]) if id in saved else None)
+
+
+def _version(manifest: Manifest) -> Version:
+    vector = manifest.head.stamp.vector
+    sessions = vector.current, *vector.earlier
+    return Version(max(vector.watermark.began, *(each.began for each in sessions)), vector.evaluations)
 
 
 def _whole_archive_bytes(labels: list[archive.LabelRow], config: Config) -> float:
@@ -156,4 +179,6 @@ def opened(folder: Path, fork: Fork, copy_of: int | None = None) -> Iterator[Old
             salvage(connection, rescued := held.enter_context(closing(sqlite3.connect(""))))
             results = OldResults(rescued, fork, me, copy_of)
             results.is_damaged = True
+        for record in held_records([folder]) if copy_of is None else ():
+            results.add_loose(record, is_doubted=True)
         yield results

@@ -2,8 +2,8 @@
 
 A fork owes the folder of every old member, and every other old folder that a peer has seen. It learns who the members
 were from the first folder that it opens. A folder is owed until a peer has read all of it or an operator gives it up,
-so one that is missing never passes for one that is done. If an old peer's folder is damaged or given up, the folders
-that hold copies of its islands are owed again, until one of those copies has been imported.
+so one that is missing never passes for one that is done. If an old peer's folder is damaged, given up, or older than a
+copy of its islands, the folders that hold such copies are owed again, until one of those has been imported.
 
 Whether old scores hold is one question for the whole ring. A sample from any folder that scores differently answers it.
 """
@@ -11,6 +11,7 @@ Whether old scores hold is one question for the whole ring. A sample from any fo
 from evoring.model.search import Fork
 from evoring.peer.membership import peerset
 from evoring.peer.membership.peerset import PeerSet
+from evoring.peer.quorum.folder_versions import FolderVersions
 from evoring.peer.rpc.calls import Message
 
 
@@ -20,16 +21,23 @@ class Imports(Message, frozen=True):
     members: tuple[int, bytes] = (0, b"")  # with their epoch: the latest that a folder has named
     seen: bytes = b""
     read: bytes = b""
-    damaged: bytes = b""  # so the copies of their islands are imported too
+    damaged: bytes = b""  # or stale, so the copies of their islands are imported too
     copies: tuple[tuple[int, int], ...] = ()  # that may yet be needed: in which folder, and of whose islands
     copied: bytes = b""  # a copy of their islands has been imported
     sampled: bytes = b""  # their samples have been scored again
     differs: bool = False  # one of those has shown another fitness
     keeps: bool = False  # some peer has begun to keep old scores
+    versions: FolderVersions = FolderVersions()
+    heirs: tuple[tuple[int, int], ...] = ()  # by folder, the new peer that has its islands, and so gets their copies
 
     def merge(self, other: "Imports") -> "Imports":
         seen, read = peerset.union((self.seen, other.seen)), peerset.union((self.read, other.read))
-        damaged, copied = peerset.union((self.damaged, other.damaged)), peerset.union((self.copied, other.copied))
+        members, copied = max(self.members, other.members), peerset.union((self.copied, other.copied))
+        versions = self.versions.merge(other.versions)
+        damaged = peerset.union((self.damaged, other.damaged, peerset.pack(versions.stale)))
+        unread = peerset.unpack(peerset.union((members[1], seen))) - peerset.unpack(read)
+        versions = versions if unread else versions.of_the_abandoned()
+        heirs = dict(sorted(each for each in self.heirs + other.heirs if unread or each[0] in peerset.unpack(damaged)))
         safe = (peerset.unpack(read) - peerset.unpack(damaged)) | peerset.unpack(copied)
         copies = sorted({(folder, owner) for folder, owner in self.copies + other.copies if owner not in safe})
         verdicts = (
@@ -37,7 +45,7 @@ class Imports(Message, frozen=True):
             self.differs or other.differs,
             self.keeps or other.keeps,
         )
-        return Imports(max(self.members, other.members), seen, read, damaged, tuple(copies), copied, *verdicts)
+        return Imports(members, seen, read, damaged, tuple(copies), copied, *verdicts, versions, tuple(heirs.items()))
 
     @property
     def has_mixed_scores(self) -> bool:
@@ -49,7 +57,7 @@ class Imports(Message, frozen=True):
         return [(folder, owner) for folder, owner in self.copies if owner in lost and folder not in fork.without]
 
     def settled(self, fork: Fork) -> PeerSet:
-        return peerset.unpack(self.read) | peerset.of(fork.without)
+        return (peerset.unpack(self.read) - peerset.of(self.versions.awaited)) | peerset.of(fork.without)
 
     def owed(self, fork: Fork) -> PeerSet:
         unread = (peerset.unpack(self.members[1]) | peerset.unpack(self.seen)) - self.settled(fork)

@@ -1,0 +1,99 @@
+"""A fork imports the copies of an old peer's islands if they are newer than its own folder."""
+
+import asyncio
+import itertools
+from contextlib import closing
+from types import SimpleNamespace
+
+import pytest
+
+from evoring.fork.results import OldResults
+from evoring.model.search import Fork
+from evoring.peer.membership import peerset
+from evoring.peer.quorum.folder_versions import FolderVersions, Version
+from evoring.peer.quorum.imports import Imports
+from evoring.proving.faults import FullDisk
+from evoring.proving.sim.disk import Medium
+from evoring.proving.sim.old_run import OldFolders
+from evoring.proving.sim.world import _World
+from tests.peer.test_imports import follow, fork, hide, obstacles
+from tests.peer.test_recover import insist
+from tests.peer.watched import events, evolving, watch
+
+LIVE = "00"  # the checker takes the name of a folder for its id
+
+
+@pytest.mark.parametrize("is_shared", [True, False])
+def test_the_copies_make_up_for_a_disk_that_was_full(is_shared, monkeypatch):
+    members, islands = set(), {}
+
+    def look(stage, machines):
+        if stage.old:
+            islands.update({id: node.state.islands for id, node in evolving(machines[4:]).items()})
+            for holder in (1, 2, 3) if not members else ():
+                with closing(Medium(stage.old.images[holder]).connection) as connection:
+                    old = OldResults(connection, stage.run.fork, holder, copy_of=0)
+                    members.update(item.id for item in old.items if item.island is not None)
+
+    async def fill_a_disk(world):
+        await begin(world)
+        if not world._stage.old:
+            world._stage.loop.call_later(4, world._machines[0].health.faults.append, FullDisk(victims=(0,)))
+
+    begin = _World._begin
+    monkeypatch.setattr(_World, "_begin", fill_a_disk)
+    hide(monkeypatch, set() if is_shared else set(itertools.permutations(range(4), 2)))
+    watch(fork(4, 4), look)
+    assert members and all(id in islands[0] for id in members)
+
+
+def test_a_newer_copy_is_owed_in_whatever_order_the_folders_are_read():
+    def read(folder, made, copied):
+        ids, copies = peerset.pack(peerset.of([folder])), tuple((folder, owner) for owner, _ in copied)
+        newest = tuple((owner, Version(1, count)) for owner, count in copied)
+        members = 1, peerset.pack(peerset.of(range(3)))
+        return Imports(members, read=ids, copies=copies, versions=FolderVersions(((folder, Version(1, made)),), newest))
+
+    for order in itertools.permutations([read(0, 5, ((1, 7),)), read(1, 7, ((0, 5), (2, 1))), read(2, 9, ((0, 6),))]):
+        merged = order[0].merge(order[1]).merge(order[2])
+        assert list(peerset.unpack(merged.damaged)) == [0] and (2, 0) in merged.needed_copies(Fork("old", 3))
+        assert merged.versions == FolderVersions()
+
+
+@pytest.mark.parametrize("turns_up", [True, False])
+def test_an_abandoned_folder_does_not_settle_its_id(turns_up, monkeypatch):
+    images, begin, open = {}, _World._begin, OldFolders.open
+
+    async def replace_a_machine(world):
+        await begin(world)
+        if not world._stage.old:
+            world._stage.loop.call_later(3, move, *world._machines[:2])
+
+    def move(machine, other):
+        machine.take_down("kill")
+        images["0"], machine.medium = machine.medium.image(), Medium()
+        machine.launch([other.address], "empty")
+
+    def look(source):
+        folders = {source._place: str(source._place)}
+        return folders | ({0: LIVE} if source._place == 0 and LIVE in images else {}), [source._place]
+
+    def open_either(source, folder, copy_of):
+        old = SimpleNamespace(images=[images[folder]]) if folder in images else source._old
+        return open(OldFolders(old, source._fork, 0), "0" if folder in images else folder, copy_of)
+
+    async def script(stage, machines):
+        await asyncio.sleep(15)
+        assert "old peer 0" in (await obstacles(machines[1]))["not_imported"].message
+        if turns_up:
+            images[LIVE] = stage.old.images[0]
+        else:
+            await insist(machines[1], "configure", {"fork.without": [0]})
+        await asyncio.sleep(30)
+        assert (await insist(machines[1], "status")).state == "finished"
+
+    monkeypatch.setattr(_World, "_begin", replace_a_machine)
+    monkeypatch.setattr(OldFolders, "look", look)
+    monkeypatch.setattr(OldFolders, "open", open_either)
+    run = follow(fork(4, 4, duration_s=50), script)
+    assert (LIVE in {each.fields["folder"] for each in events(run, "import_read")}) == turns_up
