@@ -23,7 +23,7 @@ That wrote tickets into a test's source folder at once, which is the cost of it.
 The script has no default address, and is tested against a stand-in. Azure lists the events of a whole scale set, so it looks for its own name in the same event.
 
 A launcher that exited 0 looked the same whether its peer had left or still counted against the majority. Status 1 means "try again", on which systemd would restart a peer
-on a machine that is about to vanish. So it is 3, which the unit does not restart. When the run has finished nobody waits for the peer, and it is 0.
+on a machine that is about to vanish. So it is 3, which the unit does not restart. It is 0 only if the run has finished and [every member has notice](bugs/notice-in-a-finished-ring-exits-0-without-leaving.md).
 
 ## The rules as built
 

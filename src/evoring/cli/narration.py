@@ -51,10 +51,9 @@ _RECURRING = {
 
 class Narrator:
     def __init__(self, peer: int | None, clock: Callable[[], float] = time.monotonic) -> None:
-        self.not_left: str | None = None  # why, if the peer was to leave on its exit and the run needs it
+        self.not_left: str | None = None  # why, if the peer was to leave on its exit and the ring needs it
         self.left_behind: str | None = None  # what a peer that has left could not hand over
         self.has_begun = self.is_replaced = False
-        self._is_finished = False
         self._peer: object = peer
         self._clock = clock
         self._quiet_until: dict[str, float] = {}
@@ -62,12 +61,12 @@ class Narrator:
     def __call__(self, event: str, fields: Mapping[str, object]) -> None:
         self.has_begun |= event == "listening"
         self.is_replaced |= event == "replaced"
-        if event in ("finished", "continued"):
-            self._is_finished = event == "finished"
         if event == "boot":
             self._peer = fields["peer"]
-        elif event == "not_left" and not self._is_finished:
+        elif event == "not_left":
             self.not_left = str(fields["message"])
+        elif event == "ring_ends":
+            self.not_left = None
         elif event == "left_behind":
             self.left_behind = _LEFT_BEHIND.format_map(fields)
         elif event in _LINES and not (event == "left" and self.left_behind):

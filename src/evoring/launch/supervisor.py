@@ -71,7 +71,7 @@ class Supervisor:
             if slot.child and (slot.child.returncode or 0) > 0
             else "it was down, or ran out of time"
             for slot in self._slots
-            if not (slot.ended or slot.output.saw_finish() or (slot.child and slot.child.returncode == 0))
+            if not (slot.ended or (slot.child.returncode == 0 if slot.child else slot.output.saw("ring_ends")))
             and (id := id_in(slot.data)) is not None
         }
 

@@ -8,7 +8,8 @@ from msgspec.structs import replace
 
 from evoring.peer.archive.best_copy import keep_the_best
 from evoring.peer.change.joining import APPLICANTS_ANSWER, Admitted
-from evoring.peer.membership.members import MemberState
+from evoring.peer.membership import peerset
+from evoring.peer.membership.members import MemberState, Wish
 from evoring.peer.node import Node
 from evoring.peer.quorum.run_state import RunState
 from evoring.peer.snapshots import witness
@@ -24,7 +25,7 @@ ANSWERS_S = 0.05
 DRAIN_S = 1.0
 FLUSH_S = 3.0
 EVALUATING_SHARE = 1 / 3  # of the time to leave
-LEAVE_FINISHED_S = 1.5  # a finished ring does not wait for newcomers
+LEAVE_FINISHED_S = 1.5  # a finished ring in which all have notice does not wait for newcomers
 TOLD_THE_COUNTS = 3
 FILES_NAMED = 8
 
@@ -85,11 +86,21 @@ class Lifecycle:
 
         while not self.is_over.is_set() and now() < (ends if may_be_a_member() else min(ends, began + JOIN_S)):
             await within(min(ends - now(), JOIN_S), self.is_over.wait())
-            if node.register.finished and ctx.members.stays(ctx.me) and now() > began + LEAVE_FINISHED_S:
+            if self._ends_with_the_ring() and now() > began + LEAVE_FINISHED_S:
                 break
         has_left = ctx.config.is_former(ctx.me) and ctx.me not in ctx.config.retired
         if may_be_a_member() and not self.is_over.is_set() and not has_left:
-            self.note_not_left(self._why_not_left())
+            if self._ends_with_the_ring():
+                self.note_not_left("no other member stays")
+                ctx.log("ring_ends")
+            else:
+                self.note_not_left(self._why_not_left())
+
+    def _ends_with_the_ring(self) -> bool:
+        """The run has finished, and every other member has said that it has notice too. A silent one may be staying."""
+        members = self._ctx.members
+        noticed = peerset.of(row.peer for row in members.table() if row.wish >= Wish.LEAVE or row.peer == members.me)
+        return self._node.register.finished and members.stays(members.me) and not self._ctx.config.staying - noticed
 
     def note_not_left(self, why: str) -> None:
         self._ctx.log("not_left", message=f"this peer could not leave the ring, since {why}")
