@@ -20,14 +20,16 @@ A command that changes nothing makes an epoch too. Otherwise "keep it at 50,000"
 
 **How it showed.** A plain request still undid a later command if the network delivered it late and lost the hang-up.
 
-**Fix.** The peer does what the client would (`web/commands.py`). It notes the revision, sends the first byte of its answer, and waits for TCP to acknowledge it. A client that has hung up resets the connection, and one that is out of reach says nothing. So the client was still waiting after the revision was noted, and whatever it sends next voids this command. On a newer revision the peer sends another byte and tries again. No clock is needed for that.
+**Fix.** The command has the revision that its peer knew when it reached the machine, as the kernel dates it, and is tried under no other (`web/commands.py`). If the run has had another, the answer is 503. The first request on a connection counts from the opening, since a proxy may have held it back.
 
-A proxy acknowledges in its client's place. So a command that comes over a second after its connection was opened gets the revision of that time, and a 503 if the run has had another since.
+The peer then sends `100 Continue`, and waits for TCP to acknowledge it. A client that has hung up resets the connection, and one that is out of reach says nothing.
 
 **Test.** `tests/host/test_plain_commands.py`. A socket filter makes the client deaf.
 
-**Cost.** A round trip for a plain command. Every answer begins with the same 7 bytes, so one that 7 others overtake gets 503.
+**Cost.** A round trip for a plain command, and an interim answer that shows in `curl -i`. Of two that are sent at once, one may get 503, and so does one at a peer that has not heard of the last. None did among 28 in a row, each at another of seven real peers, with each of curl, urllib, http.client, aiohttp and LWP.
 
-**What is left.** A proxy that keeps the request, hides the hang-up, and later sends it on a new connection or on one that is being reused, gives the peer the very bytes and timing of a new command from a client that waits. That one must be carried out, so no peer can refuse this one. Over TLS a proxy cannot open the connection late, since the client takes part in the handshake. The manual's example names a revision.
+**What is left.** A proxy that keeps the request, hides the hang-up, and later sends it on a new connection or on one that is being reused, gives the peer the very bytes and timing of a new command from a client that waits. So does a network that delays the request of a client which gives up and leaves its socket open. A new command must be carried out, so no peer can refuse these. Over TLS a proxy cannot open the connection late, since the client takes part in the handshake. HTTP/1.0 has no interim answers, so there a lost hang-up is enough. The kernel's times are allowed to be off by 20 ms. The manual's example names a revision.
 
-**Tried and failed.** By reasoning: `curl` follows no redirect unless it is told to. An unasked `100 Continue` is not for HTTP/1.0, and shows in `curl -i`. Refusing whenever the revision has moved since the opening would fail two commands in a row at different peers, as the second may not have heard of the first.
+**Tried and failed.** At first the byte to be acknowledged was the `H` of the answer itself, and on a newer revision the peer sent the next byte and tried again. A model that tested the fix broke both. If the peer then died, Perl's LWP took the lone `H` for a success in HTTP/0.9, and urllib raised an error that is no `OSError`. And `http.client` leaves its socket open after a timeout, so a paused peer woke, got its acknowledgement, and put an answered budget of 1,000,000 back to 500.
+
+By reasoning: `curl` follows no redirect unless it is told to. Dating every request from the last answer on its connection would fail each command of a client that keeps a connection to each peer.

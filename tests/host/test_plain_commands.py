@@ -1,10 +1,13 @@
 """A command that names no revision, as from `curl`, does not undo a later one if its client has given up unheard."""
 
+import asyncio
 import ctypes
 import json
+import select
 import socket
 import struct
 import subprocess
+import threading
 import time
 from contextlib import closing
 
@@ -12,11 +15,11 @@ import pytest
 
 from evoring.client import Client
 from evoring.model.errors import Outdated
-from evoring.web import limits
 from tests.host.support import wait_for
 from tests.host.test_process import OnePeer, held  # noqa: F401
 from tests.web.fakes import FakeApi, make_run, read_answer, serving
 
+LATER_S = 0.1  # more than the kernel's times may be off
 SO_ATTACH_FILTER = 26
 DROP_ALL = ctypes.create_string_buffer(struct.pack("HBBI", 6, 0, 0, 0))
 
@@ -58,8 +61,8 @@ def test_one_whose_client_is_out_of_reach_is_not_carried_out(one):
 def test_one_that_a_proxy_holds_back_does_not_undo_a_later_one(one):
     """A proxy acknowledges in its client's place."""
     with closing(connect(one)) as late, Client(one.run, one.http, patience_s=60) as later:  # accepted in this order
+        time.sleep(LATER_S)
         later.change_stop_rules({"evaluations": 3_000_000})
-        time.sleep(limits.PROMPT_S)
         late.sendall(request(one))
         assert read_answer(late)[0] == 503
     assert one.client.status().stop.evaluations == 3_000_000
@@ -67,7 +70,7 @@ def test_one_that_a_proxy_holds_back_does_not_undo_a_later_one(one):
 
 def test_one_that_is_only_slow_is_carried_out_and_so_is_the_next_on_its_connection(one):
     with closing(connect(one)) as slow:
-        time.sleep(limits.PROMPT_S)
+        time.sleep(1)
         for evaluations in (2_000_000, 4_000_000):
             slow.sendall(request(one, body=json.dumps({"evaluations": evaluations})))
             status, rules = read_answer(slow)
@@ -84,17 +87,51 @@ def test_curl_gets_one_whole_answer(one, scheme):
     assert json.loads(answer.rpartition("\n\n")[2])["evaluations"] == 5_000_000
 
 
-def test_one_that_meets_a_newer_revision_is_tried_again_but_not_for_ever():
+def test_one_that_meets_a_newer_revision_is_not_tried_again():
     named, api = [], FakeApi(peers=3)
 
     async def stop(revision, id):
         named.append(revision)
-        if revision < latest:
-            raise Outdated(revision + 1)
+        raise Outdated(revision + 2)
 
     api.stop = stop
     with serving(api, make_run(3)) as served:
-        latest = 2
-        assert (served.ask("POST", "/v1/stop"), named) == ((200, {}), [0, 1, 2])
-        latest = 100
-        assert served.ask("POST", "/v1/stop")[0] == 503
+        assert (served.ask("POST", "/v1/stop")[0], named) == (503, [0])
+
+
+def test_one_that_lay_in_a_kept_connection_while_its_peer_learnt_of_another_is_not_carried_out():
+    api, is_paused, has_sent = FakeApi(peers=3), threading.Event(), threading.Event()
+
+    def pause():
+        is_paused.set()
+        has_sent.wait(60)
+        time.sleep(LATER_S)
+        learnt = 2, time.monotonic()
+        api.revision = lambda: learnt
+
+    with serving(api, make_run(3)) as served, closing(socket.create_connection(("127.0.0.1", served.port), 60)) as kept:
+        kept.sendall(request(served, "GET", "/v1/status", ""))
+        assert read_answer(kept)[0] == 200
+        served.loop.call_soon_threadsafe(pause)
+        assert is_paused.wait(60)
+        kept.sendall(request(served, "POST", "/v1/stop", ""))
+        has_sent.set()
+        assert read_answer(kept)[0] == 503
+        kept.sendall(request(served, "POST", "/v1/stop", ""))
+        assert read_answer(kept)[0] == 200
+
+
+@pytest.mark.parametrize(("version", "interim"), [(b"1.1", b"HTTP/1.1 100 Continue\r\n\r\n"), (b"1.0", b"")])
+def test_no_part_of_the_answer_goes_out_before_the_command_is_done(version, interim):
+    """Some clients take a first byte, and then the end of the connection, for a success in HTTP/0.9."""
+    api, has_begun = FakeApi(peers=3), threading.Event()
+
+    async def stop(revision, id):
+        has_begun.set()
+        await asyncio.Event().wait()
+
+    api.stop = stop
+    with serving(api, make_run(3)) as served, closing(socket.create_connection(("127.0.0.1", served.port), 60)) as sock:
+        sock.sendall(request(served, "POST", "/v1/stop", "").replace(b"1.1", version, 1))
+        assert has_begun.wait(60)
+        assert (sock.recv(100) if select.select([sock], [], [], 0)[0] else b"") == interim

@@ -91,7 +91,7 @@ class FakeApi:
         await self._note("start", min_peers)
 
     def revision(self):
-        return 0
+        return 0, 0.0
 
     async def stop(self, revision=None, id=None):
         await self._note("stop")

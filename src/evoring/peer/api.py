@@ -117,9 +117,10 @@ class PeerApi:
             await asyncio.sleep(0.02)  # an applicant that is given an id goes on as another node
         await self._confirm_the_start()
 
-    def revision(self) -> int:
-        """As far as this peer knows. It is never ahead of the ring's."""
-        return revision_of(self._peer.node.ctx.config)
+    def revision(self) -> tuple[int, float]:
+        """As far as this peer knows, and since when by the monotonic clock. It is never ahead of the ring's."""
+        ctx = self._peer.node.ctx
+        return revision_of(ctx.config), ctx.revised_at
 
     async def stop(self, revision: int | None = None, id: int | None = None) -> None:
         if not self.node.ctx.config.is_started and (await self.ticket()).ticket != USED_UP:

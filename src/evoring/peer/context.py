@@ -1,6 +1,7 @@
 """What every part of one node shares."""
 
 import asyncio
+import math
 from collections.abc import Callable, Coroutine
 from typing import Any, TypeVar
 
@@ -38,6 +39,9 @@ class Context:
         network = ports.network
         config = Config.unstarted(run.peers)
         self.members = Members(config, me, network.address, network.host, ports.rng, max(run.archive.copies, 2))
+        self.members.config_listeners.append(self._note_revision)
+        self.revised_at = -math.inf  # when this peer learnt of its revision (`change/command.py`), by `monotonic`
+        self._monotonic = ports.monotonic
         self.health = Health()
         self.rpc = Rpc(network, self.members, self.health, self.spawn, ports.rng, ports.monotonic)
         self.ring_time = self.rpc.clock.read
@@ -53,3 +57,7 @@ class Context:
     def spawn(self, work: Coroutine[Any, Any, T]) -> asyncio.Task[T]:
         """Every task belongs to the node: it ends with it, and a bug in it stops the peer."""
         return self.tasks.create_task(work)
+
+    def _note_revision(self, last: Config, config: Config) -> None:
+        if (config.commands, config.phase) != (last.commands, last.phase):
+            self.revised_at = self._monotonic()

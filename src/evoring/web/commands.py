@@ -1,31 +1,36 @@
-"""A command that names no revision, as from `curl`, is given one that is older than its client's giving up.
+"""A command that names no revision, as from `curl`, has the one that its peer knew when it came, and no other.
 
-The peer notes the revision, and then has the client's machine acknowledge a byte. A client that has hung up answers
-with a reset. So a command that it sends after giving up on this one makes a later revision, and voids this one.
+So a command that lies in the socket of a paused peer is void once the ring has had another. The first on a connection
+counts from the opening, since a proxy may have held it back.
 
-A proxy acknowledges in its client's place. So a command that comes long after its connection was opened gets the
-revision of that time.
+The network may also deliver a command late and lose the hang-up. So the client's machine must acknowledge an interim
+answer, after the revision has been noted. If the client has hung up, it answers with a reset.
 """
 
-import time
 from collections.abc import Awaitable, Callable
-from typing import TypeVar
+from contextlib import suppress
+from typing import TypeVar, cast
+
+from aiohttp import HttpVersion11, web
 
 from evoring.model.errors import Outdated, Unsure
-from evoring.web import limits
 from evoring.web.connections import Connection
 
 T = TypeVar("T")
 
+CONTINUE = b"HTTP/1.1 100 Continue\r\n\r\n"
+_TICKS_S = 0.02  # by which the kernel's times may be off
 
-async def under_a_revision(connection: Connection, known: int, command: Callable[[int], Awaitable[T]]) -> T:
-    is_late = connection.is_new and time.monotonic() - connection.opened_at > limits.PROMPT_S
-    revision = connection.revision_at_opening if is_late else known
-    while await connection.is_heard():
-        try:
-            return await command(revision)
-        except Outdated as outdated:
-            if is_late:
-                break
-            revision = outdated.revision
-    raise Unsure("this command was slow to arrive, and might undo a later one; if it is still wanted, repeat it")
+
+async def under_a_revision(
+    request: web.BaseRequest, known: int, known_since: float, command: Callable[[int], Awaitable[T]]
+) -> T:
+    """`known_since` is by the monotonic clock."""
+    if (connection := cast(Connection | None, request.transport)) is None:
+        raise ConnectionResetError
+    if known_since <= connection.came_at() + _TICKS_S and (
+        request.version < HttpVersion11 or await connection.acknowledges(CONTINUE)  # HTTP/1.0 has no interim answers
+    ):
+        with suppress(Outdated):
+            return await command(known)
+    raise Unsure("this command might undo a later one; if it is still wanted, repeat it")

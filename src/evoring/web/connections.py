@@ -34,7 +34,6 @@ _READ_BYTES = 16 * 1024  # bounds what one connection can have parsed before it 
 _RETRY_S = 0.05
 _LAST_DATA_RECEIVED_MS = struct.Struct("52xI")  # in Linux's tcp_info
 _ESTABLISHED = b"\x01"  # its first field
-_EVERY_ANSWER_BEGINS = b"HTTP/1."
 _ACK_LOOK_S = 0.005
 
 
@@ -42,8 +41,6 @@ class Connection(asyncio.BufferedProtocol):
     """Stands between a socket and the HTTP parser. To the parser it is the transport."""
 
     def __init__(self, door: "Door", budget: Budget, http: asyncio.Protocol, waited_s: float) -> None:
-        self.opened_at = time.monotonic() - waited_s
-        self.revision_at_opening = door.revision  # or an earlier one
         self.budget = budget
         self.private = False  # nobody on the network can read it
         self.tls: Session | None = None
@@ -56,7 +53,7 @@ class Connection(asyncio.BufferedProtocol):
         self._http = http
         self._transport: asyncio.Transport | None = None
         self._pauses: set[str] = set()
-        self._sent_ahead = 0  # bytes of the next answer
+        self._opened_at = time.monotonic() - waited_s
         self._head_bytes: int | None = 0  # read since the last request ended; None during one
         self._deadline = asyncio.get_running_loop().call_later(limits.STRANGER_S, self.abort)
 
@@ -72,12 +69,13 @@ class Connection(asyncio.BufferedProtocol):
         except TimeoutError:
             raise overloaded("this peer gets more requests than it has time for") from None
 
-    async def is_heard(self) -> bool:
-        """Whether the other end acknowledges a byte that is sent now. It is the answer's next, so clients take it."""
-        if not (byte := _EVERY_ANSWER_BEGINS[self._sent_ahead :][:1]):
-            return False
-        self._sent_ahead += 1
-        self._send([byte] if self.tls is None else self.tls.seal([byte]))
+    def came_at(self) -> float:
+        """When this request reached the machine. For the first, when the connection did."""
+        return self._opened_at if self.is_new else time.monotonic() - _waited_s(self.get_extra_info("socket"))
+
+    async def acknowledges(self, text: bytes) -> bool:
+        """Sends it, and tells whether the other end has taken it and has not hung up."""
+        self.write(text)
         due = time.monotonic() + limits.REPLY_S
         while (transport := self._transport) is not None and not transport.is_closing():
             sock = transport.get_extra_info("socket")
@@ -165,8 +163,6 @@ class Connection(asyncio.BufferedProtocol):
         self.writelines([text])
 
     def writelines(self, texts: Iterable[bytes]) -> None:
-        if self._sent_ahead:
-            texts, self._sent_ahead = [b"".join(texts)[self._sent_ahead :]], 0
         self._send(texts if self.tls is None else self.tls.seal(texts))
 
     def close(self) -> None:
@@ -202,9 +198,7 @@ class Connection(asyncio.BufferedProtocol):
 class Door:
     """The table of open connections."""
 
-    def __init__(self, tls_for: Callable[[str], ssl.SSLContext], budget: Budget, revision: Callable[[], int]) -> None:
-        self.revision = 0  # the run's, when a connection was last accepted without delay
-        self._read_revision = revision
+    def __init__(self, tls_for: Callable[[str], ssl.SSLContext], budget: Budget) -> None:
         self.connections: set[Connection] = set()
         self.buffer = memoryview(bytearray(_READ_BYTES))  # shared: each read is parsed before the next
         self.budget = budget
@@ -238,9 +232,7 @@ class Door:
                         continue
                     refused.pop_all()
                 self.budget.charge(limits.OPEN_PRICE_S)
-                if (waited_s := _waited_s(sock)) < limits.PROMPT_S:
-                    self.revision = self._read_revision()
-                connection = Connection(self, self.budget, make_parser(), waited_s)
+                connection = Connection(self, self.budget, make_parser(), _waited_s(sock))
                 self.connections.add(connection)
                 connection.opening = openings.create_task(self._open(connection, sock, remote_ip))
                 connection.opening.add_done_callback(functools.partial(_close, sock))

@@ -22,7 +22,7 @@ from evoring.model.tickets import Tickets
 from evoring.web import dashboard, late, limits
 from evoring.web.answers import Refused, answer, as_json
 from evoring.web.budget import Budget
-from evoring.web.commands import under_a_revision
+from evoring.web.commands import CONTINUE, under_a_revision
 from evoring.web.connections import Connection
 from evoring.web.history import HistoryReader
 
@@ -239,9 +239,7 @@ class Routes:
     async def _command(self, request: web.BaseRequest, call: Callable[..., Awaitable[T]]) -> T:
         if (named := _optional(request, "revision")) is not None:
             return await call(revision=named)
-        if (connection := cast(Connection | None, request.transport)) is None:
-            raise ConnectionResetError
-        return await under_a_revision(connection, self._api.revision(), lambda revision: call(revision=revision))
+        return await under_a_revision(request, *self._api.revision(), lambda revision: call(revision=revision))
 
     async def _listing(
         self, listing: Awaitable[views.Top | views.Page | views.Lineages], rows: int
@@ -326,7 +324,7 @@ async def _read_body(request: web.BaseRequest) -> bytes:
     if (request.content_length or 0) > limits.BODY_BYTES:
         raise Refused(413, too_large)
     if request.headers.get("Expect", "").lower() == "100-continue":
-        await request.writer.write(b"HTTP/1.1 100 Continue\r\n\r\n")
+        await request.writer.write(CONTINUE)
     try:
         async with asyncio.timeout(limits.UPLOAD_S):
             await request.content.readexactly(limits.BODY_BYTES + 1)

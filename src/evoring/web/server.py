@@ -48,7 +48,7 @@ async def serve(
     def tls_for(local_ip: str) -> ssl.SSLContext:
         return authority().server_context(local_ip)
 
-    door = Door(tls_for, Budget(min(cores * limits.DOOR_SHARE, limits.MOST_DOOR_SHARE), limits.BURST_S), api.revision)
+    door = Door(tls_for, Budget(min(cores * limits.DOOR_SHARE, limits.MOST_DOOR_SHARE), limits.BURST_S))
     budget = Budget(min(cores * limits.CLIENTS_SHARE, limits.MOST_CLIENTS_SHARE), limits.BURST_S)
     place = "{}:{}".format(*sock.getsockname())
     gate = _Gate(api, run, door, budget, scraped or scrapes.Scrapes(), place)

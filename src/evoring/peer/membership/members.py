@@ -86,9 +86,13 @@ class Members:
         self._new_incarnations: deque[tuple[float, int]] = deque(maxlen=NEWS_ROWS)
         self._by_peer: list[dict[int, Any]] = []
         self.mine = MemberState(me, 0, 0, address, host)
+        self.config = config
+        self.config_listeners: list[Callable[[Config, Config], None]] = []  # told of the last one and the next
         self.follow(config, (config.voters,))
 
     def follow(self, config: Config, electorates: tuple[PeerSet, ...]) -> None:
+        for listener in self.config_listeners:
+            listener(self.config, config)
         self.config = config
         self.electorates = electorates
         counted_before, self.counted = self.counted, config.everyone | electorates[-1]
