@@ -11,3 +11,5 @@
 **Test.** `tests/web/test_dashboard_finish.py`, where no other request gets through.
 
 **Cost.** One read of the best at the finish, for each page and watch.
+
+**Tried and failed.** At first an answer to `top` that was on its way at the finish replaced that best. A model that tested the fix delayed such answers by 4 s, and the page gave 2.18 as the result, for a true 5. An answer to `top` now replaces only the best that it was asked after.

@@ -9,6 +9,12 @@ from tests.web.browser import needs_chromium
 from tests.web.fakes import FakeApi, make_run, serving
 from tests.web.test_dashboard import browser, page, visit  # noqa: F401
 
+HOLD_TOP = """() => {
+  const usual = leaders.refresh.bind(leaders);
+  const hold = (answer) => new Promise((resolve) => (window.deliver = () => resolve(answer)));
+  leaders.refresh = (question) => usual(() => question().then(hold));
+}"""
+
 
 class Finishing(FakeApi):
     def __init__(self):
@@ -31,6 +37,22 @@ def test_the_page_has_the_best_though_its_peer_exits_at_the_finish(page):  # noq
         expect(page.locator("#offline")).to_contain_text("no connection")
         api.add("last", 7.0)
         api.has_finished.set()
+        expect(page.locator("#offline")).to_contain_text("The run has finished, and this peer has exited.")
+        expect(page.locator("#best")).to_have_text("7")
+
+
+@needs_chromium
+def test_an_answer_to_top_that_was_on_its_way_does_not_replace_that_best(page):  # noqa: F811
+    with serving(api := Finishing(), make_run(3)) as served:
+        visit(page, served)
+        assert api.is_awaited.wait(60)
+        page.evaluate(HOLD_TOP)
+        page.wait_for_function("() => Boolean(window.deliver)")
+        page.route("**/v1/**", lambda route: route.abort())
+        api.add("last", 7.0)
+        api.has_finished.set()
+        page.wait_for_function("() => best.value.fitness === 7")
+        page.evaluate("() => deliver()")
         expect(page.locator("#offline")).to_contain_text("The run has finished, and this peer has exited.")
         expect(page.locator("#best")).to_have_text("7")
 

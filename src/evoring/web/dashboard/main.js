@@ -118,7 +118,7 @@ async function refreshLeaders({ best: { id }, state, epoch, elapsed_s: elapsed }
   await leaders.refresh(() => read(`top?k=${depth}`), isSettled ? TOP_REFRESH_MS : 0, `${id} ${epoch} ${depth}`);
   if (leaders.error) return;
   const { candidates } = leaders.value;
-  if (candidates.length) best.set(candidates[0]); // it was read after that best, and may be better
+  if (candidates.length && best.value?.id === id) best.set(candidates[0]); // it was read after that best, but maybe not after the finish's
   if (document.hidden && state !== "finished") return;
   render();
   await entries.loadSome(candidates.map((each) => each.id));
