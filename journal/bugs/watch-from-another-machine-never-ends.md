@@ -11,3 +11,5 @@
 **Test.** `tests/ring/test_missed_finish.py`.
 
 **Cost.** One more connection. A watch without `--dir` no longer outlasts an outage of over 10 minutes, unless `--wait` says so.
+
+**Tried and failed.** At first a finish was remembered for good. A model that tested the fix had the run finish and be continued between two looks, and later stopped the watched peer for 6 s: the watch said "Finished" and exited 0. A look that finds the run going on in a later epoch now voids the finish, and the request waits for the next one.

@@ -1,20 +1,26 @@
 """Those who share no folder with the ring, and are away at its finish."""
 
+import asyncio
 import itertools
 import json
 import shutil
 import signal
 import socket
 import subprocess
+import threading
 import time
+from contextlib import ExitStack
 from dataclasses import replace
 
 import pytest
+from msgspec.structs import replace as evolve
 
 from evoring.client import Client
 from evoring.host.lingering import Lingering
 from evoring.host.network.handshake import Handshake
+from evoring.model.files import write_run
 from tests.ring.harness import PATIENCE_S, argv, evoring, write_search
+from tests.web.fakes import FakeApi, make_run, serving
 
 
 def test_a_watch_from_another_machine_ends_though_the_peers_exit_between_two_looks(tmp_path, launch):
@@ -34,6 +40,33 @@ def test_a_watch_from_another_machine_ends_though_the_peers_exit_between_two_loo
             assert json.loads(watch.stdout.readlines()[-1])["state"] == "finished"
         finally:
             watch.kill()
+
+
+def test_a_watch_forgets_a_finish_once_it_has_seen_the_run_go_on(tmp_path):
+    api, run, has_told = FakeApi(peers=3), make_run(3), threading.Event()
+    usual = api.status
+
+    async def wait_for_finish(timeout_s):
+        if has_told.is_set():
+            await asyncio.Event().wait()
+
+    async def status(read_best=True, of_a_member=False):
+        if read_best:
+            return evolve(await usual(), epoch=6, state="running")
+        has_told.set()
+        return evolve(await usual(), epoch=5, state="finished")
+
+    api.wait_for_finish, api.status = wait_for_finish, status
+    write_run(run, tmp_path / "run.toml")
+    with ExitStack() as watching:
+        with serving(api, run) as served:
+            at = "--at", f"127.0.0.1:{served.port}"
+            command = argv("status", tmp_path / "run.toml", *at, "--watch", "--json", "--wait", 5)
+            watch = watching.enter_context(subprocess.Popen(command, stdout=subprocess.PIPE, text=True))
+            watching.callback(watch.kill)
+            assert has_told.wait(PATIENCE_S)
+            assert [json.loads(watch.stdout.readline())["state"] for _ in range(2)] == ["running"] * 2
+        assert watch.wait(PATIENCE_S) == 1
 
 
 def test_a_watch_that_nobody_answers_gives_up_and_claims_no_finish(tmp_path, new_ring):

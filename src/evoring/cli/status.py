@@ -6,7 +6,7 @@ from collections.abc import Callable
 from contextlib import ExitStack, suppress
 from dataclasses import replace
 from pathlib import Path
-from threading import Event, Thread
+from threading import Thread
 
 import msgspec
 
@@ -56,11 +56,11 @@ def _watch(run_file: str | None, target: Target, json: bool, report: Callable[[C
 
     Without their folder, only a request that waits at a peer can tell that from a crash.
     """
-    finished, answered_at = Event(), time.monotonic()
+    finish, answered_at = _Finish(), time.monotonic()
     patience_s = math.inf if target.dir else WATCH_PATIENCE_S if target.wait is None else target.wait
     if target.at:
         waiter = Client(target.load_run(run_file), target.at, timeout_s=FINISH_WAIT_S + 15)
-        Thread(target=_await_the_finish, args=(waiter, finished), daemon=True).start()
+        Thread(target=finish.keep_waiting, args=(waiter,), daemon=True).start()
         target = replace(target, wait=0.0)
     with ExitStack() as shown:
         board = shown.enter_context(Board())
@@ -68,13 +68,15 @@ def _watch(run_file: str | None, target: Target, json: bool, report: Callable[[C
             try:
                 with target.connect(run_file) as client:  # anew, as the peers of a --dir may have moved
                     while (found := client.status()).state != "finished":
+                        finish.running_in = found.epoch
                         print_json(found) if json else board.show(client, found)
                         time.sleep(WATCH_EVERY_S)
                         answered_at = time.monotonic()
                     shown.close()
                     return report(client, found)
             except Unsure as error:
-                if finished.wait(WATCH_EVERY_S) or _finished_on_disk(run_file, target):
+                time.sleep(WATCH_EVERY_S)
+                if finish.holds or _finished_on_disk(run_file, target):
                     shown.close()
                     return print_json({"state": "finished"}) if json else say("Finished. Its peers have exited.")
                 if time.monotonic() - answered_at > patience_s:
@@ -85,14 +87,25 @@ def _watch(run_file: str | None, target: Target, json: bool, report: Callable[[C
                 (warn if json else board.show_text)(f"No answer, trying again: {error}")
 
 
-def _await_the_finish(client: Client, finished: Event) -> None:
-    with client:
-        while True:
-            next_at = time.monotonic() + WATCH_EVERY_S
-            with suppress(EvoringError):  # the watch says it
-                if client.status_at_the_finish(FINISH_WAIT_S).state == "finished":
-                    return finished.set()
-            time.sleep(max(0.0, next_at - time.monotonic()))
+class _Finish:
+    """A finish holds only until the run is seen to go on, as after `continue`."""
+
+    def __init__(self) -> None:
+        self.running_in = 0  # the epoch of the last look
+        self._finished_in = -1
+
+    @property
+    def holds(self) -> bool:
+        return self._finished_in >= self.running_in
+
+    def keep_waiting(self, client: Client) -> None:
+        with client:
+            while True:
+                next_at = time.monotonic() + WATCH_EVERY_S
+                with suppress(EvoringError):  # the watch says it
+                    found = client.status_at_the_finish(FINISH_WAIT_S)
+                    self._finished_in = found.epoch if found.state == "finished" else -1
+                time.sleep(max(0.0, next_at - time.monotonic()))
 
 
 def _finished_on_disk(run_file: str | None, target: Target) -> bool:
