@@ -6,11 +6,11 @@
 
 **Cause.** Flights that shared a landmark were compared in their own units, and resampling moves every landmark.
 
-**Fix.** `pitch/logs/conversions.py` compares such flights after scaling each column. Where a clock is lacking, it also looks for the landmarks of every 2nd, 3rd, 4th, 5th and 10th row, and lays flights with like outlines over each other, where they must bend alike from row to row. Of the two, the one whose changes are less like those of the other logs is left out. That is a guess, so the note names both.
+**Fix.** `pitch/logs/conversions.py` compares such flights after scaling each column. Where a clock is lacking, it also looks for the landmarks of every 2nd, 3rd, 4th, 5th and 10th row, and lays flights with like outlines over each other, where they must bend alike from row to row. That is only a suspicion, so both are used and named. A new run's record puts them in one split, if enough flights are left. A run without a record keeps the split that it has, and says if they are apart.
 
 Each of 12 real PA-28 flights was copied in nine ways. None of the 17 real logs was taken for a copy.
 
-| Copy | Found | The copy, not the original, was left out |
+| Copy | Found | The first rule, below, chose the copy |
 |---|---|---|
 | In radians, to 5 or to 3 decimals | 12, 12 | 12, 12 |
 | Every 2nd row; every 7th | 12, 12 | 10, 12 |
@@ -23,6 +23,10 @@ A flight of its own in unstated units is named if its target changes 15 times mo
 
 **Test.** `tests/pitch/test_unstated.py`.
 
-**Cost.** Logs without a clock have their landmarks computed 24 more times, on fewer rows. A run of an earlier release on logs with such a copy is refused, with the cause.
+**Cost.** Logs without a clock have their landmarks computed 24 more times, on fewer rows.
 
 **Still open.** An averaged or interpolated part has neither the landmarks nor the outline of its flight. A fork's record keeps only landmarks, so it does not know a resampled flight whose original has gone.
+
+A suspected pair is named but stays apart if the options or an earlier run fix its split, if too few other flights are left, or in the first run of a subclass.
+
+**Tried and failed.** At first, of each pair the one whose changes were less like those of the other logs was left out. A model that tested the fix lost right logs to that. Five runs of a linear simulator at five amplitudes are each other in other units, so four went, the search was refused, and a release's run on them did not resume. A real flight of 8,547 rows went for a thinned excerpt of 300, and another for its copy with rescaled inputs.

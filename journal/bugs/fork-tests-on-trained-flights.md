@@ -13,9 +13,9 @@ flights that have gone stay in the record, and only new ones are dealt. Naming a
 no record: its split is worked out again from its logs, and if any is missing or changed, all that its options do not name count as training flights.
 What such a run's own seeds were trained on cannot be known.
 
-A subclass of the pitch problem got no record at first. It now gets one if it passes the option on, which is tried when the run is made. If it does not,
-a fork is refused when it would hold out a flight that was learnt from. To tell a subclass, the module of any problem with an option `data` is imported
-once more. `tests/pitch/test_unstated.py` shows it.
+A subclass of the pitch problem gets no record in its first run, so its split is worked out again as for an earlier release. A fork or a seeded run
+loads it once more for that, and gets a record if it passes the option on. If it does not, it is refused when it would hold out a flight that was learnt
+from. `tests/pitch/test_unstated.py` shows it.
 
 **Test** `tests/pitch/test_splits.py`.
 
@@ -25,3 +25,7 @@ flight.
 **Tried and failed** By reasoning: a split by each flight's hash would be stable, but changes that of every released run. A list of flights inside
 each network needs no record, but is as large as the weights at 200 flights, and only shows afterwards that no test flight is clean. In the identity,
 the record would have refused every released run.
+
+To give a subclass a record from its first run, the module of any problem with an option `data` was imported once more. A model that tested the fix had
+`evoring run` hang in silence on a problem of another kind, whose module started a thread or a helper process. Now no user's code is loaded for this
+unless an earlier run has used flight logs, and then nothing that it starts is waited for.

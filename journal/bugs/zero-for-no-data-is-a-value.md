@@ -12,6 +12,10 @@ No value of the 17 real logs has changed. Seven PA-28 logs are named for their w
 
 **Test.** `tests/pitch/test_unstated.py`, with real zeros in six kinds of column.
 
-**Cost.** A mark that lies within three steps of its neighbours is still a value. A run of an earlier release on logs with such a pitch or roll is refused, with the cause.
+**Still open.** A mark that lies within three of the largest usual steps of a neighbour is still a value. In real flights that is the rule, as pitch and roll stay near 0.
 
-**Tried and failed.** By reasoning: taking every such leap for a mark would lose real zeros, since a pump that is off and a sensor that is silent write the same cells.
+**Cost.** A run of an earlier release on logs with such a pitch or roll is refused, with the cause.
+
+**Tried and failed.** This was taken for a whole fix. A model that tested the fix put dropouts of 40 rows into four PA-28 logs, and `predict` scored 1,800 of the 1,880 dead rows.
+
+By reasoning: taking every such leap for a mark would lose real zeros, since a pump that is off and a sensor that is silent write the same cells.

@@ -41,20 +41,59 @@ CONVERSIONS = {
 }
 
 
+def doubted(folder):
+    return [each.path.rpartition("/")[2] for each in checked(folder).files if "in other units" in str(each.notes)]
+
+
 @pytest.mark.parametrize("kind", CONVERSIONS)
-def test_a_converted_copy_of_a_flight_is_left_out(save, kind):
+@pytest.mark.parametrize("copied", [1, 2])
+def test_a_converted_copy_of_a_flight_is_named_and_shares_its_split(save, kind, copied):
     for seed in range(5):
         save(without_a_clock(flight(seed)), f"{seed}.csv")
-    path = save(without_a_clock(CONVERSIONS[kind](flight(2))), "again.csv")
-    reasons = [each.unusable for each in checked(path.parent).files]
-    assert reasons == [None] * 5 + ["it is '2.csv' in other units or at another rate; remove whichever is the copy"]
+    path = save(without_a_clock(CONVERSIONS[kind](flight(copied))), "again.csv")
+    files = checked(path.parent).files
+    assert [each.unusable for each in files] == [None] * 6
+    assert files[5].split == files[copied].split
+    assert doubted(path.parent) == ["again.csv"] and f"it may be '{copied}.csv' in other" in str(files[5].notes)
 
 
-def test_a_converted_copy_within_a_download_is_left_out_alone(save):
+def test_a_converted_copy_within_a_download_shares_the_split_too(save):
     folder = fleet(save)
     converted = CONVERSIONS["in radians"](flight(2)) | {"Time": np.arange(ROWS)}
     save(log(flight(7)) + log(converted), "download.csv")
-    assert [bool(each.unusable) for each in report_on(folder, "download.csv").flights] == [False, True]
+    assert doubted(folder) == ["download.csv"]
+    assert report_on(folder, "download.csv").split == checked(folder).files[2].split
+
+
+def at_amplitudes(save, count):
+    """As from a linear simulator."""
+    for size in range(1, count + 1):
+        path = save(
+            log(each(lambda values, size=size: size * values)(flight(0)) | {"Time": np.arange(ROWS)}), f"{size}.csv"
+        )
+    return path.parent
+
+
+def test_runs_of_a_linear_simulator_are_all_used(save):
+    report = checked(folder := at_amplitudes(save, 5))
+    assert report.obstacle is None and [each.unusable for each in report.files] == [None] * 5
+    assert "not in the same split" in str([each.notes for each in report.files])
+    options = with_record_of_split(ProblemSettings(options={"data": str(folder)}), None).options
+    assert len(options["split"]) == 5
+
+
+def test_a_run_without_a_record_keeps_its_split_and_a_new_one_keeps_them_together(save):
+    folder = at_amplitudes(save, 3)
+    for seed in (7, 8, 9):
+        save(log(flight(seed, 100)), f"{seed}.csv")
+
+    def splits(**options):
+        layout = PitchProblem(**options).data.layout
+        assert not [key for key in layout.identity if key.startswith("changed")]
+        return {layout.record[layout.identity[f"log {size}.csv"]].split()[0] for size in (1, 2, 3)}
+
+    assert splits(data=str(folder)) == {"training", "validation", "test"}
+    assert splits(**with_record_of_split(ProblemSettings(options={"data": str(folder)}), None).options) == {"training"}
 
 
 def test_flights_of_one_shape_and_several_lengths_all_stay(save):
@@ -62,6 +101,7 @@ def test_flights_of_one_shape_and_several_lengths_all_stay(save):
         noise = np.random.default_rng(seed).normal(0, 0.05, rows)
         path = save(log({"Pitch": (10 * np.sin(np.linspace(0, 9, rows)) + noise).round(2)}), f"{seed}.csv")
     assert [each.unusable for each in checked(path.parent).files] == [None] * 6
+    assert not doubted(path.parent)
 
 
 def test_a_flight_of_its_own_in_unstated_radians_is_named(save):
@@ -141,10 +181,11 @@ def begin(kind, old=None, **options):
 
 
 def test_the_flights_of_a_subclass_keep_their_split(logs):
-    recorded, unrecorded = begin(Own, data=str(logs), colour="blue")[0], begin(Closed, folder=str(logs))[0]
+    first, closed = begin(Own, data=str(logs), colour="blue")[0], begin(Closed, folder=str(logs))[0]
+    recorded = begin(Own, first, data=str(logs), colour="blue")[0]
     assert "split" in recorded.problem.options
     write(logs, "new", flight(1, 310))
-    for old in (recorded, unrecorded):
+    for old in (first, recorded, closed):
         assert begin(Own, old, data=str(logs))[1] == AT_FIRST | {"training": {310, 300, 270, 260}}
 
 
@@ -159,3 +200,22 @@ def test_a_subclass_that_takes_no_record_is_forked_only_while_the_split_holds(lo
 def test_another_problem_keeps_its_options():
     settings = ProblemSettings(factory=f"{__name__}:Other", options={"data": "x", "split": {"train": 0.8}})
     assert as_written(with_record_of_split(settings, None)) == settings
+
+
+RESTLESS = """
+import pathlib, subprocess, threading, time
+from evoring.pitch import PitchProblem
+pathlib.Path(__file__).with_name("imported").touch()
+threading.Thread(target=time.sleep, args=[30]).start()
+HELPER = subprocess.Popen(["sh", "-c", "sleep 30; touch waited"], cwd=pathlib.Path(__file__).parent)
+class Own(PitchProblem): pass
+"""
+
+
+def test_a_users_module_is_imported_only_for_a_fork_of_a_run_on_logs_and_is_not_waited_for(logs, tmp_path):
+    (tmp_path / "restless.py").write_text(RESTLESS)
+    settings = ProblemSettings(factory="restless:Own", directory=str(tmp_path), options={"data": str(logs)})
+    assert with_record_of_split(settings, None) == settings
+    assert not (tmp_path / "imported").exists()
+    assert "split" in with_record_of_split(settings, begin(Own, data=str(logs))[0]).options
+    assert not (tmp_path / "waited").exists()

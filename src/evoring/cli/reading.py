@@ -1,9 +1,12 @@
 """How flight logs are read: the flags that say it, and what the reader assumes."""
 
+import os
+import signal
 import subprocess
 import sys
 from contextlib import suppress
 from pathlib import Path
+from tempfile import TemporaryFile
 from typing import Annotated
 
 import msgspec
@@ -31,17 +34,32 @@ def with_record_of_split(problem: ProblemSettings, old: Run | None) -> ProblemSe
             seeds = read_manifest(Path(problem.directory, problem.seed_from))
             earlier.append((seeds.problem, seeds.identity))
     earlier = [each for each in earlier if _has_used_logs(*each)]
-    if not (earlier or problem.options.get("data")):
+    if not (earlier or (problem.is_pitch and problem.options.get("data"))):
         return problem
-    command = [sys.executable, "-P", "-m", "evoring.pitch.handing_on"]  # numpy stays out of a launcher
-    done = subprocess.run(command, input=msgspec.msgpack.encode([problem, earlier]), capture_output=True)
-    if done.returncode:
-        raise cannot_load(problem, done.stderr.decode(errors="replace").strip()[-2000:])
-    if (record := msgspec.json.decode(done.stdout)) is None:
+    if (record := _work_out(problem, earlier)) is None:
         return problem
     if earlier and problem.options.get("data"):
         warn("flights that the earlier run has used keep their split, so `data check` may show another")
     return replace(problem, options=problem.options | {"split": record})
+
+
+def _work_out(problem: ProblemSettings, earlier: list[tuple[ProblemSettings, dict[str, str]]]) -> dict[str, str] | None:
+    """A subclass may start helpers as it is loaded. They would hold pipes open, and must not stay."""
+    command = [sys.executable, "-P", "-m", "evoring.pitch.handing_on"]  # numpy stays out of a launcher
+    with TemporaryFile() as answer, TemporaryFile() as said:
+        process = subprocess.Popen(command, stdin=subprocess.PIPE, stdout=answer, stderr=said, start_new_session=True)
+        try:
+            process.communicate(msgspec.msgpack.encode([problem, earlier]))
+        finally:
+            with suppress(ProcessLookupError):
+                os.killpg(process.pid, signal.SIGKILL)
+            process.wait()
+        answer.seek(0)
+        said.seek(0)
+        if process.returncode:
+            raise cannot_load(problem, said.read().decode(errors="replace").strip()[-2000:])
+        record: dict[str, str] | None = msgspec.json.decode(answer.read())
+        return record
 
 
 def _has_used_logs(problem: ProblemSettings, identity: dict[str, str]) -> bool:

@@ -38,7 +38,7 @@ def check(options: DataOptions) -> Report:
         if not survey.flights:
             return report
         try:
-            survey.split_by_flight()
+            survey.split_by_flight(as_a_new_run=True)
         except InvalidInput as error:
             if len(survey.flights) >= 3:
                 raise

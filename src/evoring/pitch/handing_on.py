@@ -6,8 +6,8 @@ that is no pitch problem, or takes no record, it prints null.
 
 import contextlib
 import os
-import pkgutil
 import sys
+import traceback
 
 import msgspec
 from msgspec.structs import replace
@@ -27,7 +27,7 @@ Earlier = tuple[ProblemSettings, dict[str, str]]  # with its identity
 def record_for(new: ProblemSettings, earlier: list[Earlier]) -> dict[str, str] | None:
     if new.is_pitch:
         return _record(new, [(_as_built_in(old), identity) for old, identity in earlier])
-    if not (earlier or _names_a_subclass(new)) or (problem := _loaded(new)) is None:
+    if (problem := _loaded(new)) is None:
         return None
     built_in = replace(new, options=msgspec.to_builtins(problem.options))
     record = _record(built_in, [(_as_built_in(old), identity) for old, identity in earlier])
@@ -41,14 +41,6 @@ def record_for(new: ProblemSettings, earlier: list[Earlier]) -> dict[str, str] |
             "`split` on to PitchProblem, or begin without the earlier run's networks"
         )
     return None
-
-
-def _names_a_subclass(settings: ProblemSettings) -> bool:
-    """Nothing is made of any other problem. What is wrong with one is said when it is loaded."""
-    with contextlib.suppress(Exception, SystemExit), contextlib.chdir(settings.directory or "."):
-        sys.path.insert(0, os.getcwd())
-        return issubclass(pkgutil.resolve_name(settings.factory), PitchProblem)
-    return False
 
 
 def _loaded(settings: ProblemSettings) -> PitchProblem | None:
@@ -83,7 +75,7 @@ def _record(new: ProblemSettings, earlier: list[Earlier]) -> dict[str, str]:
         layout = load_logs(options).layout
     if layout.misdealt:
         raise InvalidInput(layout.misdealt)
-    return options.split | layout.record
+    return options.split | layout.new_record
 
 
 def _least_used_first(entry: tuple[str, str]) -> tuple[int, int]:
@@ -116,11 +108,17 @@ def _named_for(name: str, options: Options) -> str:
     return "test" if names & {*options.test} else "validation" if names & {*options.validation} else "training"
 
 
-if __name__ == "__main__":
+def _answer() -> int:
     try:
         given = msgspec.msgpack.decode(sys.stdin.buffer.read(), type=tuple[ProblemSettings, list[Earlier]])
         with os.fdopen(os.dup(1), "wb") as answer:
             os.dup2(2, 1)  # a user's code may print
             answer.write(msgspec.json.encode(record_for(*given)))
-    except (InvalidInput, OSError) as error:
-        sys.exit(str(error))
+    except Exception as error:
+        print(error if isinstance(error, InvalidInput | OSError) else traceback.format_exc(), file=sys.stderr)
+        return 1
+    return 0
+
+
+if __name__ == "__main__":
+    os._exit(_answer())  # a user's code may have left threads

@@ -36,6 +36,7 @@ class Layout(msgspec.Struct, frozen=True):
     assumptions: list[str] = []  # made in reading the others
     record: dict[str, str] = {}  # of the split (logs/splits.py)
     misdealt: str = ""  # why the record in the options could not be kept to
+    new_record: dict[str, str] = {}  # for a new run, which keeps flights that may be copies in one split
 
 
 class Dataset:

@@ -7,6 +7,7 @@ entry is a flight's digest, with its split and a few landmarks, by which it is k
 
 from collections import Counter, defaultdict
 from collections.abc import Iterable, Mapping
+from contextlib import suppress
 
 import numpy as np
 
@@ -44,10 +45,13 @@ class Earlier:
         return most_used([*map(self._splits.get, digests), *map(self.split_of, flight.parts)])
 
 
-def record_of(flights: Iterable[Flight]) -> dict[str, str]:
+def record_of(flights: Mapping[str, Flight], splits: Mapping[str, Split]) -> dict[str, str]:
+    """A flight that `splits` lacks is where its report says."""
     return {
-        part.digest: " ".join([flight.report.split or "training", *map("{:x}".format, _short(part)[:_KEPT].tolist())])
-        for flight in flights
+        part.digest: " ".join(
+            [splits.get(name) or flight.report.split or "training", *map("{:x}".format, _short(part)[:_KEPT].tolist())]
+        )
+        for name, flight in flights.items()
         for part in flight.parts or [flight]
     }
 
@@ -74,6 +78,25 @@ def deal(flights: Mapping[str, Flight], options: DataOptions, before: Mapping[st
             )
         if not rows[split]:
             raise InvalidInput(f"the options validation and test leave no flight for {split}")
+    return dealt
+
+
+def keep_together(
+    pairs: list[tuple[str, str]],
+    dealt: dict[str, Split],
+    flights: Mapping[str, Flight],
+    options: DataOptions,
+    before: Mapping[str, Split | None],
+) -> dict[str, Split]:
+    """Deals again if a pair was parted, unless too few flights are left. One that has a split keeps it."""
+    if all(dealt[one] == dealt[other] for one, other in pairs):
+        return dealt
+    placed = dict(before)
+    for pair in pairs * 2:  # a copy may have been made from a copy
+        placed |= {name: most_used(map(placed.get, pair)) for name in pair if not before[name]}
+    placed |= {name: "training" for pair in pairs for name in pair if not placed[name]}
+    with suppress(InvalidInput):
+        return deal(flights, options, placed)
     return dealt
 
 

@@ -22,7 +22,7 @@ from evoring.pitch.logs.log import read_log
 from evoring.pitch.logs.overlaps import overlaps
 from evoring.pitch.logs.remarks import Remarks
 from evoring.pitch.logs.sensors import Interleaved
-from evoring.pitch.logs.splits import Earlier, deal, most_used, record_of
+from evoring.pitch.logs.splits import Earlier, deal, keep_together, most_used, record_of
 from evoring.pitch.logs.units import doubt_of_unit
 from evoring.pitch.logs.workers import read_each
 from evoring.pitch.net.design import ROUGHLY, Task, same_rate
@@ -78,10 +78,12 @@ class Survey:
             self._drop_copies()
         self._before = {name: self._earlier.split_of(flight) for name, flight in self.flights.items()}
         self._drop_overlaps()
-        self._drop_conversions()
+        self._twins = self._find_twins()
+        self._new_splits: dict[str, Split] = {}
         self._remark_on_sizes()
 
-    def split_by_flight(self) -> None:
+    def split_by_flight(self, as_a_new_run: bool = False) -> None:
+        """Only a new run's record keeps twins together, since a run that has none must keep its split."""
         if len(self.flights) < len(SPLITS):
             raise InvalidInput(
                 f"a search needs 3 usable flights, for training, validation and test, and found {len(self.flights)}"
@@ -92,8 +94,14 @@ class Survey:
             dealt = deal(self.flights, self._options, self._before)
         except InvalidInput as error:  # a new run is refused for it. A peer is better told which log differs
             dealt, self._misdealt = deal(self.flights, self._options, {}), str(error)
+        self._new_splits = keep_together(self._twins, dealt, self.flights, self._options, self._before)
+        dealt = self._new_splits if as_a_new_run else dealt
         for name, split in dealt.items():
             self.flights[name].report.split = split
+        for one, other in self._twins:
+            if dealt[one] != dealt[other]:
+                doubt = f"it is not in the same split as {one!r}, so scores are too good if one is a copy"
+                self._remarks[self._files[other]].assume(doubt)
 
     def write(self, file: IO[bytes]) -> Dataset:
         """Write the rows to an empty file. Flights in no split are training flights."""
@@ -119,8 +127,9 @@ class Survey:
         identity["channels"] = ", ".join(channels)
         # Present only where the identity differs from 0.2.0's anyway, so that the refusal of its runs names the cause.
         identity |= {f"changed since 0.2.0: {change}": "true" for change in sorted(self._changes)}
-        said, record = (self._left_out(), self._assumptions()), record_of(self.flights.values())
-        return Dataset(rows, Layout(channels, task, stretches, identity, *said, record, self._misdealt))
+        said, record = (self._left_out(), self._assumptions()), record_of(self.flights, {})
+        new_record = record_of(self.flights, self._new_splits)
+        return Dataset(rows, Layout(channels, task, stretches, identity, *said, record, self._misdealt, new_record))
 
     def _remark_on(self, channels: list[str]) -> None:
         """What is odd about the channels that are used, in each log."""
@@ -201,18 +210,6 @@ class Survey:
         found = overlaps(marks, partial(self._columns, flights), target)
         return [(flights[shorter][0], flights[longer][0]) for shorter, longer in found]
 
-    def _conversions(self, flights: list[tuple[str, Flight]]) -> list[tuple[str, str]]:
-        """The names of those that are another in other units or at another rate, each with that one's.
-
-        Of each two, the copy is taken to be the one whose changes are less like those of the rest."""
-        sizes = np.log([flight.report.persistence_mse or 1e-30 for _, flight in flights])
-        oddness = np.abs(sizes - np.median(sizes)) if flights else sizes
-        found = conversions(
-            [each for _, each in flights], partial(self._columns, flights), self._options.target.casefold()
-        )
-        pairs = (sorted(pair, key=lambda place: (oddness[place], flights[place][1].digest)) for pair in found)
-        return [(flights[copy][0], flights[original][0]) for original, copy in pairs]
-
     def _columns(self, flights: list[tuple[str, Flight]], place: int, first: int, end: int) -> dict[str, Floats]:
         name, flight = flights[place]
         return dict(zip(flight.columns, self._rows(name, flight, first, end).T, strict=True))
@@ -220,15 +217,17 @@ class Survey:
     def _single_flights(self) -> list[tuple[str, Flight]]:
         return [(name, part) for name, flight in self.flights.items() for part in flight.parts or [flight]]
 
-    def _drop_conversions(self) -> None:
-        pairs = [pair for pair in self._conversions(self._single_flights()) if pair[0] != pair[1]]
-        for pair in pairs * 2:  # a copy may have been made from a copy
-            self._before |= dict.fromkeys(pair, most_used(map(self._before.get, pair)))
-        for name, original in pairs:
-            if name in self.flights:
-                self._drop(name, f"it is {original!r} in other units or at another rate; remove whichever is the copy")
-                self._changes.add("a flight that is another in other units or at another rate is left out")
-                del self._before[name]
+    def _find_twins(self) -> list[tuple[str, str]]:
+        """Flights of which one may be the other in other units or at another rate. Both may be right, so both stay."""
+        flights = self._single_flights()
+        found = conversions(
+            [each for _, each in flights], partial(self._columns, flights), self._options.target.casefold()
+        )
+        twins = sorted({(flights[a][0], flights[b][0]) for a, b in found if flights[a][0] != flights[b][0]})
+        for one, other in twins:
+            doubt = f"it may be {one!r} in other units or at another rate; if so, remove whichever is the copy"
+            self._remarks[self._files[other]].assume(doubt)
+        return twins
 
     def _remark_on_sizes(self) -> None:
         errors = {name: flight.report.persistence_mse or 0.0 for name, flight in self.flights.items()}
@@ -259,7 +258,7 @@ class Survey:
             return True
         parts = self._single_flights()
         has_parts = {name for name, flight in self.flights.items() if flight.parts}
-        if has_parts and any(has_parts.intersection(pair) for pair in self._overlaps(parts) + self._conversions(parts)):
+        if has_parts and any(has_parts.intersection(pair) for pair in self._overlaps(parts)):
             return True
         if any(len(set(map(self._earlier.split_of, self.flights[name].parts))) > 1 for name in has_parts):
             return True
