@@ -212,10 +212,12 @@ def test_a_script_without_a_main_guard_stops_cleanly_and_goes_on_to_a_larger_bud
 
 def test_a_module_that_searches_when_imported_searches_once():
     Path("model.py").write_text(
-        "import evoring\ndef loss(x): return x\nevoring.minimize(loss, evoring.Float(0, 1), evaluations=5, workers=1)"
+        "import evoring\ndef loss(x): return x\nprint('call', file=open('searches', 'a'), flush=True)\n"
+        "evoring.minimize(loss, evoring.Float(0, 1), evaluations=5, workers=1)"
     )
     with script("import model") as process:
-        assert process.communicate()[0].count("5/5") == 1 and process.returncode == 0
+        assert "5/5" in process.communicate()[0] and process.returncode == 0
+    assert Path("searches").read_text() == "call\n"
 
 
 def test_a_notebook_shows_a_failure_at_once_and_resumes_after_an_interrupt():
