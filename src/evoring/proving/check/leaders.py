@@ -102,13 +102,14 @@ def _archived_after_the_finish(facts: Facts) -> Iterator[Breach]:
     declared = (each for each in facts.events("finished") if each.fields["declared"] and each.time >= finished)
     declarer = next((each.peer for each in declared), NOWHERE)
     cuts = list(facts.conditions.during(finished, finished))
-    for id, _ in tops[0].candidates[: tops[0].exact_to]:
+    leaders = tops[0].candidates[: tops[0].exact_to]
+    for id, _ in leaders:
         if id not in acknowledged or (late := acknowledged[id][0]).time - facts.skew_s <= finished:
             continue
-        # The finish does not wait for a former member, which may deliver a result at the last moment.
-        awaited = (
-            each for each in copied[id] if each.time < finished - BEHIND_S or each.peer in facts.members(each.time)
-        )
+        # The finish does not wait for a former member, which may deliver a result at the last moment. Nor does it wait
+        # for an earlier result for this id that was too poor to rank.
+        ranked = (each for each in copied[id] if each.fitness * facts.sign >= leaders[-1][1] * facts.sign)
+        awaited = (each for each in ranked if each.time < finished - BEHIND_S or each.peer in facts.members(each.time))
         held = {peer for each in awaited if each.time < finished for peer in each.holders}
         if held and all(any(cut.cuts(declarer, peer) or cut.cuts(peer, declarer) for cut in cuts) for peer in held):
             continue  # its holders are done, so the finish does not wait for them (P5)
