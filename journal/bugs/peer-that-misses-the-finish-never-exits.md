@@ -8,7 +8,7 @@
 
 **Fix** A launcher that exits after the finish touches the file `finished`. On that hint the others read the disks of the peers that have stopped. If those are a majority, and their latest config is finished before and after `--linger-s`, the launcher stops its peers and exits 0.
 
-Machines that share no folder have only each other. So peers also stay, for up to 60 s, until the members that were down at the finish are back (`host/lingering.py`). A problem that takes longer than that to load still left its peer behind. So a process now knocks at its seeds each second while it loads, and a peer that misses a member stays until 60 s after the last knock, for an hour at most.
+Machines that share no folder have only each other. So peers also stay, for up to 60 s, until the members that were down at the finish are back (`host/lingering.py`). A problem that takes longer than that to load still left its peer behind. So a process now knocks each second while it loads, at its seeds and at the peer that last called it, and a peer that misses a member stays until 60 s after the last knock, for an hour at most.
 
 With five real peers and a problem that took 75 s to load, the late peer still waited after 110 s before that change, and all exited at 81 s after it.
 
@@ -17,6 +17,8 @@ With five real peers and a problem that took 75 s to load, the late peer still w
 **Cost** A launcher looks at one more file every 2 s. If a member is down at the finish, the others exit up to 55 s later. A peer that comes later still does not save the finish, and without a shared folder it waits for ever: it cannot tell a finish from a partition.
 
 **Tried and failed** Rejected: believing the file alone, or one finished disk. After a `continue` and a requeue, the first task to come back would exit.
+
+At first a loading process knocked only at its seeds. A model that tested the fix restarted the first machine, which has no seed but itself, and it was left behind. The ring keeps probing its absent members, so the process learns an address without opening its disk.
 
 ## What is left
 

@@ -3,6 +3,7 @@
 import asyncio
 import itertools
 import json
+import select
 import shutil
 import signal
 import socket
@@ -17,9 +18,12 @@ from msgspec.structs import replace as evolve
 
 from evoring.client import Client
 from evoring.host.lingering import Lingering
+from evoring.host.network.addresses import parse_address
+from evoring.host.network.envelope import Kind, Postmaster, derive
 from evoring.host.network.handshake import Handshake
+from evoring.host.network.terms import terms_of
 from evoring.model.files import write_run
-from tests.ring.harness import PATIENCE_S, argv, evoring, write_search
+from tests.ring.harness import PATIENCE_S, argv, evoring, until, write_search
 from tests.web.fakes import FakeApi, make_run, serving
 
 
@@ -89,6 +93,27 @@ def test_a_peer_that_is_loading_its_problem_keeps_saying_so(tmp_path, new_ring):
             before, (knock, sender) = time.monotonic(), seed.recvfrom(2000)
             seed.sendto(other.receive(knock), sender)
             assert other.last_knock >= before
+
+
+def test_one_that_has_no_seed_says_so_to_a_peer_that_calls_it(tmp_path, new_ring):
+    ring = new_ring(write_search(tmp_path), 2)
+    with (tmp_path / "hill.py").open("a") as module:
+        module.write("wait_while_held()\n")
+    (tmp_path / "hold").touch()
+    ring.spawn(command := replace(ring.command(0), join=()), "slow")
+    other = Handshake(ring.run, [], None, lambda: True)
+    with socket.socket(type=socket.SOCK_DGRAM) as caller:
+        caller.bind(("127.0.0.1", 0))
+        key = derive(ring.run.secret.encode(), b"ring", terms_of(ring.run).fingerprint)
+        postmaster = Postmaster(key, f"127.0.0.1:{caller.getsockname()[1]}", frozenset(), senders=2)
+
+        def is_answered():
+            caller.sendto(postmaster.seal(command.listen, b"ping", Kind.DATAGRAM), parse_address(command.listen))
+            return select.select([caller], [], [], 0.2)[0]
+
+        until(is_answered, "a knock")
+        other.receive(caller.recv(2000))
+        assert other.last_knock > 0
 
 
 @pytest.mark.parametrize(

@@ -19,6 +19,7 @@ from collections.abc import Callable, Sequence
 
 import msgspec
 
+from evoring.host.network.addresses import Address
 from evoring.host.network.envelope import HEADER, WIRE_VERSION, Envelopes, Kind, Replayed, derive
 from evoring.host.network.terms import Terms, differences, terms_of
 from evoring.model.errors import EvoringError
@@ -45,6 +46,7 @@ class Handshake:
         self, run: Run, seeds: Sequence[str], send: Callable[[str, bytes], None], has_heard_ring: Callable[[], bool]
     ) -> None:
         self.last_knock = -float("inf")  # when a process of this run last knocked here, by the monotonic clock
+        self.last_caller: tuple[str, int] | None = None  # whence the ring's last datagram came
         self._run = run
         self._terms = terms_of(run)
         self._run_digest = hashlib.blake2b(run.run_id.encode(), digest_size=8).digest()
@@ -70,11 +72,15 @@ class Handshake:
         await self._weigh_refusals()
 
     async def announce(self) -> None:
-        """Keeps knocking until it is cancelled, and heeds no answer. Peers that are about to exit then stay."""
+        """Keeps knocking until it is cancelled, and heeds no answer. Peers that are about to exit then stay.
+
+        It may have no seed but itself. The ring keeps calling its absent members, so it knocks at the last caller too.
+        """
         while True:
             await asyncio.sleep(LATER_KNOCKS_EVERY_S)
-            for seed in self._some_seeds():
-                self._send(seed, self._envelopes.seal(Kind.KNOCK, self._terms.fingerprint))
+            callers = [str(Address(*self.last_caller[:2]))] if self.last_caller else []
+            for address in (*self._some_seeds(), *callers):
+                self._send(address, self._envelopes.seal(Kind.KNOCK, self._terms.fingerprint))
 
     def receive(self, datagram: bytes) -> bytes | None:
         """Take a datagram that is not the ring's, and perhaps give a reply for its sender."""

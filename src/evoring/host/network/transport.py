@@ -71,6 +71,7 @@ class SocketNetwork(asyncio.DatagramProtocol):
                 self._transmit(reply, addr)
         elif (payload := self._postmaster.open(data)) is not None:
             self._resolver.heard(addr[0], data[SALT])
+            self.handshake.last_caller = addr
             self._deliver(payload)
         elif (payload := self._postmaster.open(data, Kind.PARCEL)) is not None:
             self.parcels.hear(payload)
