@@ -98,10 +98,8 @@ class Survey:
         dealt = self._new_splits if as_a_new_run else dealt
         for name, split in dealt.items():
             self.flights[name].report.split = split
-        for one, other in self._twins:
-            if dealt[one] != dealt[other]:
-                doubt = f"it is not in the same split as {one!r}, so scores are too good if one is a copy"
-                self._remarks[self._files[other]].assume(doubt)
+        parted = [(one, other) for one, other in self._twins if dealt[one] != dealt[other]]
+        self._name_once(parted, "it is not in the same split as {!r}, so scores are too good if one is a copy")
 
     def write(self, file: IO[bytes]) -> Dataset:
         """Write the rows to an empty file. Flights in no split are training flights."""
@@ -224,10 +222,12 @@ class Survey:
             [each for _, each in flights], partial(self._columns, flights), self._options.target.casefold()
         )
         twins = sorted({(flights[a][0], flights[b][0]) for a, b in found if flights[a][0] != flights[b][0]})
-        for one, other in twins:
-            doubt = f"it may be {one!r} in other units or at another rate; if so, remove whichever is the copy"
-            self._remarks[self._files[other]].assume(doubt)
+        self._name_once(twins, "it may be {!r} in other units or at another rate; if so, remove whichever is the copy")
         return twins
+
+    def _name_once(self, pairs: list[tuple[str, str]], text: str) -> None:
+        for other, one in {other: one for one, other in reversed(pairs)}.items():
+            self._remarks[self._files[other]].assume(text.format(one))
 
     def _remark_on_sizes(self) -> None:
         errors = {name: flight.report.persistence_mse or 0.0 for name, flight in self.flights.items()}
