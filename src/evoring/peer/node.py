@@ -184,9 +184,8 @@ class Node:
         self.joining = Joining(ctx, register, coordinator, self.repair.rescue, seeds, seat)
         self.wishes = Wishes(ctx, register, self.gossip, coordinator, self.repair, self._hand_over)
         self.standing_order = StandingOrder(ctx, register, self.gossip, self.detector, coordinator)
-        self.operator = Operator(
-            ctx, register, reconfigurer, coordinator, self.detector, self.losses, self.room, self.termination.rule_met
-        )
+        parts = self.detector, self.losses, self.room, self.termination.rule_met, self.token.exchange
+        self.operator = Operator(ctx, register, reconfigurer, coordinator, *parts)
 
     def _wire_the_reports(self, scatter: ScatterGather) -> None:
         ctx, register, progress, state = self.ctx, self.register, self.progress, self.state

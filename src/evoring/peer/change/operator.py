@@ -4,7 +4,7 @@ A change is a function of the agreed config, never of one peer's view, so two th
 """
 
 import asyncio
-from collections.abc import Callable
+from collections.abc import Awaitable, Callable
 from typing import Any
 
 import msgspec
@@ -31,6 +31,7 @@ from evoring.peer.waiting import within
 
 ASK_AGAIN_S = 0.1
 CATCH_UP_S = 3.0
+ASKED_FOR_COUNTS = 3
 
 RulesPatch = dict[str, float | None]  # None removes a rule
 
@@ -46,6 +47,7 @@ class Operator:
         losses: LossCounter,
         room: Room,
         rule_met: Callable[[StopRules], str | None],
+        exchange_counts: Callable[[list[int]], Awaitable[bool]],
     ) -> None:
         self._ctx = ctx
         self._register = register
@@ -55,6 +57,7 @@ class Operator:
         self._losses = losses
         self._room = room
         self._rule_met = rule_met
+        self._exchange_counts = exchange_counts
 
     async def stop(self, command: Command) -> None:
         """It takes effect before any disk has synced, since a client may not wait for slow ones."""
@@ -85,7 +88,15 @@ class Operator:
             return replace(config, stop=rules, rules_version=run_state.rules_version + 1, done=run_state.done)
 
         self._patched(self._ctx.config, patch)
+        if not confirmed:
+            await self._update_the_counts()
         await self._revise(command, propose)
+
+    async def _update_the_counts(self) -> None:
+        """This peer may have just woken, or come back from a cut. Raises Unsure."""
+        await self._register.exchange_with_a_quorum(synced=False)
+        if (others := self._ctx.members.others(ASKED_FOR_COUNTS)) and not await self._exchange_counts(others):
+            raise Unsure("no other peer has told this one how far the run has come; try again")
 
     async def resume(self, command: Command, patch: RulesPatch) -> None:
         def propose(committed: Committed) -> Config:
