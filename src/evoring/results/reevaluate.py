@@ -20,7 +20,7 @@ from evoring.host.evaluator.hashing import advice_for, hash_for, which_files
 from evoring.host.evaluator.memory import recall
 from evoring.host.evaluator.pool import WorkerPool
 from evoring.host.evaluator.probe import check_identity
-from evoring.host.evaluator.protocol import OUTPUT
+from evoring.host.evaluator.protocol import OUTPUT, SCRATCH
 from evoring.host.evaluator.seeding import without_seeds
 from evoring.host.resources import allowed_cores
 from evoring.model.candidate import Candidate, Result, Structure, canonical
@@ -113,6 +113,7 @@ async def _pool(run: Run, workers: int, held: ExitStack) -> WorkerPool:
     settings, identity = replace(run.problem, seed_from=""), without_seeds(run.identity)
     spool = Path(held.enter_context(tempfile.TemporaryDirectory()))
     environments = [environment_of(slot, settings.gpus) for slot in range(within_gpus(workers, settings.gpus))]
+    environments = [each | {SCRATCH: str(spool)} for each in environments]
     processes = [held.enter_context(closing(WorkerProcess(settings, each))) for each in environments]
     for process in processes:
         check_identity(process.wait_until_loaded(), identity)

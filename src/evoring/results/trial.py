@@ -13,6 +13,7 @@ import msgspec
 
 from evoring.host.evaluator.child import WorkerProcess
 from evoring.host.evaluator.pool import WorkerPool
+from evoring.host.evaluator.protocol import SCRATCH
 from evoring.host.resources import peak_memory
 from evoring.model.record import Record
 from evoring.model.search import ProblemSettings
@@ -111,7 +112,7 @@ async def do(pool: WorkerPool, job: Job) -> Output:
 
 @asynccontextmanager
 async def one_evaluator(settings: ProblemSettings) -> AsyncIterator[tuple[WorkerPool, WorkerProcess]]:
-    with tempfile.TemporaryDirectory() as spool, closing(WorkerProcess(settings, {})) as process:
+    with tempfile.TemporaryDirectory() as spool, closing(WorkerProcess(settings, {SCRATCH: spool})) as process:
         identity = process.wait_until_loaded()
         with closing(WorkerPool([process], identity, Path(spool))) as pool:
             yield pool, process

@@ -39,6 +39,7 @@ CHECKING = "EVORING_CHECK"  # in the environment while an evaluation only repeat
 TRIALS = "EVORING_TRIALS"  # in the environment of a peer's workers: the folder of checkpoints and rungs
 OUTPUT = ""  # in place of the digest of a file that the problem writes
 SCRATCH_PREFIX = "evoring-trial-"  # of the temporary folders that others get
+SCRATCH = "EVORING_TRIALS_SCRATCH"  # in their environment: where those go, so that a killed worker leaves none
 
 # The board, which all workers see. A priority's word changes when tickets are written to its pipe.
 URGENT, BREEDS, EVALUATIONS = range(3)

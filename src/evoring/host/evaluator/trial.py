@@ -72,7 +72,7 @@ class Trial:
         """A folder for checkpoints, which is still there if this evaluation is cut short and run again."""
         if self._root is None:
             if self._scratch is None:
-                self._scratch = Path(tempfile.mkdtemp(prefix=protocol.SCRATCH_PREFIX))
+                self._scratch = Path(tempfile.mkdtemp(prefix=protocol.SCRATCH_PREFIX, dir=os.getenv(protocol.SCRATCH)))
                 atexit.register(shutil.rmtree, self._scratch, ignore_errors=True)
             return self._scratch
         self._shared.saves = True
