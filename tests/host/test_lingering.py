@@ -43,3 +43,9 @@ def test_a_peer_goes_by_that_with_the_members_that_are_down(monkeypatch, up, exi
     monkeypatch.setattr(lifetime, "asyncio", SimpleNamespace(sleep=sleep))
     asyncio.run(lifetime.Lifetime._linger_after_finish(process, peer, SimpleNamespace(last_knock=-1)))
     assert clock.now == exits_s
+
+
+@pytest.mark.parametrize(("majority_until_s", "exits_s"), [(5, 64.75), (0, 3600), (9999, 3600)])
+def test_a_long_wait_ends_once_the_ring_has_exited_but_not_before_it_has_gathered(majority_until_s, exits_s):
+    lingering, times = Lingering(3600), itertools.count(0, 0.25)
+    assert next(s for s in times if lingering.is_over(s, [], has_majority=s < majority_until_s)) == exits_s

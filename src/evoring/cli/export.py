@@ -11,8 +11,10 @@ from evoring.cli.target import ANY, Json, Partial, RunFile, Target, offering_par
 from evoring.cli.terminal import print_json, say, warn
 from evoring.launch.folder import RingFolder
 from evoring.model import limits
+from evoring.model.errors import Unsure
 from evoring.model.export import MANIFEST, REEVALUATED, Averaged, Exported
 from evoring.results.collect import Collected, from_disks, from_ring
+from evoring.results.ending import may_run_without
 from evoring.results.export import destination, weights_needed, write_export
 from evoring.results.halving import field_for
 from evoring.results.held import with_held_records
@@ -78,18 +80,25 @@ def export(
 def collect(
     run_file: str | None, target: Target, data: tuple[Path, ...], with_weights: int, partial: bool = False
 ) -> Collected:
-    if disks := stopped_disks(target, data):
+    if disks := stopped_disks(target, data, partial):
         run = target.load_run(run_file)
         return with_held_records(from_disks(run, disks, with_weights), run, disks)
     with target.connect(run_file, usual_wait_s=10.0) as client, offering_partial(client):
         return from_ring(client, with_weights, warn, partial)
 
 
-def stopped_disks(target: Target, given: tuple[Path, ...]) -> list[Path]:
-    """The folders to read in place of asking the ring, if any."""
-    if not given and (folder := target.stopped_folder()):
-        return folder.all_data()
-    return list(given)
+def stopped_disks(target: Target, given: tuple[Path, ...], partial: bool = False) -> list[Path]:
+    """The folders to read in place of asking the ring, if any. Raises Unsure."""
+    if given or not (folder := target.folder_to_read()):
+        return list(given)
+    disks = folder.all_data()
+    if not partial and folder.launched.exists() and may_run_without(folder.load_run(), disks):
+        raise Unsure(
+            f"no peer of {folder.path} is running, and most disks of the ring are elsewhere, so it may be running "
+            "without these. Ask one of its peers with --at HOST:PORT, or name the disks to read, as in "
+            f"--data {disks[0]}"
+        )
+    return disks
 
 
 def known_disks(target: Target, given: tuple[Path, ...]) -> list[Path]:

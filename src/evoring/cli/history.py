@@ -10,6 +10,7 @@ from evoring.cli.target import ANY, Json, Partial, RunFile, Target, offering_par
 from evoring.cli.terminal import as_json, print_json, say, warn
 from evoring.model.errors import Unsure
 from evoring.model.views import Failure
+from evoring.results.collect import members_read
 from evoring.results.history import failures_of_disks, history_of_disks, write_history, writer_for
 
 PEERS_SHOWN = 5
@@ -33,16 +34,18 @@ def history(
         A new file, FILE.csv or FILE.parquet.
     """
     run, write = target.load_run(run_file), writer_for(out)
-    lack = None
-    if disks := stopped_disks(target, data):
+    if disks := stopped_disks(target, data, partial):
         write_history(found := history_of_disks(run, disks), write, out)
+        read, peers = members_read(run, disks)
+        lacks = [f"incomplete: the disks of {read} of {peers} peers were read"] * (read < peers)
     else:
         with target.connect(run_file) as client, offering_partial(client):
             lack = next((each for each in client.status(member=True).obstacles if each.kind == "no_majority"), None)
             if lack and not partial:
                 raise Unsure(f"{lack.message} {lack.remedy}")
             write_history(found := client.history(), write, out)
-    notes = [*found.notes, *["incomplete: only the peers in reach were read, and the count is theirs too"] * bool(lack)]
+        lacks = ["incomplete: only the peers in reach were read"] * bool(lack)
+    notes = [*found.notes, *(f"{each}, and the count is theirs too" for each in lacks)]
     if json:
         print_json({"path": str(out), "rows": found.rows, "missing": found.missing, "notes": notes})
     else:

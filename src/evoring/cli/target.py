@@ -19,6 +19,7 @@ from evoring.launch.folder import RingFolder
 from evoring.model.errors import Deadly, InvalidInput, Unsure
 from evoring.model.files import load_run
 from evoring.model.search import Run
+from evoring.results.ending import has_exited
 
 if TYPE_CHECKING:
     from evoring.results.finished import FinishedRing
@@ -99,7 +100,7 @@ class Target:
     @contextmanager
     def read(self, run_file: str | None) -> Iterator["Client | FinishedRing"]:
         """The ring, or its disks if it has finished and its peers have exited."""
-        if folder := self.stopped_folder():
+        if folder := self.folder_to_read():
             from evoring.results.finished import FinishedRing  # slow to import
 
             if finished := FinishedRing.open(self.load_run(run_file), folder):
@@ -110,6 +111,13 @@ class Target:
 
     def stopped_folder(self) -> RingFolder | None:
         return RingFolder(self.dir) if self.dir and not self.at and not RingFolder(self.dir).any_running() else None
+
+    def folder_to_read(self) -> RingFolder | None:
+        """Also if a few peers have outstayed the finish: they cannot answer without the others."""
+        if (folder := self.stopped_folder()) or self.at or not self.dir:
+            return folder
+        folder = RingFolder(self.dir)
+        return folder if folder.finished.exists() and has_exited(folder.load_run(), folder) else None
 
 
 ANY = Target()

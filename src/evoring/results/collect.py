@@ -188,7 +188,8 @@ class _Board(NamedTuple):
     def exact_to(self, held: Mapping[bytes, float]) -> int:
         """By the rule of a live ring (peer/archive/poll.py), for a reader who has these scores."""
         above = [each for each in self.ranking if each >= self.floor.rank]
-        if self.unread >= min(self.copies, self.peers) or len(above) < self.floor.indexed:
+        may_be_old = 2 * self.read < self.peers  # the others may have gone on
+        if may_be_old or self.unread >= min(self.copies, self.peers) or len(above) < self.floor.indexed:
             return 0
         unsure = max([self.gap, *(each[:2] for each in above if held.get(each.id, -math.inf) < each.score)])
         return exact_ranks(above, above[-1][:2], self.floor.rank, unsure, self.size) if above else self.size
@@ -289,6 +290,12 @@ def _agreed(run: Run, databases: Sequence[Path]) -> tuple[Floor, Config]:
     states = [agreed_on(run, database) for database in databases]
     configs = (config or Config.of_roster(run.peers) for _, config in states)
     return max(facts.floor for facts, _ in states), max(configs, key=lambda config: config.version)
+
+
+def members_read(run: Run, folders: Sequence[Path]) -> tuple[int, int]:
+    """Of how many members these are the disks, and how many there are."""
+    config = _agreed(run, databases := _databases(run, folders))[1]
+    return _of_members(databases, config), len(config.members)
 
 
 def _of_members(databases: Sequence[Path], config: Config) -> int:

@@ -16,6 +16,23 @@ LOOK_AGAIN_S = 300.0  # in case a disk could not be read
 
 def has_finished(run: Run, folders: Sequence[Path], on_a_majority: bool = False) -> bool:
     """Whether the latest config on these disks says so. Disks of a majority also show that nobody has continued it."""
+    latest, has_majority = _latest(run, folders)
+    return latest is not None and latest.phase == Phase.FINISHED and (has_majority or not on_a_majority)
+
+
+def has_exited(run: Run, folder: RingFolder) -> bool:
+    """Whether most peers have, after the finish."""
+    stopped = [folder.data(peer) for peer in folder.all_whereabouts() if not folder.is_running(peer)]
+    return has_finished(run, stopped, on_a_majority=True)
+
+
+def may_run_without(run: Run, folders: Sequence[Path]) -> bool:
+    latest, has_majority = _latest(run, folders)
+    return latest is not None and not has_majority
+
+
+def _latest(run: Run, folders: Sequence[Path]) -> tuple[Config | None, bool]:
+    """The latest config on these disks, and whether they are those of a majority."""
     from evoring.results.collect import agreed_on  # slow to import, and a launcher should stay small
 
     configs: dict[int, Config] = {}
@@ -25,9 +42,7 @@ def has_finished(run: Run, folders: Sequence[Path], on_a_majority: bool = False)
             if id is not None and (config := agreed_on(run, data / DATABASE)[1]):
                 configs[id] = max(config, configs.get(id, config), key=lambda each: each.epoch)
     latest = max(configs.values(), key=lambda each: each.epoch, default=None)
-    if latest is None or latest.phase != Phase.FINISHED:
-        return False
-    return not on_a_majority or peerset.is_majority(peerset.of(configs), [latest.voters])
+    return latest, latest is not None and peerset.is_majority(peerset.of(configs), [latest.voters])
 
 
 class Ending:
@@ -47,9 +62,7 @@ class Ending:
             return False
         if time.monotonic() < self._look_at and (hint == self._hint or self._lingers):
             return False
-        folder, self._hint = self._folder, hint
-        stopped = [folder.data(peer) for peer in folder.all_whereabouts() if not folder.is_running(peer)]
-        is_over = has_finished(self._run, stopped, on_a_majority=True)
+        self._hint, is_over = hint, has_exited(self._run, self._folder)
         was_missed, self._lingers = is_over and self._lingers, is_over
         self._look_at = time.monotonic() + (self._linger_s if is_over else LOOK_AGAIN_S)
         return was_missed
