@@ -75,7 +75,11 @@ def main() -> int:
     if unknown := set(options.names) - set(SCENARIOS):
         parser.error(f"no scenario is called {min(unknown)}")
     out = (options.out or Path(tempfile.mkdtemp(prefix="blackbox-"))).absolute()
-    names = options.names or [name for name in SCENARIOS if not options.recheck or (out / name).exists()]
+    names = options.names or [
+        name
+        for name, each in SCENARIOS.items()
+        if ((out / name).exists() if options.recheck else not each.setup.lasts_s)
+    ]
     cores = sorted(os.sched_getaffinity(0))
     pinned = [name for name in names if SCENARIOS[name].setup.cores]
 

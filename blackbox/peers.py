@@ -47,6 +47,10 @@ class Peers:
         """A structure in this file is the next that the slot breeds."""
         return self.folder / f"planted-{slot}.json"
 
+    def resident_bytes(self, slot: int) -> int:
+        pages = Path(f"/proc/{self._processes[slot].pid}/statm").read_text().split()[1]
+        return int(pages) * os.sysconf("SC_PAGE_SIZE")
+
     def live(self) -> list[int]:
         """Also notes who has exited."""
         for slot, process in list(self._processes.items()):

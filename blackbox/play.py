@@ -45,6 +45,7 @@ population = {setup.population}
 size = {setup.size}
 copies = {setup.copies}
 disk_mb = {setup.disk_mb}
+{f"[history]{os.linesep}disk_mb = {setup.history_mb}" if setup.history_mb else ""}
 [stop]
 {setup.stop}
 """
@@ -75,7 +76,7 @@ async def play(name: str, evoring: str, folder: Path, cores: list[int]) -> None:
         ring = Ring(peers, Clients(session, peers, record))
         try:
             with suppress(Abandoned):
-                await asyncio.wait_for(scenario.play(ring), LONGEST_S)
+                await asyncio.wait_for(scenario.play(ring), LONGEST_S + scenario.setup.lasts_s)
         finally:
             record.end, record.load = time.time(), os.getloadavg()[0] / (os.cpu_count() or 1)
             for task in ring.tasks:

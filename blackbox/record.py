@@ -37,6 +37,7 @@ class Setup(Struct, frozen=True):
     size: int = 100
     copies: int = 3
     disk_mb: float = 200
+    history_mb: float | None = None  # 0.2.0 has no such setting
     requests_per_s: float = 30
     submits_per_s: float = 2
     machines: tuple[int, ...] = ()  # how many peers each has; by default one
@@ -47,6 +48,7 @@ class Setup(Struct, frozen=True):
     leave_on_exit: bool = False
     upgrade: bool = False  # it begins with the command in BLACKBOX_PREVIOUS
     stop: str = ""  # lines of the search file's [stop]
+    lasts_s: float = 0  # beyond the few minutes that any may take. Such a scenario is played only by name
 
     def machine(self, slot: int) -> int:
         machines = [machine for machine, count in enumerate(self.machines) for _ in range(count)]
@@ -126,6 +128,13 @@ class Expectation(Struct):
     time: float
 
 
+class Gauge(Struct):
+    slot: int
+    time: float
+    resident_bytes: int
+    disk_bytes: int
+
+
 class Record(Struct):
     scenario: str
     setup: Setup
@@ -138,6 +147,7 @@ class Record(Struct):
     commands: list[Command] = []
     faults: list[Fault] = []
     expectations: list[Expectation] = []
+    gauges: list[Gauge] = []
     exported: list[tuple[str, float]] = []  # id and fitness, in the order of archive.csv
 
     @property
