@@ -4,7 +4,10 @@ One file for each decision: the problem, what was tried, with numbers, and what 
 day; the current ones are in [docs/performance.md](../docs/performance.md). The code, the checks and these notes are the work of
 language models.
 
-The baseline for later measurements is the tag `v0.1.0`, commit `02d99af52d52e2fa15c17c5ef313cf9be47280fa`: the first that ran the
+Many entries name commits that this history lacks. Those were builds between `ec17ae2` and `3d17761`, and were squashed into the latter, so their
+figures and seeds cannot be repeated on the same code.
+
+The baseline for later measurements, called `v0.1.0`, is commit `02d99af52d52e2fa15c17c5ef313cf9be47280fa`: the first that ran the
 pitch search through crashes and passed every check. `evoring bench` prints its goodput.
 
 | Subject | Entry | Decision |
