@@ -8,6 +8,6 @@
 
 **Fix.** A set is a mask for each block of 1,024 ids that has members. The database's thread waits for the log, and the loop for nothing.
 
-**Test.** `tests/peer/test_peer_sets.py`, `test_a_peer_forgets_the_members_that_have_gone` and `test_milestones_on_a_stalled_disk_hold_up_neither_the_caller_nor_for_long_the_database`.
+**Test.** `tests/peer/test_peer_sets.py`, `test_a_peer_forgets_the_members_that_have_gone` and `test_milestones_on_a_stalled_disk_hold_up_neither_the_caller_nor_for_long_the_database`. In turn, they fail with one mask for all ids, with former members' rows of progress kept, and with a caller that waits for each milestone.
 
 More is in [The next members as one function](../next-config.md#sets-of-peers) and [A bug stops the peer](../crash-on-a-bug.md).

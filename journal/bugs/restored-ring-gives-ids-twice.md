@@ -8,6 +8,6 @@
 
 **Fix.** A twin must have the same grant, and a peer whose id has gone to another applies again. No config exists before the founding. Restored files are now told from the original; a snapshot of a whole disk cannot be, and shows its old state until a later member reaches it.
 
-**Test.** `test_no_peer_exits_when_restored_founders_take_a_newcomer_and_the_later_members_return`, `test_restored_founders_wait_for_the_members_that_joined_later` and `test_empty_peers_of_the_roster_neither_answer_nor_begin_again`.
+**Test.** `test_no_peer_exits_when_restored_founders_take_a_newcomer_and_the_later_members_return`, `test_restored_founders_wait_for_the_members_that_joined_later` and `test_empty_peers_of_the_roster_neither_answer_nor_begin_again`. In turn, they fail when grants are not compared (with snapshots), when restored files pass for the original, and when empty peers take the roster for their config.
 
 More is in [Recovering a ring that has lost its majority](../recover.md#becoming-one-ring-again) and [Telling a lost disk from a good one](../lost-disks.md).
