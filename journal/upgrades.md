@@ -24,3 +24,47 @@ covered `--dir` alone. A challenge by HMAC would have been a second protocol, wh
 TLS on that port, so the client's choice was deleted. The price is a handshake for each connection, and X.509 code in any peer that is asked.
 
 A browser cannot be given the run's authority, so the dashboard does use a challenge. It guards only the viewing key, against accident.
+
+## Each upgrade step has a test
+
+The rows are those of [the changelog](../CHANGELOG.md#upgrade-steps). A name is the beginning of a test's, after `test_`. Those without a file are in `tests/ring/test_upgrade_steps*.py`.
+
+| Step | Test | Begins with a release's files |
+|---|---|---|
+| `deploy/`, and status 3 | `ring/test_notice.py`: `a_launcher_leaves_on_notice`, `the_graces_fit_the_files` | |
+| Room for the history; `noisy`; `islands.founders` | `a_seeded_run_goes_on`, `an_edit_of_the_run_file` | Yes |
+| The extra `pitch` | `pitch/test_extra.py`; `ring/test_install.py` reads it in the wheel, but installs no library | |
+| Edited stop rules | `an_edit_of_the_stop_rules` | Yes |
+| `start`: its folder; `--anew` | `start_needs_a_folder`; `ring/test_advice.py`: `a_run_whose_disks_are_all_gone` | |
+| `POST /v1/start` | `a_start_by_http` | |
+| `stop-rules`, `retire`, `history`, `failures` and `plot` before the start | `before_the_start` | Yes |
+| `--confirm`, in three forms | `rules_that_end_the_run_at_once` | |
+| Exit at once | `a_peer_exits_without_waiting` | |
+| Fork of an earlier release | `a_fork_of_a_release` | Yes |
+| Fork without a folder; into less room | `ring/test_old_folders.py`: `a_fork_without_an_old_folder`; `peer/test_imports.py`: `an_old_archive_that_does_not_fit` (simulated) | |
+| Restore most folders | `ring/test_restores.py`: `a_restored_ring_refuses_reads` | |
+| Move a live peer | `a_peer_is_moved` | |
+| Retired peers, and `EVORING_PEER` | `a_retired_peer_is_no_member` | |
+| Ids from `top`; events and `floor` | `ids_that_are_archived_or_submitted` | |
+| `--events`; a `k` over 10,000 | `events_are_read_outside` | |
+| `ca_file` | `ring/test_clusters.py`: `prometheus_follows_a_peer` | |
+| Rows of `history` that are checks | `ring/test_checks_in_history.py` | |
+| `history --partial` | `ring/test_advice.py`: `a_ring_that_has_lost_its_majority` | |
+| A pitch search's cost | `a_pitch_search_with_the_old_cost`, `a_pitch_search_stops_by_its_duration` | |
+| `predict` | `results/test_export.py`: `predict_uses_the_average`, `predict_takes_a_candidates_folder` | |
+| Misread logs | `a_run_on_a_log_that_was_misread` | Yes |
+| The folder of a `minimize` | `a_search_that_set_how_it_runs` | Yes |
+| Tuples; `log` | `optimize/test_minimize.py`: `values_keep_their_types`; `optimize/test_space.py`: `a_wrong_space_is_refused` | |
+| A noisy `best` | `optimize/test_whole_answers.py`: `a_noisy_winner_that_was_not_the_luckiest` | |
+| `continue` many times | `a_run_that_is_refused_for_room`, in `ring/test_upgrade_of_a_full_archive.py` | Yes |
+| A tunnel | `a_client_file_reaches_a_peer` | |
+| An integer fitness | `an_integer_fitness_that_would_be_rounded_is_returned` | |
+| A trained flight | `a_fork_that_names_a_trained_flight` | |
+| A save that is not confirmed | `a_run_that_could_not_confirm`, which runs `run` again; `ring/test_unsaved.py` has the failures of `launch` and `minimize` | |
+| A stall rule | `a_stall_rule_waits` | |
+| `archive.disk_mb` below 0.001 | `a_run_with_too_small_a_budget`, `settings_that_a_release_took` | Yes |
+| A watch through an outage | `a_watch_outlasts_a_long_outage`, with a fast clock | |
+| Seeds of `simulate` | `a_seed_of_simulate` | Yes |
+
+Writing them showed one step that did not work. "Raise it" did not say that the folder's own run file must be edited too, and a value that `configure` had stored
+[crashed the peers](bugs/stored-setting-beyond-new-bounds-crashes-the-upgrade.md).

@@ -11,9 +11,11 @@ from evoring.model.record import Record, seal
 
 RUN_FORMAT = 3
 SLOW_REFERENCE_S = 10.0  # `init` waits no longer for an evaluation, and nor does a machine with the run's hashes
+LEAST_DISK_MB = 0.001
+MOST_WHOLE = 2**63 - 1  # as far as TOML's integers go
 
 Count = Annotated[int, Meta(ge=1, le=2**53)]
-Whole = Annotated[int, Meta(ge=0, le=2**63 - 1)]  # as far as TOML's integers go
+Whole = Annotated[int, Meta(ge=0, le=MOST_WHOLE)]
 Seconds = Annotated[float, Meta(gt=0, le=1e12)]
 
 
@@ -82,7 +84,8 @@ class IslandSettings(Section, frozen=True):
 class ArchiveSettings(Section, frozen=True):
     copies: Annotated[int, Meta(ge=1, le=9)] = 3
     size: Count = 1000
-    disk_mb: Annotated[float, Meta(ge=0.001, le=1e9)] = 200.0  # a peer's share; spare copies may take as much again
+    # A peer's share; spare copies may take as much again.
+    disk_mb: Annotated[float, Meta(ge=LEAST_DISK_MB, le=1e9)] = 200.0
 
 
 class HistorySettings(Section, frozen=True):
@@ -179,9 +182,15 @@ CONFIGURABLE = (
 
 
 def configured(run: Run, settings: dict[str, Any]) -> Run:
-    """With settings replaced, each by its dotted name. Raises msgspec.ValidationError."""
+    """With settings replaced, each by its dotted name. Raises msgspec.ValidationError.
+
+    Format 2 may hold values beyond today's bounds, which count as the nearest valid ones.
+    """
     fields = msgspec.to_builtins(run)
     for name, value in settings.items():
         section, key = name.split(".")
         fields[section][key] = value
+    fields["archive"]["disk_mb"] = max(fields["archive"]["disk_mb"], LEAST_DISK_MB)
+    for key in ("draw_every", "lookahead"):
+        fields["islands"][key] = min(fields["islands"][key], MOST_WHOLE)
     return msgspec.convert(fields, Run)
