@@ -1,4 +1,4 @@
-"""An installed evoring, away from its checkout, runs the main job and serves its dashboard."""
+"""An installed evoring, away from its checkout, runs the main job, serves its dashboard and simulates."""
 
 import re
 import subprocess
@@ -22,6 +22,7 @@ def pip(*arguments):
 
 @pytest.mark.parametrize("source", ["wheel", "git"])
 def test_an_install_runs_the_pitch_search_outside_the_checkout(tmp_path, monkeypatch, source):
+    """The source "git" has pip build its wheel from a fresh clone, which lacks whatever was never committed."""
     if source == "wheel":
         pip("wheel", "--no-deps", "--wheel-dir", tmp_path, CHECKOUT)
         (package,) = tmp_path.glob("*.whl")
@@ -40,6 +41,16 @@ def test_an_install_runs_the_pitch_search_outside_the_checkout(tmp_path, monkeyp
     found = subprocess.check_output([venv / "bin/python", "-c", "import evoring; print(evoring.__file__)"], text=True)
     assert Path(found.strip()).is_relative_to(installed)
 
+    if source == "git":
+        listing = ["git", "ls-tree", "-r", "--name-only", "HEAD:src"]
+        committed = subprocess.check_output(listing, cwd=CHECKOUT, text=True).splitlines()
+        assert committed and [name for name in committed if not (installed / name).is_file()] == []
+    (metadata,) = installed.glob("evoring-*.dist-info/METADATA")
+    for library in ("matplotlib", "onnx", "polars"):
+        assert re.search(rf"^Requires-Dist: {library}\b.*extra == .pitch.$", metadata.read_text(), re.MULTILINE)
+    for scenarios in (["calm", "--peers", "3"], ["--random", "1", "--seed", "1", "--peers", "2"]):
+        subprocess.run([venv / "bin/evoring", "simulate", *scenarios], check=True)
+
     Path("search.toml").write_text(
         "[problem.options]\nflights = 3\n[islands]\npopulation = 2\n[stop]\nevaluations = 20"
     )
@@ -52,8 +63,8 @@ def test_an_install_runs_the_pitch_search_outside_the_checkout(tmp_path, monkeyp
         browser = urllib.request.build_opener(*handlers)
         page = browser.open(link).read().decode()
         assert "<title>" in page
-        for asset in re.findall(r'(?:src|href)="/?([\w/.-]+\.(?:js|css))"', page):
-            assert browser.open(f"{link.partition('?')[0]}{asset}").read()
+        folder = installed / "evoring/web/dashboard"
+        assert all(path.read_text() in page for path in [folder / "style.css", *folder.glob("*.js")])
     finally:
         launcher.kill()
         launcher.kill_peers()
