@@ -11,7 +11,7 @@ from pathlib import Path
 
 import msgspec
 
-from blackbox.checks import judge
+from blackbox.checks import growth, judge
 from blackbox.record import Record
 from blackbox.scenarios import SCENARIOS
 
@@ -56,6 +56,8 @@ def report(name: str, folder: Path) -> bool:
     counts = " ".join(f"{promise}:{verdict.checked}" for promise, verdict in verdicts.items() if verdict.checked)
     outcome = f"BREACHED {', '.join(breached)}" if breached else "kept"
     lines = [f"{name}: {outcome}  ({record.end - record.start:.0f} s at load {record.load:.1f}; checked {counts})"]
+    for what, sizes, _ in growth.series(record, 8):
+        lines.append(f"    {what} by eighths, MB: {' '.join(f'{each:.1f}' for each in sizes)}")
     for promise in breached:
         breaches = verdicts[promise].breaches
         lines += [f"    {promise}: {breach}" for breach in breaches[:SHOWN]]
@@ -66,27 +68,30 @@ def report(name: str, folder: Path) -> bool:
 
 def main() -> int:
     parser = argparse.ArgumentParser(prog="python -m blackbox", description=__doc__)
-    parser.add_argument("names", nargs="*", metavar="SCENARIO", help=f"by default all: {', '.join(SCENARIOS)}")
+    parser.add_argument(
+        "names", nargs="*", metavar="SCENARIO", help=f"by default all that are short: {', '.join(SCENARIOS)}"
+    )
     parser.add_argument("--evoring", default=str(Path(sys.executable).with_name("evoring")), help="the command to test")
     parser.add_argument("--out", type=Path, help="a new folder for the records and logs")
     parser.add_argument("--jobs", type=int, default=len(os.sched_getaffinity(0)), help="scenarios at once")
     parser.add_argument("--recheck", action="store_true", help="only check the records that are in --out")
     options = parser.parse_args()
+    if options.recheck:
+        names = options.names or sorted(each.parent.name for each in (options.out or Path()).glob("*/harness.log"))
+        if not options.out or not names:
+            parser.error("--recheck needs an --out that holds records")
+        return int(sum(not report(name, options.out / name) for name in names) > 0)
     if unknown := set(options.names) - set(SCENARIOS):
         parser.error(f"no scenario is called {min(unknown)}")
     out = (options.out or Path(tempfile.mkdtemp(prefix="blackbox-"))).absolute()
-    names = options.names or [
-        name
-        for name, each in SCENARIOS.items()
-        if ((out / name).exists() if options.recheck else not each.setup.lasts_s)
-    ]
+    names = options.names or [name for name, each in SCENARIOS.items() if not each.setup.lasts_s]
     cores = sorted(os.sched_getaffinity(0))
     pinned = [name for name in names if SCENARIOS[name].setup.cores]
 
     def run(name: str) -> str:
         first = sum(SCENARIOS[other].setup.cores for other in pinned[: pinned.index(name)]) if name in pinned else 0
         own_cores = cores[first % len(cores) :] + cores[: first % len(cores)]
-        if not options.recheck and (why := play(name, os.path.abspath(options.evoring), out / name, own_cores)):
+        if why := play(name, os.path.abspath(options.evoring), out / name, own_cores):
             print(f"{name}: {why}", flush=True)
             return "skipped"
         if not report(name, out / name):

@@ -22,10 +22,13 @@ PATHS = {
     "peer": "/v1/peer",
     "islands": "/v1/peer/islands",
     "page": "/v1/candidates?{query}",
+    "part": "/v1/candidates?{query}",  # of a listing during the run
+    "lineages": "/v1/lineages?k={k}",
     "get": "/v1/candidates/{id}",
     "local": "/v1/candidates/{id}?local=true",
     "weights": "/v1/candidates/{id}/weights",
     "submit": "/v1/candidates",
+    "varying": "/v1/candidates",  # a submit whose fitness differs each time
 }
 
 
@@ -39,8 +42,10 @@ class Clients:
         self.is_audit = False
 
     async def call(self, kind: str, slot: int, timeout_s: float = TIMEOUT_S, **request: Any) -> Call:
+        """With `due`, the request is a wrong one, and must get one of those statuses."""
         url, start = f"http://{self.peers.http(slot)}{PATHS[kind].format(**request)}", time.time()
-        method, payload = ("POST", request) if kind == "submit" else ("GET", None)
+        sent = {key: value for key, value in request.items() if key != "due"}
+        method, payload = ("POST", sent) if kind in ("submit", "varying") else ("GET", None)
         status, is_audit = 0, self.is_audit
         body: Any = None
         try:

@@ -52,7 +52,10 @@ class Rising:
         return self.random(rng)
 
     def evaluate(self, structure: dict[str, Any], parents: Sequence[object]) -> Result:
-        name, fitness, start = structure["name"], float(structure["f"]), time.time()
+        name, start = structure["name"], time.time()
+        if structure.keys() == {"name"}:
+            raise ValueError(name)
+        fitness = structure["about"] + SystemRandom().random() if "about" in structure else float(structure["f"])
         path, is_check = os.environ.get("BLACKBOX_LOG"), "EVORING_CHECK" in os.environ
         fitness += float(os.environ.get("BLACKBOX_ERROR", 0))
         time.sleep(self.cost_s)

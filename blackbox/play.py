@@ -30,6 +30,7 @@ def search_file(setup: Setup, origin: float) -> str:
 [problem]
 factory = "fitness:Rising"
 direction = "{"maximize" if setup.sign > 0 else "minimize"}"
+{"noisy = true" * setup.noisy}
 [problem.options]
 origin = {origin}
 cost_s = {setup.cost_s}

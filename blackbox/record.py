@@ -8,6 +8,7 @@ from typing import Any, Literal
 from msgspec import Struct
 
 NEVER = 1e18
+FAILING = "submit-without-a-fitness"  # the name of a structure whose evaluation raises
 Disk = Literal["own", "empty", "old", "damaged"]
 FaultKind = Literal[
     "pause",
@@ -31,6 +32,7 @@ class Setup(Struct, frozen=True):
     weight_bytes: int = 2_000
     padding: int = 0  # random bytes in each structure, and so in the history
     ties: bool = False
+    noisy: bool = False
     sign: int = 1  # -1 minimizes
     rise_per_s: float = 0.1  # against noise of 1, so over half of the best hundred are older than P8's 5 s
     population: int = 20

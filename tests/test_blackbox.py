@@ -6,10 +6,10 @@ from pathlib import Path
 
 import msgspec
 
-from blackbox.checks import CHECKS, archive, best, ending, health, leaders, members, restarts
+from blackbox.checks import CHECKS, archive, best, ending, growth, health, leaders, members, requests, restarts
 from blackbox.checks.timeline import Timeline
 from blackbox.checks.verdict import Verdict
-from blackbox.record import Fault, Record
+from blackbox.record import Call, Evaluation, Fault, Gauge, Record
 
 DOCTORINGS = []
 
@@ -252,6 +252,77 @@ def an_eviction(record):
     status.update(epoch=status["epoch"] + 1, members=status["members"][1:])
 
 
+def add_call(record, kind, body, status=200, **request):
+    record.calls.append(Call(kind, 0, record.end, record.end, status, request, body))
+
+
+def listing(record):
+    return sorted(entry["id"] for page in record.answers("page") for entry in page.body["candidates"])
+
+
+@caught_by(requests.listings_are_whole)
+def a_listing_without_a_submit(record):
+    ids = [each for each in listing(record) if each != last(record, "submit").body["id"]]
+    add_call(record, "listing", [{"ids": ids, "unreachable": 0}])
+
+
+@caught_by(requests.listings_are_whole)
+def a_page_twice(record):
+    add_call(record, "listing", [{"ids": listing(record), "unreachable": 1}] * 2)
+
+
+@caught_by(requests.the_better_result_is_kept)
+def the_worse_result_kept(record):
+    submit = last(record, "submit").body
+    add_call(record, "varying", submit | {"fitness": submit["fitness"] + 1})
+
+
+@caught_by(requests.errors_are_explained)
+def an_internal_error(record):
+    add_call(record, "best", {"message": "a bug"}, 500)
+
+
+@caught_by(requests.errors_are_explained)
+def a_wrong_request_answered(record):
+    add_call(record, "top", last(record, "top").body, k=0, due=[400])
+
+
+@caught_by(requests.lineages_are_distinct)
+def a_lineage_twice(record):
+    add_call(record, "lineages", {"candidates": [last(record, "best").body | {"lineage": "one"}] * 2})
+
+
+@caught_by(requests.archived_submits_are_not_evaluated_again)
+def an_archived_submit_evaluated_again(record):
+    submit, now = record.answers("submit")[0], record.commanded("stop")[0].start
+    record.calls.append(msgspec.structs.replace(submit, start=now, end=now + 0.2))
+    record.launches[4].evaluations.append(Evaluation(submit.request["structure"]["name"], 0, now + 0.1, now + 0.2))
+
+
+@caught_by(ending.done_peers_begin_nothing)
+def work_after_done(record):
+    record.launches[4].evaluations[-1].end = record.launches[4].logged("done")[0]["time"] + 0.1
+
+
+@caught_by(growth.sizes_level_off)
+def a_leak(record):
+    record.gauges = [Gauge(4, record.launches[4].start + s, 10**6 * s, 10**6) for s in range(999)]
+
+
+@caught_by(growth.sizes_level_off)
+def a_disk_that_fills(record):
+    record.gauges = [Gauge(4, record.launches[4].start + s, 10**6, 10**6 * s) for s in range(999)]
+
+
+def recheck(folder):
+    command = [sys.executable, "-m", "blackbox", "--recheck", "--out", folder]
+    return subprocess.run(command, cwd=Path(__file__).parent.parent, capture_output=True, text=True)
+
+
+def test_a_folder_without_records_is_no_pass(tmp_path):
+    assert recheck(tmp_path).returncode == 2
+
+
 def test_real_peers_keep_the_promises_and_each_doctored_record_is_caught(tmp_path):
     command = [sys.executable, "-m", "blackbox", "short", "--out", tmp_path]
     played = subprocess.run(command, cwd=Path(__file__).parent.parent, capture_output=True, text=True)
@@ -264,3 +335,11 @@ def test_real_peers_keep_the_promises_and_each_doctored_record_is_caught(tmp_pat
         check(record, Timeline(record), verdict)
         missed += [doctor.__name__] * (not verdict.breaches)
     assert missed == []
+
+    kept = (tmp_path / "short").rename(tmp_path / "under-any-name") / "record.json"
+    assert recheck(tmp_path).returncode == 0
+    record = msgspec.json.decode(kept.read_bytes(), type=Record)
+    last(record, "top", audit=True).body["candidates"].pop(0)
+    kept.write_bytes(msgspec.json.encode(record))
+    judged = recheck(tmp_path)
+    assert judged.returncode == 1 and "P4" in judged.stdout.partition("(")[0]

@@ -71,7 +71,8 @@ def holders_could_sync(record: Record, timeline: Timeline, verdict: Verdict) -> 
     """A new structure's holders were in reach during its submit, on several machines, and no wrong newcomers."""
     first = {
         call.request["structure"]["name"]: call
-        for call in sorted((call for call in record.calls if call.kind == "submit"), key=lambda call: -call.start)
+        for call in sorted(record.calls, key=lambda call: -call.start)
+        if call.kind == "submit" and "due" not in call.request
     }
     for call in (call for call in first.values() if call.status == 200):
         cuts = [cut for cut in timeline.faults(call.start, call.start, "partition") if cut.end > call.end]

@@ -18,7 +18,7 @@ def score_read(call: Call, sign: int) -> float | None:
             return -math.inf
         case (
             ("best", 200, {"fitness": fitness})
-            | ("top", 200, {"candidates": [{"fitness": fitness}, *_]})
+            | ("top" | "lineages", 200, {"candidates": [{"fitness": fitness}, *_]})
             | ("status" | "overview", 200, {"best": {"fitness": fitness}})
         ):
             return sign * float(fitness)

@@ -43,6 +43,14 @@ def finish_follows_every_done(record: Record, timeline: Timeline, verdict: Verdi
             verdict.demand(not late or launch.disk != "own" or launch.peer in gone, evidence)
 
 
+def done_peers_begin_nothing(record: Record, timeline: Timeline, verdict: Verdict) -> None:
+    """Unless the run may have been given more to do."""
+    if not record.commanded("continue", "stop-rules", "recover"):
+        for launch, event in record.logged("done"):
+            late = [each.name for each in launch.evaluations if each.end > event["time"]]
+            verdict.demand(not late, f"slot {launch.slot} was done at {record.at(event['time'])}, and then made {late}")
+
+
 def finish_has_a_reason(record: Record, timeline: Timeline, verdict: Verdict) -> None:
     """Scenarios that set stop rules check those themselves."""
     has_rules = record.setup.stop or record.commanded("stop-rules")

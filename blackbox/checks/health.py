@@ -3,7 +3,7 @@
 from blackbox.checks.ending import phases
 from blackbox.checks.timeline import Timeline
 from blackbox.checks.verdict import Verdict
-from blackbox.record import NEVER, Record
+from blackbox.record import FAILING, NEVER, Record
 
 RECOVERY_S = 30
 SETTLED_S = 10
@@ -19,6 +19,7 @@ def peers_stay_up(record: Record, timeline: Timeline, verdict: Verdict) -> None:
             stays = launch.leaves_on_exit and launch.logged("not_left") and not launch.logged("left", "finished")
             verdict.demand(launch.exit_status == (3 if stays else 0), f"{exit_}, on SIGTERM")
         bugs = launch.logged("internal_error", *(() if launch.is_wrong else ("evaluation_failed", "fitness_differs")))
+        bugs = [each for each in bugs if FAILING not in each.get("error", "")]
         verdict.demand(not bugs, f"slot {launch.slot} logged {bugs[:1]}")
 
 
@@ -28,7 +29,8 @@ def calm_rings_are_normal(record: Record, timeline: Timeline, verdict: Verdict) 
     reads = [
         call
         for call in record.calls
-        if call.kind in ("best", "top", "get") and timeline.is_calm(call.start - settled_s, call.end)
+        if call.kind in ("best", "top", "get") and "due" not in call.request
+        if timeline.is_calm(call.start - settled_s, call.end)
     ]
     if refused := [call for call in reads if call.status not in (200, 404)]:
         first = f"{refused[0].kind} at slot {refused[0].slot} at {record.at(refused[0].start)}: {refused[0].body}"
