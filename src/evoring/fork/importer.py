@@ -110,8 +110,8 @@ class _Importer:
         self._tell_reach(self._taken())
 
     def _tell_reach(self, taken: PeerSet) -> None:
-        """A folder with copies to come stays taken, as it may be owed again."""
-        unread, with_copies = self._unread(), peerset.of(part.folder for part in self._copies())
+        """A folder with copies to come stays taken once it has been read, as it may be owed again."""
+        unread, with_copies = self._unread(), peerset.of(part.folder for part in self._copies()) & self._intake.read
         self._intake.set_reach(Reach(peerset.pack(unread), peerset.pack(unread & taken | with_copies)))
 
     def _parts(self, done: bool) -> list[Part]:
