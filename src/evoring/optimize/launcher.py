@@ -9,6 +9,7 @@ import re
 import signal
 import sys
 import threading
+import time
 from collections.abc import Callable, Iterator
 from contextlib import contextmanager, suppress
 from pathlib import Path
@@ -38,6 +39,7 @@ from evoring.results.finished import FinishedRing
 from evoring.results.reevaluate import evaluators, reevaluate
 
 LOOK_S = 0.1
+COMPARE_S = 5.0
 CAUSES_SHOWN = 10
 EVALUATIONS_PER_REPEAT = 10
 LEAST_REPEATS = 8
@@ -119,6 +121,7 @@ def _open_and_search(request: Request) -> None:
                 giving.give(folder, run, request, _note)
                 _search(folder, run, request)
                 _reevaluate(folder, run, request)
+                _refuse_other_data(folder, request)
             return
 
 
@@ -139,7 +142,7 @@ def _search(folder: RingFolder, run: Run, request: Request) -> None:
         ring = LocalRing(folder, run, supervisor, _note)
         while True:
             try:
-                ring.follow(stop, _Follower().show, _ignore)
+                ring.follow(stop, _Follower(folder, request).show, _ignore)
                 return
             except NoRoom:
                 _double_the_room(ring, run)
@@ -247,11 +250,22 @@ def _ignore(_text: str) -> None:
     pass
 
 
+def _refuse_other_data(folder: RingFolder, request: Request) -> None:
+    """Peers see a change of data by a score that does not repeat, and no noisy one does."""
+    if request.search.problem.noisy and (changed := sameness.changed_inputs(folder, request, code_too=False)):
+        raise EvoringError(f"{changed} during the search, so its scores are of two functions{_VERSION_ADVICE}")
+
+
 class _Follower:
-    def __init__(self) -> None:
+    def __init__(self, folder: RingFolder, request: Request) -> None:
+        self._folder, self._request = folder, request
         self._linked = False
+        self._compared_at = time.monotonic()
 
     def show(self, client: Client, status: Status) -> None:
+        if time.monotonic() > self._compared_at + COMPARE_S:
+            _refuse_other_data(self._folder, self._request)
+            self._compared_at = time.monotonic()
         if not self._linked:
             self._linked = True
             _note(f"dashboard at {dashboard_link(client.run, client.address)}")
