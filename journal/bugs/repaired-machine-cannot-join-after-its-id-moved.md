@@ -8,7 +8,10 @@
 
 **Fix** A machine and folder have 16 seats. An applicant takes the one whose member was last seen on its own machine, or else the first free one. So it joins as a new peer, and finds that new id after the next wipe.
 
-**Test** `tests/peer/test_moved_ids.py`.
+At first an id that had never been heard from counted as moved too, since a standing order gives it a row with no machine. A newcomer that died before it learned its id then got a second one, and the first held up the finish.
+The simulator found that, in seed 92000019 on `7952ad1`. Such an id has not moved.
+
+**Test** `tests/peer/test_moved_ids.py`, `tests/peer/test_unused_grants.py`.
 
 **Cost** If the replacement has died too, the first machine does not get the id back by itself. An id that has moved to another folder of the same machine still keeps the first folder out.
 

@@ -138,7 +138,8 @@ class Joining:
     def _seated(self) -> Applicant:
         """At the seat whose member was last on this machine, or else at a free one."""
         me, by_seat = self._me, self._ctx.config.by_seat
-        moved = {row.peer for row in self._rows or self._ctx.members.table() if row.host != me.host}
+        rows = self._rows or self._ctx.members.table()
+        moved = {row.peer for row in rows if row.host not in ("", me.host)}  # one that was never heard from has none
         seats = range(me.seat, me.seat + SEATS)
         own = (seat for seat in seats if seat in by_seat and by_seat[seat].id not in moved)
         free = (seat for seat in seats if seat not in by_seat)
