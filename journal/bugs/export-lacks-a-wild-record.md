@@ -11,3 +11,5 @@
 **Test.** `tests/optimize/test_held_export.py`.
 
 **Cost.** None.
+
+The first fix took every spool that was in doubt. A model that tested it had a machine go wrong, die during its check and be retired: its false record then headed the export of the finished run. Only members that are not done count now.

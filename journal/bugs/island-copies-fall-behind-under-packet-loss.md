@@ -25,3 +25,6 @@ The state's age in seconds, on real processes with slept evaluations and a busy 
 **Cost.** Two kinds of envelope. On a good link, one system call for each large payload. A payload that was under way at a stall may arrive twice, which the protocols allow. Evaluations that nobody heard of before the crash still cannot be counted.
 
 **Tried and failed.** Taking one timeout, or a dial of 0.9 s by the process's own clock, for a stall set parcels off on a busy machine with no injected loss. Pausing the evaluations until a holder has caught up was rejected: the copy would be as old, and the peer idle for as long as the loss lasts.
+
+At first an address went back to TCP only when no parcel was waiting. A model that tested the fix cut a link with a round trip of 100 ms for 8 s. A burst for each round trip was less than its load, so it stayed on parcels for good,
+and `top` was 8 to 50 s behind. The waiting payloads now go back too (`test_it_goes_back_to_tcp_though_payloads_are_always_waiting`).

@@ -1,5 +1,6 @@
 """Large payloads get through where TCP stalls and datagrams are lost."""
 
+import asyncio
 import contextlib
 import os
 import random
@@ -124,3 +125,20 @@ async def test_the_parcel_of_a_sender_that_has_gone_is_forgotten():
             await until(lambda: other.parcels._arriving_bytes)
         await until(lambda: other.parcels.sweep() or not other.parcels._arriving_bytes)
         assert not other.got
+
+
+@on_uvloop
+async def test_it_goes_back_to_tcp_though_payloads_are_always_waiting():
+    async with node() as one, node() as other:
+        one.parcels.take_over(other.address)
+        payloads = [os.urandom(100_000) for _ in range(60)]
+        for payload in payloads[:-1]:
+            one.send(other.address, payload)
+        route, sent = one.parcels.routes[other.address], lose(one, 0, random.Random(0))
+        while route.clean_pieces < parcels.CLEAN_PIECES or not one._dialer.links[other.address].is_connected:
+            await asyncio.sleep(0)
+        before = len(sent)
+        assert len(route.queue) > 2
+        one.send(other.address, payloads[-1])
+        await until(lambda: len(other.got) == len(payloads) and not one.parcels.queued_bytes)
+        assert set(other.got) == set(payloads) and sum(sent[before:]) < 150_000

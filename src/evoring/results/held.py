@@ -9,11 +9,13 @@ from evoring.host.evaluator.check import Passes, Standing
 from evoring.host.evaluator.memory import recall
 from evoring.host.evaluator.protocol import Scored
 from evoring.host.evaluator.spool import Spool
-from evoring.host.folder import DATABASE, SPOOL
+from evoring.host.folder import DATABASE, SPOOL, id_in
 from evoring.model.record import Record
 from evoring.model.search import Run
+from evoring.peer.membership.config import Config
+from evoring.peer.quorum.run_state import RunState
 from evoring.peer.storage import archive
-from evoring.results.collect import Collected, saved_records, untouched
+from evoring.results.collect import Collected, agreed_on, saved_records, untouched
 
 
 def held_records(folders: Sequence[Path]) -> Iterator[Record]:
@@ -28,7 +30,7 @@ def held_records(folders: Sequence[Path]) -> Iterator[Record]:
 def with_held_records(collected: Collected, run: Run, folders: Sequence[Path]) -> Collected:
     """They come first, and no rank is exact until they are confirmed."""
     listed = {each.id for each in collected.candidates}
-    held = [each.candidate() for each in held_records(folders) if each.id.hex() not in listed]
+    held = [each.candidate() for each in held_records(_awaited(run, folders)) if each.id.hex() not in listed]
     if not held:
         return collected
     return collected._replace(
@@ -37,6 +39,14 @@ def with_held_records(collected: Collected, run: Run, folders: Sequence[Path]) -
         exact_to=0,
         with_weights=collected.with_weights + len(held),
     )
+
+
+def _awaited(run: Run, folders: Sequence[Path]) -> list[Path]:
+    """A peer that is done has confirmed all that it had. What a retired one was checking, the ring has given up."""
+    states = [agreed_on(run, folder / DATABASE) for folder in folders]
+    run_state, config = max(states, key=lambda each: each[0].agreement.version, default=(RunState(), None))
+    awaited = run_state.awaited(config or Config.of_roster(run.peers))
+    return [folder for folder in folders if (id := id_in(folder)) is not None and id in awaited]
 
 
 def weights_of(folders: Sequence[Path], results: Iterable[tuple[str, float]]) -> Iterator[bytes]:

@@ -4,8 +4,8 @@ TCP takes every loss for congestion, so where a fifth of the packets are lost it
 such a payload in pieces. Its sender sends a burst of them and asks which are lacking, and the answer names the next
 burst. Only the question is repeated on a timer, so a slow link is never sent a piece twice, nor more than one burst.
 
-An address goes back to TCP once that is connected and pieces are no longer lost. Deadlines are counted in tries and
-sweeps, as in `streams`.
+An address goes back to TCP once that is connected and pieces are no longer lost, however many payloads wait: a burst
+for each round trip may be less than its load. Deadlines are counted in tries and sweeps, as in `streams`.
 """
 
 import asyncio
@@ -81,9 +81,12 @@ class Parcels:
         for payload in payloads:
             self.send(address, payload)
 
-    def give_back_if_clean(self, address: str) -> None:
-        if (route := self.routes.get(address)) and not route.queue and route.clean_pieces >= CLEAN_PIECES:
-            route.drop()
+    def is_needed_for(self, address: str, has_tcp: bool) -> bool:
+        return address in self.routes and not (has_tcp and self.routes[address].clean_pieces >= CLEAN_PIECES)
+
+    def give_back(self, address: str) -> list[bytes]:
+        """The payloads that have not begun. One that has goes on, since TCP may stall again before it is through."""
+        return self.routes[address].give_back() if address in self.routes else []
 
     def send(self, address: str, payload: bytes) -> None:
         route = self.routes[address]
@@ -198,6 +201,13 @@ class _Route:
             self._end()
             if self.queue:
                 self._begin()
+
+    def give_back(self) -> list[bytes]:
+        waiting = [self.queue.pop() for _ in range(len(self.queue) - 1)][::-1]
+        self._count_bytes(-sum(map(len, waiting)))
+        if not self.queue:
+            self.drop()
+        return waiting
 
     def drop(self) -> None:
         while self.queue:

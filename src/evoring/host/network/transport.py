@@ -98,12 +98,11 @@ class SocketNetwork(asyncio.DatagramProtocol):
 
     def _send_large(self, address: str, payload: bytes, target: Target) -> None:
         link = self._dialer.link_to(address, target)
-        if link.is_connected:
-            self.parcels.give_back_if_clean(address)
-        if address in self.parcels.routes:
+        if self.parcels.is_needed_for(address, has_tcp=link.is_connected):
             self.parcels.send(address, payload)
         else:
-            self._dialer.send(link, payload)
+            for each in (*self.parcels.give_back(address), payload):
+                self._dialer.send(link, each)
 
     def _send_small(self, address: str, payload: bytes, copies: int, kind: Kind = Kind.PARCEL) -> None:
         """The receiver opens one of the copies, and takes the others for replays."""
