@@ -175,3 +175,16 @@ def test_an_old_segment_that_outlives_a_later_one_is_no_sign_of_a_crash(tmp_path
     history = History(stores, {0: count}, count.evaluations)
     rows = list(history)
     assert rows[0].number == 1 and history.notes == [f"{20_100 - len(rows):,} rows were rotated away: peer 0"]
+
+
+@pytest.mark.parametrize("lost", [0, 3])
+def test_two_lines_of_a_former_member_are_both_set_against_its_credit(tmp_path, lost):
+    def story(start):
+        backup = start(1).make(10)
+        adopted, restored = start(2, backup), start(3, backup)
+        adopted.make(20)
+        restored.make(8 - lost)
+        restored.make(lost, has_rows=False)
+        return Count(10 + 20 + 8)
+
+    assert missing(tmp_path, story, is_member=False) == lost

@@ -88,13 +88,27 @@ class Coverage:
 
     def last_count(self) -> Count:
         """Of a former member: the highest of any session that nothing descends from."""
+        return max(self._last_counts(), default=Count(0))
+
+    def covered_beside(self, count: Count) -> int:
+        """A former member is credited with its other lines of sessions too, unless a start has reported them lost."""
+        undone = {session for of_one in self._descents.values() for each in of_one for session in each.undone}
+        counted, covered = self._by_session(count), 0
+        for other in sorted(each for each in self._last_counts() if each.session not in undone):
+            for session, made in self._by_session(other).items():
+                places, before = self._places.get(session, []), counted.get(session, 0)
+                counted[session] = max(before, made)
+                covered += _covered(places, counted[session]) - _covered(places, before)
+        return covered
+
+    def _last_counts(self) -> list[Count]:
         descents = [each for of_one in self._descents.values() for each in of_one]
         counts = [each.count for each in descents]
         for session, numbers in self._numbers.items():
             made = max((last for _, last in self._places.get(session, ())), default=0)
             counts.append(Count(max(last for _, last in numbers), session, made))
         ancestors = {session for each in descents for session in each.earlier}
-        return max((each for each in counts if each.session not in ancestors), default=Count(0))
+        return [each for each in counts if each.session not in ancestors]
 
     def _by_session(self, count: Count) -> dict[int, int]:
         """Where a descent no longer lists the earliest sessions, those of its ancestors do."""

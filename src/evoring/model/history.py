@@ -132,7 +132,7 @@ class History:
                 self.notes.append(f"{rows:,} rows {reason}: {_some([f'peer {p}' for p in by_peer if by_peer[p]])}")
         former = [(each, each.last_count()) for peer, each in coverage.items() if peer not in self._counts]
         credited = self._total - sum(each.evaluations for each in self._counts.values())
-        rows = max(0, credited - sum(each.covered(count) for each, count in former))
+        rows = max(0, credited - sum(each.covered(count) + each.covered_beside(count) for each, count in former))
         if rows := rows + sum(each.undone_without_rows(count) for each, count in former):
             self.missing += rows
             self.notes.append(f"{rows:,} rows are of peers that have left the ring or were retired")

@@ -263,7 +263,9 @@ class PeerApi:
         return result
 
     async def status(self, read_best: bool = True, of_a_member: bool = False) -> views.Status:
-        """An applicant tells what it knows, which is not the ring's counts. With `of_a_member` it refuses."""
+        """An applicant tells what it knows, which is not the ring's counts. With `of_a_member` it refuses, as it does
+        after the finish, when its counts would pass for the last."""
+        of_a_member |= self.node.ctx.is_applicant and self.node.register.finished
         best = await within(STATUS_BEST_S, _caught(self.best())) if read_best else None
         await within(FINAL_COUNTS_S, self.node.last_counts.gather())
         ranked = views.Ranked(best.id, best.fitness) if isinstance(best, views.Best) else None
