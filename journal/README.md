@@ -20,6 +20,7 @@ pitch search through crashes and passed every check. `evoring bench` prints its 
 | | [Three wrong answers](wrong-answers.md) | Lives are not ranked; every peer is heard twice; what no protocol can tell |
 | | [Bad disks](bad-disks.md) | A failed read raises; evaluate only while some disk saves |
 | | [Lost disks](lost-disks.md) | A mark tells a copy from the original; with most disks lost, reads wait for `recover` |
+| | [What cannot be known](what-cannot-be-known.md) | Where a cautious answer is the true one |
 | | [Every limit, judged](limits.md) | Gone, unavoidable, or never promised |
 | | [What `resumed` rests on](witness.md) | A count of evaluations beside the database |
 | | [The leaderboard](leaderboard.md) | Two classes in one store |

@@ -5,11 +5,15 @@ One file for each bug, worst kind first. [An earlier list](../bugs.md) has those
 ## Lost data and leaked secrets
 
 - [Machines that were added to a ring without a majority took no copies](added-machines-take-no-copies.md)
+- [An applicant gave way to a twin whose disk was full](applicant-gives-way-to-a-twin-on-a-full-disk.md)
 - [The best fell under "healthy" after most disks were wiped](best-falls-after-wiped-majority.md)
 - [The best fell when most disks had lost their write-ahead logs](best-falls-when-most-logs-are-lost.md)
+- [A timeout that `configure` had changed kept the check from passing](changed-timeout-keeps-the-check-from-passing.md)
 - [Checkpoints that were trained on wrong data were resumed](checkpoints-of-wrong-data-are-resumed.md)
 - [After Ctrl-C, load lacked a wildly good result](ctrl-c-leaves-out-the-best.md)
+- [A copy of islands that was damaged on its holder's disk was never mended](damaged-copy-of-islands-is-never-mended.md)
 - [One flipped bit in the write-ahead log passed for `resumed`](damaged-log-passes-for-resumed.md)
+- [An open dashboard sent its key to a process that relayed a live peer's proof](dashboard-key-goes-to-a-relay.md)
 - [One database of another run took a healthy ring over](database-of-another-run-takes-the-ring-over.md)
 - [A backup named `peer-0.20270106` became the live folder](dated-backup-becomes-the-live-folder.md)
 - [A database that was deleted under its peer still counted as a copy](deleted-database-goes-unnoticed.md)
@@ -20,25 +24,35 @@ One file for each bug, worst kind first. [An earlier list](../bugs.md) has those
 - [After a stop and a `continue`, a finite space ran out early](dropped-after-continue.md)
 - [An evaluator that was killed during notice failed for good, and lost its checkpoints](evaluator-ended-by-the-notice-loses-its-checkpoints.md)
 - [A power cut left a finished export as empty files](export-is-empty-after-a-power-cut.md)
+- [`export --dir` lacked a wild record that was being evaluated again at Ctrl-C](export-lacks-a-wild-record.md)
 - [Failed structures were never tried again after a drain or a kill](failed-structures-forgotten-by-drain.md)
 - [A failed sync undid later commits that were synced](failed-sync-undoes-later-commits.md)
 - [A run finished with a leader that was not archived](finish-before-a-leader-is-archived.md)
+- [After data was copied again with the same bytes, SIGTERM lost a finished training](finished-training-is-lost-after-data-is-staged-again.md)
 - [A founder had no copy of its islands for its first six seconds](first-copy-comes-late.md)
 - [A fork with the same settings drops acknowledged submits](fork-drops-acknowledged-submits.md)
 - [A fork drops a dead machine's islands, though the imported folders hold copies](fork-drops-islands-of-dead-machine.md)
 - [An old folder is left out if its claimant never joins, is given up or is replaced](fork-leaves-out-a-folder-claimed-by-a-peer-that-never-joined.md)
+- [A fork imported the abandoned folder of a replaced peer, and never the live one](fork-reads-the-abandoned-folder-of-a-replaced-peer.md)
 - [`imported` is logged after each folder, so following the docs deletes unread ones](fork-says-imported-too-early.md)
 - [A fork whose old folder is away for a moment imports nothing, and finishes](fork-skips-an-old-folder-that-is-away.md)
+- [A fork took stale islands from an old folder, and ignored the newer copies](fork-takes-stale-islands-from-a-disk-that-was-full.md)
 - [On a full disk, a problem that prints failed every evaluation](full-disk-fails-a-problem-that-prints.md)
 - [A full disk and then a crash passed for `resumed`](full-disk-then-crash-says-resumed.md)
+- [If `archive.size` was raised during a partition, the heal dropped the majority's leaders](heal-after-raising-archive-size-drops-the-leaders.md)
 - [Results that waited for a second evaluation were saved nowhere](held-results-are-not-saved.md)
 - [The history dropped half its rows on a healthy disk, and blamed the disk](history-drops-rows-on-healthy-disk.md)
 - [After its folder was emptied, a peer's history went into a deleted file](history-goes-on-into-a-deleted-file.md)
 - [One crash lost the history of peers that had left in good order](history-of-drained-peers-dies-with-one-heir.md)
+- [Under 20% packet loss the copies of a peer's islands fell behind without bound](island-copies-fall-behind-under-packet-loss.md)
+- [A killed worker, or a disk that stayed full, failed a good structure](killed-worker-or-full-disk-fails-a-structure.md)
 - [Peers left on the word of a copy that could not be read](last-heir-confirms-a-damaged-copy.md)
 - [A launcher exited 0 though its peers could not save](launcher-hides-unsaved-results.md)
 - [Peers that left a fork took the import of copies with them](leavers-take-the-import-of-copies-with-them.md)
+- [Machines that lost their disks one at a time lost old history, under "none is missing"](machines-replaced-one-at-a-time-lose-the-history.md)
+- [In a finished ring, peers with notice gave up leaving after 1.5 s, and exited 0](notice-in-a-finished-ring-exits-0-without-leaving.md)
 - [A peer read an old folder again after another had said that it may go](old-folder-read-again-after-imported.md)
+- [With one disk full, entries had all three copies on one machine](one-full-disk-puts-all-copies-on-one-machine.md)
 - [One history file that was cut short stopped all copying of the history](one-torn-history-file-stops-all-copying.md)
 - [A short outage fails, for good, the results that a fork is scoring again](outage-fails-results-that-a-fork-scores-again.md)
 - [Under 20% packet loss, holders that died 35 s apart lost an acknowledged entry](repair-too-slow-under-packet-loss.md)
@@ -50,6 +64,7 @@ One file for each bug, worst kind first. [An earlier list](../bugs.md) has those
 - [A resumed peer lacked a result that only unsaved migrants had outdone](result-dropped-for-unsaved-migrants.md)
 - [Good results were dropped when the function kept a file of its own](results-dropped-when-function-keeps-a-file.md)
 - [A peer said `resumed` without its last results](resumed-without-its-last-results.md)
+- [One second of a full disk deleted the checkpoints of the evaluations that it interrupted](short-full-disk-deletes-checkpoints.md)
 - [A short outage emptied the fork of a noisy problem](short-outage-empties-a-fork.md)
 - [A ring that had just grown denied an entry, or acknowledged one with two copies](small-ring-denies-or-undercopies-an-entry.md)
 - [Copying the same data again wiped the checkpoints](staging-the-same-data-wipes-checkpoints.md)
@@ -58,18 +73,27 @@ One file for each bug, worst kind first. [An earlier list](../bugs.md) has those
 - [Clients sent the API token to whatever had a dead peer's port](token-sent-to-dead-peers-port.md)
 - [A training script's own log wiped its checkpoints at every restart](training-scripts-log-wipes-its-checkpoints.md)
 - [A peer with many evaluators lost finished work on an intact disk](wide-peers-lose-finished-work.md)
+- [A wiped peer behind a poor link said `lost`, with all its holders up](wiped-peer-on-a-poor-link-says-lost.md)
 
 ## Wrong answers
 
+- [A newcomer said that the run had finished, with 0 evaluations](applicant-says-finished-with-no-evaluations.md)
 - [best.weights was empty after start_from, and for a noisy winner](best-has-no-weights.md)
+- [The check's evaluations were in the fitness function's log, but not in `history` or `top`](checks-are-missing-from-history-and-top.md)
 - [A command whose answer was lost took effect twice, and undid a later one](command-whose-answer-is-lost-is-applied-twice.md)
+- [A flight in other units, or at another rate, was in training and test at once](converted-copy-lands-in-test.md)
 - [Counts were wrong after a leave, a retirement or a `continue`](counts-wrong-after-leaves-and-continue.md)
 - [The dashboard's best got worse by rounding, and its chart went back](dashboard-best-worsens-by-rounding.md)
 - [A finished dashboard mixed runs, and called a continued run finished](dashboard-finished-page-mixes-runs.md)
 - [The dashboard showed a dead peer as up, and kept its live claims after the finish](dashboard-makes-stale-live-claims.md)
+- [The dashboard showed no best after `evoring run` had finished](dashboard-misses-the-final-best.md)
 - [Old data on the dashboard looked fresh](dashboard-old-data-looks-fresh.md)
+- [A data folder with one more file, or one fewer, passed the check](data-folder-with-other-files-passes.md)
+- [Data in /dev/shm or a hidden folder was never compared, and nor were two swapped files](data-in-some-places-is-never-compared.md)
+- [The hash was of the file as it is now, not of what the worker had loaded](data-replaced-during-the-load-passes.md)
 - [Data that arrived after a peer's start was never compared](data-that-arrives-late-is-never-compared.md)
 - [Data that was wrong for part of an evaluation passed the check](data-wrong-for-part-of-an-evaluation-passes.md)
+- [The disk of one stopped machine passed for the whole run](disks-of-one-stopped-machine-pass-for-the-run.md)
 - [After a mistaken `recover`, the losing side's dropped rules and settings acted on the reunited run](dropped-rule-of-the-losing-side-ends-the-reunited-run.md)
 - [Without a hub, every peer took the last evaluation of a budget](each-peer-takes-the-last-evaluation.md)
 - [Ctrl-C while the peers started said that results may be lost](early-ctrl-c-says-results-may-be-lost.md)
@@ -79,15 +103,21 @@ One file for each bug, worst kind first. [An earlier list](../bugs.md) has those
 - [An export from disks passed over a damaged best in silence](export-hides-a-damaged-best.md)
 - [`failures` said 1 where `status` said 55, after a new disk](failures-undercounted-after-new-disk.md)
 - [Healthy rings raised false alarms](false-alarms-on-healthy-rings.md)
+- [After a mistaken `recover`, the losing side's finish turned the running time back](finish-of-the-losing-side-turns-the-clock-back.md)
+- [Of founders that differed in a file that `init` had not seen, the first to read it was taken as right](first-founder-to-read-a-file-is-right.md)
 - [One restored disk showed an old best while the rest of the ring was up](first-machine-restored-shows-old-best.md)
 - [Restored founders showed an old best, denied an entry and finished the run](first-machines-restored-finish-the-run.md)
 - [Restored founders said `resumed`, and a moment later `recovered`](first-machines-restored-while-ring-runs.md)
+- [A fork kept old scores wherever it could not see a change](fork-keeps-old-scores-without-evidence.md)
+- [A fork mixed old and new scores, though a sample had scored differently](fork-mixes-scores-though-a-sample-differed.md)
 - [A fork of a fork brings back the first run's scores](fork-of-a-fork-revives-old-scores.md)
 - [A fork after adding a log was tested on flights that it had trained on](fork-tests-on-trained-flights.md)
 - [A client that a fork inherited returned another candidate's weights](forked-client-gets-another-candidates-weights.md)
+- [What a former member made on an old disk was not counted](former-members-work-on-an-old-disk-is-not-counted.md)
 - [`get` showed the worse of two results, beside the better one's weights](get-shows-the-worse-of-two-results.md)
 - [After a replaced peer's hand-over, `history` called rows lost that it had written](history-calls-handed-over-rows-lost.md)
 - [Through a peer that had not joined, `history` and `failures` gave an empty answer as whole](history-empty-through-unjoined-peer.md)
+- [`history` missed rows of a retired peer that it had written](history-says-rows-are-missing-that-it-wrote.md)
 - [A paused peer whose id had moved woke and called an old `top` exact](id-moved-from-a-paused-peer.md)
 - [An export built the problem with None for inf and nan](inf-option-becomes-none-in-export.md)
 - [Infeasible and pruned outcomes under changed data set off no check](infeasible-under-wrong-data-is-never-checked.md)
@@ -102,13 +132,16 @@ One file for each bug, worst kind first. [An earlier list](../bugs.md) has those
 - [`status` forgot a peer's losses when it left](losses-forgotten-when-a-peer-leaves.md)
 - [The hash left out modules in packages, and mapped data](machine-with-other-model-package-passes.md)
 - [The hash left out the training script, late imports and much data](machine-with-other-training-script-passes.md)
+- [A slow run did not test a member that returned in another environment, nor any newcomer above 10 minutes](member-of-a-slow-run-returns-unchecked.md)
 - [`minimize` searched another function than the caller's](minimize-searches-another-function.md)
+- [`minimize` gave the old answer after an edit that it reached by `getattr`](minimize-stale-after-an-edit-reached-by-name.md)
 - [`minimize` returned an old answer after a module or a data file was edited](minimize-stale-after-an-edit.md)
 - [minimize returned the old answer after a number in a library's closure changed](minimize-stale-after-closure-edit.md)
 - [Columns Q and q were told apart by position](names-differing-in-case-are-swapped.md)
 - [8 Hz passed for 10 Hz, and 0.125 s was exported as 0.12](nearby-rate-is-accepted.md)
 - [A newcomer shared out again what absent peers had spent of the budget](new-hub-forgets-what-absent-peers-made.md)
 - [-9999 was read as pitch](no-data-marker-is-a-value.md)
+- [A noisy `minimize` mixed scores from two versions of its data](noisy-minimize-mixes-two-versions-of-its-data.md)
 - [A peer with notice exited as a member, and did not say so](notice-during-a-rebuild.md)
 - [The documented ONNX recipe used other windows than predict](onnx-recipe-uses-other-windows.md)
 - [A Choice never tried an option whose object was named like an earlier option's](options-with-like-named-objects-never-tried.md)
@@ -119,10 +152,14 @@ One file for each bug, worst kind first. [An earlier list](../bugs.md) has those
 - [A peer that got nothing done was called healthy](peer-without-tcp-is-called-healthy.md)
 - [The row of a prediction was not the log's row](predict-row-numbers-shift.md)
 - [Queued submits made 355 evaluations on a budget of 200](queued-submits-overshoot-the-budget.md)
+- [Peers that stayed done after their limit was raised idled under "healthy"](raised-limit-per-peer-leaves-done-peers-idle.md)
+- [A program, database or mapped file that changed under a running peer set off no check](rebuilt-simulator-goes-unnoticed.md)
 - [`recover` said that about 0 acknowledged entries were lost when many were](recover-says-nothing-acknowledged-is-lost.md)
 - [reevaluate ranked a run's leaders by edited code](reevaluate-ranks-by-other-code.md)
 - [EvoringRingDown stayed silent after a continue](ring-down-alert-silent-after-continue.md)
 - [A rolling restart made the client call a harmless submit deadly](rolling-restart-calls-a-harmless-submit-deadly.md)
+- [Rows that had made room were said to be lost with a crash](rotated-history-is-blamed-on-a-crash.md)
+- [A training script that was named by a joined path was in no hash](script-named-by-a-joined-path-is-not-hashed.md)
 - [A run could be founded twice](second-start-begins-again.md)
 - [Seeds kept the rate of their old logs](seeded-network-keeps-old-rate.md)
 - [Columns that changed within a log were misread](sensor-removed-mid-log.md)
@@ -130,6 +167,7 @@ One file for each bug, worst kind first. [An earlier list](../bugs.md) has those
 - [An export did not see a loss near 1e-9 become 400 times worse](small-fitness-drift-not-warned.md)
 - [An endless space "ran out" before the first result](space-runs-out-before-the-first-result.md)
 - [Spaces changed the values that they were given](spaces-change-values.md)
+- [After a mistaken `recover`, the losing side's stall ended a reunited run that was improving](stall-of-the-losing-side-ends-an-improving-run.md)
 - [The stall rule ended an improving run when a partition healed](stall-rule-fires-at-the-heal.md)
 - [The stall rule ended an improving run while one peer of three was down](stall-rule-fires-with-one-of-three-down.md)
 - [A stall that had passed was reported as lost work](stall-that-has-passed-is-reported-as-lost-work.md)
@@ -145,11 +183,16 @@ One file for each bug, worst kind first. [An earlier list](../bugs.md) has those
 - [A command that timed out at a paused peer undid a later one](timed-out-command-undoes-later-one.md)
 - [After neighbours crashed, exact ranks lacked a leader that had all its copies](top-claims-exact-after-neighbours-crash.md)
 - [`top` called a list exact that lacked leaders](top-claims-exact-after-retire.md)
+- [A `top` just after the finish called no rank exact](top-just-after-the-finish-is-not-exact.md)
 - [minimize returned an old answer for a training function whose data had changed](training-search-stale-after-data-is-added.md)
+- [`evoring.trial()` in a kept helper process gave every structure the first one's checkpoints](trial-in-a-kept-process-pool-resumes-another-structure.md)
 - [A log's own row of units was ignored](units-row-is-ignored.md)
 - [A channel that was text in one log was blanked without a word](unreadable-channel-in-one-log-unmentioned.md)
 - [After an upgrade from 0.2.0, `top` called ranks exact at which that release had dropped results](upgraded-run-calls-ranks-exact-that-the-first-release-dropped.md)
+- [`status` never named a slow peer that had more evaluators](wide-slow-peer-is-never-named.md)
+- [A peer that had just woken took stop rules that ended the run, without `--confirm`](woken-peer-takes-rules-that-end-the-run.md)
 - [Machines with another fitness function confirmed each other](wrong-fitness-wave-verifies-itself.md)
+- [0 and -1 for no data were read as values](zero-for-no-data-is-a-value.md)
 
 ## Hangs, crashes and needless refusals
 
@@ -158,6 +201,7 @@ One file for each bug, worst kind first. [An earlier list](../bugs.md) has those
 - [A budget as large as a finite space hung the run](budget-equal-to-the-space-never-finishes.md)
 - [One `configure` with a 20-digit number killed a majority](configure-with-a-huge-number-kills-every-peer.md)
 - [`configure archive.disk_mb=1e-20` killed every peer, and again at each restart](configure-with-a-tiny-disk-budget-kills-the-ring-for-good.md)
+- [Results waited for their copies for seconds after an overload had ended](copies-wait-for-an-overload-that-is-over.md)
 - [A drain hangs after `stop` has cut an import short](drain-hangs-after-stop-cut-an-import-short.md)
 - [Editing an unrelated script stopped every peer of a noisy run](editing-an-unrelated-script-stops-a-noisy-run.md)
 - [An old database of length 0 blocked a fork](emptied-database-blocks-a-fork.md)
@@ -167,11 +211,15 @@ One file for each bug, worst kind first. [An earlier list](../bugs.md) has those
 - [The check of the fitness stopped good peers, and let wrong ones vote](fitness-check-stops-good-peers.md)
 - [Folders of 0.2.0 were refused, and edits of a run file were ignored](folders-of-the-first-release-are-refused.md)
 - [A fork's peers cannot restart once the old path is emptied or reused](fork-cannot-restart-once-the-old-folders-are-gone.md)
+- [A fork waited for ever for folders that nobody was reading](fork-waits-for-a-folder-that-nobody-reads.md)
+- [In a ring of three, a full disk kept another peer with notice from leaving](full-disk-keeps-a-peer-from-leaving.md)
 - [A database that its peer had written again counted as a copy](healed-folder-counts-as-a-copy-at-the-next-start.md)
 - [HTTP died in silence after one failed handshake](http-dies-in-silence-after-one-failed-handshake.md)
+- [A killed `export` left a process behind](killed-export-leaves-its-inspector.md)
 - [Eighteen large results made a nearly empty archive refuse every submit](large-best-results-refuse-small-submits.md)
 - [A large result had the time of one of 2 MB to arrive](large-result-has-too-little-time-to-arrive.md)
 - [A project folder that is mounted late keeps the peer down for good](late-mount-keeps-the-peer-down.md)
+- [A task that started late stayed for an hour after the finish, and kept the disks from being read](late-task-outstays-a-continued-run.md)
 - [The launcher quits, with its healthy peers, if its address is away at a restart](launcher-quits-when-its-address-is-away.md)
 - [A log of an earlier run kept a slow, noisy run from starting](log-of-an-earlier-run-keeps-a-noisy-run-from-starting.md)
 - [One lost datagram could use up a peer's notice](lost-reply-to-a-pull-of-tiny-entries.md)
@@ -179,7 +227,9 @@ One file for each bug, worst kind first. [An earlier list](../bugs.md) has those
 - [`minimize` failed on what works in a plain call](minimize-fails-where-a-plain-call-works.md)
 - [A structure that raised ENOSPC was made again for ever](minimize-hangs-on-a-disk-error-of-the-function.md)
 - [A search in which nothing was feasible never stalled](minimize-never-ends-when-all-infeasible.md)
+- [With only TCP cut, the smaller side had no token until the heal](no-token-where-only-tcp-is-cut.md)
 - [With notice, nobody could leave while one of three members that stay was down](nobody-can-leave-while-one-of-three-stayers-is-down.md)
+- [The fork of a noisy search tried failed results for ever, and was called healthy](noisy-fork-tries-failed-results-for-ever.md)
 - [One full disk in a ring of three blocked the finish](one-full-disk-of-three-never-finishes.md)
 - [One submit with a 128-bit `founder` made `export` crash](one-large-founder-blocks-export.md)
 - [One large result made a nearly empty archive refuse every submit](one-large-result-refuses-all-submits.md)
@@ -190,10 +240,15 @@ One file for each bug, worst kind first. [An earlier list](../bugs.md) has those
 - [A problem's own log locked every machine out of a slow, noisy run](own-log-file-locks-machines-out-of-a-noisy-run.md)
 - [A task that misses the finish never exits](peer-that-misses-the-finish-never-exits.md)
 - [Reads timed out on aged disks, and no rank was exact for minutes](reads-time-out-and-ranks-stay-inexact.md)
+- [A read timed out at a majority that was well, because its hubs were on poor links](reads-wait-out-hubs-on-poor-links.md)
 - [reevaluate refused a run over the run's own output](reevaluate-refuses-a-run-for-its-own-output.md)
+- [`reevaluate` waited for ever when the edited problem crashed or overran](reevaluate-waits-for-a-dead-worker.md)
 - [A released search with nested choices no longer resumed](released-search-with-nested-choices-does-not-resume.md)
+- [A removed peer advised `recover` while it was checking its fitness](removed-peer-advises-recover-during-its-check.md)
+- [A reinstalled machine could not join again once its id had been given to another](repaired-machine-cannot-join-after-its-id-moved.md)
 - [A launcher could restart a replaced peer](replaced-peer-is-restarted.md)
 - [A restored ring gave an id out twice, and a healthy peer exited for good](restored-ring-gives-ids-twice.md)
+- [A right machine of a noisy run was refused for a cache, and the refusal named no file](right-machine-is-refused-for-a-cache.md)
 - [With syncs of 3 s, a ring never finished](slow-syncs-block-the-finish.md)
 - [The spool's thread hid a deadlock from minimize](spool-thread-hides-a-deadlock.md)
 - [A stalled disk stopped its peer's evaluations, and the finish](stalled-disk-stops-the-evaluator.md)
@@ -201,24 +256,30 @@ One file for each bug, worst kind first. [An earlier list](../bugs.md) has those
 - [The standing order never fired under churn, or after a requeue](standing-order-never-fires.md)
 - [`status --watch` never ends after `run` finishes](status-watch-never-ends.md)
 - [`stop` waited for every queued submit](stop-waits-for-queued-submits.md)
+- [A setting that the last release had stored crashed every peer after the upgrade](stored-setting-beyond-new-bounds-crashes-the-upgrade.md)
 - [A submit waited for ever after its peer's machine rebooted](submit-hangs-after-quick-reboot.md)
 - [A submit waited for ever on a connection that a firewall forgot](submit-waits-for-ever-on-a-dropped-connection.md)
 - [Other submits' reservations gave a final 507](submits-that-fail-make-a-good-one-get-507.md)
 - [A launcher's own copies counted as lost disks](takeover-of-most-folders-stops-reads-and-the-finish.md)
 - [A peer that could not send over TCP trapped the token](token-trapped-at-one-peer.md)
 - [Readers of `top` swamped one peer](top-readers-swamp-one-peer.md)
+- [`status --watch --at` never ended if it missed the finish](watch-from-another-machine-never-ends.md)
 
 ## Wasted time and room
 
 - [A peer with empty islands and no new structure bred and claimed without a rest](a-stuck-peer-breeds-flat-out.md)
 - [Each `continue` grew the archive by a whole leaderboard](each-continue-grows-the-archive.md)
 - [Peers that waited for a first result bred and claimed 2,000 repeats at a time](empty-islands-spin-on-claims.md)
+- [`init` left a folder of checkpoints behind when it gave up on a slow evaluation](init-leaves-checkpoints-behind.md)
 - [Rounds slowed down with every id ever given, and the event log blocked the loop](old-ids-and-the-event-log-slow-the-loop.md)
+- [A submit whose result found no room was evaluated again at each try](refused-submit-is-evaluated-again.md)
 - [A resumed ring evaluated saved results again](resume-repeats-saved-evaluations.md)
 - [Simultaneous submits put 61 MB into a budget of 10](simultaneous-submits-overfill-the-disk.md)
+- [A submitted structure was evaluated again when it came up as a child](submitted-structure-is-evaluated-again-as-a-child.md)
 
 ## Tests
 
+- [Eleven simulated scenarios failed through faults of the checker and the simulated operator](false-alarms-of-the-simulator.md)
 - [Tests of real processes failed CI at random](twelve-peers-fail-ci.md)
 - [A test failed on a warning about an earlier test's garbage](warnings-of-an-earlier-test.md)
 - [The simulator's watchdog took a garbage collection for a peer that spins](watchdog-fires-in-a-collection.md)
