@@ -44,10 +44,13 @@ def finish_follows_every_done(record: Record, timeline: Timeline, verdict: Verdi
 
 
 def done_peers_begin_nothing(record: Record, timeline: Timeline, verdict: Verdict) -> None:
-    """Unless the run may have been given more to do."""
+    """Unless the run may have been given more to do. A retired peer that joins anew is another member."""
     if not record.commanded("continue", "stop-rules", "recover"):
         for launch, event in record.logged("done"):
-            late = [each.name for each in launch.evaluations if each.end > event["time"]]
+            until = min(
+                (each["time"] for each in launch.logged("joined") if each["time"] > event["time"]), default=NEVER
+            )
+            late = [each.name for each in launch.evaluations if event["time"] < each.end < until]
             verdict.demand(not late, f"slot {launch.slot} was done at {record.at(event['time'])}, and then made {late}")
 
 
