@@ -10,7 +10,7 @@
 holders only once, since a pitch export reads 1,000 leaders and the wait is 10 s. After each miss it checks that the ring still answers, so a ring
 that dies gives an error and not a short export.
 
-**Test** `tests/results/test_incomplete.py`: the two tests of a live export, against scripted answers. On real peers the fault is not sure to show: a
+**Test** `tests/results/test_incomplete.py`: the two tests of a live export, against scripted answers. The first fails when `Unsure` ends the export again. On real peers the fault is not sure to show: a
 lost leader may come back from an island.
 
 **Cost** None while all holders answer.
