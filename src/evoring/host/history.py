@@ -44,6 +44,7 @@ from evoring.model.history import (
 from evoring.model.views import Failure
 from evoring.model.vitals import Build, Gauge, Vitals
 from evoring.peer.ports import Evaluate, Evaluated, Failed, History, until_tick
+from evoring.web import late
 
 T = TypeVar("T")
 
@@ -422,11 +423,12 @@ class HistoryLog(History):
     def _learn_version(self) -> None:
         """Not at the start, which it would delay."""
         if self._version is None:
-            import importlib.metadata
+            with late.IMPORTING:
+                import importlib.metadata
 
-            self._version = ""
-            with suppress(importlib.metadata.PackageNotFoundError, OSError):
-                self._version = importlib.metadata.version("evoring")
+                self._version = ""
+                with suppress(importlib.metadata.PackageNotFoundError, OSError):
+                    self._version = importlib.metadata.version("evoring")
 
     async def _on_the_thread(self, work: Callable[[], T]) -> T:
         future: concurrent.futures.Future[T] = concurrent.futures.Future()

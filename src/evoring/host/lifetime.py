@@ -4,7 +4,6 @@ import asyncio
 import contextlib
 import dataclasses
 import gc
-import importlib
 import os
 import signal
 import socket
@@ -40,6 +39,7 @@ from evoring.peer.lifecycle import EVALUATING_SHARE
 from evoring.peer.node import Node
 from evoring.peer.peer import Peer
 from evoring.peer.ports import Ports
+from evoring.web import late
 from evoring.web.scrapes import Scrapes
 
 HTTP_DELAY_S = 0.25
@@ -217,7 +217,7 @@ class Lifetime:
         until a client starts the run, or a copy has arrived.
         """
         await asyncio.sleep(0 if self._setup.folder.is_fresh else HTTP_DELAY_S)
-        await asyncio.to_thread(importlib.import_module, "evoring.web.server")
+        await late.load("evoring.web.server")
         from evoring.web.server import serve
 
         gc.freeze()  # again, so that no collection walks through aiohttp's modules

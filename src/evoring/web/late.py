@@ -1,7 +1,11 @@
-"""Imports that most peers never need. They read the disk, so they must not happen on the peer's loop."""
+"""Imports that wait until a peer runs. They read the disk, so they must not happen on the peer's loop."""
 
 import asyncio
 import importlib
+import threading
+
+# For every thread that imports. Two that enter a package from its two ends deadlock, and Python raises in one.
+IMPORTING = threading.Lock()
 
 _loaded: set[str] = set()
 
@@ -9,5 +13,10 @@ _loaded: set[str] = set()
 async def load(module: str) -> None:
     """After this, a plain import of it finds it in memory."""
     if module not in _loaded:
-        await asyncio.to_thread(importlib.import_module, module)
+        await asyncio.to_thread(_import, module)
         _loaded.add(module)
+
+
+def _import(module: str) -> None:
+    with IMPORTING:
+        importlib.import_module(module)
