@@ -26,6 +26,8 @@
 
 **Tried and failed.** Demanding equal digests of all rivals was rejected: workers that have read different files, as when the structure picks one, would never prune. Taking a file that changed only while the evaluation was dead for data was rejected too, since other evaluators write a shared log then.
 
+At first the digest was made anew for each use of a rung, from a cache that was emptied at 4,000 files. A model that tested the fix loaded 5,000, and got one evaluation a second from 3 peers. The cache now has a place for each file, and the digest is kept until an input changes (`tests/host/test_outputs_beside_data.py`).
+
 ## What cannot be seen
 
 Python's audit hook does not see what native code or another program opens, and tracing them needs privileges that a cluster's user lacks. A file that only a script names is left out, as [its log](training-scripts-log-wipes-its-checkpoints.md) looks the same. A named file is seen when the evaluation begins or resumes, not between. A named file that has only grown, or is wrong for a second time, passes.

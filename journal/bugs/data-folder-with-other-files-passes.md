@@ -6,10 +6,12 @@
 
 **Cause.** Only files that the run knew were compared, a missing one outside the project was skipped, and a first read was no change.
 
-**Fix.** When the problem reads an input from a folder that it has listed, the names of the files with that suffix become an input too, called `data/*.csv`. It is fingerprinted, hashed and noted like any file. It is an output if the problem writes such a file.
+**Fix.** When the problem reads all the files with one suffix in a folder that it has listed, their names become an input too, called `data/*.csv`. It is fingerprinted, hashed and noted like any file. It is an output if the problem writes such a file, or passes over a new one.
 
-**Test.** `tests/host/test_other_data.py`.
+**Test.** `tests/host/test_other_data.py` and `tests/host/test_outputs_beside_data.py`.
 
-**Cost.** An evaluation that lists a folder lists it twice. In a noisy run, a folder that the problem lists and another program adds to needs an entry in `outputs`.
+**Cost.** An evaluation that lists a folder lists it twice. A file that is added to a folder of which the problem reads only some is not seen. An evaluation that calls `trial()` before it reads can lose its checkpoints once, to the first report that is left beside its inputs.
 
 **Tried and failed.** At first the listing of the pitch problem's cache counted too, and a fork then scored everything again. A listing is now in the hash only while one of its files is. Whole listings were rejected, as a note or an editor's backup would refuse a machine. The project's own folder is left out for the same reason: `history` and exports are often written there.
+
+At first one file read was enough to make the listing an input. A model that tested the fix globbed `cases/case_*.txt` and had a simulator leave `cases/report_N.txt`. Checks then doubled the calls or worse, for ever, and 12 of 18 resumes after SIGTERM began at epoch 0. Taking every partly read listing for an output was rejected: one evaluation that stops halfway would end the comparison for the whole ring.

@@ -13,3 +13,5 @@
 **Cost.** None.
 
 **Tried and failed.** Comparing every hidden folder was rejected: libraries keep font lists and compiled kernels there, which differ between right machines.
+
+At first the names were sought anywhere in the source's text. A model that tested the fix found that `functools.cache` and `import matplotlib` then made `~/.cache/matplotlib` data, and a machine with one more font was refused. They must now be whole parts of a path in a string (`tests/host/test_outputs_beside_data.py`).

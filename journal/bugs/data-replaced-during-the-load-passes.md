@@ -13,3 +13,5 @@
 **Cost.** Data that is staged again during a load is loaded twice.
 
 **Tried and failed.** Refusing the machine was rejected, since the copy may have had the same bytes.
+
+At first any change since the read made a worker load again. A model that tested the fix had a constructor run a script that writes the same features each time, and each load then made the other workers stale: 74 loads in 50 s in place of 12, and 397 evaluations in place of 984. A file that was written during the load, before it was read, is now left out (`tests/host/test_outputs_beside_data.py`). Comparing contents was rejected, as the load would have to read all its data twice within its timeout.

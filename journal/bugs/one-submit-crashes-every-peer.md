@@ -23,3 +23,5 @@
 **Test.** `tests/host/test_deadly_submits.py` and `tests/ring/test_deadly_submit.py`.
 
 **Cost.** A submit waits for one unsynced write, and the first on a disk that hangs for 5 s. A crash counts only once its peer has started again, so a loop that moves on at once can take down more than six. The file may not outlast a crash of the whole machine.
+
+**Tried and failed.** A model that tested the fix had two harmless submits refused. One was a training job whose machine was killed six times, though it advanced between all of them. An attempt that has reported a new step is now struck out. The other ran beside six different deadly structures, as a suspect was kept apart only from other suspects. Now the attempt that would be a structure's last runs alone, and the submits behind it wait. Running every suspect alone was rejected: after two preemptions, one long job would hold up all others.

@@ -4,9 +4,17 @@ import asyncio
 import json
 import time
 import urllib.request
+from contextlib import closing
+
+from msgspec.structs import replace
 
 from evoring.client import Client
+from evoring.host.evaluator.child import WorkerProcess
 from evoring.host.evaluator.culprits import Attempts, Culprits
+from evoring.host.evaluator.pool import WorkerPool
+from evoring.host.evaluator.protocol import TRIALS
+from evoring.model.search import ProblemSettings
+from tests.host import test_changing_inputs, test_trial
 from tests.host.support import on_uvloop, until, wait_for
 from tests.host.test_evaluator import job
 from tests.host.test_process import OnePeer, held  # noqa: F401
@@ -88,3 +96,33 @@ async def test_suspects_go_one_at_a_time_and_an_orderly_end_counts_against_none(
     await until(lambda: jobs[1] in posted)
     culprits.excuse()
     assert kept[-1] == Attempts(crashed)
+
+
+@on_uvloop
+async def test_a_crash_does_not_count_against_a_submit_that_has_advanced(tmp_path):
+    (tmp_path / "data").mkdir()
+    reporting = test_changing_inputs.PROBLEM.replace("saved.write_text", "trial.report(step, 0); saved.write_text")
+    (tmp_path / "sum.py").write_text(reporting)
+    test_changing_inputs.put(tmp_path, 1)
+    test_changing_inputs.hold(tmp_path)
+    kept = []
+    culprits = Culprits(Attempts(), kept.append, lambda: asyncio.sleep(0))
+    process = WorkerProcess(ProblemSettings("sum:Sum", directory=str(tmp_path)), {TRIALS: str(tmp_path / "trials")})
+    with closing(WorkerPool([process], process.wait_until_loaded(), tmp_path / "spool", None, culprits)) as pool:
+        pool.submit([replace(test_trial.job(waits=True), urgent=True)])
+        await until((tmp_path / "at-1").exists)
+        await until(lambda: not kept[-1].under_way)
+        assert kept[0].under_way and pool.in_flight()
+
+
+@on_uvloop
+async def test_the_last_attempt_of_a_structure_has_no_other_beside_it():
+    jobs, posted = [job(number, str(number), urgent=True) for number in range(3)], []
+    crashed = frozenset((jobs[1].id, time.time_ns() - n * 10**9) for n in range(1, CRASHES))
+    culprits = Culprits(Attempts(crashed), lambda _: None, lambda: asyncio.sleep(0))
+    culprits.post = posted.append
+    assert all(map(culprits.hold, jobs))
+    for number in range(3):
+        await until(lambda number=number: len(posted) > number)
+        culprits.end(number)
+    assert posted == [[each] for each in jobs]

@@ -158,9 +158,10 @@ async def test_a_worker_that_loaded_other_data_than_is_there_now_loads_again(tmp
 )
 async def test_a_named_or_mapped_file_that_changes_under_a_worker_stops_it(tmp_path, value, loading):
     put(tmp_path / "a", "1"), put(tmp_path / "run.sh", 'cat "a"')
+    (tmp_path / "a").chmod(0o644 if "mmap" in loading else 0o444)  # or it might be an output
     with a_machine(await a_noisy_run(tmp_path, value, loading), tmp_path) as evaluate:
         assert [await evaluate() for _ in range(3)] == [1, 1, 1]
-        put(tmp_path / "a", "2")
+        (tmp_path / "a").chmod(0o644), put(tmp_path / "a", "2")
         assert "It differs in a." in str(await evaluate())
 
 

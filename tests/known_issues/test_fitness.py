@@ -5,10 +5,12 @@ import subprocess
 import pytest
 
 from evoring.proving.faults import Join
-from tests.host import test_changing_inputs, test_trial
+from tests.host import test_changing_inputs, test_other_data, test_trial
 from tests.host.support import on_uvloop
 from tests.host.test_changing_inputs import hold, put, through
 from tests.host.test_evaluator import collect
+from tests.host.test_other_data import a_machine, a_noisy_run
+from tests.host.test_outputs_beside_data import CASES
 from tests.known_issues.verdict import demand, known
 from tests.peer.test_evaluator_check import evaluations
 from tests.ring import test_noisy_inputs, test_noisy_outputs
@@ -47,6 +49,27 @@ async def test_checkpoints_of_wrong_data_are_not_resumed_however_it_is_read(tmp_
         pool.submit([test_trial.job(waits=True)])
         (output,) = await collect(pool, 1)
     demand(output.record.fitness == 3, output.record.fitness)
+
+
+@known("nothing shows whether an evaluation has written a file that Python does not open")
+@on_uvloop
+async def test_a_noisy_run_notices_an_edit_to_a_writable_file_that_is_only_named(tmp_path):
+    test_other_data.put(tmp_path / "a", "1")
+    with a_machine(await a_noisy_run(tmp_path, 'os.popen("cat " + "a").read()'), tmp_path) as evaluate:
+        assert [await evaluate() for _ in range(3)] == [1, 1, 1]
+        test_other_data.put(tmp_path / "a", "2")
+        demand((outcome := await evaluate()) != 2, outcome)
+
+
+@known("the rule by which a problem picks files from a listing is not seen")
+@on_uvloop
+async def test_a_noisy_run_notices_a_new_file_in_a_folder_that_it_reads_in_part(tmp_path):
+    for name in ("case_1.txt", "notes.txt"):
+        test_other_data.put(tmp_path / "cases" / name, "1")
+    run = await a_noisy_run(tmp_path, CASES)
+    test_other_data.put(tmp_path / "cases" / "case_2.txt", "1")
+    with a_machine(run, tmp_path) as evaluate:
+        demand((outcome := await evaluate()) != 2, outcome)
 
 
 @known("an old log is taken for data until an evaluation that writes it has ended")

@@ -16,6 +16,7 @@ from contextlib import suppress
 
 from evoring.model.record import FINGERPRINT_BYTES
 
+FILE_CLOCK_S = 0.01  # by which the times of files lag
 _QUOTED = re.compile(rb"""["']([\w./-]+)["']""")
 
 State = tuple[int, int]  # of a file: its size and time
@@ -42,13 +43,17 @@ def opened(path: str) -> io.BufferedIOBase:
     return io.BytesIO(names) if (names := _listed(path)) else open(Unwatched(path), "rb")
 
 
+def files_in(listing: str) -> list[str]:
+    folder, suffix = os.path.dirname(listing), os.path.splitext(listing)[1]
+    with suppress(OSError), os.scandir(Unwatched(folder)) as entries:
+        alike = (each for each in entries if os.path.splitext(each.name)[1] == suffix)
+        return [each.path for each in alike if each.is_file() and not each.name.startswith(".")]
+    return []
+
+
 def _listed(path: str) -> bytes:
-    if "*" in path and path == listing_of(path):
-        folder, suffix = os.path.dirname(path), os.path.splitext(path)[1]
-        with suppress(OSError), os.scandir(Unwatched(folder)) as entries:
-            files = (each.name for each in entries if os.path.splitext(each.name)[1] == suffix and each.is_file())
-            return os.fsencode("/".join(sorted(name for name in files if not name.startswith("."))))
-    return b""
+    is_listing = "*" in path and path == listing_of(path)
+    return os.fsencode("/".join(sorted(map(os.path.basename, files_in(path))))) if is_listing else b""
 
 
 def digest(value: object, size: int = FINGERPRINT_BYTES // 2) -> bytes:

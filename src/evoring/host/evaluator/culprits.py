@@ -1,13 +1,16 @@
 """A submitted structure that takes its peer down is given up after six crashes, whichever client repeats it.
 
 A submit is written down before it is queued, and struck out when it ends. The next process takes what is left for
-crashes, and tells the ring. Others were under way by chance, so suspects are evaluated one at a time.
+crashes, and tells the ring. Others were under way by chance, so suspects are evaluated one at a time, and
+the attempt that would be a structure's last has no other submit beside it.
+
+An attempt that has reported a new step does not count: an evaluation that advances may outlast any number of crashes.
 """
 
 import asyncio
 import heapq
 import time
-from collections.abc import Awaitable, Callable, Sequence
+from collections.abc import Awaitable, Callable, Container, Iterator, Sequence
 
 import msgspec
 
@@ -37,6 +40,7 @@ class Culprits:
         self._crashed = _recent(kept.crashed | kept.under_way)
         self._held: dict[int, Evaluate] = {}
         self._under_way: dict[int, Attempt] = {}
+        self._advanced: set[Attempt] = set()
         self._has_notice = False
         self._releasing: asyncio.Task[None] | None = None
 
@@ -52,9 +56,15 @@ class Culprits:
         return [self._held.pop(job.job) for job in list(self._held.values()) if is_unwanted(job)]
 
     def end(self, job: int) -> None:
-        if self._under_way.pop(job, None):
+        if attempt := self._under_way.pop(job, None):
+            self._advanced.discard(attempt)
             self._save()
             self._release_soon()
+
+    def note_advance(self, ids: Container[str]) -> None:
+        if new := {each for each in self._under_way.values() if each[0].hex() in ids} - self._advanced:
+            self._advanced |= new
+            self._save()
 
     def excuse(self) -> None:
         """The process is about to end for another reason."""
@@ -79,20 +89,30 @@ class Culprits:
             self._releasing = spawn(self._release())
 
     async def _release(self) -> None:
-        while numbers := [job.job for job in list(self._held.values()) if self._may_begin(job)]:
+        while numbers := list(self._beginners()):
             self._save()
             await self._written()
             if jobs := [self._held.pop(number) for number in numbers if number in self._held]:
                 self.post(jobs)
 
-    def _may_begin(self, job: Evaluate) -> bool:
+    def _beginners(self) -> Iterator[int]:
+        """None overtakes a last attempt, which would never be alone otherwise."""
+        is_behind_a_last = False
+        for job in list(self._held.values()):
+            if self._may_begin(job, is_behind_a_last):
+                yield job.job
+            is_behind_a_last |= self._crashes_of(job.id) == FATAL_RESTARTS
+
+    def _may_begin(self, job: Evaluate, is_behind_a_last: bool) -> bool:
         """Notes it as under way if so, and fails a culprit."""
         if (crashes := self._crashes_of(job.id)) > FATAL_RESTARTS:
             del self._held[job.job]
             error = f"peers went down {crashes} times before this evaluation could end, so it is refused for a day"
             self.fail(Failed(job.job, error, "", 0.0))
             return False
-        others = (self._crashes_of(id) for id, _ in self._under_way.values())
+        others = [self._crashes_of(id) for id, _ in self._under_way.values()]
+        if others and (is_behind_a_last or FATAL_RESTARTS in (crashes, *others)):
+            return False
         if crashes >= SUSPECT_RESTARTS and max(others, default=0) >= SUSPECT_RESTARTS:
             return False
         self._under_way[job.job] = job.id, time.time_ns()
@@ -102,7 +122,8 @@ class Culprits:
         return len(_recent(frozenset(each for each in self._crashed if each[0] == id)))
 
     def _save(self) -> None:
-        self._keep(Attempts(self._crashed, frozenset(() if self._has_notice else self._under_way.values())))
+        under_way = frozenset(() if self._has_notice else self._under_way.values())
+        self._keep(Attempts(self._crashed, under_way - self._advanced))
 
 
 def _recent(attempts: frozenset[Attempt]) -> frozenset[Attempt]:

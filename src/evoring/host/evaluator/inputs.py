@@ -4,7 +4,7 @@ A *fingerprint* is 8 bytes: 4 name an input, and 4 its state. The first stands f
 every file that was read while the problem loaded. The others are for files that it first read later, and for
 those that its source or its options name, since what native code opens is not seen. A change only ever leads to a
 check, so a needless one costs an evaluation or two. A file that changed under one evaluation has two fingerprints.
-If it reads from a folder that it has listed, the names of the files of that kind are an input too.
+If it reads all the files of one kind in a folder that it has listed, their names are an input too.
 
 The *hash* is of contents, so it is the same on every machine that has the same code, comments apart, and the same data.
 """
@@ -24,9 +24,10 @@ from pathlib import Path
 from typing import NamedTuple
 
 from evoring.host.evaluator import contents
-from evoring.host.evaluator.contents import State, digest, listing_of, state_of
+from evoring.host.evaluator.contents import FILE_CLOCK_S, State, digest, listing_of, state_of
+from evoring.host.evaluator.listings import Listings
 from evoring.host.evaluator.protocol import OUTPUT, SCRATCH_PREFIX, TRIALS, Hash, Hashed
-from evoring.host.evaluator.scripts import SUFFIXES, joined_files, scripts_of
+from evoring.host.evaluator.scripts import SUFFIXES, joined_files, path_parts, scripts_of
 from evoring.host.evaluator.watched import Watched
 from evoring.model.record import SETUP
 from evoring.model.search import ProblemSettings
@@ -36,7 +37,6 @@ RESTLESS_AFTER = 4  # tries of one job under which a file changes; then a progra
 FILE_EVENTS = ("open", "os.rename")  # of audit hooks
 FOLDER_EVENTS = ("os.listdir", "os.scandir")
 LOOKS = 2  # the first evaluations of a worker, which show the named files that it writes
-FILE_CLOCK_S = 0.01  # by which the times of files lag
 _VOLATILE = (  # differ from one launch to the next
     "EVORING_PEER", "EVORING_SLOT", "EVORING_TRIALS", "CUDA_VISIBLE",
     "SLURM", "SRUN", "PMI", "PBS_", "LSB_", "SSH_", "XDG_", "DBUS_", "TMUX", "TERM", "TMP",
@@ -123,11 +123,12 @@ class Inputs:
         self._named: dict[str, State | None] = {}  # that Python has not opened; see `_look_at_named`
         self._named_by_source: set[str] = set()
         self._looks = 0
-        self._watched = Watched()
-        self._listed: dict[str, set[str]] = {}  # by folder: its listings that have been noted since
-        self._text = ""  # of the source and the options
+        self._watched = Watched(can_test=False)
+        self._listings = Listings()
+        self._path_parts: set[str] = set()  # in the source and the options
         self._folders: tuple[str, ...] = ()
         self._loaded: dict[str, State] = {}
+        self._began_loading = time.time()
         self._stale_sources: list[str] = []
         self._unread: set[str] = set()
         self.on_output: Callable[[str], None] = lambda name: None  # for one that the run takes for an input
@@ -163,8 +164,8 @@ class Inputs:
         for path in (quoted | indirect) - scripts - files.keys() - written:
             self._named[path] = state_of(path)
         self._named_by_source, self._only_named = quoted, set(self._named)
-        self._text = (text := b"".join([options, *users.values()])).decode(errors="replace")
-        folders = contents.quoted_folders(b"".join([text, *map(contents.read, scripts)]))
+        self._path_parts, self._watched = path_parts([options, *users.values()]), Watched(not settings.noisy)
+        folders = contents.quoted_folders(b"".join([options, *users.values(), *map(contents.read, scripts)]))
         folders = (each for each in folders if each not in _TEMPORARY and not _SYSTEM.match(each + "/"))
         self._folders = tuple(portable_name(each) for each in folders if self._is_data(each + "/"))
         self._loaded = {path: files[path] for path in own if path not in sources}
@@ -188,25 +189,38 @@ class Inputs:
         read = [*(self._data | self._late | self._torn).items(), *self._opened.items()]
         return list(filter(None, starmap(self._use, [*read, *dict.fromkeys(self._written).items()])))
 
+    def mark(self) -> object:
+        """Quicker than `uses`, and differs whenever that does."""
+        named = [state_of(path) for path in self._only_named & self._named_by_source]
+        written = {path for path in self._written if path in self._data or path in self._opened}
+        read = [dict(each) for each in (self._late, self._torn, self._opened)]
+        return len(self._data), len(self._outputs), len(self._updated), named, written, read
+
     def outputs(self) -> set[str]:
         return set(map(portable_name, filter(self._is_data, self._outputs)))
 
-    @property
-    def is_unsettled(self) -> bool:
-        """Whether the last evaluation must be made again, to tell an edit from an output; see `watched`."""
-        return bool(self._watched.suspects)
+    def partly_read(self) -> set[str]:
+        """Listings, so far."""
+        return set(map(portable_name, self._listings.partly_read()))
 
     def stale(self, request: Hash) -> str | None:
-        """One of those files that is no longer as it was loaded, so that its digest says nothing of this worker."""
+        """One of those files that is no longer as it was loaded, so that its digest says nothing of this worker.
+
+        One that was written during the load, before it was read, is the constructor's work. Other workers do it again.
+        """
         paths = {os.path.abspath(name) for name in (*(request.data_files or ()), *(request.others or ()))}
         paths -= self._outputs.union(map(os.path.abspath, request.given))
-        stale = (path for path in paths & self._loaded.keys() if state_of(path) != self._loaded[path])
+        since_ns = (self._began_loading - FILE_CLOCK_S) * 1e9
+        old = (path for path in paths & self._loaded.keys() if self._loaded[path][1] < since_ns)
+        stale = (path for path in old if state_of(path) != self._loaded[path])
         return next(map(portable_name, [*self._stale_sources, *stale]), None)
 
     def hash(self, request: Hash) -> Hashed:
         """This reads all the data, so it is asked for only if a fingerprint is new."""
         self._expected.update(map(os.path.abspath, request.others or ()))
         self._unread.update(map(os.path.abspath, request.unread))
+        if self.began == math.inf:  # a constructor does not stop halfway, as an evaluation may
+            self._outputs |= self._listings.partly_read() & self._expected
         now = {path: state_of(path) for path in self._data}
         read = [path for path in now.keys() - self._outputs if self._is_data(path) and now[path] == self._data[path]]
         with_data = {listing_of(path) for path in read if path != listing_of(path)}  # and not only caches
@@ -239,6 +253,7 @@ class Inputs:
         """After an evaluation."""
         self._look_at_scripts()
         self._look_at_updated()
+        self._look_at_listings()
         if self._watched and self.began < math.inf:
             self._look_at_watched()
         if self._named and self.began < math.inf:
@@ -270,7 +285,7 @@ class Inputs:
     def _is_data(self, path: str) -> bool:
         """Whether every machine must have the same. Hidden folders hold settings and caches, unless it names them."""
         is_inside = path.startswith(os.path.join(os.getcwd(), "")) and not path.startswith((_OURS, *_PYTHON))
-        is_hidden = any(part not in self._text for parts in _HIDDEN.findall(path) for part in parts)
+        is_hidden = any(part and part not in self._path_parts for parts in _HIDDEN.findall(path) for part in parts)
         is_shared = is_inside or not (path.startswith(_MACHINES) or is_hidden)
         return is_shared and path not in self._sources and path.isprintable()
 
@@ -298,16 +313,22 @@ class Inputs:
             elif now != state:
                 self._note(path, writes=True)
                 self._named.pop(path, None)
-            elif (is_own or self._looks >= LOOKS) and (self._watched.add(path, now) or is_own):
+            elif (is_own or self._looks == LOOKS) and (self._watched.add_named(path, now) or is_own):
                 self._named.pop(path, None)
 
     def _look_at_watched(self) -> None:
-        edited, outputs = self._watched.look()
+        edited, harmless = self._watched.look()
         for path, before in edited.items():
             self._torn.setdefault(path, before)
             self._note(path, writes=False)
-        for path in outputs:
+        for path in set(harmless) - self._named_by_source:
             self._note(path, writes=True)
+
+    def _look_at_listings(self) -> None:
+        """One that used to be read whole is an output once it has files that the problem does not want."""
+        for listing in (self._listings.partly_read() & self._data.keys()) - self._outputs:
+            if self._listings.has_passed_over(listing, self._data):
+                self._note(listing, writes=True)
 
     def _look_at_updated(self) -> None:
         for path, state in tuple(self._updated.items()):
@@ -340,19 +361,18 @@ class Inputs:
                 self._note_listing(path, use[1] and not is_update)
         elif event in FOLDER_EVENTS and not sys._getframe(1).f_code.co_filename.startswith("<frozen importlib"):
             folder, _ = file_use("open", (arguments[0], None, os.O_RDONLY)) or (None, None)
-            if folder and (folder in self._listed or len(self._listed) < LATE_FILES):
-                self._listed[folder] = set()
+            if folder:
+                self._listings.note_listed(folder)
 
     def _note_listing(self, path: str, writes: bool) -> None:
         """Not of the problem's own folder, where people keep other things too."""
-        noted = self._listed.get(folder := os.path.dirname(path))
         if writes:
             self._note(listing_of(path), writes=True)
-        elif noted is not None and (listing := listing_of(path)) not in noted and not path.endswith(SUFFIXES):
+        elif (folder := os.path.dirname(path)) in self._listings and not path.endswith(SUFFIXES):
             state = self._opened.get(path)
-            if state and self._is_input(path, state) and self._is_data(path) and folder != os.getcwd():
-                noted.add(listing)
-                self._note(listing, writes=False)
+            is_input = bool(state and self._is_input(path, state) and self._is_data(path) and folder != os.getcwd())
+            if self._listings.is_completed_by(path, is_input):
+                self._note(listing_of(path), writes=False)
 
     def _note(self, path: str, writes: bool) -> None:
         if writes:

@@ -207,4 +207,6 @@ class WorkerPool:
         elapsed_s = min(self._loop.time() - last_look, LONGEST_LOOK_S)
         for slot in self._slots:
             slot.look(elapsed_s, self.timeout_s)
+        if self._culprits:
+            self._culprits.note_advance({each.id for each in self.in_flight()})
         self._keep_looking()

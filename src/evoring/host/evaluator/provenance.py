@@ -32,13 +32,15 @@ class Provenance:
     def __init__(self, inputs: Inputs, is_alive: Callable[[], None]) -> None:
         """`is_alive` is called while a file is read, which is no part of the evaluation's timeout."""
         self._inputs, self._is_alive = inputs, is_alive
-        self._digests: dict[tuple[str, State, int], str] = {}
+        self._digests: dict[tuple[str, bool], tuple[State, int, str]] = {}  # the latest of a file, and of a part of it
+        self._stamped: tuple[object, Stamp] = None, ("", "")
 
     def follow(self, checkpoints: Checkpoints) -> None:
         """Empties a folder that other inputs have made, and enters those of this evaluation from now on."""
         entries, code = _entries(checkpoints.inputs()), Entry(_CODE, (0, 0), self._inputs.hash_of_code)
         marks = {each for each in entries if each.state is None}
         outputs = {each.name for each in marks if not each.is_unsure} | self._inputs.outputs()
+        outputs |= self._inputs.partly_read()
         changed = {each for each in entries - marks - {code} if each.name not in outputs and not self._holds(each)}
         suspects = {each for each in marks if each.is_unsure}
         if any(not each.is_unsure or _mark(each) not in suspects for each in changed):
@@ -60,6 +62,11 @@ class Provenance:
 
     def stamp(self) -> Stamp:
         """Of the code, and of the data that this worker has read."""
+        if (mark := self._inputs.mark()) != self._stamped[0]:
+            self._stamped = mark, self._new_stamp()
+        return self._stamped[1]
+
+    def _new_stamp(self) -> Stamp:
         uses = self._inputs.uses()
         written = {use.path for use in uses if use.state is None}
         read = sorted({(each.name, each.digest) for each in (self._entry(u) for u in uses if u.path not in written)})
@@ -80,16 +87,17 @@ class Provenance:
 
     def _digest(self, name: str, state: State, size: int) -> str:
         """Of its first bytes. Empty if the file is no longer in that state."""
-        if (key := (name, state, size)) not in self._digests and state_of(name) == state:
-            found = hashlib.sha256()
-            with suppress(OSError), opened(name) as file:
-                for offset in range(0, size, PIECE_BYTES):
-                    found.update(file.read(min(PIECE_BYTES, size - offset)))
-                    self._is_alive()
-            if len(self._digests) > 4 * LATE_FILES:
-                self._digests.clear()
-            self._digests[key] = found.hexdigest()[:16] if state_of(name) == state else ""
-        return self._digests.get(key, "")
+        if (known := self._digests.get(key := (name, size == state[0]))) and known[:2] == (state, size):
+            return known[2]
+        if state_of(name) != state:
+            return ""
+        found = hashlib.sha256()
+        with suppress(OSError), opened(name) as file:
+            for offset in range(0, size, PIECE_BYTES):
+                found.update(file.read(min(PIECE_BYTES, size - offset)))
+                self._is_alive()
+        self._digests[key] = state, size, found.hexdigest()[:16] if state_of(name) == state else ""
+        return self._digests[key][2]
 
 
 def _mark(entry: Entry) -> Entry:

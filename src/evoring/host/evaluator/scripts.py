@@ -7,7 +7,7 @@ import ast
 import os
 import re
 import warnings
-from collections.abc import Iterator, Mapping
+from collections.abc import Iterable, Iterator, Mapping
 from contextlib import suppress
 from itertools import takewhile
 
@@ -45,6 +45,13 @@ def joined_files(sources: Mapping[str, bytes]) -> set[str]:
         for node in ast.walk(tree)
         for file in existing(_joined(node, os.path.dirname(path)))
     }
+
+
+def path_parts(sources: Iterable[bytes]) -> set[str]:
+    """Whatever their strings could mean as the name of one file or folder."""
+    nodes = (node for source in sources for tree in _parsed(source) for node in ast.walk(tree))
+    texts = (node.value for node in nodes if isinstance(node, ast.Constant) and isinstance(node.value, str))
+    return {part for text in texts for part in text.split("/")}
 
 
 def _parsed(source: bytes) -> list[ast.AST]:

@@ -165,20 +165,18 @@ class Worker:
                 record = problem.evaluate(self._problem, id, structure, parents, origin, self._sign, bar)
                 inputs = self._inputs.fingerprints()
                 if trials.current or trials.was_signalled:
-                    trials.finish(keep=self._has_passed(inputs))
+                    trials.finish(keep=inputs == self._passed_inputs)
             except BaseException as error:
                 inputs = inputs or self._inputs.fingerprints()
                 # A second try that resumed behind the step that failed would give a fitness where there is none.
-                keep = isinstance(error, Pruned) and self._has_passed(inputs)
+                keep = isinstance(error, Pruned) and inputs == self._passed_inputs
                 keep = keep or self._blame.may_keep_checkpoints(id, error)
                 reply = self._blame.judge(id, error, _raised(job, trials.fail(error, keep), began, self._previous))
             trials.subject = None
             channel.words[RUNNING_JOB] = NO_JOB
             if channel.is_fork:
                 os._exit(1)
-            if self._inputs.is_unsettled and not (reply and (reply.is_interrupted or reply.blames_machine)):
-                reply, tries = None, tries - 1
-            elif reply is None:
+            if reply is None:
                 seconds, score = time.monotonic() - began, record.fitness * self._sign
                 kept: Record | None = record
                 if inputs != self._passed_inputs or score > self._taker.figures[LIMIT]:
@@ -200,9 +198,6 @@ class Worker:
         if may_lead and not 0 < self._taker.figures[protocol.NEXT_LOOK] - time.monotonic() < protocol.LEADER_S:
             channel.ring()
         return reply.seconds
-
-    def _has_passed(self, inputs: Fingerprints) -> bool:
-        return inputs == self._passed_inputs and not self._inputs.is_unsettled
 
     def _await_verdict(self, result: protocol.Scored) -> Record | None:
         if result.inputs == self._passed_inputs:  # a later entry for the same job replaces this one
