@@ -38,3 +38,10 @@ def test_a_retired_peer_that_is_being_checked_is_waited_for_and_advises_no_recov
     run = watch(calm(4, SMALL, workload=shape, duration_s=222, finish_within_s=700, faults=faults))
     assert events(run, "joined", 3)[-1].time > events(run, "removed", 3)[0].time + 100
     assert not [each for each in run.history.all(Call) if each.operation == "recover"]
+
+
+def test_an_applicant_of_a_finished_ring_that_is_gone_is_started_anew_as_its_refusal_advises():
+    faults = Stop(at_s=1), Leave(at_s=10, victims=(1, 2)), Join(at_s=11, victims=(3,)), Leave(at_s=20, victims=(0,))
+    run = watch(calm(3, SMALL, spare=1, duration_s=25, faults=faults))
+    assert any(each.status == 503 for each in run.history.all(Call) if each.operation == "status" and each.peer == 3)
+    assert "anew" in [each.name for each in run.history.all(Mark)]

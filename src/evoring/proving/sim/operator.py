@@ -11,6 +11,7 @@ from math import inf
 from typing import Any, cast
 
 from evoring.model import views
+from evoring.peer.status import LET_IN
 from evoring.proving import faults, history
 from evoring.proving.check.epochs import Ids
 from evoring.proving.clients import Clients, is_undecided
@@ -67,7 +68,7 @@ class Operator:
         for turn in count():
             if awake := self._awake():
                 status = await self.clients.call(peer := awake[turn % len(awake)], "status")
-                for obstacle in status.obstacles if isinstance(status, views.Status) else ():
+                for obstacle in _obstacles_in(status):
                     await self._follow(obstacle.remedy, obstacle.peers, peer)
             await asyncio.sleep(LOOK_EVERY_S)
 
@@ -120,7 +121,7 @@ class Operator:
 
     async def _all_are_applicants(self) -> bool:
         answers = await asyncio.gather(*(self.clients.call(peer, "status") for peer in self._awake()))
-        kinds = ({each.kind for each in getattr(status, "obstacles", ())} for status in answers)
+        kinds = ({each.kind for each in _obstacles_in(status)} for status in answers)
         return all(each & {"not_started", "applying"} for each in kinds)
 
     async def _request(self, peer: int, operation: history.Operation, argument: Any) -> object:
@@ -138,3 +139,10 @@ class Operator:
 
     def _mark(self, name: Any) -> None:
         self._stage.history.add(history.Mark(self._stage.now(), name))
+
+
+def _obstacles_in(status: object) -> Sequence[views.Obstacle]:
+    """After the finish an applicant gives no status, and its refusal has the advice."""
+    if isinstance(status, views.Status):
+        return status.obstacles
+    return [views.Obstacle("applying", str(status), [], LET_IN)] if LET_IN in str(status) else []
