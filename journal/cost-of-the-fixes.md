@@ -20,4 +20,19 @@ evoring drill kestrel-fast --peers 16 --cost burnt --pin --warm-up-s 15 --durati
 The median goodput fell by 0.6 points, and every later run is below every earlier one. Peers send about 5% more messages, and the slowest reads of the best take about 4 ms longer. The
 other rows differ by less than their runs do.
 
-Only all the fixes together were timed, so no cost is known for any one of them. The earlier commit already has the fixes of [bugs 1 to 30](bugs/README.md).
+Only all the fixes together were timed, so no cost is known for any one of them. The earlier commit already has the fixes of the first 30 [bugs](bugs/README.md).
+
+## The later fixes
+
+The same command, in the same way. These fixes add a field to every message, a look at the socket for each large payload, and more looks at files for each evaluation.
+
+| | Before, `5e82435` | After, `daa0d7a` |
+|---|---|---|
+| Goodput, % | 94.15, 94.61, 94.28 | 94.51, 95.02, 95.70 |
+| Sent, KB/s | 807, 795, 811 | 824, 796, 818 |
+| Messages a second | 70.7, 68.3, 70.7 | 67.8, 72.8, 71.6 |
+| `best`, 99th percentile, ms | 12.5, 17.7, 20.4 | 29.6, 13.2, 21.2 |
+| `get`, 99th percentile, ms | 254, 84, 9 | 82, 258, 82 |
+| From launch to evaluating, 95th percentile, s | 1.25, 1.38, 1.23 | 1.32, 1.20, 1.08 |
+
+No cost shows: the ranges overlap in every row. This problem reads no files, so the cost of watching them is not measured.

@@ -50,6 +50,7 @@ The rows are those of [the changelog](../CHANGELOG.md#upgrade-steps). A name is 
 | `ca_file` | `ring/test_clusters.py`: `prometheus_follows_a_peer` | |
 | Rows of `history` that are checks | `ring/test_checks_in_history.py` | |
 | `history --partial` | `ring/test_advice.py`: `a_ring_that_has_lost_its_majority` | |
+| One machine's `--dir` | `ring/test_disks_of_some_machines.py`: `what_is_read_all_the_same` | |
 | A pitch search's cost | `a_pitch_search_with_the_old_cost`, `a_pitch_search_stops_by_its_duration` | |
 | `predict` | `results/test_export.py`: `predict_uses_the_average`, `predict_takes_a_candidates_folder` | |
 | Misread logs | `a_run_on_a_log_that_was_misread` | Yes |
