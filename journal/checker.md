@@ -254,4 +254,18 @@ Another had lost its test: a later commit wrote a new file under the same name. 
 and changing the seed would have hidden an old gap: a leader counted as indexed only if nothing had changed in the 10 s before its copies, which is never so just after the launch.
 It now counts once a ring that has had no fault has been whole for 15 s. Leaders that get their copies near a later fault are still not owed in that way.
 
+## A second review
+
+Another model read the next changes to tests and checks, and then narrowed five excuses. Each has a test in `tests/proving/check` that fails with the wider one.
+
+| The excuse | What else it let through | Now |
+|---|---|---|
+| A holder's disk was damaged after a candidate was made | Holders that never mend their copies | Until the holder has had time to read its copy and be sent a change |
+| The newest copy may be on a damaged disk | Damage to a peer that held no copy | Not if three holders were surely in reach |
+| The sides of a fork have not met | Sides that ignore each other for as long as another fault is still to come | Any 20 quiet seconds will do |
+| The ring was not calm while a wild record was held | A wrong `exact_to` whenever any peer was down | Only if the finder was out of reach |
+| The last stop waits for an applicant's check | A check that takes far too long, which the audit used to meet | The check has a deadline of its own |
+
+On the histories of 150 seeds each from 91000000 and, with `--elastic`, 92000000 (`7952ad1`), the narrower checks found nothing new. But 213 of those runs reach the last row, and only 3 any of the others. So 51 scenarios were drawn to aim at damaged holders, wild records and mistaken recoveries, and they pass too.
+
 [Open failures](open-failures.md) has what is still looser than the promises.

@@ -103,21 +103,20 @@ The timing may merely have shifted.
 a majority may be lost. After a fork that a fault allowed, P5 to P7 are not judged, and P8 only in the audit. Once a majority has lost its disks and some leader all its copies, no least
 `exact_to` is due again: the ring knows that a leader is missing, and not which.
 
-[A review by a model](checker.md#a-review-of-one-days-excuses) left these looser than the promises as the lab wrote them:
+[Two reviews by models](checker.md#a-review-of-one-days-excuses) left these looser than the promises as the lab wrote them:
 
-| Promise | What passes |
-|---|---|
-| P1 | While all but one or two members are leaving, an acknowledgement has only that many copies, though more peers are up |
-| P1, P4 | The sides of a fork need not meet until 20 s after the *last* fault of a run, however long they have been in reach. If one side is gone for good, an entry whose holders the checker cannot name is never demanded |
-| P2 | The checker does not demand that a copy which was damaged on its holder's disk is mended, though [it is](bugs/damaged-copy-of-islands-is-never-mended.md) |
-| P2 | A state from a copy may lack named candidates that the checker cannot date, if any other peer came back on a damaged disk about then, holder or not |
-| P4 | After a return on old disks the best may fall although a later member has the value, until the two meet |
-| P7 | A smaller side may idle once the whole budget or space has been begun, even if a crash then undid some of that work |
-| P8 | A wild record is listed up to three evaluations late, where 5 s are promised. No rank is called exact meanwhile, but the checker demands that only in a calm ring, and a drill cannot see it |
-| P8 | After a majority has lost its disks, new leaders fill the index again, and ranks are then called exact without the forgotten ones. [No stricter rule is of use](what-cannot-be-known.md) |
-| A wrong machine is never a member | On a member's own disk it votes and holds copies until its check fails |
-| Right machines found a ring | Not if every join address is a wrong machine. They could before founders waited for their check, and the test gave up that case. [Such addresses are dead](what-cannot-be-known.md) |
-| Reads under overload | `crowd-at-one-peer` allows unanswered requests in its first 5 s. That was added after it had failed on a machine with a load of 5.7 a core |
+| Promise | What passes | Why it stays |
+|---|---|---|
+| P1 | While all but one or two members are leaving, an acknowledgement has only that many copies, though more peers are up | It is a stated exception: a leaver's copy is about to go |
+| P1, P4 | The sides of a fork need not meet while any fault lasts or a join address is down. If one side is gone for good, an entry whose holders the checker cannot name is never demanded | They may meet only through a third peer. The entry may have been on the lost side alone |
+| P2 | A state from a copy may lack named candidates that the checker cannot date, if one of three holders was not surely in reach, or the members had just changed, and any other peer came back on a damaged disk about then | That peer may have stood in, and no event says who holds a copy |
+| P4 | After a return on old disks the best may fall although a later member has the value, until the two meet | The ring does that. [No fix is possible](lost-disks.md#snapshots) |
+| P7 | A smaller side may idle once the whole budget or space has been begun, even if a crash then undid some of that work | A side cannot hear what a crash undid on the other. Work undone on its own side could be told apart, and is not |
+| P8 | A wild record is listed up to three evaluations late, where 5 s are promised. A drill cannot see whether ranks are called exact meanwhile | To show it unchecked could make the best fall. A drill's log does not say that a result was held |
+| P8 | After a majority has lost its disks, new leaders fill the index again, and ranks are then called exact without the forgotten ones | [No stricter rule is of use](what-cannot-be-known.md) |
+| A wrong machine is never a member | On a member's own disk it votes and holds copies until its check fails | Neither depends on its fitness, and every restart would otherwise lack a vote for an evaluation's time |
+| Right machines found a ring | Not if every join address is a wrong machine. They could before founders waited for their check, and the test gave up that case | [Such addresses are dead](what-cannot-be-known.md) |
+| Reads under overload | `crowd-at-one-peer` allows unanswered requests in its first 5 s. That was added after it had failed on a machine with a load of 5.7 a core | Not tried again: that takes idle cores |
 
 ## On real processes
 

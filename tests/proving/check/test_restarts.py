@@ -143,25 +143,33 @@ def test_candidates_may_be_given_up_as_unreadable_only_if_no_holder_has_them(hol
     assert story.outcome("P2") == verdict
 
 
-@pytest.mark.parametrize(("holders_damaged", "verdict"), [(2, "breached"), (3, "kept")])
-def test_a_holder_may_still_lack_a_candidate_that_was_damaged_long_before(holders_damaged, verdict):
+@pytest.mark.parametrize(
+    ("holders_damaged", "at", "verdict"), [(2, 40, "breached"), (3, 40, "kept"), (3, 20, "breached")]
+)
+def test_a_holder_may_lack_a_candidate_that_was_damaged_until_it_has_had_time_to_mend(holders_damaged, at, verdict):
     story = restart("damaged", "recovered", 60)
     story.event(73, 0, "restart", **story.history.all(Event)[-1].fields, unreadable=60, source="copy")
     for holder in story.order[1 : 1 + holders_damaged]:
-        story.kill(20, holder)
-        story.launch(21, holder, "damaged")
+        story.kill(at, holder)
+        story.launch(at + 1, holder, "damaged")
     assert story.outcome("P2") == verdict
 
 
 @pytest.mark.parametrize(
-    ("made", "disk", "verdict"), [(59, "damaged", "kept"), (40, "damaged", "breached"), (59, "intact", "breached")]
+    ("made", "disk", "after", "verdict"),
+    [
+        (59, "damaged", 1, "kept"),
+        (40, "damaged", 1, "breached"),
+        (59, "intact", 1, "breached"),
+        (59, "damaged", 4, "breached"),
+    ],
 )
-def test_the_newest_copy_may_lack_a_new_candidate_if_its_holder_is_damaged_too(made, disk, verdict):
+def test_the_newest_copy_may_lack_a_new_candidate_if_its_holder_is_damaged_too(made, disk, after, verdict):
     story = restart("damaged", "recovered", 60)
     given_up = [each.id for each in story.history.all(Evaluation) if each.end == made]
     story.event(73, 0, "restart", **story.history.all(Event)[-1].fields, unreadable=1, source="copy", given_up=given_up)
-    story.kill(61, story.order[1])
-    story.launch(62, story.order[1], disk)
+    story.kill(61, story.order[after])
+    story.launch(62, story.order[after], disk)
     assert story.outcome("P2") == verdict
 
 
@@ -256,14 +264,14 @@ def test_a_disk_that_works_again_long_before_a_power_cut_has_saved_what_it_had_r
     assert story.outcome("P2") == "breached"
 
 
-@pytest.mark.parametrize(("made", "verdict"), [(10, "kept"), (40, "breached")])
+@pytest.mark.parametrize(("made", "verdict"), [(10, "kept"), (45, "breached")])
 def test_damage_to_a_holder_excuses_no_candidate_that_was_made_afterwards(made, verdict):
     story = restart("damaged", "recovered", 60)
     given_up = [each.id for each in story.history.all(Evaluation) if each.end == made]
     story.event(73, 0, "restart", **story.history.all(Event)[-1].fields, unreadable=1, source="disk", given_up=given_up)
     for holder in story.order[1:4]:
-        story.kill(20, holder)
-        story.launch(21, holder, "damaged")
+        story.kill(40, holder)
+        story.launch(41, holder, "damaged")
     assert story.outcome("P2") == verdict
 
 

@@ -151,7 +151,18 @@ class _Truth:
         """Wild records that are old enough to be in it, but for their check. Best first."""
         as_of = self._as_of(call)
         due = ((found, each) for found, each in self._held if found <= as_of < each.end)
-        return [each for found, each in due if self._facts.is_calm(found - QUIET_S, call.end)]
+        return [each for found, each in due if self._is_finder_in_reach(each, call, found - QUIET_S)]
+
+    def _is_finder_in_reach(self, result: Evaluation, call: Call, since: float) -> bool:
+        facts, span = self._facts, (since, call.end)
+        finder = facts.serving(result.peer, *span)
+        return (
+            finder is not None
+            and facts.is_connected(call.peer, *span)
+            and self._is_any_in_reach([result.peer], call, *span)
+            and not facts.is_given_up(result.peer, *span)
+            and not facts.machines.has_twin(finder, *span)
+        )
 
     def is_owed(self, result: Evaluation, call: Call) -> bool:
         """It is kept if it has had its copies and a disk still holds one, or if it is in its finder's state.

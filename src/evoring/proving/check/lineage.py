@@ -12,6 +12,7 @@ from math import inf
 from typing import NamedTuple
 
 from evoring.peer.membership.config import Config
+from evoring.proving.check.conditions import HARMLESS
 from evoring.proving.check.epochs import Epoch, version_in
 from evoring.proving.check.facts import QUIET_S, SETTLE_S, Facts
 from evoring.proving.check.machines import Process
@@ -79,8 +80,18 @@ def are_apart(facts: Facts, one: int, other: int, time: float) -> bool:
 
 
 def must_have_met(facts: Facts, one: int, other: int, time: float) -> bool:
+    """Before the last fault, they may depend on a join address that is down."""
     since = time - REUNITED_S
-    return facts.mark("calm") < since and all(facts.machines.running(peer, since, time) for peer in (one, other))
+    both = [process for peer in (one, other) if (process := facts.machines.running(peer, since, time))]
+    if len(both) < 2 or facts.mark("calm") < since:
+        return len(both) == 2
+    needed = {one, other}.union(*(process.launch.join for process in both))
+    return (
+        broken_from(facts) < since
+        and facts.is_steady(since, time)
+        and all(each.fault.kind in HARMLESS for each in facts.conditions.during(since, time))
+        and all(facts.machines.running(peer, since, time) for peer in needed)
+    )
 
 
 def are_forked(facts: Facts, *configs: Config, time: float) -> bool:

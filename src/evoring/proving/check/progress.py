@@ -22,6 +22,7 @@ def check_progress(facts: Facts) -> Verdict:
     audit = facts.mark("audit")
     breaches = [*failed_processes(facts), *_needless_replacement(facts), *_needless_rebuilds(facts)]
     breaches += [*_needless_refusals(facts), *_ousted_by_a_full_disk(facts), *lasting_overload(facts)]
+    breaches += _slow_checks(facts)
     if audit < inf:
         breaches += [*_one_token(facts, audit), *_left_behind(facts, audit)]
         if can_vote(facts, audit):
@@ -57,6 +58,22 @@ def _ousted_by_a_full_disk(facts: Facts) -> Iterator[Breach]:
                 could_save = not facts.conditions.suffers(peer, twin.begin, first.end, "full_disk", "unreadable_disk")
                 if gave_way and could_save and full.begin <= twin.begin and first.end < full.end:
                     yield facts.breach(first.end, peer, "gave way to a twin whose disk was full")
+
+
+def _slow_checks(facts: Facts) -> Iterator[Breach]:
+    """The last stop waits for an applicant's check of its fitness, so the audit cannot see one that is slow.
+
+    It may need a result from a join address, so those must be up and in reach.
+    """
+    for process in (each for each in facts.machines.processes if "applying" in each.events):
+        if (began := process.first("fitness_checking")) == inf:
+            continue
+        due = facts.checked_by(process.peer, began) + QUIET_S
+        has_ended = min(process.first("fitness_verified", "fitness_differs"), process.end, facts.ended) <= due
+        if not has_ended and all(facts.reachable(process.peer, each, began, due) for each in process.launch.join):
+            yield facts.breach(
+                due, process.peer, f"was still checking its fitness, as it had since {facts.when(began)}"
+            )
 
 
 def _needless_rebuilds(facts: Facts) -> Iterator[Breach]:

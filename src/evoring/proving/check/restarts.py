@@ -10,6 +10,7 @@ from math import inf
 from typing import NamedTuple
 
 from evoring.peer.snapshots.manifest import SESSIONS_KEPT
+from evoring.peer.snapshots.replicator import LONGEST_WAIT_S
 from evoring.proving.check.conditions import CANNOT_SAVE
 from evoring.proving.check.facts import Facts
 from evoring.proving.check.machines import Process
@@ -22,6 +23,8 @@ FRESH_S = 15.0
 STATE_COPIES = 3
 # A successor that was in place this long has a complete copy, no older than the beginning of that time.
 COPY_S = 10.0
+# In this time a holder that has started reads its copies, and so finds what is damaged.
+SCRUB_S = 10.0
 
 
 class Rollback(NamedTuple):
@@ -220,12 +223,23 @@ def _fresh_holders(facts: Facts, process: Process, report: Event, crashed: Proce
 
 
 def _whole_holder(facts: Facts, process: Process, report: Event, crashed: Process, made: float) -> int | None:
-    """A copy grows by differences, so a holder whose disk was damaged since the candidate was made may lack it."""
+    """A holder whose disk was damaged since the candidate was made may lack it, until its copy has been mended."""
     for holder in _fresh_holders(facts, process, report, crashed, crashed.first("restart")):
-        launches = (each.launch for each in facts.machines.of_peer[holder] if made < each.begin < report.time)
+        since = max(made, _mended_until(facts, holder, crashed, min(crashed.end, process.begin)))
+        launches = (each.launch for each in facts.machines.of_peer[holder] if since < each.begin < report.time)
         if all(launch.disk != "damaged" for launch in launches):
             return holder
     return None
+
+
+def _mended_until(facts: Facts, holder: int, owner: Process, end: float) -> float:
+    """Damage from before this time is mended by `end`. What a holder lacks comes with the owner's next change."""
+    changed = max((each.end for each in owner.evaluations if each.end <= end - COPY_S), default=None)
+    if changed is None:
+        return -inf
+    begin = changed - SCRUB_S
+    holders = facts.sure_holders(owner.peer, facts.position(owner, begin) + 1, STATE_COPIES, begin, end)
+    return begin if owner.first("restart") < begin and holder in holders else -inf
 
 
 def _witness(facts: Facts, process: Process, report: Event, rollback: Rollback) -> int | None:
@@ -286,10 +300,8 @@ def _needlessly_torn(facts: Facts, process: Process) -> Iterator[Breach]:
     crashed, report = earlier[-1], reports[-1]
     copied = _in_state_by(facts, crashed, min(crashed.end, process.begin) - COPY_S)
     owed = [id for id in report.fields.get("given_up", ()) if id[: facts.id_digits] in copied]
-    # The newest copy may be on a damaged disk too, and lack a candidate that is too new for any other.
-    others = (each for each in facts.machines.processes if each.peer != process.peer and each.launch.disk == "damaged")
     are_named = len(report.fields.get("given_up", ())) == report.fields["unreadable"]
-    may_lack_some = are_named and any(crashed.end - COPY_S < each.begin < report.time for each in others)
+    may_lack_some = are_named and _may_be_newest_on_a_damaged_disk(facts, process, report, crashed)
     if owed or (report.fields["source"] == "copy" and not may_lack_some):
         made = {id: min((each.end for each in facts.results_of(id)), default=-inf) for id in owed}
         owed.sort(key=made.__getitem__, reverse=True)
@@ -297,6 +309,16 @@ def _needlessly_torn(facts: Facts, process: Process) -> Iterator[Breach]:
         if holder is not None:
             what = owed[0] if owed else f"{report.fields['unreadable']} candidates"
             yield facts.breach(report.time, process.peer, f"gave up {what} though peer {holder} must have had a copy")
+
+
+def _may_be_newest_on_a_damaged_disk(facts: Facts, process: Process, report: Event, crashed: Process) -> bool:
+    """That copy may lack a candidate that is too new for any other. Any peer may stand in for a holder that is away,
+    and one that a newcomer has displaced goes on for a while."""
+    others = (each for each in facts.machines.processes if each.peer != process.peer and each.launch.disk == "damaged")
+    return any(crashed.end - COPY_S < each.begin < report.time for each in others) and (
+        len(list(_fresh_holders(facts, process, report, crashed, crashed.first("restart")))) < STATE_COPIES
+        or any(crashed.end - COPY_S - LONGEST_WAIT_S < time < crashed.end for time in facts.epochs.moves)
+    )
 
 
 def _in_state_by(facts: Facts, process: Process, time: float) -> set[str]:
