@@ -19,7 +19,7 @@ def peers_stay_up(record: Record, timeline: Timeline, verdict: Verdict) -> None:
             stays = launch.leaves_on_exit and launch.logged("not_left") and not launch.logged("left", "finished")
             verdict.demand(launch.exit_status == (3 if stays else 0), f"{exit_}, on SIGTERM")
         bugs = launch.logged("internal_error", *(() if launch.is_wrong else ("evaluation_failed", "fitness_differs")))
-        bugs = [each for each in bugs if FAILING not in each.get("error", "")]
+        bugs = [each for each in bugs if each["event"] != "evaluation_failed" or FAILING not in each["error"]]
         verdict.demand(not bugs, f"slot {launch.slot} logged {bugs[:1]}")
 
 

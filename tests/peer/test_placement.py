@@ -96,7 +96,7 @@ def test_a_successor_list_names_every_live_peer_once_and_prefers_new_hosts_among
 
 
 def check_spread(hosts):
-    """`hosts` has each peer's. Two hosts are demanded unless one has over four fifths of the peers."""
+    """`hosts` has each peer's. Two hosts are demanded unless one has over five sixths of the peers."""
     members = view(
         len(hosts), [MemberState(peer, 1, 0, "a", f"host {host}") for peer, host in enumerate(hosts) if peer]
     )
@@ -104,11 +104,13 @@ def check_spread(hosts):
     islands = [[peer, *islice(members.successors(peer), 3)] for peer in range(len(hosts))]
     for lists, share in ((entries, 3), (islands, 4)):
         assert max(Counter(peer for holders in lists for peer in holders).values()) < 3 * share
-        if max(Counter(hosts).values()) <= 0.8 * len(hosts):
+        if 6 * max(Counter(hosts).values()) <= 5 * len(hosts):
             assert all(len({members.rows[peer].host for peer in holders}) > 1 for holders in lists)
 
 
-@pytest.mark.parametrize("sizes", [(12, 11, 1), (64, 64, 64, 8), (8, 8, 8), (23, 1), (480, 120), (1, 1, 20), (2, 1)])
+@pytest.mark.parametrize(
+    "sizes", [(12, 11, 1), (64, 64, 64, 8), (8, 8, 8), (23, 1), (480, 120), (500, 100), (10, 2), (1, 1, 20), (2, 1)]
+)
 def test_copies_are_on_two_hosts_and_no_peer_holds_three_times_its_share(sizes):
     check_spread([host for host, size in enumerate(sizes) for _ in range(size)])
 

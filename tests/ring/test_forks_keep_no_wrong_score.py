@@ -3,10 +3,11 @@
 import pytest
 from msgspec.structs import replace
 
+from evoring.launch.folder import RingFolder
 from evoring.model.files import load_run, write_run
 from evoring.model.search import SLOW_REFERENCE_S
-from tests.ring.harness import evoring
-from tests.ring.test_forks import PROBLEM, write_search
+from tests.ring.harness import ask, evoring
+from tests.ring.test_forks import PROBLEM, rescored, write_search
 
 
 def noisy_search(folder, **settings):
@@ -64,3 +65,13 @@ def test_so_have_two_files_that_are_swapped(tmp_path):
     one.write_text("2")
     other.write_text("1")
     assert rescores(old, "changed.toml")
+
+
+def test_and_a_fork_that_is_asked_to_though_nothing_shows_a_change(tmp_path):
+    project, old, new = tmp_path / "project", tmp_path / "old", tmp_path / "new"
+    evoring("run", write_search(project, evaluations=60), "--peers", 1, "--dir", old)
+    run_file = RingFolder(old).run_file
+    assert not rescores(run_file, "same.toml")
+    evoring("fork", run_file, "--rescore", "--out", forked := tmp_path / "forked.toml")
+    evoring("run", forked, "--from", old, "--dir", new)
+    assert rescored(project).keys() >= {each["id"] for each in ask("top", "--dir", old, "-k", 60)["candidates"]}
