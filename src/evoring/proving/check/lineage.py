@@ -57,10 +57,9 @@ def is_forced(facts: Facts, epoch: Epoch) -> bool:
     for call in facts.calls("recover"):
         if call.status == OK and call.end + facts.skew_s < epoch.time:
             continue
-        asked = facts.machines.running(call.peer, call.begin, call.end) or facts.machines.running(
-            call.peer, call.begin, call.begin
-        )
-        if asked and call.begin <= epoch.time + facts.skew_s and (call.status != OK or call.down):
+        if call.begin > epoch.time + facts.skew_s or (call.status == OK and not call.down):
+            continue
+        for asked in (each for each in facts.machines.of_peer[call.peer] if each.begin <= call.begin < each.end):
             first, last = (facts.epochs.known(asked, time).epoch for time in (call.begin, call.end))
             if first < epoch.config.epoch <= last + 1 and (
                 asked.id in epoch.config.by_id or epoch.decider == call.peer
