@@ -35,10 +35,24 @@ Two things were tried last, and have only this campaign behind them: a pause whe
 
 ## Campaigns since
 
-| Seeds | Commit | Cause, now mended |
+Every failure here is traced and mended. Each seed passes on its commit with only its own fix added.
+
+| Commit | Failed, with a fixed roster | With `--elastic` |
 |---|---|---|
-| 80002246 | `5e82435` | [A `top` just after the finish called no rank exact](bugs/top-just-after-the-finish-is-not-exact.md) |
-| 80001516, 80001653, 81003631; 84000156 | `5e82435`; `9429a7b` | [The simulator did not wait for long checks of the fitness function](bugs/false-alarms-of-the-simulator.md) |
+| `5e82435` | 4 of 3,378 | 1 of 4,847 |
+| `9429a7b` | 0 of 254 | 1 of 368 |
+| `b12f8fa` | 0 of 211 | 1 of 327 |
+| `1a77f1b` | 0 of 1,132 | 2 of 1,679 |
+| `5d7adc6` | 0 of 414 | 1 of 527 |
+| `daa0d7a` | 0 of 885 | 5 of 1,185 |
+
+| Seeds | Cause |
+|---|---|
+| 84002110 | [A fork waited for a folder that nobody read](bugs/fork-waits-for-a-folder-that-nobody-reads.md) |
+| 84003032 | [A newcomer got a second id](bugs/repaired-machine-cannot-join-after-its-id-moved.md) |
+| 80002246 | [A `top` just after the finish called no rank exact](bugs/top-just-after-the-finish-is-not-exact.md) |
+| 84001063 | [A removed peer advised `recover` during its check](bugs/removed-peer-advises-recover-during-its-check.md) |
+| The other 11 | [The checker or the simulator was wrong](bugs/false-alarms-of-the-simulator.md) |
 
 ## A fixed roster
 
