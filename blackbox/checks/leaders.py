@@ -66,8 +66,23 @@ def exact_ranks(call: Call) -> int:
     return int(min(call.body.get("exact_to", call.request["k"]), call.request["k"]))
 
 
+def last_exact(scores: list[float], exact_to: int) -> float:
+    return math.inf if exact_to == 0 else scores[exact_to - 1] if exact_to <= len(scores) else -math.inf
+
+
+def best_owed(results: list[Kept], call: Call, in_reach: set[int], last: float) -> list[Kept]:
+    """All above `last`, and at least as many as were asked for. A long run has too many to list for every read."""
+    due, owed = call.start - LAG_S, list[Kept]()
+    for kept in results:
+        if call.audit or (kept.time < due and (kept.slot is None or kept.slot in in_reach)):
+            if kept.score <= last and len(owed) >= call.request["k"]:
+                break
+            owed.append(kept)
+    return owed
+
+
 def omitted(scores: list[float], exact_to: int, owed: list[Kept]) -> list[Kept]:
-    last = math.inf if exact_to == 0 else scores[exact_to - 1] if exact_to <= len(scores) else -math.inf
+    last = last_exact(scores, exact_to)
     shown, absent = Counter(scores), []
     for kept in owed:
         if kept.score > last:
@@ -87,12 +102,8 @@ def tops_are_true(record: Record, timeline: Timeline, verdict: Verdict) -> None:
             continue
         in_reach = {slot for slot in slots if timeline.is_up(slot, since, call.end)}
         in_reach |= slots - timeline.absent(since, call.end)
-        owed = [
-            kept
-            for kept in results
-            if call.audit or (kept.time < call.start - LAG_S and kept.slot in {*in_reach, None})
-        ]
         scores = [record.setup.sign * entry["fitness"] for entry in call.body["candidates"]]
+        owed = best_owed(results, call, in_reach, last_exact(scores, exact_ranks(call)))
         absent = omitted(scores, exact_ranks(call), owed)
         where = f"{'the final ' * call.audit}top at slot {call.slot} at {record.at(call.start)}"
         examples = [f"{kept.score} from slot {kept.slot} at {record.at(kept.time)}" for kept in absent[:3]]
