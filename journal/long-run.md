@@ -75,6 +75,31 @@ their holders leave in one wave. We inferred this from the rate, and did not run
 After 20 minutes 0.6% of the history's rows were missing, and the command said so. The largest gaps were those of two peers that each lost its disk within a minute of
 another, which probably held the second copy. The archive has three.
 
+## An hour on one machine, with one command
+
+```sh
+taskset -c 0,1 .venv/bin/python -m blackbox hour-of-churn --out FOLDER
+```
+
+One run, on the peers of commit `98835e3`. Seven peers ran for 63 minutes on two cores, which simulations shared for part of that time. Evaluations **slept** 50 ms, with 2 KB of weights. The budgets were small enough
+to matter within the hour: 8 MB for the archive and 2 MB for the history. There were 70 kills, 30 of them with a wiped disk, 38 SIGTERMs, 26 pauses, and 8 joins and 8 drains. There was no partition.
+
+[The outside check](../blackbox/README.md) found no breach in 81,984 requests. At the finish all seven peers gave **the true top 100** by the fitness function's log, which has 449,768 evaluations; the ring counted 449,254.
+The best never fell in 14,150 reads, and none of 746 answered submits is gone. Every restart on its own disk said `resumed`, and every one on an empty disk `recovered`.
+
+| Median for each eighth of the run, MB | 1 | 2 | 3 | 4 | 5 | 6 | 7 | 8 |
+|---|---|---|---|---|---|---|---|---|
+| A peer's folder, without its event log | 20.9 | 22.1 | 24.8 | 26.2 | 27.1 | 27.2 | 28.3 | 28.3 |
+| RSS of a peer that never restarted | 75.6 | 80.9 | 83.4 | 85.4 | 87.4 | 87.7 | 88.0 | 91.3 |
+| RSS of the other such peer | 75.3 | 80.2 | 83.4 | 85.4 | 86.5 | 87.4 | 88.0 | 88.4 |
+
+The largest readings of any peer were 35 MB of disk and 101 MB of memory. The check wants the last quarter within 5% of the one before for memory, and within 10% for disk. Those limits were set before any size was read, and it passed.
+
+**Memory slowed, but was not flat.** The second peer still gained 0.05 MB a minute at the end. The first stepped up by 3 MB near minute 53, and gained 2 MB more. We did not trace either. A peer keeps up to 200,000
+known ids in memory, and its share was about 190,000 by the end, so this run ended before that limit could show.
+
+The checker had not finished with this record after 5 minutes, since it listed every result for every `top`. It now stops at the last rank that matters, and gave the verdict above in one.
+
 ## Three simulated weeks
 
 `python -m studies.long_run.weeks` runs 3 peers with evaluations of 300 s, at `563b9eb`, in two hours of CPU. One peer is killed every day, one loses its disk every
