@@ -242,9 +242,8 @@ class Lifetime:
             await peer.finished.wait()
             finished_at, lingering = time.monotonic(), Lingering(linger_s)
             while peer.finished.is_set():  # until the run is continued
-                since_s, members = time.monotonic() - finished_at, peer.node.ctx.members
-                down, knocked_s = peer.node.register.unretired - members.up, handshake.last_knock - finished_at
-                is_over = lingering.is_over(since_s, down, knocked_s, members.is_majority(members.up))
+                since_s, down = time.monotonic() - finished_at, peer.node.register.unretired - peer.node.ctx.members.up
+                is_over = lingering.is_over(since_s, down, handshake.last_knock - finished_at)
                 if is_over and not self._scrapes.is_due_after(finished_at):
                     return
                 await asyncio.sleep(LOOK_S)

@@ -3,11 +3,8 @@
 A member may crash after its done report, and only a live peer can tell it of the finish. So those that are down then
 are waited for, as long as a launcher may take to start them again, and for as long after that as a process knocks
 while it loads the problem.
-
-A longer wait is for clients. It ends once the majority that could answer them has come and gone.
 """
 
-import math
 from collections.abc import Iterable
 
 from evoring.host.setup import LINGER_S
@@ -22,13 +19,11 @@ class Lingering:
         """With less than the usual time, peers that have exited cannot be told from those that have crashed."""
         self._until_s = linger_s
         self._absent: set[int] | None = None if linger_s >= LINGER_S else set()
-        self._had_majority_s = math.inf
 
-    def is_over(self, since_s: float, down: Iterable[int], knocked_s: float = 0.0, has_majority: bool = True) -> bool:
+    def is_over(self, since_s: float, down: Iterable[int], knocked_s: float = 0.0) -> bool:
         """To be asked several times a second, with the time from the finish to now, and to the last knock."""
         if since_s >= HEARD_S:
             self._absent = set(down) if self._absent is None else self._absent.intersection(down)
         if self._absent:
             self._until_s = max(self._until_s, min(since_s + HEARD_S, max(knocked_s, 0) + ABSENT_S, LOADING_S))
-        self._had_majority_s = since_s if has_majority else self._had_majority_s
-        return since_s >= min(self._until_s, max(self._had_majority_s, knocked_s) + ABSENT_S)
+        return since_s >= self._until_s
