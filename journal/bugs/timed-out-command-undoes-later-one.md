@@ -18,18 +18,20 @@ A command that changes nothing makes an epoch too. Otherwise "keep it at 50,000"
 
 ## Without a revision
 
-**How it showed.** A plain request still undid a later command if the network delivered it late and lost the hang-up.
+**How it showed.** A plain request still undid a later command if it was read late and showed no hang-up. That is fixed where it waited at the peer, and open where the network delayed it.
 
 **Fix.** The command has the revision that its peer knew when it reached the machine, as the kernel dates it, and is tried under no other (`web/commands.py`). If the run has had another, the answer is 503. The first request on a connection counts from the opening, since a proxy may have held it back.
 
-The peer then sends `100 Continue`, and waits for TCP to acknowledge it. A client that has hung up resets the connection, and one that is out of reach says nothing.
+The command is also dropped if a hang-up has reached the machine. The peer sends nothing before the answer.
 
-**Test.** `tests/host/test_plain_commands.py`. A socket filter makes the client deaf.
+**Test.** `tests/host/test_plain_commands.py`. What is left has its tests in `tests/known_issues/test_clients.py`.
 
-**Cost.** A round trip for a plain command, and an interim answer that shows in `curl -i`. Of two that are sent at once, one may get 503, and so does one at a peer that has not heard of the last. None did among 28 in a row, each at another of seven real peers, with each of curl, urllib, http.client, aiohttp and LWP.
+**Cost.** Of two that are sent at once, one may get 503, and so does one at a peer that has not heard of the last. None did among 28 in a row, each at another of seven real peers, with each of curl, urllib, http.client, aiohttp and LWP. That was with the `100 Continue` described below.
 
-**What is left.** A proxy that keeps the request, hides the hang-up, and later sends it on a new connection or on one that is being reused, gives the peer the very bytes and timing of a new command from a client that waits. So does a network that delays the request of a client which gives up and leaves its socket open. A new command must be carried out, so no peer can refuse these. Over TLS a proxy cannot open the connection late, since the client takes part in the handshake. HTTP/1.0 has no interim answers, so there a lost hang-up is enough. The kernel's times are allowed to be off by 20 ms. The manual's example names a revision.
+**What is left.** A proxy that keeps the request, hides the hang-up, and later sends it on a new connection or on one that is being reused, gives the peer the very bytes and timing of a new command from a client that waits. So does a network that delays the request, if it loses the hang-up or the client leaves its socket open. A new command must be carried out, so a peer cannot refuse these. It could notice a lost hang-up by sending something first, but both ways that were tried broke clients. Over TLS a proxy cannot open the connection late, since the client takes part in the handshake. The kernel's times are allowed to be off by 20 ms. The manual's example names a revision.
 
 **Tried and failed.** At first the byte to be acknowledged was the `H` of the answer itself, and on a newer revision the peer sent the next byte and tried again. A model that tested the fix broke both. If the peer then died, Perl's LWP took the lone `H` for a success in HTTP/0.9, and urllib raised an error that is no `OSError`. And `http.client` leaves its socket open after a timeout, so a paused peer woke, got its acknowledgement, and put an answered budget of 1,000,000 back to 500.
+
+Next the peer sent `100 Continue`, and waited for TCP to acknowledge it. A model that tested the fix found that Node 20's `fetch()` throws at an interim answer that it did not ask for: 10 of 10 commands failed, and some took effect all the same. They had worked in the last release, so the interim answer was taken out.
 
 By reasoning: `curl` follows no redirect unless it is told to. Dating every request from the last answer on its connection would fail each command of a client that keeps a connection to each peer.

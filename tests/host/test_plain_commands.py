@@ -1,11 +1,9 @@
 """A command that names no revision, as from `curl`, does not undo a later one if its client has given up unheard."""
 
 import asyncio
-import ctypes
 import json
 import select
 import socket
-import struct
 import subprocess
 import threading
 import time
@@ -20,8 +18,6 @@ from tests.host.test_process import OnePeer, held  # noqa: F401
 from tests.web.fakes import FakeApi, make_run, read_answer, serving
 
 LATER_S = 0.1  # more than the kernel's times may be off
-SO_ATTACH_FILTER = 26
-DROP_ALL = ctypes.create_string_buffer(struct.pack("HBBI", 6, 0, 0, 0))
 
 
 @pytest.fixture
@@ -45,21 +41,7 @@ def request(one, method="PATCH", path="/v1/stop-rules", body='{"evaluations": 20
     return f"{method} {path} HTTP/1.1\r\n{head}\r\n\r\n{body}".encode()
 
 
-def test_one_whose_client_is_out_of_reach_is_not_carried_out(one):
-    """The client's machine drops all that comes, as when the network lets a request through and then no more."""
-    with closing(connect(one)) as late:
-        late.sendall(request(one, "GET", "/v1/peer", ""))
-        assert read_answer(late)[0] == 200
-        one.client.change_stop_rules({"evaluations": 3_000_000})
-        late.setsockopt(socket.SOL_SOCKET, SO_ATTACH_FILTER, struct.pack("HP", 1, ctypes.addressof(DROP_ALL)))
-        late.sendall(request(one))
-        for _ in range(20):
-            time.sleep(0.1)
-            assert one.client.status().stop.evaluations == 3_000_000
-
-
 def test_one_that_a_proxy_holds_back_does_not_undo_a_later_one(one):
-    """A proxy acknowledges in its client's place."""
     with closing(connect(one)) as late, Client(one.run, one.http, patience_s=60) as later:  # accepted in this order
         time.sleep(LATER_S)
         later.change_stop_rules({"evaluations": 3_000_000})
@@ -83,7 +65,7 @@ def test_curl_gets_one_whole_answer(one, scheme):
     token, url = f"Authorization: Bearer {one.run.api_token}", f"{scheme}://{one.http}/v1/stop-rules"
     command = ["curl", "-sSki", "--noproxy", "*", "--retry", "5", "-XPATCH", "-H", token, url, "-d"]
     answer = subprocess.run([*command, '{"evaluations": 5000000}'], capture_output=True, text=True, check=True).stdout
-    assert answer.count("HTTP/1.1 200 OK\n") == 1
+    assert "100 Continue" not in answer and answer.count("HTTP/1.1 200 OK\n") == 1
     assert json.loads(answer.rpartition("\n\n")[2])["evaluations"] == 5_000_000
 
 
@@ -121,9 +103,9 @@ def test_one_that_lay_in_a_kept_connection_while_its_peer_learnt_of_another_is_n
         assert read_answer(kept)[0] == 200
 
 
-@pytest.mark.parametrize(("version", "interim"), [(b"1.1", b"HTTP/1.1 100 Continue\r\n\r\n"), (b"1.0", b"")])
-def test_no_part_of_the_answer_goes_out_before_the_command_is_done(version, interim):
-    """Some clients take a first byte, and then the end of the connection, for a success in HTTP/0.9."""
+@pytest.mark.parametrize("version", [b"1.1", b"1.0"])
+def test_nothing_goes_out_before_the_command_is_done(version):
+    """Perl's LWP takes a lone first byte for a success, and Node's fetch() throws at an unasked `100 Continue`."""
     api, has_begun = FakeApi(peers=3), threading.Event()
 
     async def stop(revision, id):
@@ -134,4 +116,4 @@ def test_no_part_of_the_answer_goes_out_before_the_command_is_done(version, inte
     with serving(api, make_run(3)) as served, closing(socket.create_connection(("127.0.0.1", served.port), 60)) as sock:
         sock.sendall(request(served, "POST", "/v1/stop", "").replace(b"1.1", version, 1))
         assert has_begun.wait(60)
-        assert (sock.recv(100) if select.select([sock], [], [], 0)[0] else b"") == interim
+        assert not select.select([sock], [], [], 0)[0]

@@ -10,13 +10,11 @@ connections that have waited too long before anything is spent on them.
 
 import asyncio
 import contextlib
-import fcntl
 import functools
 import logging
 import socket
 import ssl
 import struct
-import termios
 import time
 from collections.abc import Callable, Iterable
 from typing import Any, cast
@@ -34,7 +32,6 @@ _READ_BYTES = 16 * 1024  # bounds what one connection can have parsed before it 
 _RETRY_S = 0.05
 _LAST_DATA_RECEIVED_MS = struct.Struct("52xI")  # in Linux's tcp_info
 _ESTABLISHED = b"\x01"  # its first field
-_ACK_LOOK_S = 0.005
 
 
 class Connection(asyncio.BufferedProtocol):
@@ -73,18 +70,9 @@ class Connection(asyncio.BufferedProtocol):
         """When this request reached the machine. For the first, when the connection did."""
         return self._opened_at if self.is_new else time.monotonic() - _waited_s(self.get_extra_info("socket"))
 
-    async def acknowledges(self, text: bytes) -> bool:
-        """Sends it, and tells whether the other end has taken it and has not hung up."""
-        self.write(text)
-        due = time.monotonic() + limits.REPLY_S
-        while (transport := self._transport) is not None and not transport.is_closing():
-            sock = transport.get_extra_info("socket")
-            if not transport.get_write_buffer_size() and not any(fcntl.ioctl(sock, termios.TIOCOUTQ, bytes(4))):
-                return bool(sock.getsockopt(socket.IPPROTO_TCP, socket.TCP_INFO, 1) == _ESTABLISHED)
-            if time.monotonic() > due:
-                break
-            await asyncio.sleep(_ACK_LOOK_S)
-        return False
+    def is_established(self) -> bool:
+        """Whether no hang-up has reached the machine. One may have that has not been read yet."""
+        return bool(self.get_extra_info("socket").getsockopt(socket.IPPROTO_TCP, socket.TCP_INFO, 1) == _ESTABLISHED)
 
     def begin_request(self) -> None:
         self._head_bytes = None

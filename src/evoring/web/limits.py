@@ -32,7 +32,6 @@ SUBMIT_BYTE_PRICE_S = 0.3e-6
 TURN_WAIT_S = 1.0  # a request or a handshake that has waited this long for its turn is refused
 PLACE_WAIT_S = 2.0  # and so is a connection, for a place in a table that is full of clients
 STRANGER_S = 10.0  # from connecting to showing a token
-REPLY_S = 10.0  # for a client to show that it is still there
 IDLE_S = 75.0
 EVICTABLE_AFTER_S = 0.5  # of silence, when the table of connections is full
 UPLOAD_S = 10.0

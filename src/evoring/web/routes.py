@@ -22,7 +22,7 @@ from evoring.model.tickets import Tickets
 from evoring.web import dashboard, late, limits
 from evoring.web.answers import Refused, answer, as_json
 from evoring.web.budget import Budget
-from evoring.web.commands import CONTINUE, under_a_revision
+from evoring.web.commands import under_a_revision
 from evoring.web.connections import Connection
 from evoring.web.history import HistoryReader
 
@@ -324,7 +324,7 @@ async def _read_body(request: web.BaseRequest) -> bytes:
     if (request.content_length or 0) > limits.BODY_BYTES:
         raise Refused(413, too_large)
     if request.headers.get("Expect", "").lower() == "100-continue":
-        await request.writer.write(CONTINUE)
+        await request.writer.write(b"HTTP/1.1 100 Continue\r\n\r\n")
     try:
         async with asyncio.timeout(limits.UPLOAD_S):
             await request.content.readexactly(limits.BODY_BYTES + 1)
