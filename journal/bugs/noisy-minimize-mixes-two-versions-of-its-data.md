@@ -11,3 +11,7 @@
 **Test.** `tests/optimize/test_data_changes_in_a_noisy_call.py`.
 
 **Cost.** A `stat` of each file every 5 s. A noisy function that reads a file which another program keeps changing now needs a `version`, as it did to resume.
+
+**Tried and failed.** At first the refusal was not recorded. A model that tested the fix restored the file, and the same call resumed with the wrong scores. The folder is now marked.
+A file that is wrong only between two looks still passes, and is a known issue. To see that, each evaluator would have to hash a file whenever its time has changed.
+The first fix also raised for a file that the function itself had read and deleted.

@@ -22,3 +22,23 @@ def test_the_call_names_the_file(evaluations):
     subprocess.run("echo 100 > data; touch -d yesterday data", shell=True, check=True)
     with pytest.raises(evoring.EvoringError, match="data changed during the search"):
         evoring.minimize(loss, evoring.Float(0, 1), evaluations=evaluations, workers=1, noisy=True)
+
+
+def test_that_search_is_not_resumed_once_the_file_is_restored():
+    subprocess.run("echo 100 > data; touch -d yesterday data", shell=True, check=True)
+    with pytest.raises(evoring.EvoringError, match="data changed during the search"):
+        evoring.minimize(loss, evoring.Float(0, 1), evaluations=40, workers=1, noisy=True, dir="search")
+    subprocess.run("echo 100 > data; touch -d yesterday data", shell=True, check=True)
+    with pytest.raises(evoring.EvoringError, match=r"of two functions\. Give a new dir"):
+        evoring.minimize(loss, evoring.Float(0, 1), evaluations=40, workers=1, noisy=True, dir="search")
+
+
+def test_a_file_that_the_function_reads_and_deletes_is_no_change():
+    def tidy(x):
+        if Path("stale").exists():
+            Path("stale").read_text()
+            Path("stale").unlink()
+        return x + random.random() / 100
+
+    subprocess.run("touch -d yesterday stale", shell=True, check=True)
+    assert evoring.minimize(tidy, evoring.Float(0, 1), evaluations=20, workers=1, noisy=True).evaluations == 20

@@ -13,6 +13,9 @@ import dataclasses, functools, random, threading, time, types
 STARTED = time.time_ns()
 deep = {0}
 def model_deep(): return {0}
+PREFIX = 'run_'
+def run_deep_t(): return {0}
+def by_parts(kind): return globals()[PREFIX + kind + '_' + 't']()
 def by_kind(kind): return globals()["model_" + kind]()
 def report(): return time.time_ns() - STARTED
 settings = types.SimpleNamespace(base={0}, rng=random.Random(), more=dict(base={0}, lock=threading.Lock()))
@@ -33,6 +36,8 @@ USES = [
     "vars(models)[kind]",
     "models.by_kind(kind)",
     "models.settings.base",
+    "models.by_parts(kind)",
+    "getattr(models, kind) + len('Since it STARTED')",
     "models.curried()",
     "models.slots.base",
     "models.dispatched(kind)",

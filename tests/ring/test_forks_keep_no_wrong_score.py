@@ -75,3 +75,25 @@ def test_and_a_fork_that_is_asked_to_though_nothing_shows_a_change(tmp_path):
     evoring("fork", run_file, "--rescore", "--out", forked := tmp_path / "forked.toml")
     evoring("run", forked, "--from", old, "--dir", new)
     assert rescored(project).keys() >= {each["id"] for each in ask("top", "--dir", old, "-k", 60)["candidates"]}
+
+
+def test_a_virtual_environment_that_a_word_names_is_no_part_of_the_problem(tmp_path):
+    search = write_search(tmp_path / "project", code=f"#!/usr/bin/env python\n{PROBLEM}")
+    (env := search.parent / "env").mkdir()
+    (env / "pyvenv.cfg").touch()
+    evoring("init", search, "--out", old := tmp_path / "old.toml")
+    (env / "installed_since.py").write_text("VALUE = 1")
+    assert not rescores(old, "same.toml")
+
+
+@pytest.mark.parametrize("path", ['f"sets/set-{k}.txt"', 'Path("sets", "linked", k)'])
+def test_so_has_a_change_of_a_file_whose_name_is_filled_in_or_that_lies_behind_a_link(tmp_path, path):
+    search = write_search(tmp_path / "project", code=f"{PROBLEM}\ndef rarely(k):\n    return open({path}).read()\n")
+    (elsewhere := tmp_path / "elsewhere").mkdir()
+    (search.parent / "sets").mkdir()
+    (search.parent / "sets" / "linked").symlink_to(elsewhere)
+    (changed := elsewhere / "29" if "linked" in path else search.parent / "sets" / "set-29.txt").write_text("1")
+    evoring("init", search, "--out", old := tmp_path / "old.toml")
+    assert not rescores(old, "same.toml")
+    changed.write_text("2")
+    assert rescores(old, "changed.toml")

@@ -4,7 +4,8 @@ It covers the function's code, its defaults, and the globals and closed-over val
 follows calls through all the user's modules; installed packages count by name alone. Comments, layout and line numbers
 do not count, and nor does the process: a serialisation would differ from one to the next.
 
-Code that looks names up as it runs may mean whatever a string in it or in the space names, or one of each joined.
+Code that looks names up as it runs may mean what a string in it or in the space names, and any function or class whose
+name is put together from the space's words, numbers and such strings.
 """
 
 import copyreg
@@ -71,8 +72,8 @@ class _Hasher:
     def __init__(self, own_modules: set[str], words: set[str], minds_generators: bool = True) -> None:
         self.own = own_modules
         self._minds_generators = minds_generators  # or else they count by their type
-        self._words = {word.lower() for word in words}  # the space's
-        self._strings: set[str] = set()  # the words in the strings of all the code so far
+        self._words = words  # the space's
+        self._strings: set[str] = set()  # of all the code so far, and its globals, but for sentences
         self._homes: set[str] = set()  # the modules whose functions may look into their own globals
         self._seen: dict[int, tuple[object, bytes]] = {}  # the object is held so that its id is not used again
         self.live: set[int] = set()  # ids of what holds a lock, a connection or a generator, and differs at each start
@@ -96,17 +97,28 @@ class _Hasher:
         if self._names & _LOOKS_INTO_A_MODULE:
             modules.update(filter(self._is_imported, self._modules | self._names | self._strings | self._words))
             for module in filter(self._is_imported, list(sys.modules)) if "import_module" in self._names else ():
-                self._modules.update([module] if self._is_meant(module.rpartition(".")[2]) else [])
+                self._modules.update([module] if self._is_meant(module.rpartition(".")[2], sys.modules[module]) else [])
         for module in sorted(modules):
             found |= {
-                f"{module}.{name}": each for name, each in vars(sys.modules[module]).items() if self._is_meant(name)
+                f"{module}.{name}": each
+                for name, each in vars(sys.modules[module]).items()
+                if self._is_meant(name, each)
             }
         return found
 
-    def _is_meant(self, name: str) -> bool:
-        name, ends = name.lower(), self._strings | {""}
-        splits = (name.partition(word) for word in self._words if word in name)
-        return not name.startswith("__") and (name in ends or any({head, tail} <= ends for head, _, tail in splits))
+    def _note_strings(self, values: Iterable[object]) -> None:
+        texts = (each for each in values if isinstance(each, str) and " " not in each)
+        self._strings.update(word for text in texts for word in re.findall(r"\w+", text.replace("%s", " ")))
+
+    def _is_meant(self, name: str, value: object) -> bool:
+        if name.startswith("__") or not isinstance(value, FunctionType | type | ModuleType):
+            return not name.startswith("__") and (name in self._words or name in self._strings)
+        words, pieces = _pieces(self._words), _pieces(self._words | self._strings) | {*"0123456789"}
+        spelt, reached = name.lower().replace("_", ""), {0}
+        for end in range(1, len(spelt) + 1):
+            reached |= {end} if any(spelt[begin:end] in pieces for begin in reached) else set()
+        varies = spelt[-1:].isdigit() or any(word in spelt for word in words)
+        return name in self._strings or (len(spelt) in reached and varies)
 
     def parts_of_live(self, name: str, value: object, seen: set[int]) -> Iterator[tuple[str, object]]:
         """Settings may also hold a lock or the time of the start. So they count by the fields that the code names."""
@@ -157,8 +169,7 @@ class _Hasher:
                 return list(value.items())
             case CodeType():
                 self._names.update(value.co_names)
-                texts = (each.lower() for each in value.co_consts if isinstance(each, str))
-                self._strings.update(re.findall(r"\w+", " ".join(texts)))
+                self._note_strings(value.co_consts)
                 return [value.co_code, value.co_consts, value.co_names, value.co_exceptiontable]
             case ModuleType():
                 self._modules.add(value.__name__)
@@ -191,6 +202,8 @@ class _Hasher:
     def meets(self, definition: FunctionType | type) -> str:
         """Gives its module."""
         module = definition.__module__
+        if isinstance(definition, FunctionType) and (module in self.own or self._is_imported(module)):
+            self._note_strings(value for _, value in _names(definition))
         is_users = module in sys.modules and (module in self.own or self._is_imported(module))
         if is_users and isinstance(definition, FunctionType) and _looks_into_its_module(definition):
             self._homes.add(module)
@@ -219,6 +232,10 @@ def _definition(value: FunctionType | type) -> list[object]:
     if isinstance(value, FunctionType):
         return [_body(value), *_names(value)]
     return [value.__bases__, *(each for each in vars(value).items() if callable(each[1]) or each[0][:2] != "__")]
+
+
+def _pieces(words: Iterable[str]) -> set[str]:
+    return set(re.findall(r"[^\W_]+", " ".join(words).lower()))
 
 
 def _looks_into_its_module(function: FunctionType) -> bool:

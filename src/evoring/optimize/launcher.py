@@ -29,7 +29,7 @@ from evoring.launch.supervisor import STOP_SIGNALS, Plan, Supervisor
 from evoring.model.candidate import structure_id
 from evoring.model.causes import cause_of
 from evoring.model.errors import EvoringError, InvalidInput, NoRoom, Unsure
-from evoring.model.files import write_run
+from evoring.model.files import write_private, write_run
 from evoring.model.search import Reference, Run
 from evoring.model.views import Status
 from evoring.optimize import giving, inputs, outcome, randomness, sameness, shipping
@@ -40,6 +40,7 @@ from evoring.results.reevaluate import evaluators, reevaluate
 
 LOOK_S = 0.1
 COMPARE_S = 5.0
+MIXED = "mixed"  # in a folder whose data changed during a noisy search
 CAUSES_SHOWN = 10
 EVALUATIONS_PER_REPEAT = 10
 LEAST_REPEATS = 8
@@ -231,6 +232,8 @@ def _resumed(folder: RingFolder, request: Request) -> Run:
     if giving.has_news(folder, run, request) and _is_spent(folder, run, request):
         reason = f"the search in {folder.path} has finished without this start_from or these points"
         raise _Changed(reason, "Raise its budget, or give a new dir")
+    if (folder.path / MIXED).exists():
+        raise _Changed(f"in {folder.path}, {(folder.path / MIXED).read_text()}", "Give a new dir")
     if difference := sameness.difference(folder, run, request, _note):
         reason = f"{folder.path} holds the search of another function: {difference}"
         raise _Changed(reason, f"Give a new dir{_VERSION_ADVICE}")
@@ -251,9 +254,12 @@ def _ignore(_text: str) -> None:
 
 
 def _refuse_other_data(folder: RingFolder, request: Request) -> None:
-    """Peers see a change of data by a score that does not repeat, and no noisy one does."""
-    if request.search.problem.noisy and (changed := sameness.changed_inputs(folder, request, code_too=False)):
-        raise EvoringError(f"{changed} during the search, so its scores are of two functions{_VERSION_ADVICE}")
+    """Peers see a change of data by a score that does not repeat, and no noisy one does. A deleted file gives none."""
+    is_noisy = request.search.problem.noisy
+    if is_noisy and (changed := sameness.changed_inputs(folder, request, code_too=False, gone_too=False)):
+        reason = f"{changed} during the search, so its scores are of two functions"
+        write_private(folder.path / MIXED, reason.encode(errors="replace"), overwrite=True)
+        raise EvoringError(f"{reason}{_VERSION_ADVICE}")
 
 
 class _Follower:

@@ -55,13 +55,14 @@ def training_s(folder: RingFolder, run: Run) -> float:
     return longest_s if longest_s >= SLOW_REFERENCE_S else 0.0
 
 
-def changed_inputs(folder: RingFolder, request: Request, code_too: bool = True) -> str | None:
+def changed_inputs(folder: RingFolder, request: Request, code_too: bool = True, gone_too: bool = True) -> str | None:
     """The modules and files whose hashes differ, in words."""
     if "version" in request.identity:
         return None
     known = _function(folder)
     changed = [name for name, hash in known.imported.items() if code_too and request.imported.get(name, hash) != hash]
-    changed += [f"the file {path}" for path, seen in known.files.items() if not seen.holds_for(path)]
+    files = {path: seen for path, seen in known.files.items() if gone_too or inputs.time_of(path)}
+    changed += [f"the file {path}" for path, seen in files.items() if not seen.holds_for(path)]
     more = f" and {len(changed) - NAMES_SHOWN} more" if len(changed) > NAMES_SHOWN else ""
     return f"{', '.join(changed[:NAMES_SHOWN])}{more} changed" if changed else None
 

@@ -28,6 +28,8 @@ QUICK_S = 0.5  # after which one result will do
 WEIGHTS_BYTES = 256_000
 UNREAD_S = 5.0
 UNREAD_BYTES = 10**9
+_TEMPLATE = re.compile(r"""["']([\w./-]*\w)/[\w.-]*[{%]""")  # the folder of "data/{name}.csv"
+_SYSTEM = ("/proc", "/sys", "/dev", "/tmp", "/var/tmp")
 
 
 def with_reference(run: Run) -> Run:
@@ -79,7 +81,7 @@ def _unread(settings: ProblemSettings, hashed: Hashed) -> tuple[Digests, bool]:
     home, deadline = os.path.realpath(settings.directory), time.monotonic() + UNREAD_S
     found: Digests = {}
     is_all = True
-    for path in chain(_files_in(os.path.join(home, each) for each in hashed.folders), _modules_named(home, hashed)):
+    for path in chain(_files_in(os.path.join(home, each) for each in hashed.folders), _named_in_part(home, hashed)):
         if len(found) >= LATE_FILES or time.monotonic() > deadline:
             return found, False
         name, state = portable_name(os.path.abspath(path), home), state_of(path)
@@ -91,17 +93,20 @@ def _unread(settings: ProblemSettings, hashed: Hashed) -> tuple[Digests, bool]:
 
 
 def _files_in(folders: Iterable[str]) -> Iterator[str]:
-    for folder, others, names in chain.from_iterable(map(os.walk, folders)):
+    for folder, others, names in chain.from_iterable(os.walk(each, followlinks=True) for each in folders):
         others[:] = sorted(each for each in others if not each.startswith((".", "__")))
         yield from (os.path.join(folder, name) for name in sorted(names))
 
 
-def _modules_named(home: str, hashed: Hashed) -> Iterator[str]:
-    """An evaluation may import them only for some structures."""
-    texts = (read(os.path.join(home, name)).decode(errors="replace") for name in hashed.sources)
+def _named_in_part(home: str, hashed: Hashed) -> Iterator[str]:
+    """Files whose names are filled in, and modules. An evaluation may read them only for some structures."""
+    texts = [read(os.path.join(home, name)).decode(errors="replace") for name in hashed.sources]
+    folders = {os.path.join(home, folder) for text in texts for folder in _TEMPLATE.findall(text)}
+    yield from _files_in(sorted(each for each in folders if each not in _SYSTEM))
     paths = [os.path.join(home, word) for word in sorted({word for text in texts for word in re.findall(r"\w+", text)})]
     yield from (f"{path}.py" for path in paths)
-    yield from (path for path in _files_in(paths) if path.endswith(".py"))
+    packages = (path for path in paths if not os.path.exists(os.path.join(path, "pyvenv.cfg")))
+    yield from (path for path in _files_in(packages) if path.endswith(".py"))
 
 
 def _reference(problem: ProblemSettings, hashed: Hashed, is_slow: bool) -> Reference:
