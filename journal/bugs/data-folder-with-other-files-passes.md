@@ -15,3 +15,5 @@
 **Tried and failed.** At first the listing of the pitch problem's cache counted too, and a fork then scored everything again. A listing is now in the hash only while one of its files is. Whole listings were rejected, as a note or an editor's backup would refuse a machine. The project's own folder is left out for the same reason: `history` and exports are often written there.
 
 At first one file read was enough to make the listing an input. A model that tested the fix globbed `cases/case_*.txt` and had a simulator leave `cases/report_N.txt`. Checks then doubled the calls or worse, for ever, and 12 of 18 resumes after SIGTERM began at epoch 0. Taking every partly read listing for an output was rejected: one evaluation that stops halfway would end the comparison for the whole ring.
+
+The next try counted only the files that were read since the last listing. A model that tested the fix read a folder through `functools.cache`, and in two globs. An added file then passed, with a best of 7.0 where 10 is the least. Every file that the worker has read now counts (`tests/host/test_data_read_in_steps.py`).

@@ -24,4 +24,6 @@
 
 **Cost.** A submit waits for one unsynced write, and the first on a disk that hangs for 5 s. A crash counts only once its peer has started again, so a loop that moves on at once can take down more than six. The file may not outlast a crash of the whole machine.
 
-**Tried and failed.** A model that tested the fix had two harmless submits refused. One was a training job whose machine was killed six times, though it advanced between all of them. An attempt that has reported a new step is now struck out. The other ran beside six different deadly structures, as a suspect was kept apart only from other suspects. Now the attempt that would be a structure's last runs alone, and the submits behind it wait. Running every suspect alone was rejected: after two preemptions, one long job would hold up all others.
+**Tried and failed.** A model that tested the fix had two harmless submits refused. One was a training job whose machine was killed six times, though it advanced between all of them. An attempt that had reported a new step was then struck out. The other ran beside six different deadly structures, as a suspect was kept apart only from other suspects. Now the attempt that would be a structure's last runs alone, and the submits behind it wait. Running every suspect alone was rejected: after two preemptions, one long job would hold up all others.
+
+But a step was new by one machine's checkpoints, so each peer's first attempt was free. A model that tested the fix took down 10 of 10 peers with a submit that reports one epoch first. The members now tell each other the furthest step before a crash, and only an attempt that passes it is struck out. So the first crash always counts.

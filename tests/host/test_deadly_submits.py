@@ -14,7 +14,7 @@ from evoring.host.evaluator.culprits import Attempts, Culprits
 from evoring.host.evaluator.pool import WorkerPool
 from evoring.host.evaluator.protocol import TRIALS
 from evoring.model.search import ProblemSettings
-from tests.host import test_changing_inputs, test_trial
+from tests.host import test_trial
 from tests.host.support import on_uvloop, until, wait_for
 from tests.host.test_evaluator import job
 from tests.host.test_process import OnePeer, held  # noqa: F401
@@ -32,6 +32,17 @@ class Count(Count):
             os.kill(int(Path("peer").read_text()), signal.SIGKILL)
             os._exit(1)
         return super().evaluate(structure, parents)
+"""
+REPORTING = """
+import time
+import evoring
+
+class Sum:
+    random = breed = print
+
+    def evaluate(self, structure, parents):
+        evoring.trial().report({}, 0)
+        time.sleep(600)
 """
 CRASHES = 6  # after which a child is given up
 
@@ -98,21 +109,29 @@ async def test_suspects_go_one_at_a_time_and_an_orderly_end_counts_against_none(
     assert kept[-1] == Attempts(crashed)
 
 
-@on_uvloop
-async def test_a_crash_does_not_count_against_a_submit_that_has_advanced(tmp_path):
-    (tmp_path / "data").mkdir()
-    reporting = test_changing_inputs.PROBLEM.replace("saved.write_text", "trial.report(step, 0); saved.write_text")
-    (tmp_path / "sum.py").write_text(reporting)
-    test_changing_inputs.put(tmp_path, 1)
-    test_changing_inputs.hold(tmp_path)
+async def crash_at(step, news, home):
+    """A machine with a disk of its own hears the news, and goes down at a step. Gives the news of its next start."""
+    home.mkdir()
+    (home / "sum.py").write_text(REPORTING.format(step))
     kept = []
     culprits = Culprits(Attempts(), kept.append, lambda: asyncio.sleep(0))
-    process = WorkerProcess(ProblemSettings("sum:Sum", directory=str(tmp_path)), {TRIALS: str(tmp_path / "trials")})
-    with closing(WorkerPool([process], process.wait_until_loaded(), tmp_path / "spool", None, culprits)) as pool:
-        pool.submit([replace(test_trial.job(waits=True), urgent=True)])
-        await until((tmp_path / "at-1").exists)
-        await until(lambda: not kept[-1].under_way)
-        assert kept[0].under_way and pool.in_flight()
+    culprits.hear(news)
+    process = WorkerProcess(ProblemSettings("sum:Sum", directory=str(home)), {TRIALS: str(home / "trials")})
+    with closing(WorkerPool([process], process.wait_until_loaded(), home / "spool", None, culprits)) as pool:
+        pool.submit([replace(test_trial.job(), urgent=True)])
+        await until(pool.in_flight)
+        await until(lambda: len(kept) > 2)  # the news, the attempt and its step
+        return Culprits(kept[-1], print, print).news()
+
+
+@on_uvloop
+async def test_a_crash_counts_unless_the_submit_has_got_further_than_on_any_machine(tmp_path):
+    news, counts = Attempts(), []
+    for machine, step in enumerate([1, 1, 3, 2, 4]):
+        news = await crash_at(step, news, tmp_path / str(machine))
+        assert news
+        counts.append(len(news.crashed))
+    assert counts == [1, 2, 2, 3, 3]
 
 
 @on_uvloop

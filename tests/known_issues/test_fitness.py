@@ -85,6 +85,19 @@ def test_a_log_that_the_first_evaluation_has_just_written_locks_nobody_out(tmp_p
     demand(ring.events(peer, "joined"), ring.events(peer, "fitness_differs"))
 
 
+@known("a named file is an output only if both of a worker's first evaluations change it")
+@on_uvloop
+async def test_a_database_that_is_seldom_written_refuses_no_restarted_machine(tmp_path):
+    test_other_data.put(tmp_path / "results.db", "0")
+    run = await a_noisy_run(tmp_path, '"good" in structure and os.system("echo >> " + "results.db")')
+    with a_machine(run, tmp_path) as evaluate:
+        assert [await evaluate(), await evaluate(), await evaluate(good=True)] == [0, 0, 0]
+    with a_machine(run, tmp_path) as evaluate:
+        outcome = await evaluate()
+    assert outcome == 0 or "results.db" in outcome
+    demand(outcome == 0, outcome)
+
+
 @known("only the peers' folders say which files have turned out to be outputs")
 def test_reevaluate_without_the_folders_knows_a_rare_output(tmp_path, new_ring):
     line = 'Path("file").read_text(); "EVORING_TRIALS" in os.environ and Path("file").write_text("2")'

@@ -4,13 +4,15 @@ A submit is written down before it is queued, and struck out when it ends. The n
 crashes, and tells the ring. Others were under way by chance, so suspects are evaluated one at a time, and
 the attempt that would be a structure's last has no other submit beside it.
 
-An attempt that has reported a new step does not count: an evaluation that advances may outlast any number of crashes.
+An attempt does not count once it has passed the furthest step that one reported before a crash, on whichever machine.
+So an evaluation that advances may outlast any number of crashes.
 """
 
 import asyncio
 import heapq
+import math
 import time
-from collections.abc import Awaitable, Callable, Container, Iterator, Sequence
+from collections.abc import Awaitable, Callable, Iterable, Iterator, Mapping, Sequence
 
 import msgspec
 
@@ -27,6 +29,7 @@ Attempt = tuple[bytes, int]  # a structure's id, and when it was queued
 class Attempts(msgspec.Struct, array_like=True, frozen=True, tag=2):
     crashed: frozenset[Attempt] = frozenset()
     under_way: frozenset[Attempt] = frozenset()
+    reached: dict[bytes, float] = msgspec.field(default_factory=dict)  # the furthest step, by id
 
 
 class Culprits:
@@ -36,11 +39,12 @@ class Culprits:
         self.post: Callable[[Sequence[Job]], None] = lambda jobs: None  # this and the next are the pool's
         self.fail: Callable[[Failed], None] = lambda failure: None
         self._keep, self._written = keep, written
-        self._has_news = bool(kept.under_way)
+        self._has_news = bool(kept.under_way or kept.reached)
         self._crashed = _recent(kept.crashed | kept.under_way)
         self._held: dict[int, Evaluate] = {}
         self._under_way: dict[int, Attempt] = {}
-        self._advanced: set[Attempt] = set()
+        self._reached = kept.reached
+        self._steps: dict[Attempt, float] = {}  # of those under way
         self._has_notice = False
         self._releasing: asyncio.Task[None] | None = None
 
@@ -57,13 +61,14 @@ class Culprits:
 
     def end(self, job: int) -> None:
         if attempt := self._under_way.pop(job, None):
-            self._advanced.discard(attempt)
+            self._steps.pop(attempt, None)
             self._save()
             self._release_soon()
 
-    def note_advance(self, ids: Container[str]) -> None:
-        if new := {each for each in self._under_way.values() if each[0].hex() in ids} - self._advanced:
-            self._advanced |= new
+    def note_advance(self, steps: Mapping[str, float]) -> None:
+        now = {each: steps[id] for each in self._under_way.values() if (id := each[0].hex()) in steps}
+        if not now.items() <= self._steps.items():
+            self._steps |= now
             self._save()
 
     def excuse(self) -> None:
@@ -77,11 +82,12 @@ class Culprits:
         self.excuse()
 
     def news(self) -> Attempts | None:
-        """For the ring, if the last process crashed with a submit under way."""
-        return Attempts(self._crashed) if self._has_news else None
+        """For the ring, if the last process may have crashed with a submit under way."""
+        return Attempts(self._crashed, reached=self._reached) if self._has_news else None
 
     def hear(self, news: Attempts) -> None:
         self._crashed = _recent(self._crashed | news.crashed)
+        self._reached = _furthest([*self._reached.items(), *news.reached.items()], self._crashed)
         self._save()
 
     def _release_soon(self) -> None:
@@ -123,7 +129,14 @@ class Culprits:
 
     def _save(self) -> None:
         under_way = frozenset(() if self._has_notice else self._under_way.values())
-        self._keep(Attempts(self._crashed, under_way - self._advanced))
+        advanced = {each for each, step in self._steps.items() if step > self._reached.get(each[0], math.inf)}
+        steps = [*self._reached.items(), *((id, step) for (id, _), step in self._steps.items())]
+        self._keep(Attempts(self._crashed, under_way - advanced, _furthest(steps, self._crashed | under_way)))
+
+
+def _furthest(steps: Iterable[tuple[bytes, float]], attempts: Iterable[Attempt]) -> dict[bytes, float]:
+    ids = {id for id, _ in attempts}
+    return {id: step for id, step in sorted(steps) if id in ids}
 
 
 def _recent(attempts: frozenset[Attempt]) -> frozenset[Attempt]:

@@ -129,6 +129,7 @@ class Inputs:
         self._folders: tuple[str, ...] = ()
         self._loaded: dict[str, State] = {}
         self._began_loading = time.time()
+        self._fresh: dict[str, str] = {}  # the digests, as read, of files that were written during the load
         self._stale_sources: list[str] = []
         self._unread: set[str] = set()
         self.on_output: Callable[[str], None] = lambda name: None  # for one that the run takes for an input
@@ -206,13 +207,13 @@ class Inputs:
     def stale(self, request: Hash) -> str | None:
         """One of those files that is no longer as it was loaded, so that its digest says nothing of this worker.
 
-        One that was written during the load, before it was read, is the constructor's work. Other workers do it again.
+        One that was written during the load, before it was read, is compared by contents: it may be half a copy, or
+        the constructor's work, which other workers do again.
         """
         paths = {os.path.abspath(name) for name in (*(request.data_files or ()), *(request.others or ()))}
         paths -= self._outputs.union(map(os.path.abspath, request.given))
-        since_ns = (self._began_loading - FILE_CLOCK_S) * 1e9
-        old = (path for path in paths & self._loaded.keys() if self._loaded[path][1] < since_ns)
-        stale = (path for path in old if state_of(path) != self._loaded[path])
+        touched = (path for path in paths & self._loaded.keys() if state_of(path) != self._loaded[path])
+        stale = (path for path in touched if self._fresh.get(path) != self._digest(portable_name(path)))
         return next(map(portable_name, [*self._stale_sources, *stale]), None)
 
     def hash(self, request: Hash) -> Hashed:
@@ -327,7 +328,7 @@ class Inputs:
     def _look_at_listings(self) -> None:
         """One that used to be read whole is an output once it has files that the problem does not want."""
         for listing in (self._listings.partly_read() & self._data.keys()) - self._outputs:
-            if self._listings.has_passed_over(listing, self._data):
+            if self._listings.has_passed_over(listing, self._opened):
                 self._note(listing, writes=True)
 
     def _look_at_updated(self) -> None:
@@ -362,17 +363,21 @@ class Inputs:
         elif event in FOLDER_EVENTS and not sys._getframe(1).f_code.co_filename.startswith("<frozen importlib"):
             folder, _ = file_use("open", (arguments[0], None, os.O_RDONLY)) or (None, None)
             if folder:
-                self._listings.note_listed(folder)
+                self._listings.note_listed(folder, self.began)
 
     def _note_listing(self, path: str, writes: bool) -> None:
         """Not of the problem's own folder, where people keep other things too."""
         if writes:
             self._note(listing_of(path), writes=True)
         elif (folder := os.path.dirname(path)) in self._listings and not path.endswith(SUFFIXES):
-            state = self._opened.get(path)
-            is_input = bool(state and self._is_input(path, state) and self._is_data(path) and folder != os.getcwd())
-            if self._listings.is_completed_by(path, is_input):
+            is_input = self._has_read(path) and self._is_data(path) and folder != os.getcwd()
+            if self._listings.is_completed_by(path, is_input, self._has_read):
                 self._note(listing_of(path), writes=False)
+
+    def _has_read(self, path: str) -> bool:
+        """As an input."""
+        state = self._opened.get(path)
+        return self._is_input(path, state) if state else path in self._data
 
     def _note(self, path: str, writes: bool) -> None:
         if writes:
@@ -386,6 +391,9 @@ class Inputs:
             self._opened[path] = state
             if before:
                 self._torn.setdefault(path, before)
+            is_fresh = not self._setup and state[1] >= (self._began_loading - FILE_CLOCK_S) * 1e9
+            if is_fresh and path not in self._written and not path.startswith(_PYTHON):
+                self._fresh[path] = self._digest(portable_name(path))
             self._tell(path, state)
 
     def _tell(self, path: str, state: State | None) -> None:

@@ -208,5 +208,5 @@ class WorkerPool:
         for slot in self._slots:
             slot.look(elapsed_s, self.timeout_s)
         if self._culprits:
-            self._culprits.note_advance({each.id for each in self.in_flight()})
+            self._culprits.note_advance({each.id: each.step for each in self.in_flight()})
         self._keep_looking()
