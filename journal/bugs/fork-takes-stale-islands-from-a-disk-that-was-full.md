@@ -13,3 +13,7 @@
 **Cost** The run state has three versions and an id more for each old peer until all folders are read. A peer that restarted on a full disk and never wrote again looks abandoned, so the fork waits for `fork.without`. If the folders that hold a peer's copies are all abandoned too, nothing shows it.
 
 **Tried and failed** At first the copies went into the islands of the peers that read them, as those of a lost folder did. They displaced those peers' own members: 31, 26, 21 and 24 of each 60 were missing, which is more in all than before the fix. The witness's note was rejected as the sign of a stale folder: a disk that takes no write at all has none.
+
+At first any later start counted as a move. A model that tested the fix forked a backup that had been taken one machine after another, and three of four folders looked abandoned. The later start must now also have reported a loss.
+It also booted a replaced machine after the ring had stopped. That folder then had the latest start, and 46 of 60 members were missing. A copy with more evaluations now makes a folder stale, whichever began last.
+The live folder is still not waited for in that case, and a restart on a full disk still is. Both are known issues: a state does not say in which folder each of its sessions ran.

@@ -13,7 +13,7 @@ def loss(x):
     time.sleep(0.03)
     value = float(Path("data").read_text())
     with Path("calls").open("a") as calls:
-        if calls.write("x") and (text := {30: "0.5", 31: "100"}.get(calls.tell())):
+        if calls.write("x") and (text := {30: "0.5", 45: "100"}.get(calls.tell())):
             subprocess.run(f"echo {text} > data", shell=True, check=True)
     return value + x + random.random() / 100
 
@@ -23,7 +23,7 @@ def test_no_score_of_data_that_was_wrong_between_two_looks_is_kept(tmp_path, mon
     monkeypatch.chdir(tmp_path)
     subprocess.run("echo 100 > data; touch -d yesterday data", shell=True, check=True)
     try:
-        search = evoring.minimize(loss, evoring.Float(0, 1), evaluations=40, workers=1, noisy=True)
+        search = evoring.minimize(loss, evoring.Float(0, 1), evaluations=60, workers=1, noisy=True)
     except evoring.EvoringError as error:
         assert "changed during the search" in str(error)
     else:

@@ -97,3 +97,12 @@ def test_an_abandoned_folder_does_not_settle_its_id(turns_up, monkeypatch):
     monkeypatch.setattr(OldFolders, "open", open_either)
     run = follow(fork(4, 4, duration_s=50), script)
     assert (LIVE in {each.fields["folder"] for each in events(run, "import_read")}) == turns_up
+
+
+def test_a_backup_from_before_a_plain_restart_is_stale_and_not_abandoned():
+    versions = FolderVersions(((0, Version(1, 50)),), ((0, Version(2, 60)),))
+    assert (list(versions.stale), versions.awaited) == ([0], {})
+
+
+def test_a_folder_that_was_started_again_after_it_was_abandoned_is_stale():
+    assert list(FolderVersions(((0, Version(3, 20)),), ((0, Version(2, 60)),)).stale) == [0]

@@ -151,9 +151,10 @@ class OldResults:
 
 
 def _version(manifest: Manifest) -> Version:
-    vector = manifest.head.stamp.vector
+    vector, losses = manifest.head.stamp.vector, manifest.head.stamp.losses
     sessions = vector.current, *vector.earlier
-    return Version(max(vector.watermark.began, *(each.began for each in sessions)), vector.evaluations)
+    started = max(vector.watermark.began, *(each.began for each in sessions))
+    return Version(started, vector.evaluations, losses.recovered + losses.lost)
 
 
 def _whole_archive_bytes(labels: list[archive.LabelRow], config: Config) -> float:

@@ -1,7 +1,8 @@
 """How an old peer's folder compares with the copies of its islands in other folders. Part of `imports`.
 
 A folder is *stale* if a copy has more of its peer's work: the disk was full, say. It is *abandoned* if a copy also
-comes from a later start, which ran in another folder. That one holds entries too, and is owed in its place.
+comes from a later start that did not resume, and so may have run in another folder. That one holds entries too, and is
+owed in its place. A later start that resumed shows only that the folder is a backup.
 """
 
 from collections.abc import Mapping
@@ -15,6 +16,7 @@ from evoring.peer.rpc.calls import Message
 class Version(NamedTuple):
     started: int = 0  # Unix seconds, of the latest start that the islands descend from
     evaluations: int = 0
+    losses: int = 0  # starts that did not resume
 
 
 ByOwner = tuple[tuple[int, Version], ...]
@@ -41,7 +43,8 @@ class FolderVersions(Message, frozen=True):
     @property
     def stale(self) -> PeerSet:
         copies = dict(self.copies)
-        return peerset.of(owner for owner, own in self.own if copies.get(owner, own) > own)
+        pairs = ((owner, own, copies.get(owner, own)) for owner, own in self.own)
+        return peerset.of(owner for owner, own, copy in pairs if copy > own or copy.evaluations > own.evaluations)
 
     @property
     def awaited(self) -> Mapping[int, int]:
@@ -51,5 +54,6 @@ class FolderVersions(Message, frozen=True):
 
     def _later_starts(self) -> dict[int, int]:
         """A folder without islands is damaged, and shows nothing."""
-        latest = {id: version.started for id, version in self.copies}
-        return {id: latest[id] for id, own in self.own if any(own) and own.started < latest.get(id, 0)}
+        copies = dict(self.copies)
+        pairs = ((id, own, copies.get(id, own)) for id, own in self.own if any(own))
+        return {id: copy.started for id, own, copy in pairs if own.started < copy.started and own.losses < copy.losses}
