@@ -263,6 +263,7 @@ One file for each bug, worst kind first. [An earlier list](../bugs.md) has those
 - [A launcher's own copies counted as lost disks](takeover-of-most-folders-stops-reads-and-the-finish.md)
 - [A peer that could not send over TCP trapped the token](token-trapped-at-one-peer.md)
 - [Readers of `top` swamped one peer](top-readers-swamp-one-peer.md)
+- [Two threads that imported at once crashed a starting peer](two-threads-that-import-crash-a-starting-peer.md)
 - [`status --watch --at` never ended if it missed the finish](watch-from-another-machine-never-ends.md)
 
 ## Wasted time and room
