@@ -50,9 +50,11 @@ def test_the_copies_make_up_for_a_disk_that_was_full(is_shared, monkeypatch):
 def test_a_newer_copy_is_owed_in_whatever_order_the_folders_are_read():
     def read(folder, made, copied):
         ids, copies = peerset.pack(peerset.of([folder])), tuple((folder, owner) for owner, _ in copied)
-        newest = tuple((owner, Version(1, count)) for owner, count in copied)
+        newest = tuple((owner, Version(0, 1, count)) for owner, count in copied)
         members = 1, peerset.pack(peerset.of(range(3)))
-        return Imports(members, read=ids, copies=copies, versions=FolderVersions(((folder, Version(1, made)),), newest))
+        return Imports(
+            members, read=ids, copies=copies, versions=FolderVersions(((folder, Version(0, 1, made)),), newest)
+        )
 
     for order in itertools.permutations([read(0, 5, ((1, 7),)), read(1, 7, ((0, 5), (2, 1))), read(2, 9, ((0, 6),))]):
         merged = order[0].merge(order[1]).merge(order[2])
@@ -100,9 +102,9 @@ def test_an_abandoned_folder_does_not_settle_its_id(turns_up, monkeypatch):
 
 
 def test_a_backup_from_before_a_plain_restart_is_stale_and_not_abandoned():
-    versions = FolderVersions(((0, Version(1, 50)),), ((0, Version(2, 60)),))
+    versions = FolderVersions(((0, Version(0, 1, 50)),), ((0, Version(0, 2, 60)),))
     assert (list(versions.stale), versions.awaited) == ([0], {})
 
 
 def test_a_folder_that_was_started_again_after_it_was_abandoned_is_stale():
-    assert list(FolderVersions(((0, Version(3, 20)),), ((0, Version(2, 60)),)).stale) == [0]
+    assert list(FolderVersions(((0, Version(0, 3, 20)),), ((0, Version(0, 2, 60)),)).stale) == [0]

@@ -125,7 +125,9 @@ class _Importer:
     def _unread(self) -> PeerSet:
         """An abandoned folder is no way to the one that is owed."""
         awaited, opened = self._intake.awaited, self._versions
-        abandoned = (id for id, at in self._folders.items() if at in opened and opened[at].started < awaited.get(id, 0))
+        abandoned = (
+            id for id, at in self._folders.items() if at in opened and opened[at].moved_in < awaited.get(id, 0)
+        )
         return (peerset.of(self._folders) - peerset.of(abandoned)) & self._intake.owed
 
     def _taken(self) -> PeerSet:

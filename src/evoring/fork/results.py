@@ -151,10 +151,10 @@ class OldResults:
 
 
 def _version(manifest: Manifest) -> Version:
-    vector, losses = manifest.head.stamp.vector, manifest.head.stamp.losses
+    vector = manifest.head.stamp.vector
     sessions = vector.current, *vector.earlier
     started = max(vector.watermark.began, *(each.began for each in sessions))
-    return Version(started, vector.evaluations, losses.recovered + losses.lost)
+    return Version(manifest.head.stamp.last_move, started, vector.evaluations)
 
 
 def _whole_archive_bytes(labels: list[archive.LabelRow], config: Config) -> float:

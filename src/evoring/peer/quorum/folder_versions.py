@@ -1,8 +1,8 @@
 """How an old peer's folder compares with the copies of its islands in other folders. Part of `imports`.
 
-A folder is *stale* if a copy has more of its peer's work: the disk was full, say. It is *abandoned* if a copy also
-comes from a later start that did not resume, and so may have run in another folder. That one holds entries too, and is
-owed in its place. A later start that resumed shows only that the folder is a backup.
+A folder is *stale* if a copy has more of its peer's work: the disk was full, say. It is *abandoned* if a copy comes
+from a later move of its id (`snapshots/residence.py`), whichever of the two was started last. The folder that it moved
+to holds entries too, and is owed in its place.
 """
 
 from collections.abc import Mapping
@@ -14,9 +14,9 @@ from evoring.peer.rpc.calls import Message
 
 
 class Version(NamedTuple):
+    moved_in: int = 0
     started: int = 0  # Unix seconds, of the latest start that the islands descend from
     evaluations: int = 0
-    losses: int = 0  # starts that did not resume
 
 
 ByOwner = tuple[tuple[int, Version], ...]
@@ -34,7 +34,7 @@ class FolderVersions(Message, frozen=True):
 
     def of_the_abandoned(self) -> "FolderVersions":
         """All that matters once every folder has been read."""
-        kept = self._later_starts()
+        kept = self._later_moves()
         own, copies, read = (
             tuple(each for each in table if each[0] in kept) for table in (self.own, self.copies, self.read)
         )
@@ -48,12 +48,12 @@ class FolderVersions(Message, frozen=True):
 
     @property
     def awaited(self) -> Mapping[int, int]:
-        """The owners of abandoned folders, each with the start that a folder must have to settle it."""
+        """The owners of abandoned folders, each with the move that a folder must have to settle it."""
         read = dict(self.read)
-        return {id: at for id, at in self._later_starts().items() if read.get(id, Version()).started < at}
+        return {id: at for id, at in self._later_moves().items() if read.get(id, Version()).moved_in < at}
 
-    def _later_starts(self) -> dict[int, int]:
+    def _later_moves(self) -> dict[int, int]:
         """A folder without islands is damaged, and shows nothing."""
         copies = dict(self.copies)
         pairs = ((id, own, copies.get(id, own)) for id, own in self.own if any(own))
-        return {id: copy.started for id, own, copy in pairs if own.started < copy.started and own.losses < copy.losses}
+        return {id: copy.moved_in for id, own, copy in pairs if own.moved_in < copy.moved_in}

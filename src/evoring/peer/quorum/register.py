@@ -110,6 +110,7 @@ class Register:
         self.forked_at = float("-inf")
         self.exiting = False
         self.disk_is_lost = True
+        self.began_on_a_copy = False  # or on a disk that was rebuilt
         self.may_be_rolled_back = True  # it was lost at the start, and only an operator has vouched for the ring since
         self.remembered: tuple[RunState, Config] | None = None  # by the node before, whose disk may have been rebuilt
         self._ctx = ctx
@@ -164,8 +165,9 @@ class Register:
             self.merge(*saved)
             self._saved, self._saved_digest = self.run_state, self.run_state.digest()
         self._saved_as_lost = None if is_original is None else not is_original
+        self.began_on_a_copy = is_original is False
         self.trust_the_disk()
-        if is_original is False or not ctx.config.is_started:
+        if self.began_on_a_copy or not ctx.config.is_started:
             self.distrust_the_disk()
         if self.remembered:
             self.merge(*self.remembered)

@@ -31,6 +31,7 @@ from evoring.peer.snapshots.manifest import (
     Waiting,
     Watermark,
 )
+from evoring.peer.snapshots.residence import Residence
 
 JOB_BITS = 16
 MOST_FINISHED = 50_000  # while the disk takes no commit
@@ -64,6 +65,7 @@ class State:
         self.made = 0  # in this session
         self.losses = Losses()
         self.reported = Watermark()
+        self.residence = Residence(ctx.began)
         self._ctx = ctx
         self._tallies = Tallies()
         self._vector = VersionVector(Session(ctx.session, 0, 0, 0))
@@ -116,7 +118,7 @@ class State:
                 if ref not in members:
                     other_refs[ref] = child.parents[child.waiting.parents.index(ref)]
         waiting = tuple([child.waiting for child in sorted(self.children.values(), key=lambda child: child.turn)])
-        stamp = Stamp(self.vector, self._ctx.wall_clock(), holders, self.losses, self.reported)
+        stamp = Stamp(self.vector, self._ctx.wall_clock(), holders, self.losses, self.reported, self.residence.since)
         head = Head(
             stamp,
             self.failures,
@@ -147,6 +149,7 @@ class State:
         head = snapshot.manifest.head
         self.failures, self.infeasible, self.pruned = self._tallies.merge(self._tally, self._vector, head)
         self._descend_from(head.stamp.vector)
+        self.residence.note_merged(head.stamp)
         self.imports |= {name: min(left, self.imports.get(name, left)) for name, left in head.imports.items()}
         self._next_number = max(self._next_number, head.last_job + self._job_offset)
         self.adopt(snapshot)

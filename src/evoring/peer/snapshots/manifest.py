@@ -114,6 +114,12 @@ class Stamp(Message, frozen=True):
     holders: tuple[int, ...]  # who it was being copied to
     losses: Losses = Losses()
     reported: Watermark = Watermark()  # whatever the state lacks of the sessions beyond this has been reported as lost
+    moved_in: int | None = None  # Unix seconds; see `residence`
+
+    @property
+    def last_move(self) -> int:
+        """In an earlier format, any start that reported a loss may have been one."""
+        return self.losses.last if self.moved_in is None else self.moved_in
 
     def is_ahead_of(self, other: "Stamp") -> bool:
         version = other.vector.current

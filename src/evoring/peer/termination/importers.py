@@ -76,9 +76,7 @@ class Importers:
         elif self.have_looked and missing:
             message = f"No peer can import {_folders(missing)}, and the run cannot finish until then."
             if moved := missing & peerset.of(run_state.imports.versions.awaited):
-                message += (
-                    f" For {_listed(moved)} a folder was read, but the peer had started again since it was written."
-                )
+                message += f" For {_listed(moved)} a folder was read, but the peer had moved from it to another."
             without = _listed(missing | peerset.of(fork.without))
             give_up = f"If they are gone for good, their copies must do: `evoring configure 'fork.without=[{without}]'`"
             yield views.Obstacle("not_imported", message, [], f"{GIVE_FROM} {give_up}.")
