@@ -13,5 +13,16 @@
 **Cost.** A `stat` of each file every 5 s. A noisy function that reads a file which another program keeps changing now needs a `version`, as it did to resume.
 
 **Tried and failed.** At first the refusal was not recorded. A model that tested the fix restored the file, and the same call resumed with the wrong scores. The folder is now marked.
-A file that is wrong only between two looks still passes, and is a known issue. To see that, each evaluator would have to hash a file whenever its time has changed.
 The first fix also raised for a file that the function itself had read and deleted.
+
+## Data that is wrong between two looks
+
+**How it showed.** A file was wrong for 15 evaluations, and then as before. The call returned those scores as its best.
+
+**Fix.** When the function opens a listed file, its evaluator compares the size and both times, of which `ctime` cannot be set back. If one has changed, it adds the file's hash to the list before it hands over the result. A file with two hashes stays changed for good (`optimize/inputs.py`). An evaluation under which such a file was written is made again.
+
+**Test.** `tests/optimize/test_data_wrong_for_a_moment.py`.
+
+**Cost.** Two calls of `stat` for each listed file that a noisy evaluation opens. After a `touch` or `chmod`, each evaluator hashes the file once, and may repeat an evaluation. It does so only twice for a file, or a program that keeps rewriting the same content would stop the search. From then on it misses a change that begins after the file was opened, and is undone before any evaluator opens it again.
+
+**Tried and failed.** Rejected without being built: raising at any change of `ctime`. A `chmod`, a hard link or a checkout of the same content would then end a long search for good.

@@ -16,7 +16,8 @@ class CallersProblem(FunctionProblem):
         self._task = given = task.inherited or shipping.unpack()
         super().__init__(given.function, given.space)
         self.identity = given.identity
-        self._recorder, self._doubts = Recorder(given.scratch, given.began_ns), Doubts(given.scratch)
+        self._recorder = Recorder(given.scratch, given.began_ns, given.noisy and "version" not in given.identity)
+        self._doubts = Doubts(given.scratch)
         if task.inherited:
             self._doubts.begin()
         randomness.reseed_globals()
@@ -37,12 +38,15 @@ class CallersProblem(FunctionProblem):
             if isinstance(result.fitness, float) and not math.isfinite(result.fitness):  # as for an error it caught
                 self._doubts.hold_failure()
         except Exception as error:
-            if not isinstance(error, Infeasible):
+            if isinstance(error, Infeasible):
+                self._recorder.vouch()
+            else:
                 self._doubts.hold_failure()
             raise
         finally:
             self._recorder.is_on = False
             self._task.flush()
+        self._recorder.vouch()
         untried, self._untried = self._untried, []
         drawn_from = [each for each, state in untried if randomness.state_of(each) != state]
         for generator in drawn_from:  # every evaluator's first draw is the same, which would hide the noise

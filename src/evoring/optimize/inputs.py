@@ -2,21 +2,28 @@
 
 A *hint* is a folder that it lists, a database, or a file that it opens for update or names to a program. Those also
 change for other reasons, so a change only has old results evaluated again.
+
+No noisy score shows that a file was wrong for a while. So there an evaluator also lists the hash of each later
+*version* of a listed file, as it opens it.
 """
 
+import errno
 import hashlib
 import importlib.util
 import os
 import stat
 import sys
+from collections import Counter
 from collections.abc import Iterator
 from contextlib import contextmanager, suppress
 from pathlib import Path
-from typing import Any
+from typing import Any, NamedTuple
 
 import msgspec
 
+from evoring.host.evaluator.contents import Unwatched
 from evoring.host.evaluator.inputs import FILE_EVENTS, file_use, is_checkpoint, opens_for_update
+from evoring.host.evaluator.watched import HARMLESS_AFTER
 from evoring.optimize.fingerprint import is_installed
 
 MOST_FILES = 1000
@@ -37,17 +44,71 @@ class Seen(msgspec.Struct, frozen=True):
         )
 
 
+MIXED = Seen(-1, 0)  # it was read with two contents, and so holds for none
+
+
 class Read(msgspec.Struct, frozen=True):
     files: dict[str, Seen] = {}
     hints: dict[str, int] = {}  # their times
 
 
+class _State(NamedTuple):
+    size: int
+    mtime_ns: int
+    ctime_ns: int  # which no tool sets back
+
+
+class Versions:
+    """Of the files that any evaluator has listed."""
+
+    def __init__(self, shared_list: int, began_ns: int) -> None:
+        self._list, self._offset, self._began_ns = shared_list, 0, began_ns
+        self._listed: dict[str, Seen | None] = {}  # as first read; None: it is written
+        self._states: dict[str, _State] = {}  # as last opened
+        self._opened: set[str] = set()  # by this evaluation
+        self._untold: dict[str, Seen] = {}
+        self._told: set[tuple[str, str]] = set()
+        self._tears = Counter[str]()
+
+    def note_opened(self, path: str) -> None:
+        if (state := _state(path)) and state != self._states.get(path) and (first := self._first(path)):
+            self._states[path] = state
+            self._untold.pop(path, None)
+            if (state.size, state.mtime_ns) != (first.size, first.mtime_ns) or state.ctime_ns >= self._began_ns:
+                self._untold[path] = Seen(state.size, state.mtime_ns, _hash(path))
+        if path in self._states:
+            self._opened.add(path)
+
+    def vouch(self) -> None:
+        """Before an outcome is given. If a file changed under the evaluation, this has it made again."""
+        opened, self._opened = self._opened, set()
+        torn = [path for path in opened if _state(path) not in (None, self._states[path]) and self._first(path)]
+        self._tears.update(torn)
+        for path in torn:
+            if self._tears[path] <= HARMLESS_AFTER:
+                raise OSError(errno.ESTALE, "it was written during the evaluation, which is made again", path)
+        for path, seen in self._untold.items():
+            if (path, seen.sha256) not in self._told:
+                self._told.add((path, seen.sha256))
+                os.write(self._list, msgspec.json.encode((path, seen)) + b"\n")
+        self._untold.clear()
+
+    def _first(self, path: str) -> Seen | None:
+        lines = os.pread(self._list, os.fstat(self._list).st_size - self._offset, self._offset).rpartition(b"\n")
+        self._offset += len(lines[0] + lines[1])
+        for name, seen in _decoded(lines[0]):
+            if seen is None or (isinstance(seen, Seen) and name not in self._listed):
+                self._listed[name] = seen
+        return self._listed.get(path)
+
+
 class Recorder:
     """A file that is newer than the call of `minimize`, or that the function writes, is its output."""
 
-    def __init__(self, scratch: Path, began_ns: int) -> None:
+    def __init__(self, scratch: Path, began_ns: int, lists_versions: bool = False) -> None:
         self.is_on = False
-        self._list = os.open(scratch / _LIST, os.O_WRONLY | os.O_APPEND | os.O_CREAT, 0o600)
+        self._list = os.open(scratch / _LIST, os.O_RDWR | os.O_APPEND | os.O_CREAT, 0o600)
+        self._versions = Versions(self._list, began_ns) if lists_versions else None
         self._began_ns = began_ns
         self._hinted: set[str] = set()
         self._listed: set[tuple[str, bool]] = set()
@@ -55,13 +116,19 @@ class Recorder:
         self._sources = {vars(each).get("__file__") for each in list(sys.modules.values()) if type(each) is type(sys)}
         sys.addaudithook(self._audit)
 
+    def vouch(self) -> None:
+        if self._versions:
+            self._versions.vouch()
+
     def _audit(self, event: str, arguments: tuple[object, ...]) -> None:
-        is_wanted = event in FILE_EVENTS and self.is_on and len(self._listed) < MOST_FILES
-        if is_wanted and (use := file_use(event, arguments)):
+        if event in FILE_EVENTS and self.is_on and (use := file_use(event, arguments)):
             with suppress(OSError, ValueError):
-                self._note(*use)
-                if opens_for_update(event, arguments) and len(self._hinted) < MOST_FILES:
-                    self._hint(event, use[0])
+                if len(self._listed) < MOST_FILES:
+                    self._note(*use)
+                    if opens_for_update(event, arguments) and len(self._hinted) < MOST_FILES:
+                        self._hint(event, use[0])
+                if self._versions and not use[1]:
+                    self._versions.note_opened(use[0])
         elif event in _HINTS and self.is_on and len(self._hinted) < MOST_FILES:
             with suppress(OSError, ValueError, TypeError):
                 self._hint(event, arguments[_HINTS[event]])
@@ -118,30 +185,41 @@ def gathered(folder: Path, before: Read) -> Read:
     entries = [(path, seen) for path, seen in listed if not isinstance(seen, int)]
     hints = {path: seen for path, seen in reversed(listed) if isinstance(seen, int)} | before.hints
     written = {path for path, seen in entries if seen is None}
-    read = {path: seen for path, seen in entries if seen and path not in known and path not in written}
+    firsts = {path: seen for path, seen in reversed(entries) if seen and not seen.sha256}
+    read = {path: seen for path, seen in firsts.items() if path not in known and path not in written}
     hashed = {
         path: msgspec.structs.replace(seen, sha256=_hash(path)) if _seen(path) == seen else seen
         for path, seen in read.items()
     }
-    return Read({path: seen for path, seen in known.items() if path not in written} | hashed, hints)
+    files = {path: seen for path, seen in known.items() if path not in written} | hashed
+    versions = ((path, seen.sha256) for path, seen in entries if seen and seen.sha256 and path in files)
+    return Read(files | {path: MIXED for path, sha256 in versions if sha256 != files[path].sha256}, hints)
 
 
 def _entries(folder: Path) -> Iterator[tuple[str, Seen | int | None]]:
     with suppress(FileNotFoundError):
-        for line in (folder / _LIST).read_bytes().splitlines():
-            with suppress(msgspec.DecodeError, UnicodeError):  # it is being written, or the power was cut
-                yield _decode(line)
+        yield from _decoded((folder / _LIST).read_bytes())
+
+
+def _decoded(lines: bytes) -> Iterator[tuple[str, Seen | int | None]]:
+    for line in lines.splitlines():
+        with suppress(msgspec.DecodeError, UnicodeError):  # it is being written, or the power was cut
+            yield _decode(line)
 
 
 def _seen(path: str) -> Seen | None:
+    return Seen(state.size, state.mtime_ns) if (state := _state(path)) else None
+
+
+def _state(path: str) -> _State | None:
     with suppress(OSError):
         if stat.S_ISREG((status := os.stat(path)).st_mode):
-            return Seen(status.st_size, status.st_mtime_ns)
+            return _State(status.st_size, status.st_mtime_ns, status.st_ctime_ns)
     return None
 
 
 def _hash(path: str) -> str:
-    with suppress(OSError), open(path, "rb") as file:
+    with suppress(OSError), open(Unwatched(path), "rb") as file:
         return hashlib.file_digest(file, "sha256").hexdigest()
     return "unreadable"
 
