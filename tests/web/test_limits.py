@@ -210,16 +210,41 @@ def test_listings_are_paid_for_before_they_are_under_way(served, connect):
     assert 0 < len(served.api.calls) < 20
 
 
-def test_pipelined_strangers_get_a_bounded_share_and_delay_no_known_client(served, connect):
+def test_pipelined_strangers_get_a_bounded_share(served, connect):
     with Client(served.run, served.address) as client:
         client.best()
         for _ in range(20):
             connect().sendall(b"GET /v1/best HTTP/1.1\r\nHost: x\r\n\r\n" * 1500)
         began, before_s = time.monotonic(), loop_cpu_s(served)
-        while time.monotonic() - began < 2:
+        while time.monotonic() - began < 2 or len(served.api.calls) <= 200:
             assert client.best().fitness == 0.38
         assert (loop_cpu_s(served) - before_s) / (time.monotonic() - began) < 0.55
-    assert len(served.api.calls) > 200
+
+
+def test_a_known_client_never_waits_for_what_strangers_have_spent(served, connect, monkeypatch):
+    """Each stranger's request costs days here, so a client that has to wait for any of it is never answered."""
+    turn, strangers = Connection.turn, set()
+
+    async def costly_turn(connection):
+        if not connection.trusted:
+            connection.budget.charge(1e6)
+            strangers.add(connection)
+        await turn(connection)
+
+    monkeypatch.setattr(limits, "STRANGER_S", 600)
+    monkeypatch.setattr(limits, "TURN_WAIT_S", 600)
+    known = connect()
+    known.sendall(get(served))
+    assert read_answer(known)[0] == 200
+    monkeypatch.setattr(Connection, "turn", costly_turn)
+    socks = [connect() for _ in range(20)]
+    for sock in socks:
+        sock.sendall(b"GET /v1/best HTTP/1.1\r\nHost: x\r\n\r\n" * 1500)
+    wait_until(lambda: strangers)
+    for _ in range(201):
+        known.sendall(get(served))
+        assert read_answer(known)[0] == 200
+    assert not select.select(socks, [], [], 0)[0]
 
 
 def test_a_burst_of_full_pages_is_refused_and_not_queued(served, connect):
