@@ -12,7 +12,7 @@ import asyncio
 import functools
 import typing
 from collections import Counter
-from collections.abc import Awaitable, Callable, Iterable
+from collections.abc import Awaitable, Callable, Coroutine, Iterable
 from random import Random
 from typing import Any, ClassVar, Generic, Literal, Protocol, TypeVar
 
@@ -144,6 +144,7 @@ class Rpc:
         self._handlers: dict[type[Request[Any]], Callable[[Any, int], Any]] = {}
         self._handlers_waiting: Counter[type[Request[Any]]] = Counter()
         self._in_hand: set[int] = set()  # others' calls
+        self._unbegun: set[Awaitable[object]] = set()  # handlers' work, until its task has begun
         self._calls: dict[int, _Call] = {}
         self._last_call = self._first_call = rng.getrandbits(62)  # a reply to an earlier incarnation matches nothing
         self._open = False
@@ -172,10 +173,14 @@ class Rpc:
         self._network.attach(self._receive, lambda address: self._watcher.hung_up(address) if self._watcher else None)
 
     def close(self) -> None:
+        """As the node's tasks are cancelled."""
         self._open, self._watcher = False, None
         for call in self._calls.values():
             call.timer.cancel()
         self._calls.clear()
+        for work in self._unbegun:
+            if isinstance(work, Coroutine):
+                work.close()
 
     def call(
         self, peer: int, request: Request[Reply], timeout_s: float, tries: int = 1, address: str | None = None
@@ -325,6 +330,7 @@ class Rpc:
             self._handlers_waiting[kind] += places
             if call:
                 self._in_hand.add(call)  # so that a retry does not start the work again
+            self._unbegun.add(result)
             self._spawn(self._reply_later(kind, call, places, result, reply))
         else:
             reply(result)
@@ -332,6 +338,7 @@ class Rpc:
     async def _reply_later(
         self, kind: type[Request[Any]], call: int, places: int, result: Awaitable[object], reply: Callable[[Any], None]
     ) -> None:
+        self._unbegun.discard(result)
         try:
             reply(await result)
         except Unsure:  # a failed read, for one: silence is the only answer that claims nothing
