@@ -16,6 +16,7 @@ from evoring.peer.storage.store import Store, Unreadable
 from evoring.proving.history import Evaluation
 from evoring.proving.scenario import Load, load
 from evoring.proving.sim import simulate
+from evoring.proving.sim.disk import Medium
 from tests.host.support import on_uvloop
 
 
@@ -57,7 +58,7 @@ class Flaky:
     """A disk on which reads, writes or both fail while a test says so."""
 
     def __init__(self):
-        self.connection = sqlite3.connect(":memory:")
+        self.connection = Medium().connection
         self.reads_fail = self.writes_fail = False
 
     async def read(self, work):
@@ -109,7 +110,7 @@ async def test_a_database_that_cannot_be_upgraded_is_not_an_empty_one():
 
 
 def test_salvage_steps_over_a_damaged_page_however_high_the_row_numbers():
-    old = sqlite3.connect(":memory:", isolation_level=None)
+    old = Medium().connection
     schema.create(old)
     blobs.put(old, 0, [seal(n.to_bytes(16), b"1", (), Result(n, bytes(200))) for n in range(800)])
     old.execute("UPDATE blobs SET rowid = rowid + 3000000")
@@ -120,7 +121,7 @@ def test_salvage_steps_over_a_damaged_page_however_high_the_row_numbers():
     first_leaf = (int.from_bytes(image[first_cell : first_cell + 4]) - 1) * 4096
     image[first_leaf : first_leaf + 4096] = bytes(4096)
     old.deserialize(bytes(image))
-    new = sqlite3.connect(":memory:")
+    new = Medium().connection
     salvage(old, new)
     assert 750 < len(blobs.inventory(new).get(0, ())) < 800
 

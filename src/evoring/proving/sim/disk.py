@@ -31,8 +31,15 @@ PAGE_BYTES = 4096
 JOURNAL_MODE_BYTES = slice(18, 20)
 
 
+class _InMemory(sqlite3.Connection):
+    """A disk that is thrown away needs no closing. The collector may find it on any thread."""
+
+    def __del__(self) -> None:
+        self.close()
+
+
 def _connect(image: bytes = b"") -> sqlite3.Connection:
-    connection = sqlite3.connect(":memory:", isolation_level=None)
+    connection = sqlite3.connect(":memory:", isolation_level=None, check_same_thread=False, factory=_InMemory)
     if image:
         connection.deserialize(image)
     return connection
