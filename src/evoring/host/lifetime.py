@@ -30,7 +30,7 @@ from evoring.host.network.transport import SocketNetwork, open_network
 from evoring.host.owner import owned
 from evoring.host.setup import LINGER_S, PeerOptions, Setup
 from evoring.host.sweeper import Sweeper
-from evoring.host.upkeep import compact_heap, watch_for_spinning
+from evoring.host.upkeep import collect_garbage, compact_heap, watch_for_spinning
 from evoring.model.errors import InvalidInput, Unsure
 from evoring.model.search import Run
 from evoring.peer.api import PeerApi
@@ -116,8 +116,9 @@ class Lifetime:
                 in_flight=pool.in_flight,
             )
             ports = _with_evaluators(self._adapt(ports), check, pool, culprits)
+            gc.freeze()  # before there is a node, since what is frozen is never collected
+            held.enter_context(collect_garbage())
             peer = Peer(self._run, folder.peer, ports, self._options.join)
-            gc.freeze()
             self._log("listening", peers=network.address, clients=str(http))
             await self._serve(peer, network, check, pool)
             disk.require_in_place()
@@ -220,7 +221,6 @@ class Lifetime:
         await late.load("evoring.web.server")
         from evoring.web.server import serve
 
-        gc.freeze()  # again, so that no collection walks through aiohttp's modules
         async with serve(PeerApi(peer), self._run, self._setup.http, self._scrapes, len(self._setup.workers)):
             await _forever()
 

@@ -1,13 +1,15 @@
-"""Two chores that keep the ring process fit to run for weeks."""
+"""The chores that keep the ring process fit to run for weeks."""
 
 import asyncio
 import contextlib
 import ctypes
 import faulthandler
+import gc
 import signal
 from collections.abc import Callable, Iterator
 
 EVERY_S = 10.0
+COLLECT_EVERY_S = 60.0
 SPIN_CPU_S = 120.0
 _M_TRIM_THRESHOLD, _M_MMAP_THRESHOLD, _M_ARENA_MAX = -1, -3, -8
 
@@ -21,7 +23,7 @@ def watch_for_spinning(limit_cpu_s: float = SPIN_CPU_S) -> Iterator[None]:
     """
     faulthandler.register(signal.SIGVTALRM, file=2, chain=True)  # on to the default action, which ends the process
     try:
-        with _repeating(lambda: signal.setitimer(signal.ITIMER_VIRTUAL, limit_cpu_s)):
+        with _repeating(lambda: signal.setitimer(signal.ITIMER_VIRTUAL, limit_cpu_s), EVERY_S):
             yield
     finally:
         signal.setitimer(signal.ITIMER_VIRTUAL, 0)
@@ -41,17 +43,25 @@ def compact_heap() -> contextlib.AbstractContextManager[None]:
     # Every delta passes through several large buffers. Given back at once, each would cost a fault for every page.
     libc.mallopt(_M_MMAP_THRESHOLD, 32 * 1024 * 1024)
     libc.mallopt(_M_TRIM_THRESHOLD, 64 * 1024 * 1024)
-    return _repeating(lambda: libc.malloc_trim(0))
+    return _repeating(lambda: libc.malloc_trim(0), EVERY_S)
+
+
+def collect_garbage() -> contextlib.AbstractContextManager[None]:
+    """Python collects by the count of new objects, whatever they weigh, and a peer's count hardly grows.
+
+    So days may pass before it frees a node that another has followed, or the weights in a failed request's traceback.
+    """
+    return _repeating(gc.collect, COLLECT_EVERY_S)
 
 
 @contextlib.contextmanager
-def _repeating(chore: Callable[[], object]) -> Iterator[None]:
+def _repeating(chore: Callable[[], object], every_s: float) -> Iterator[None]:
     timer: asyncio.TimerHandle
 
     def repeat() -> None:
         nonlocal timer
         chore()
-        timer = asyncio.get_running_loop().call_later(EVERY_S, repeat)
+        timer = asyncio.get_running_loop().call_later(every_s, repeat)
 
     repeat()
     try:

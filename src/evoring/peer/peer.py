@@ -78,9 +78,9 @@ class Peer:
         admitted = None
         goes_on = self._has_time
         while goes_on:
-            lifecycle = Lifecycle(self.node, admitted, rebuilt)
+            ctx, lifecycle = self.node.ctx, Lifecycle(self.node, admitted, rebuilt)  # which lets go of the last node
             await self._run_node(lifecycle)
-            ctx, admitted = self.node.ctx, lifecycle.next
+            admitted = lifecycle.next
             has_reported = self.node.restart.reporter.latest is not None
             has_lost_results = self.node.replicator.has_unsaved_results or (has_lost_results and not has_reported)
             self.has_left = lifecycle.is_over.is_set() and admitted is None
