@@ -18,7 +18,7 @@ from collections.abc import Callable, Iterator
 from typing import NamedTuple
 
 from evoring.model.errors import Unsure
-from evoring.model.history import order_of
+from evoring.model.history import ROTATED, order_of
 from evoring.peer.context import Context
 from evoring.peer.rpc.calls import Reply, Request, transfer_timeout_s
 from evoring.peer.waiting import AutoResetEvent, now
@@ -104,6 +104,8 @@ class HistoryCopies:
                 continue
             with contextlib.suppress(Unsure):
                 sizes, ends, failed = await self._ctx.history.sizes(), now() + EVERY_S, set[int]()
+                for name in list(filter(self._is_of_no_use, sizes)):
+                    await self._ctx.history.discard(name, sizes.pop(name))
                 is_audit = turn % ROUNDS_PER_AUDIT == 0 or not self._ctx.members.stays(self._ctx.me)
                 if is_audit and audited is not self._ctx.config:  # a holder that lost its place has dropped its copy
                     self._confirmed, audited = {}, self._ctx.config
@@ -155,6 +157,10 @@ class HistoryCopies:
             return False
         enough = 1 if now() > until else min(COPIES, len(self._ctx.config.staying))
         return all(self._copies(name, size) >= enough or self._is_given_up(name) for name, size in listed.sizes.items())
+
+    def _is_of_no_use(self, name: str) -> bool:
+        """Readers say why rows are missing only of members."""
+        return name.endswith(ROTATED) and self._ctx.config.is_former(order_of(name)[1])
 
     def _is_given_up(self, name: str) -> bool:
         return now() - self._unreadable_since.get(name, math.inf) >= UNREADABLE_S
