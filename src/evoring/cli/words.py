@@ -7,6 +7,7 @@ from collections.abc import Mapping
 import msgspec
 
 from evoring.launch.share import spell_ids
+from evoring.model import limits
 from evoring.model.export import Reevaluated
 from evoring.model.health import health, pressing
 from evoring.model.search import StopRules
@@ -168,7 +169,8 @@ def _search(status: Status) -> str:
 
 
 def _peers(status: Status) -> str:
-    lists = {"down": status.absent, "joining": status.joining, "leaving": status.leaving, "retired": status.retired}
+    lists = {"down": status.absent, "joining": status.joining, "leaving": status.leaving}
+    lists["retired" if len(status.retired) < limits.PEERS else "lately retired"] = status.retired
     listed = "".join(f"; {name}: {_ids(list(ids))}" for name, ids in lists.items() if ids)
     return f"{status.up} of {status.peers} up{listed}"
 

@@ -88,7 +88,7 @@ class Lifecycle:
             await within(min(ends - now(), JOIN_S), self.is_over.wait())
             if self._ends_with_the_ring() and now() > began + LEAVE_FINISHED_S:
                 break
-        has_left = ctx.config.is_former(ctx.me) and ctx.me not in ctx.config.retired
+        has_left = ctx.config.is_former(ctx.me) and not ctx.config.is_retired(ctx.me)
         if may_be_a_member() and not self.is_over.is_set() and not has_left:
             if self._ends_with_the_ring():
                 self.note_not_left("no other member stays")
@@ -109,7 +109,7 @@ class Lifecycle:
         members = self._ctx.members
         if not self._node.loaded:
             return "it could not read its disk"
-        if members.me in self._ctx.config.retired:
+        if self._ctx.config.is_retired(members.me):
             return "it had been retired, and was not let in again in time; its work is in its folder"
         if self._ctx.is_applicant:
             return "it has had no answer to its application, which may have been granted"

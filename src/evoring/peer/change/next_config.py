@@ -85,8 +85,7 @@ def next_config(config: Config, run_state: RunState, seen: Seen) -> Config:
 
 
 def removing(config: Config, peers: Sequence[int], retired: Iterable[int], totals: Mapping[int, Account]) -> Config:
-    retired = (*config.retired, *retired)
-    return replace(config.without(set(peers)), retired=retired, former=config.former.credited(totals, peers))
+    return replace(config.without(set(peers)).with_retired(retired), former=config.former.credited(totals, peers))
 
 
 def _is_fresh(application: Application, config: Config) -> bool:

@@ -124,7 +124,10 @@ class Operator:
         await self._revise(command, propose)
 
     async def drain(self, command: Command, peers: list[int]) -> None:
-        """Those that stay need not vote yet, since nobody is removed before they do."""
+        """Those that stay need not vote yet, since nobody is removed before they do.
+
+        A client tells the retired from those that have left by the status. For any that it no longer lists, this fails.
+        """
 
         def propose(committed: Committed) -> Config:
             command.check(config := committed.config)
@@ -139,6 +142,11 @@ class Operator:
             return config.changed(leaving, leaving=Leaving.DRAINED) if leaving else config
 
         await self._reconfigurer.change(propose)
+        if retired := list(peerset.of(peers) & peerset.unpack(self._ctx.config.retired_earlier)):
+            raise Conflict(
+                f"peers {_listed(retired)} were retired long ago, and may not have handed everything over; keep their "
+                "folders. Any others are leaving"
+            )
 
     async def retire(self, command: Command, peers: list[int]) -> None:
         """The ring may be waiting to hear from these very peers, so this goes into the run state before any config."""

@@ -15,6 +15,7 @@ from typing import Any
 import msgspec
 from msgspec.structs import replace
 
+from evoring.model import limits
 from evoring.model.search import StopRules
 from evoring.peer.membership import peerset, placement
 from evoring.peer.membership.peerset import PeerSet
@@ -23,6 +24,8 @@ from evoring.peer.membership.totals import FormerTotals
 KEYS = 1 << 64
 ANCESTORS_KEPT = 32
 COMMANDS_KEPT = 256
+RETIRED_LISTED = limits.PEERS  # at least
+RETIRED_PACKED_AT_ONCE = 1024
 FIELDS_OF_FORMAT_2 = 16
 WIDEST_SHARES = 2.0  # a wider segment is evened out with its neighbours when a peer leaves
 EVER_WIDEST_SHARES = 3.0  # joins make the shares smaller, and must not set that off
@@ -67,7 +70,7 @@ class Config(msgspec.Struct, array_like=True, frozen=True, dict=True):
     done: bytes = b""  # when those rules began
     stop: StopRules | None = None  # None: the run file's
     settings: dict[str, Any] = {}  # those that replace the run file's, by dotted name
-    retired: tuple[int, ...] = ()  # all that an operator gave up on
+    retired: tuple[int, ...] = ()  # the latest that were given up on
     former_evaluations: int = 0  # of members that format 2 removed
     removed_in: int = 0  # no longer used
     founded_on_islands: bool = False  # some founders had those of an earlier ring, so all look for their own
@@ -75,6 +78,7 @@ class Config(msgspec.Struct, array_like=True, frozen=True, dict=True):
     commands: int = 0  # of operators, so far; see `change.command`
     command_ids: tuple[int, ...] = ()  # of the latest
     finished_after_s: float = 0.0  # the running time at the latest finish; see `termination.clock`
+    retired_earlier: bytes = b""  # at most a bit for each id, as a long run may retire hundreds of thousands
 
     @classmethod
     def unstarted(cls, roster: int) -> "Config":
@@ -143,6 +147,9 @@ class Config(msgspec.Struct, array_like=True, frozen=True, dict=True):
     def is_former(self, peer: int) -> bool:
         return 0 <= peer < self.next_id and peer not in self.by_id and not self.is_reserved(peer)
 
+    def is_retired(self, peer: int) -> bool:
+        return peer in self.retired or peer in peerset.unpack(self.retired_earlier)
+
     def is_reserved(self, peer: int) -> bool:
         return peer in peerset.unpack(self.reserved)
 
@@ -180,6 +187,12 @@ class Config(msgspec.Struct, array_like=True, frozen=True, dict=True):
 
     def without(self, ids: Container[int]) -> "Config":
         return self.with_members([each for each in self.members if each.id not in ids])
+
+    def with_retired(self, ids: Iterable[int]) -> "Config":
+        listed, earlier = (*self.retired, *ids), self.retired_earlier
+        if (excess := len(listed) - RETIRED_LISTED) >= RETIRED_PACKED_AT_ONCE:
+            listed, earlier = listed[excess:], peerset.pack(peerset.unpack(earlier) | peerset.of(listed[:excess]))
+        return replace(self, retired=listed, retired_earlier=earlier)
 
     def is_larger_side(self, peers: PeerSet) -> bool:
         """Those who do not vote yet count too, so that a few old voters cannot give up or leave behind the rest."""

@@ -103,7 +103,7 @@ class Members:
         for peer, row in known.items():
             if peer == self.me or self._is_counted(row):
                 self.rows[peer] = row
-            elif peer in config.retired:
+            elif config.is_retired(peer):
                 self.given_up.append(row.address)
             is_in_digests = peer in self.rows and peer in self.counted
             if is_in_digests != (peer in counted_before):
