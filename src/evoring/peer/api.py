@@ -30,6 +30,7 @@ P = ParamSpec("P")
 T = TypeVar("T")
 
 STATUS_BEST_S = 1.0
+FINAL_BEST_S = 8.0  # more, at most
 FINAL_COUNTS_S = 2.0
 FOUNDING_S = 5.0
 
@@ -214,6 +215,8 @@ class PeerApi:
         entries, has_more, unreachable = await self.member.listing.page(parse_id(after) if after else b"", partial)
         summaries = await self.node.lookup.summaries([entry[:2] for entry in entries])
         read = list(zip(entries, summaries, strict=False))
+        for id in (entry.id for entry, summary in read if entry.archived and not summary):  # these are never displaced
+            raise Unsure(f"the peers that hold {id.hex()} stopped answering")
         listed = [views.Described(*_fields(entry.id, entry.archived, summary)) for entry, summary in read if summary]
         return views.FullPage(
             listed, unreachable, read[-1][0].id.hex() if has_more or len(read) < len(entries) else None
@@ -267,6 +270,8 @@ class PeerApi:
         after the finish, when its counts would pass for the last."""
         of_a_member |= self.node.ctx.is_applicant and self.node.register.finished
         best = await within(STATUS_BEST_S, _caught(self.best())) if read_best else None
+        if read_best and best is None and self.node.register.finished:  # the read may be waiting for slow syncs
+            best = await within(min(FINAL_BEST_S, 2 * self.node.ctx.store.patience_s), _caught(self.best()))
         await within(FINAL_COUNTS_S, self.node.last_counts.gather())
         ranked = views.Ranked(best.id, best.fitness) if isinstance(best, views.Best) else None
         return status.of_ring(self.member if of_a_member else self.node, ranked, best_refused=isinstance(best, Unsure))
