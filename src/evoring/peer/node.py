@@ -226,7 +226,9 @@ class Node:
         self.termination.look()
 
     def _is_busy(self) -> bool:
-        return self.termination.is_busy() or self.promoter.is_busy or self.replica.has_orphans
+        """A retired peer's state becomes an orphan only once a config has removed it."""
+        awaits_orphans = self.replica.has_orphans or self.register.unretired != self.ctx.config.everyone
+        return self.termination.is_busy() or self.promoter.is_busy or awaits_orphans
 
     def _on_heartbeat(self, heartbeat: Heartbeat | None) -> None:
         self.ctx.spawn(self.leader_poll.poll(heartbeat))
