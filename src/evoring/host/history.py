@@ -224,6 +224,13 @@ class Files:
         self._put(name, msgspec.json.encode(table))
         self._tables[peer], self.sizes[name] = (name, table), sum(each.count for each in table)
 
+    def count_apart(self, peer: int) -> None:
+        """An empty table keeps the next process from going back to an earlier one."""
+        self._tables[peer] = (name := self._new_name(peer, FAILURES)), []
+        if any(fnmatchcase(each, f"{peer}-*{FAILURES}") for each in self.sizes):
+            self._put(name, msgspec.json.encode([]))
+            self.sizes[name] = 0
+
     def keep(self, name: str, offset: int, content: bytes) -> int:
         held, is_segment = self.sizes.get(name, 0), name.endswith(SEGMENT)
         if not content or name == self._segment_name:
@@ -238,7 +245,7 @@ class Files:
             self._put(name, content)
             if is_segment:
                 self._open_path(name).unlink(missing_ok=True)
-            self._tables.pop(order_of(name)[1], None)
+            self._tables = {peer: table for peer, table in self._tables.items() if table[0] != name}
         self.sizes[name] = size
         if not offset:
             self._make_room()
@@ -366,11 +373,10 @@ class HistoryLog(History):
             self._chores.put(self._flush)
 
     def add_descent(self, peer: int, descent: Descent) -> None:
-        def chore() -> None:
-            with suppress(OSError):
-                self._files.add_descent(peer, _encode(descent))
+        self._try_later(lambda: self._files.add_descent(peer, _encode(descent)))
 
-        self._chores.put(chore)
+    def count_apart(self, peer: int) -> None:
+        self._try_later(lambda: self._files.count_apart(peer))
 
     def add_failure(self, peer: int, id: bytes | None, structure: bytes | None, failure: Failed) -> None:
         example = msgspec.json.decode(structure) if structure and len(structure) <= EXAMPLE_BYTES else None
@@ -409,6 +415,13 @@ class HistoryLog(History):
             self._timer.cancel()
         self._chores.put(None)
         self._thread.join(CLOSE_S)
+
+    def _try_later(self, work: Callable[[], None]) -> None:
+        def chore() -> None:
+            with suppress(OSError):
+                work()
+
+        self._chores.put(chore)
 
     def _write_soon(self, peer: int) -> None:
         self._peer = peer

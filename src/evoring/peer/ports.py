@@ -196,11 +196,14 @@ class History:
     def add(
         self, job: Evaluate, output: Evaluated | Failed, number: int, session: int = NO_SESSION, place: int = 0
     ) -> None:
-        """Never blocks and never raises, and nor do the next two."""
+        """Never blocks and never raises, and nor do the next three."""
 
     def add_descent(self, peer: int, descent: Descent) -> None: ...
 
     def add_failure(self, peer: int, id: bytes | None, structure: bytes | None, failure: Failed) -> None: ...
+
+    def count_apart(self, peer: int) -> None:
+        """Later failures go into a new table, since the one here may be older than its copies."""
 
     def vitals(self) -> tuple[Vitals, Build]:
         return Vitals(), Build()

@@ -129,6 +129,8 @@ class Reporter:
         vector, newest = self._state.vector, self._newest
         outcome, message = self._judge()
         self._record_losses(outcome)
+        if outcome in ("recovered", "lost") and (self.latest is None or self.latest.outcome != outcome):
+            self._ctx.history.count_apart(self._ctx.me)
         report = RestartReport(
             outcome=outcome,
             state_time=newest.stamp.time if newest else None,
