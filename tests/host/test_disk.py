@@ -173,7 +173,8 @@ async def test_damage_is_reported_and_rebuilt(tmp_path, damage):
         await disk.rebuild(salvage)
         await disk.write(put(1001))
         assert (await disk.read(rows))[-2:] == [1000, 1001]
-    assert [path.name for path in tmp_path.iterdir()] == ["peer.db"]
+    left = {path.name: path.stat().st_size > 0 for path in tmp_path.iterdir()}
+    assert left == {"peer.db": True, "peer.db-wal": False}
 
 
 @on_uvloop

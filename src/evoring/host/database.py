@@ -143,6 +143,17 @@ class Database:
         if connection is not None:
             connection.close()
 
+    def close_for_good(self) -> None:
+        """Leaves an empty log. A backup then has one too, which replaces the log of a folder that it is copied over.
+
+        That one would be applied to the older database, and damage it.
+        """
+        was_open = self._connection is not None and not self.loss
+        self.close()
+        with contextlib.suppress(OSError):
+            if was_open and self._path.exists():
+                _create_private(self._log)
+
     def _put_back_if_lost(self) -> None:
         """If that fails, the database counts as damaged, so the peer answers nothing until a rebuild succeeds."""
         if not self.loss:

@@ -147,7 +147,7 @@ class ThreadedDisk:
                 batches.append(self._batches.get())
             is_open = None not in batches
             self._run([request for batch in batches for request in batch or ()])
-        self._database.close()
+        self._database.close_for_good()
 
     def _run(self, requests: list[_Request]) -> None:
         if notes := [request for request in requests if request.kind == "note"]:
