@@ -10,6 +10,6 @@
 
 **Test** `tests/ring/test_disks_of_some_machines.py`.
 
-**Cost** After a ring with local disks has stopped, `export --dir` on one machine needs `--partial`. `status --watch --dir` still takes one machine's disk as proof of the finish, since with local disks it has no other.
+**Cost** After a ring with local disks has stopped, `export --dir` on one machine needs `--partial`. `status --watch --dir` [had the same fault](watch-trusts-one-disk.md).
 
 **Tried and failed** Rejected: asking the other peers instead. A disk has their addresses for peers, and none for clients.

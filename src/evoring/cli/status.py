@@ -18,6 +18,7 @@ from evoring.client import Client
 from evoring.launch.folder import RingFolder
 from evoring.model.errors import EvoringError, Unsure
 from evoring.model.views import Status
+from evoring.results.ending import finish_on
 
 WATCH_EVERY_S = 2.0
 WATCH_PATIENCE_S = 600.0
@@ -76,7 +77,7 @@ def _watch(run_file: str | None, target: Target, json: bool, report: Callable[[C
                     return report(client, found)
             except Unsure as error:
                 time.sleep(WATCH_EVERY_S)
-                if finish.holds or _finished_on_disk(run_file, target):
+                if finish.holds or _finished_on_disk(run_file, target, finish.running_in, answered_at):
                     shown.close()
                     return print_json({"state": "finished"}) if json else say("Finished. Its peers have exited.")
                 if time.monotonic() - answered_at > patience_s:
@@ -91,12 +92,12 @@ class _Finish:
     """A finish holds only until the run is seen to go on, as after `continue`."""
 
     def __init__(self) -> None:
-        self.running_in = 0  # the epoch of the last look
+        self.running_in: int | None = None  # the epoch of the last look
         self._finished_in = -1
 
     @property
     def holds(self) -> bool:
-        return self._finished_in >= self.running_in
+        return self._finished_in >= (self.running_in or 0)
 
     def keep_waiting(self, client: Client) -> None:
         with client:
@@ -108,9 +109,19 @@ class _Finish:
                 time.sleep(max(0.0, next_at - time.monotonic()))
 
 
-def _finished_on_disk(run_file: str | None, target: Target) -> bool:
-    """Without --dir, the run file may be that in the ring's folder."""
-    from evoring.results.ending import has_finished
+def _finished_on_disk(run_file: str | None, target: Target, running_in: int | None, since: float) -> bool:
+    """Without --dir, the run file may be that in the ring's folder.
 
+    A few disks may have missed a `continue`, so their finish counts only if the watch saw the run before it.
+    """
     folder = RingFolder(target.dir or Path(run_file or "").parent)
-    return not folder.any_running() and has_finished(target.load_run(run_file), folder.all_data())
+    if folder.any_running() or not (finish := finish_on(target.load_run(run_file), folder.all_data())):
+        return False
+    if running_in is not None:
+        return finish.epoch >= running_in
+    if not finish.is_on_a_majority and not target.at and time.monotonic() > since + (target.wait or 0.0):
+        raise Unsure(
+            f"the run had finished when the peers of {folder.path} stopped, but the other machines may have continued "
+            "it. Ask one of them with --at"
+        )
+    return finish.is_on_a_majority

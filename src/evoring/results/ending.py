@@ -4,6 +4,7 @@ import time
 from collections.abc import Sequence
 from contextlib import suppress
 from pathlib import Path
+from typing import NamedTuple
 
 from evoring.host.folder import DATABASE, id_in, run_in
 from evoring.launch.folder import PeerName, RingFolder
@@ -14,25 +15,43 @@ from evoring.peer.membership.config import Config, Phase
 LOOK_AGAIN_S = 300.0  # in case a disk could not be read
 
 
+class Finish(NamedTuple):
+    epoch: int
+    is_on_a_majority: bool
+
+
 def has_finished(run: Run, folders: Sequence[Path], on_a_majority: bool = False) -> bool:
     """Whether the latest config on these disks says so. Disks of a majority also show that nobody has continued it."""
-    latest, has_majority = _latest(run, folders)
-    return latest is not None and latest.phase == Phase.FINISHED and (has_majority or not on_a_majority)
+    finish = finish_on(run, folders)
+    return finish is not None and (finish.is_on_a_majority or not on_a_majority)
+
+
+def finish_on(run: Run, folders: Sequence[Path]) -> Finish | None:
+    latest = _latest(configs := _configs(run, folders))
+    return Finish(latest.epoch, _is_majority(configs, latest)) if latest and latest.phase == Phase.FINISHED else None
 
 
 def has_exited(run: Run, folder: RingFolder) -> bool:
-    """Whether most peers have, after the finish."""
-    stopped = [folder.data(peer) for peer in folder.all_whereabouts() if not folder.is_running(peer)]
-    return has_finished(run, stopped, on_a_majority=True)
+    """Whether most peers have, after the finish. The others may have given them up with `recover`, and gone on."""
+    peers = {folder.data(peer): folder.is_running(peer) for peer in folder.all_whereabouts()}
+    stopped = _configs(run, [data for data, is_running in peers.items() if not is_running])
+
+    def has_ended(config: Config) -> bool:
+        return config.phase == Phase.FINISHED and _is_majority(stopped, config)
+
+    if (latest := _latest(stopped)) is None or not has_ended(latest):
+        return False
+    running = (_latest(_configs(run, [data])) for data, is_running in peers.items() if is_running)
+    return all(config is None or config.epoch < latest.epoch or has_ended(config) for config in running)
 
 
 def may_run_without(run: Run, folders: Sequence[Path]) -> bool:
-    latest, has_majority = _latest(run, folders)
-    return latest is not None and not has_majority
+    latest = _latest(configs := _configs(run, folders))
+    return latest is not None and not _is_majority(configs, latest)
 
 
-def _latest(run: Run, folders: Sequence[Path]) -> tuple[Config | None, bool]:
-    """The latest config on these disks, and whether they are those of a majority."""
+def _configs(run: Run, folders: Sequence[Path]) -> dict[int, Config]:
+    """The latest of each id on these disks."""
     from evoring.results.collect import agreed_on  # slow to import, and a launcher should stay small
 
     configs: dict[int, Config] = {}
@@ -41,8 +60,15 @@ def _latest(run: Run, folders: Sequence[Path]) -> tuple[Config | None, bool]:
             id = id_in(data) if run_in(data) == run.run_id else None
             if id is not None and (config := agreed_on(run, data / DATABASE)[1]):
                 configs[id] = max(config, configs.get(id, config), key=lambda each: each.epoch)
-    latest = max(configs.values(), key=lambda each: each.epoch, default=None)
-    return latest, latest is not None and peerset.is_majority(peerset.of(configs), [latest.voters])
+    return configs
+
+
+def _latest(configs: dict[int, Config]) -> Config | None:
+    return max(configs.values(), key=lambda each: each.epoch, default=None)
+
+
+def _is_majority(configs: dict[int, Config], config: Config) -> bool:
+    return peerset.is_majority(peerset.of(configs), [config.voters])
 
 
 class Ending:
