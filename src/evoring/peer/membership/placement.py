@@ -8,7 +8,8 @@ from collections.abc import Callable, Container, Hashable, Iterator
 
 FALLBACKS = 6
 LOOK_AHEAD = 2  # peers beyond the usual holders, among which other hosts are preferred
-MAX_SHARES = 3  # no peer holds this many times an equal share
+MAX_SHARES = 3  # no peer holds more than this many times an equal share
+ALWAYS_ROOM_FOR = 6  # segments: enough for a fifth of the peers to hold the second of 2 copies
 
 
 @functools.cache
@@ -41,12 +42,12 @@ def distant_holders(ring: list[int], host_of: Callable[[int], str], copies: int)
     nearby = [hosts_first(twice[at : at + width], host_of) for at in range(len(ring))]
     load = Counter(peer for peers in nearby for peer in peers[:copies])
     waiting: defaultdict[str, list[int]] = defaultdict(list)
-    chosen = {}
+    chosen, most = {}, max(MAX_SHARES * copies - 1, ALWAYS_ROOM_FOR)
     for at, peer in enumerate(twice):
         if at < len(ring) and len(set(map(host_of, nearby[at]))) == 1:
             waiting[host_of(peer)].append(peer)
         for host, peers in waiting.items():
-            while peers and host != host_of(peer) and load[peer] + 1 < MAX_SHARES * copies:
+            while peers and host != host_of(peer) and load[peer] < most:
                 chosen[peers.pop()] = peer
                 load[peer] += 1
     return chosen
