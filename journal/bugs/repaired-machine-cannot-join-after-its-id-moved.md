@@ -13,6 +13,18 @@ The simulator found that, in seed 92000019 on `7952ad1`. Such an id has not move
 
 **Test** `tests/peer/test_moved_ids.py`, `tests/peer/test_unused_grants.py`.
 
-**Cost** If the replacement has died too, the first machine does not get the id back by itself. An id that has moved to another folder of the same machine still keeps the first folder out.
+**Cost** If the replacement has died too, the first machine does not get the id back by itself.
 
 **Tried and failed** Rejected by reasoning: asking whether the member is up, since a replacement that is rebooting would lose its id, and a process that has just been killed still counts as up. Moving the seat in the config would cost an epoch for every move, and under Slurm every requeue is one.
+
+## Another folder of the same machine
+
+**How it showed** An id was started in a second folder, and the first was wiped and launched as before. It exited 2, on real peers.
+
+**Cause** A row names a machine, and no folder.
+
+**Fix** Before an applicant takes the id of a seat, it asks the address in that id's row. If a process answers there with that id, it passes the seat over. Unlike a row, an answer cannot come from a process that has just been killed. Of several seats, it takes that of the latest id.
+
+**Test** `tests/ring/test_id_in_another_folder.py`.
+
+**Cost** Up to 0.6 s at the start of a wiped peer whose last process had another address, and is not yet known to be down. If the second folder's peer is down at that moment, the first still gets the id.

@@ -1,8 +1,8 @@
 """How a process that is no member gets an id. Until it has one it is an *applicant*, and answers nothing else.
 
 It asks at its join addresses. A member answers with the config and the applicant's id: a new one, or the one that its
-machine and folder had before a wipe, unless that was last started on another machine. Where nobody knows of a ring, the
-applicants can found one (`founding`).
+machine and folder had before a wipe, unless that was last started on another machine, or runs in another folder. Where
+nobody knows of a ring, the applicants can found one (`founding`).
 
 An applicant passes on the rows of the members that answer it, since it may be the only join address that they share.
 """
@@ -20,6 +20,7 @@ from evoring.peer.change.founding import ASK_S, Applicant, AskFounder, Election,
 from evoring.peer.change.next_config import Application
 from evoring.peer.context import Context
 from evoring.peer.membership.config import Config
+from evoring.peer.membership.failure_detector import PING_S, WhereAmI
 from evoring.peer.membership.members import MemberState
 from evoring.peer.ports import PeerStopped
 from evoring.peer.quorum.agreement import Agreement
@@ -104,6 +105,7 @@ class Joining:
         self._rows: list[MemberState] = []
         self._heard: deque[MemberState] = deque(maxlen=ROWS_PASSED_ON)
         self._asking: set[str] = set()
+        self._taken: set[int] = set()  # ids of this process's seats, with which other processes run
         self._informants: list[str] = []  # the last member to answer, or the last to show a later config
         self._wake = AutoResetEvent()
         self.founding = Founding(ctx, self._me, seeds, self._wake, self._announce)
@@ -116,7 +118,7 @@ class Joining:
         ctx, began, self._is_applying = self._ctx, now(), True
         me = self._me = replace(self._me, has_islands=has_islands, granted=ctx.members.mine.granted)
         self.founding.view = Election(me, me)
-        while (id := self.id) is None:
+        while (id := await self._free_id()) is None:
             rows = self._rows or ctx.members.table()  # the join addresses may all leave before it is let in
             known = [*self._seeds, *(row.address for row in rows if row.peer != ctx.me)]
             asked = ctx.rng.sample(known, min(len(known), 1 if ctx.config.is_started else SEEDS_AT_ONCE))
@@ -135,15 +137,30 @@ class Joining:
     def id(self) -> int | None:
         return id_of(self._seated(), self._ctx.config)
 
+    async def _free_id(self) -> int | None:
+        while (id := self.id) is not None and id not in self._taken and await self._runs_elsewhere(id):
+            self._taken.add(id)
+        return self.id
+
+    async def _runs_elsewhere(self, id: int) -> bool:
+        """Of an id that is only that of a seat. A row does not name the folder, so the process is asked."""
+        ctx, me, granted = self._ctx, self._me, self._ctx.config.by_id[id].nonce
+        row = next((row for row in self._rows or ctx.members.table() if row.peer == id), None)
+        if id == me.id or granted == me.nonce or not (row and row.up) or row.address in ("", me.address):
+            return False
+        pong = await ctx.rpc.call(ANYONE, WhereAmI(), PING_S, 2, row.address)
+        return pong is not None and (pong.mine.peer, pong.mine.granted) == (id, granted) and pong.can_store
+
     def _seated(self) -> Applicant:
-        """At the seat whose member was last on this machine, or else at a free one."""
+        """At the seat of the latest member that was last on this machine, or else at a free one."""
         me, by_seat = self._me, self._ctx.config.by_seat
         rows = self._rows or self._ctx.members.table()
         moved = {row.peer for row in rows if row.host not in ("", me.host)}  # one that was never heard from has none
         seats = range(me.seat, me.seat + SEATS)
-        own = (seat for seat in seats if seat in by_seat and by_seat[seat].id not in moved)
-        free = (seat for seat in seats if seat not in by_seat)
-        return replace(me, seat=next(own, next(free, me.seat)))
+        own = {by_seat[seat].id: seat for seat in seats if seat in by_seat}
+        if ids := own.keys() - moved - self._taken:
+            return replace(me, seat=own[max(ids)])
+        return replace(me, seat=next((seat for seat in seats if seat not in by_seat), me.seat))
 
     def _on_run_state(self) -> None:
         if self._is_applying and self.id is not None:
