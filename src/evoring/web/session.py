@@ -6,7 +6,8 @@ that it has sent. Here all connections read into one small buffer, and nothing l
 
 import contextlib
 import ssl
-from collections.abc import Iterable
+import sys
+from collections.abc import Iterable, Iterator
 
 _RECORD_BYTES = 16 * 1024
 
@@ -14,7 +15,7 @@ _RECORD_BYTES = 16 * 1024
 class Session:
     def __init__(self, context: ssl.SSLContext) -> None:
         self.has_ended = False  # by the client, or by a fault
-        self._has_failed = False
+        self._has_failed = self._has_shaken_hands = False
         self._incoming, self._outgoing = ssl.MemoryBIO(), ssl.MemoryBIO()
         self._tls = context.wrap_bio(self._incoming, self._outgoing, server_side=True)
 
@@ -23,6 +24,10 @@ class Session:
         self._incoming.write(received)
         text = b""
         try:
+            if not self._has_shaken_hands:
+                with _without_undecodable_names():
+                    self._tls.do_handshake()
+                self._has_shaken_hands = True
             while record := self._tls.read(_RECORD_BYTES):
                 text += record
         except ssl.SSLWantReadError:
@@ -50,3 +55,14 @@ class Session:
             with contextlib.suppress(ssl.SSLError):
                 self._tls.unwrap()
         return self._outgoing.read()
+
+
+@contextlib.contextmanager
+def _without_undecodable_names() -> Iterator[None]:
+    """Python refuses a server name that is not ASCII, but also prints a traceback, which anyone could so cause."""
+    usual = sys.unraisablehook
+    sys.unraisablehook = lambda error: None if error.exc_type is UnicodeDecodeError else usual(error)
+    try:
+        yield
+    finally:
+        sys.unraisablehook = usual
