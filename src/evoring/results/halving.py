@@ -17,11 +17,13 @@ class Arm:
 
     @property
     def mean(self) -> float:
-        return statistics.fmean(self.scores) if self.scores else -math.inf
+        return statistics.mean(self.scores) if self.scores else -math.inf
 
     @property
     def standard_error(self) -> float | None:
-        return statistics.stdev(self.scores) / math.sqrt(len(self.scores)) if len(self.scores) > 1 else None
+        """Scaled first, since the deviation itself may be too large for a float."""
+        count = len(self.scores)
+        return statistics.stdev([score / 2 for score in self.scores]) * (2 / math.sqrt(count)) if count > 1 else None
 
 
 def measure(arm: Arm, sampled: list[float | None]) -> Arm:
