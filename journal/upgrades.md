@@ -58,6 +58,7 @@ The rows are those of [the changelog](../CHANGELOG.md#upgrade-steps). A name is 
 | Tuples; `log` | `optimize/test_minimize.py`: `values_keep_their_types`; `optimize/test_space.py`: `a_wrong_space_is_refused` | |
 | A noisy `best` | `optimize/test_whole_answers.py`: `a_noisy_winner_that_was_not_the_luckiest` | |
 | `continue` many times | `a_run_that_is_refused_for_room`, in `ring/test_upgrade_of_a_full_archive.py` | Yes |
+| Commands on a kept connection | `host/test_plain_commands.py`: `one_that_the_network_delays` | |
 | A tunnel | `a_client_file_reaches_a_peer` | |
 | An integer fitness | `an_integer_fitness_that_would_be_rounded_is_returned` | |
 | A trained flight | `a_fork_that_names_a_trained_flight` | |

@@ -18,20 +18,22 @@ A command that changes nothing makes an epoch too. Otherwise "keep it at 50,000"
 
 ## Without a revision
 
-**How it showed.** A plain request still undid a later command if it was read late and showed no hang-up. That is fixed where it waited at the peer, and open where the network delayed it.
+**How it showed.** A plain request still undid a later command if it was read late and showed no hang-up. That is fixed where it waited at the peer or in the network, and open where a proxy held it.
 
-**Fix.** The command has the revision that its peer knew when it reached the machine, as the kernel dates it, and is tried under no other (`web/commands.py`). If the run has had another, the answer is 503. The first request on a connection counts from the opening, since a proxy may have held it back.
+**Fix.** A request was sent after its connection was opened, and after the last answer on that. The command has the revision that its peer knew then, and is tried under no other (`web/commands.py`). If the run has had another, the answer is 503. That is an answer too, so a client that is still there can repeat the command at once.
 
 The command is also dropped if a hang-up has reached the machine. The peer sends nothing before the answer.
 
 **Test.** `tests/host/test_plain_commands.py`. What is left has its tests in `tests/known_issues/test_clients.py`.
 
-**Cost.** Of two that are sent at once, one may get 503, and so does one at a peer that has not heard of the last. None did among 28 in a row, each at another of seven real peers, with each of curl, urllib, http.client, aiohttp and LWP. That was with the `100 Continue` described below.
+**Cost.** Of two that are sent at once, one may get 503, and so does one at a peer that has not heard of the last. None did among 28 in a row, each at another of seven real peers, with each of curl, urllib, http.client, aiohttp and LWP. That was with the `100 Continue` described below, and before commands were dated from the last answer. A client that keeps a connection now gets one 503 if the run has had a command or a finish since it last used that. Both releases say to try again after a 503.
 
-**What is left.** A proxy that keeps the request, hides the hang-up, and later sends it on a new connection or on one that is being reused, gives the peer the very bytes and timing of a new command from a client that waits. So does a network that delays the request, if it loses the hang-up or the client leaves its socket open. A new command must be carried out, so a peer cannot refuse these. It could notice a lost hang-up by sending something first, but both ways that were tried broke clients. Over TLS a proxy cannot open the connection late, since the client takes part in the handshake. The kernel's times are allowed to be off by 20 ms. The manual's example names a revision.
+**What is left.** A proxy that keeps the request, hides the hang-up, and later sends it on a new connection or on one that is being reused, gives the peer the very bytes and timing of a new command from a client that waits. A new command must be carried out, so a peer cannot refuse it. Demanding a revision would stop every program that sends commands as the releases' manuals show. Over TLS a proxy cannot open the connection late, since the client takes part in the handshake. The kernel's times are allowed to be off by 20 ms. The manual's example names a revision.
 
 **Tried and failed.** At first the byte to be acknowledged was the `H` of the answer itself, and on a newer revision the peer sent the next byte and tried again. A model that tested the fix broke both. If the peer then died, Perl's LWP took the lone `H` for a success in HTTP/0.9, and urllib raised an error that is no `OSError`. And `http.client` leaves its socket open after a timeout, so a paused peer woke, got its acknowledgement, and put an answered budget of 1,000,000 back to 500.
 
 Next the peer sent `100 Continue`, and waited for TCP to acknowledge it. A model that tested the fix found that Node 20's `fetch()` throws at an interim answer that it did not ask for: 10 of 10 commands failed, and some took effect all the same. They had worked in the last release, so the interim answer was taken out.
 
-By reasoning: `curl` follows no redirect unless it is told to. Dating every request from the last answer on its connection would fail each command of a client that keeps a connection to each peer.
+Then a request on a kept connection was dated from its arrival, which spared its client the 503. One that the network delayed still undid a later command, if its hang-up was lost or its client had left the socket open.
+
+By reasoning: `curl` follows no redirect unless it is told to, and a script could take one for a success. Closing idle connections at each new revision would fail readers too.

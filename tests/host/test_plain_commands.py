@@ -57,7 +57,18 @@ def test_one_that_is_only_slow_is_carried_out_and_so_is_the_next_on_its_connecti
             slow.sendall(request(one, body=json.dumps({"evaluations": evaluations})))
             status, rules = read_answer(slow)
             assert (status, rules["evaluations"]) == (200, evaluations)
-            one.client.change_stop_rules({"evaluations": 3_000_000})
+
+
+def test_one_that_the_network_delays_on_a_kept_connection_is_carried_out_only_if_it_is_repeated(one):
+    with closing(connect(one)) as late:
+        late.sendall(request(one, "GET", "/v1/peer", ""))
+        assert read_answer(late)[0] == 200
+        time.sleep(LATER_S)
+        one.client.change_stop_rules({"evaluations": 3_000_000})
+        time.sleep(LATER_S)
+        for status, evaluations in ((503, 3_000_000), (200, 2_000_000)):
+            late.sendall(request(one))
+            assert (read_answer(late)[0], one.client.status().stop.evaluations) == (status, evaluations)
 
 
 @pytest.mark.parametrize("scheme", ["http", "https"])

@@ -1,25 +1,16 @@
 """Clients that are not evoring's own, or that miss the finish."""
 
-import ctypes
 import http.client
 import json
-import socket
-import struct
 import subprocess
-import time
 from contextlib import closing, suppress
 from dataclasses import replace
 
 from evoring.client import Client
 from tests.host.support import wait_for
-from tests.host.test_plain_commands import LATER_S, connect, request
 from tests.host.test_process import OnePeer
 from tests.known_issues.verdict import demand, known
 from tests.ring.harness import evoring, until, write_search
-from tests.web.fakes import read_answer
-
-SO_ATTACH_FILTER = 26
-DROP_ALL = ctypes.create_string_buffer(struct.pack("HBBI", 6, 0, 0, 0))
 
 
 @known("a command that a proxy sends late, on a new connection, is byte for byte a new one")
@@ -43,26 +34,6 @@ def test_a_plain_command_that_arrives_late_does_not_undo_a_later_one(tmp_path, h
         wait_for(deliver_the_first)
         rules = client.status().stop
     demand(rules.evaluations == 3_000_000, rules)
-
-
-@known("a command that the network delays, and whose hang-up it loses, looks like a new one")
-def test_a_plain_command_whose_client_is_out_of_reach_does_not_undo_a_later_one(tmp_path, held):
-    """The client's machine drops all that comes, as when the network lets a request through and then no more."""
-    one = OnePeer(tmp_path, held)
-    one.launch()
-    one.start()
-    wait_for(lambda: one.ask("best"))
-    with Client(one.run, one.http, patience_s=60) as client, closing(connect(one)) as late:
-        late.sendall(request(one, "GET", "/v1/peer", ""))
-        assert read_answer(late)[0] == 200
-        client.change_stop_rules({"evaluations": 3_000_000})
-        time.sleep(LATER_S)
-        late.setsockopt(socket.SOL_SOCKET, SO_ATTACH_FILTER, struct.pack("HP", 1, ctypes.addressof(DROP_ALL)))
-        late.sendall(request(one))
-        for _ in range(300):
-            time.sleep(0.1)
-            rules = client.status().stop
-            demand(rules.evaluations == 3_000_000, rules)
 
 
 @known("without a shared folder, a finish looks like a partition")

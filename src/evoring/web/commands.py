@@ -1,7 +1,7 @@
-"""A command that names no revision, as from `curl`, has the one that its peer knew when it came, and no other.
+"""A command that names no revision, as from `curl`, has the one that its peer knew before it was sent, and no other.
 
-So a command that lies in the socket of a paused peer is void once the ring has had another. The first on a connection
-counts from the opening, since a proxy may have held it back.
+So a command that the network delays, or that lies in the socket of a paused peer, is void once the ring has had
+another. All that is known is that it was sent after its connection was opened, and after the last answer on that.
 
 Nothing is sent to ask whether the client is still there, since some clients fail on what they did not ask for.
 """
@@ -26,7 +26,7 @@ async def under_a_revision(
     """`known_since` is by the monotonic clock."""
     if (connection := cast(Connection | None, request.transport)) is None:
         raise ConnectionResetError
-    if known_since <= connection.came_at() + _TICKS_S and connection.is_established():
+    if known_since <= connection.sent_after() + _TICKS_S and connection.is_established():
         with suppress(Outdated):
             return await command(known)
     raise Unsure("this command might undo a later one; if it is still wanted, repeat it")

@@ -66,9 +66,10 @@ class Connection(asyncio.BufferedProtocol):
         except TimeoutError:
             raise overloaded("this peer gets more requests than it has time for") from None
 
-    def came_at(self) -> float:
-        """When this request reached the machine. For the first, when the connection did."""
-        return self._opened_at if self.is_new else time.monotonic() - _waited_s(self.get_extra_info("socket"))
+    def sent_after(self) -> float:
+        """How old this request may be, if the network has delayed it: as old as the last answer, or the connection."""
+        came_at = time.monotonic() - _waited_s(self.get_extra_info("socket"))  # the earlier, if it was pipelined
+        return self._opened_at if self.is_new else min(self.quiet_since, came_at)
 
     def is_established(self) -> bool:
         """Whether no hang-up has reached the machine. One may have that has not been read yet."""
