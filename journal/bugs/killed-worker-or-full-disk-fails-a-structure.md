@@ -14,4 +14,16 @@ A structure never fails while the worker cannot write 1 MB itself. After 5 minut
 
 **Cost.** A structure that runs out of memory costs three evaluations and one of the reference. If every machine's temporary disk is full, the search waits for room. The simulator still fails a job at its first kill, which is the harder case for the peer.
 
-**Tried and failed.** Waiting for any other volume was rejected. An evaluation that raises ENOSPC there looks the same whether the volume will have room in a minute or never, and [waiting for ever was a bug](minimize-hangs-on-a-disk-error-of-the-function.md). So any bound fails some structure that a longer wait would have saved. Like all failed structures, it is tried again before the space counts as run out.
+## Other volumes
+
+**How it showed.** A function saved its model on a third volume, which was full for 45 s. The third of the space that wrote there failed for good, and `minimize` returned -19 where -29 is the least.
+
+**Fix.** A worker notes the folders in which an evaluation writes. While one of those has under 1 MB free, a disk error is no failure. All structures share one such wait of a minute, and the next may begin 10 minutes later (`host/evaluator/blame.py`). That search now returns -29, with no failure.
+
+**Test.** `tests/host/test_full_volume.py`.
+
+**Cost.** On a volume that stays full, the search returned after 104 s, against 41 s.
+
+**Tried and failed.** The wait was tried without a limit. `minimize` had not returned after 170 s, which is [a bug that had been fixed](minimize-hangs-on-a-disk-error-of-the-function.md). A volume looks the same whether it will have room in a minute or never, so any limit fails some structure that a longer wait would have saved. Like all failed structures, it is counted, reported, and tried again before the space counts as run out.
+
+A quota that is used up does not show as a full volume, and nor does a file that Python has not opened. Those still fail at the third try. A write of the worker's own would show the first, but the check of fitness would take it for an output in the user's folder.

@@ -5,7 +5,7 @@ from tests.host.test_evaluator import a_pool, evaluate
 from tests.known_issues.verdict import demand, known
 
 
-@known("only the disks of checkpoints and temporary files are probed")
+@known("another volume is waited for only briefly, and only if it shows that it is full")
 @on_uvloop
 async def test_another_volume_that_is_full_fails_no_structure(tmp_path):
     with a_pool(tmp_path) as pool:

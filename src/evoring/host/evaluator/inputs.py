@@ -113,6 +113,7 @@ class Inputs:
         self._torn: dict[str, State] = {}  # and before the first, where that differs
         self._tears = Counter[str]()
         self._written: set[str] = set()
+        self.folders_written: set[str] = set()  # by this evaluation
         self._setup = b""
         self._late: dict[str, State] = {}  # as last read
         self._fingerprints: dict[str, bytes] = {}
@@ -247,6 +248,7 @@ class Inputs:
         if self._tears and not is_repeat:
             self._tears.clear()
         self.began, self._follower = time.time(), None
+        self.folders_written.clear()
         self._look_at_scripts()
         return self.began
 
@@ -386,6 +388,7 @@ class Inputs:
                 self.on_output(portable_name(path))
             self._watched.forget(path)
             self._written.add(path)
+            self.folders_written.add(os.path.dirname(path))
             self._tell(path, None)
         elif not _SYSTEM.match(path) and (state := state_of(path)) and (before := self._opened.get(path)) != state:
             self._opened[path] = state

@@ -171,7 +171,8 @@ class Worker:
                 # A second try that resumed behind the step that failed would give a fitness where there is none.
                 keep = isinstance(error, Pruned) and inputs == self._passed_inputs
                 keep = keep or self._blame.may_keep_checkpoints(id, error)
-                reply = self._blame.judge(id, error, _raised(job, trials.fail(error, keep), began, self._previous))
+                raised = _raised(job, trials.fail(error, keep), began, self._previous)
+                reply = self._blame.judge(id, error, raised, tuple(self._inputs.folders_written))
             trials.subject = None
             channel.words[RUNNING_JOB] = NO_JOB
             if channel.is_fork:
