@@ -6,13 +6,19 @@
 
 **Cause.** Only a label beside the database said whose it was.
 
-**Fix.** Every transaction ends by making sure that the database names its run and each id that its peer has had (`host/owner.py`). A database that names another run, or none of its folder's ids, is refused when it is opened, with the remedy. Commands that read stopped disks refuse another run's too. A database of an earlier format names nobody, so it is trusted as before, and signed when it is upgraded.
+**Fix.** Every transaction ends by making sure that the database names its run and each id that its peer has had (`host/owner.py`). A database that names another run, or none of its folder's ids, is refused when it is opened, with the remedy. Commands that read stopped disks refuse another run's too. A database of an earlier format is signed when it is upgraded.
 
 **Test.** `test_a_database_from_the_wrong_backup_is_refused` in `tests/host/test_trusted_database.py`.
 
 **Cost.** One cached row is read in each transaction.
 
-**Still open.** A database of format 1 or 2 is trusted, whichever run it is from.
+## Databases that name no run
+
+**Fix.** A run file now says with which format its run began (`format_at_init`), and keeps that when it is written again. A database of an earlier format cannot be that run's. Peers, forks and the commands that read stopped disks refuse it.
+
+**Test.** `tests/stored/test_foreign_databases.py`.
+
+**Still open.** A run that an earlier release began trusts any database of format 1 or 2. No fix is possible that also opens all of that run's own. Those releases stored nothing that depends on the run's id or keys. So take a backup of the run, empty its disks and start it again: the backup could, byte for byte, be that of another run of the same search. The other peers know no more, since they share no session with either.
 
 **Tried and failed.** Its island states name their last 16 sessions, by random numbers that the event log beside it has too. So one was refused if it shared none with a log that went back to the peer's first start. That caught all four exchanges between runs of the two releases. But a model that tested the fix had a release's own database refused, with advice to move it away, in two ways: a backup was put back after the emptied ring had been started again, and a peer was started 17 times with `--events` elsewhere. The first leaves the very files that another run's database would, so the log is no proof, and the check was taken out. `tests/stored/test_restored_databases.py` shows that such a backup opens.
 

@@ -2,13 +2,16 @@
 
 import asyncio
 import shutil
+import sqlite3
+from contextlib import closing, suppress
 
+from evoring.host.folder import DataFolder
+from evoring.host.owner import owned
 from evoring.model.errors import Unsure
+from evoring.peer.ports import PeerStopped
 from evoring.proving.faults import Join, Kill, PowerLoss, StalledDisk
 from evoring.proving.history import Evaluation
 from evoring.proving.workload import Shape
-from tests.host.support import wait_for
-from tests.host.test_process import OnePeer
 from tests.known_issues.verdict import demand, known
 from tests.peer.test_founding import play
 from tests.peer.test_lost_disks import ring
@@ -43,18 +46,14 @@ def test_a_restart_says_that_work_which_no_disk_took_is_lost():
 
 
 @known("a database of format 1 or 2 names no run")
-def test_another_runs_database_of_an_earlier_format_is_refused(tmp_path, held, sample):
-    one = OnePeer(tmp_path, held)
-    process = one.launch()
-    one.start()
-    process.terminate()
-    assert process.wait(60) == 0
-    for path in one.data.glob("peer.db*"):
+def test_a_run_of_an_earlier_release_refuses_the_database_of_another(sample):
+    """The two samples are of different runs."""
+    data = sample(2) / data_folders()[0]
+    for path in data.glob("peer.db*"):
         path.unlink()
-    for path in (sample(2) / data_folders()[0]).glob("peer.db*"):
-        shutil.copy(path, one.data)
-    (log := tmp_path / "events").touch()
-    process = one.launch("--events", log)
-    wait_for(lambda: process.poll() is not None or '"boot"' in log.read_text())
-    assert process.poll() in (None, 2)
-    demand(process.poll() == 2, "it booted")
+    for path in (sample(1) / "data").glob("peer.db*"):
+        shutil.copy(path, data)
+    folder, connection = DataFolder(data, "stored", None), sqlite3.connect(data / "peer.db")
+    with closing(folder), closing(connection), suppress(PeerStopped):
+        owned(folder).check(connection)
+        demand(False, "it is trusted")

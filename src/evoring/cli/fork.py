@@ -124,7 +124,10 @@ def _count_results(run: Run, old: Path) -> int:
 def _forked(old: Run, search: Search, peers: int | None) -> Run:
     run = new_run(search, peers, old)
     rescore = not _is_known_to_score_alike(run, old)
-    return replace(run, fork=Fork(old.run_id, old.peers, old.islands.population, old.problem.sign, rescore))
+    fork = Fork(
+        old.run_id, old.peers, old.islands.population, old.problem.sign, rescore, format_at_init=old.format_at_init
+    )
+    return replace(run, fork=fork)
 
 
 def _is_known_to_score_alike(run: Run, old: Run) -> bool:

@@ -170,7 +170,7 @@ def opened(folder: Path, fork: Fork, copy_of: int | None = None) -> Iterator[Old
         held.enter_context(at_rest(folder))
         if run_in(folder) != fork.run_id or (me := id_in(folder)) is None:
             raise InvalidInput(f"{folder} is no folder of run {fork.run_id}")
-        connection = held.enter_context(untouched(folder / DATABASE))
+        connection = held.enter_context(untouched(folder / DATABASE, fork.format_at_init))
         try:
             schema.verify(connection)
             results = OldResults(connection, fork, me, copy_of)

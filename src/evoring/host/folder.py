@@ -37,7 +37,7 @@ _LABEL = re.compile(r"evoring-v(?P<version>\d+)\.(?:peer-(?P<peer>\d+|new)\.run-
 class DataFolder:
     """Locks and checks a folder that exists. Changes nothing until `claim`."""
 
-    def __init__(self, path: Path, run_id: str, peer: int | None) -> None:
+    def __init__(self, path: Path, run_id: str, peer: int | None, format_at_init: int = 1) -> None:
         self.path = path.absolute()
         self.real_path = os.path.realpath(path)
         self.is_fresh = True
@@ -45,6 +45,7 @@ class DataFolder:
         self.ids = frozenset(() if peer is None else (peer,))  # all that it has had
         self.marks: set[str] = set()  # all that it has shown to this process
         self.run_id = run_id
+        self.format_at_init = format_at_init  # of that run
         self._run = quote(run_id, safe="")[:200]
         self._lock: int | None = None
         try:

@@ -1,4 +1,7 @@
-"""A database names its run and its peer, so that one from the wrong backup is refused before anything is read of it."""
+"""A database names its run and its peer, so that one from the wrong backup is refused before anything is read of it.
+
+One of format 1 or 2 names nobody. It is another run's if this run began with a later format.
+"""
 
 import sqlite3
 from functools import partial
@@ -24,14 +27,20 @@ def owner_of(connection: sqlite3.Connection) -> Owner | None:
     return owner
 
 
+def predates(connection: sqlite3.Connection, format_at_init: int) -> bool:
+    return 0 < schema.version_of(connection) < format_at_init
+
+
 def owned(folder: DataFolder) -> Hooks:
     return Hooks(partial(_check, folder), partial(_sign, folder), partial(_adopt, folder))
 
 
 def _check(folder: DataFolder, connection: sqlite3.Connection) -> None:
-    if (owner := owner_of(connection)) is None:
+    if predates(connection, folder.format_at_init):
+        whose = "another run, of an earlier release"
+    elif (owner := owner_of(connection)) is None:
         return
-    if owner.run_id != folder.run_id:
+    elif owner.run_id != folder.run_id:
         whose = f"another run ({owner.run_id!r}, not {folder.run_id!r})"
     elif owner.ids and folder.ids and not owner.ids & folder.ids:
         whose = f"peer {max(owner.ids)}, not peer {max(folder.ids)}"

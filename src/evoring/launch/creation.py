@@ -4,7 +4,7 @@ import secrets
 
 from evoring.model import limits
 from evoring.model.errors import InvalidInput
-from evoring.model.search import Run, Search
+from evoring.model.search import RUN_FORMAT, Run, Search
 from evoring.web.tls import certificate_for
 
 
@@ -15,6 +15,7 @@ def create_run(search: Search, peers: int | None, identity: dict[str, str]) -> R
     run_id, secret = secrets.token_hex(16), secrets.token_hex(32)
     return Run(
         **{name: getattr(search, name) for name in Search.__struct_fields__},
+        format_at_init=RUN_FORMAT,
         run_id=run_id,
         peers=peers or 0,
         secret=secret,

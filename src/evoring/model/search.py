@@ -129,6 +129,7 @@ class Fork(Section, frozen=True, omit_defaults=True, kw_only=False):
     rescore: bool = False
     drop_peers: tuple[int, ...] = ()
     drop_code: tuple[str, ...] = ()
+    format_at_init: int = 1  # the old run's
     without: tuple[Annotated[int, Meta(ge=0, lt=limits.IDS)], ...] = ()  # old peers whose folders have been given up
 
 
@@ -158,6 +159,7 @@ class Run(Search, frozen=True, kw_only=True):
     """A search bound to one ring. A client's copy has no `secret`."""
 
     format: int = RUN_FORMAT
+    format_at_init: int = 1  # no database of this run has an earlier one
     run_id: str
     peers: Annotated[int, Meta(ge=0, le=limits.PEERS)] = 0  # with ids from 0; others get theirs when they join
     api_token: str

@@ -16,7 +16,7 @@ from msgspec.structs import replace
 
 from evoring.client import Client
 from evoring.host.folder import DATABASE, id_in, refuse_later_format, run_in
-from evoring.host.owner import owner_of
+from evoring.host.owner import owner_of, predates
 from evoring.model import limits
 from evoring.model.candidate import ID_BYTES, Candidate
 from evoring.model.causes import latest
@@ -244,7 +244,7 @@ def _index(run: Run, databases: Sequence[Path], notes: list[str]) -> tuple[leade
 
 
 def agreed_on(run: Run, database: Path) -> tuple[RunState, Config | None]:
-    with suppress(*_DAMAGE), untouched(database) as connection:
+    with suppress(*_DAMAGE), untouched(database, run.format_at_init) as connection:
         return stored.read(connection, run.peers)
     return RunState(), None
 
@@ -253,7 +253,7 @@ def history_from_disks(run: Run, folders: Sequence[Path]) -> list[Sample]:
     """Every peer keeps the run's progress; the one that saw the most has the best account."""
     histories: list[list[progress.Sample]] = [[]]
     for database in _databases(run, folders):
-        with suppress(*_DAMAGE), untouched(database) as connection:
+        with suppress(*_DAMAGE), untouched(database, run.format_at_init) as connection:
             if sheet := meta.get(connection, progress.KEY, progress.ProgressSnapshot):
                 histories.append(sheet.history)
     longest = max(histories, key=lambda history: (history[-1].evaluations if history else -1, len(history)))
@@ -330,7 +330,7 @@ def _databases(run: Run, folders: Sequence[Path]) -> list[Path]:
 
 
 @contextmanager
-def untouched(database: Path) -> Iterator[sqlite3.Connection]:
+def untouched(database: Path, format_at_init: int = 1) -> Iterator[sqlite3.Connection]:
     """Even to read, SQLite would write beside a database; and a killed peer's last commits are only in its log."""
     refuse_later_format(database.parent)
     log = database.with_name(database.name + "-wal")
@@ -342,7 +342,8 @@ def untouched(database: Path) -> Iterator[sqlite3.Connection]:
             connection = sqlite3.connect(database.absolute().as_uri() + "?mode=ro&immutable=1", uri=True)
         with closing(connection):
             with suppress(sqlite3.Error, UnicodeDecodeError):  # whoever reads it meets the damage again
-                if (owner := owner_of(connection)) and run_in(database.parent) not in (None, owner.run_id):
+                is_foreign = (owner := owner_of(connection)) and run_in(database.parent) not in (None, owner.run_id)
+                if is_foreign or predates(connection, format_at_init):
                     raise InvalidInput(f"{database} belongs to another run than its folder; move it away")
                 if format1.is_used_by(connection):
                     format1.view_entries(connection)

@@ -19,13 +19,18 @@ _TABLES = {
 
 
 def is_current(connection: sqlite3.Connection) -> bool:
+    return version_of(connection) == VERSION
+
+
+def version_of(connection: sqlite3.Connection) -> int:
+    """0 if it is empty."""
     (found,) = connection.execute("PRAGMA user_version").fetchone()
     version, duplicate = divmod(found, _TWICE - 1)
     if version != duplicate:
         raise sqlite3.DatabaseError("the database's format number is damaged")
     if version > VERSION:
         raise PeerStopped(f"this folder was written by a later evoring (database format {version}); upgrade evoring")
-    return bool(version == VERSION)
+    return int(version)
 
 
 def verify(connection: sqlite3.Connection) -> bool:
