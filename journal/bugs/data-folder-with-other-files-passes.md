@@ -17,3 +17,5 @@
 At first one file read was enough to make the listing an input. A model that tested the fix globbed `cases/case_*.txt` and had a simulator leave `cases/report_N.txt`. Checks then doubled the calls or worse, for ever, and 12 of 18 resumes after SIGTERM began at epoch 0. Taking every partly read listing for an output was rejected: one evaluation that stops halfway would end the comparison for the whole ring.
 
 The next try counted only the files that were read since the last listing. A model that tested the fix read a folder through `functools.cache`, and in two globs. An added file then passed, with a best of 7.0 where 10 is the least. Every file that the worker has read now counts (`tests/host/test_data_read_in_steps.py`).
+
+A new file in a folder that is read in part stays unseen, and no rule could see only the right ones. The problem picks names by code of its own, so a new case and a new note look alike until one is opened. An evaluation that opens it is the first reader of a file, which is also what a structure does that picks a file nobody had needed. The three tries above each erred one way or the other.

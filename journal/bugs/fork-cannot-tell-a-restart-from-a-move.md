@@ -1,8 +1,10 @@
 # A fork took a restart for a move to another folder, and missed a real move
 
-**Found by** a model that tested the fixes to forks.
+**Found by** a model that tested the fixes to forks. A model that tested the operator's tools found two more ways to the missed move.
 
 **How it showed.** A peer restarted on a full disk. A fork that had every folder then waited for an operator. In the other case an id had moved, and the replaced machine booted after the ring had stopped. A fork that got its folder did not wait for the replacement's, and so could lack an acknowledged entry.
+
+The same happened if the machine had restarted once, cut off, before it was replaced, or if a stopped peer's folder was copied to the new machine. After three such moves, 24 of 100 acknowledged entries gave 404, and every peer had logged `imported`.
 
 **Cause.** A state did not say in which folder it was made. The fork guessed from the time of the latest start, and from the count of starts that reported a loss.
 

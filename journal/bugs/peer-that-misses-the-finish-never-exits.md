@@ -25,3 +25,5 @@ At first a loading process knocked only at its seeds. A model that tested the fi
 A peer that is started after all others have exited, with no shared folder, has the same disk and hears the same silence as one whose ring is down for a while. That ring needs it: after a power cut, reads wait for every voter. So it may not exit. Only the others could leave it word, by staying, and they cannot tell a member that will return from one whose machine has gone for good. One of the two sides has to wait without a limit. It is the late peer, since that holds one machine, and only if it comes.
 
 Rejected without being built: a few peers that stay until each absent member has heard or is retired. A spot machine that is taken away just after its done report would then keep a finished job alive, even with a shared folder. A retired peer that returns would still wait.
+
+Nor may the late peer give up with an error after some time. The tasks of a requeued job can leave the queue hours apart. Each would have given up before a majority was there, and the run could never go on. [An exit after a minute](late-task-outstays-a-continued-run.md) was built, and did just that.

@@ -11,3 +11,5 @@
 **Test.** `tests/ring/test_noisy_outputs.py`: `test_reevaluate_knows_the_outputs_that_peers_have_noted`.
 
 **Cost.** With only `--at` it has no folder, and still refuses until the run file has the hash that it names.
+
+That could be fixed by having the peers tell a client their outputs. It was not built, since it adds to the HTTP interface, and the refusal loses nothing and names its remedy.
