@@ -81,7 +81,8 @@ class Database:
 
     def read(self, work: Work) -> Outcome:
         try:
-            return Outcome(work(self._connect_to_read()))
+            with self._connect_to_read() as connection:
+                return Outcome(work(connection))
         except Exception as error:
             return self._diagnosed([Outcome(error=_translated(error))])[0]
 
@@ -249,15 +250,15 @@ class Database:
             self._require_in_place()
         return self._connection
 
-    def _connect_to_read(self) -> sqlite3.Connection:
+    def _connect_to_read(self) -> contextlib.AbstractContextManager[sqlite3.Connection]:
         """Where there is no room to create the file, the database is an empty one. Nothing else passes for that."""
         try:
-            return self._connect()
+            return contextlib.nullcontext(self._connect())
         except (OSError, sqlite3.OperationalError) as error:
             may_lack_room = not isinstance(error, OSError) or error.errno in OUT_OF_SPACE
             if self._has_existed or not may_lack_room or _size_bytes(self._path) or _size_bytes(self._rebuilt):
                 raise
-            return sqlite3.connect(":memory:")
+            return contextlib.closing(sqlite3.connect(":memory:"))
 
     def _create(self) -> None:
         """A file that vanishes under a running peer is on a file system that has gone away, and may come back."""
