@@ -113,11 +113,6 @@ def _content(path: Path, offset: int) -> bytes:
         return file.read() or b"\n"
 
 
-def _precedes(name: str, other: str) -> bool:
-    """Among the files of one peer."""
-    return order_of(name)[1] == order_of(other)[1] and order_of(name) < order_of(other)
-
-
 def _rows_in(content: bytes) -> bytes:
     """Empty if it is damaged."""
     with suppress(gzip.BadGzipFile, EOFError, zlib.error):
@@ -307,8 +302,14 @@ class Files:
                 self.sizes[marker] = 1
                 path.unlink()
                 del self.sizes[name]
-                for older in [each for each in self.sizes if each.endswith(DESCENT) and _precedes(each, name)]:
-                    self.discard(older, 1)
+                self._drop_descents_before(*order_of(name))
+
+    def _drop_descents_before(self, time: int, peer: int) -> None:
+        """That peer's, and those of peers that have no rows here, with which they would go."""
+        with_rows = {order_of(name)[1] for name in self.sizes if name.endswith(SEGMENT)} - {peer}
+        for name in [name for name in self.sizes if name.endswith(DESCENT)]:
+            if order_of(name)[0] < time and order_of(name)[1] not in with_rows:
+                self.discard(name, 1)
 
     def _put(self, name: str, content: bytes) -> None:
         self._folder.mkdir(0o700, exist_ok=True)

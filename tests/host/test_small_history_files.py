@@ -1,0 +1,24 @@
+"""Descents go as the history rotates, also on a disk that has none of their writers' rows."""
+
+import gzip
+import os
+
+from evoring.host.history import Backlog, Files
+
+
+def test_copies_of_descents_do_not_pile_up(tmp_path):
+    files = Files(tmp_path, 20_000, Backlog())
+
+    def keep_rows(peer, time):
+        files.keep(f"{peer}-{time}.jsonl.gz", 0, gzip.compress(os.urandom(4_000)))
+
+    for peer in range(10, 110):
+        files.keep(f"{peer}-{peer * 10}.descent.json", 0, b"{}")
+        keep_rows(0, peer * 10 + 1)
+    assert sorted(path.name for path in tmp_path.glob("*.descent.json")) == [
+        f"{peer}-{peer * 10}.descent.json" for peer in (107, 108, 109)
+    ]
+
+    keep_rows(107, 2000)  # which that descent still places
+    keep_rows(0, 2001)
+    assert "107-1070.descent.json" in files.sizes and "108-1080.descent.json" not in files.sizes
