@@ -24,6 +24,7 @@ from evoring.web.answers import Refused, answer, as_json
 from evoring.web.budget import Budget
 from evoring.web.commands import under_a_revision
 from evoring.web.connections import Connection
+from evoring.web.downloads import Downloads
 from evoring.web.history import HistoryReader
 
 if TYPE_CHECKING:
@@ -60,7 +61,7 @@ class Routes:
         self._poll_price_s = min(run.peers or _POLL_FAN_OUT, _POLL_FAN_OUT) * limits.POLLED_PEER_PRICE_S
         self._run = run
         self._history = HistoryReader(api, budget)
-        self._download_slots = asyncio.Semaphore(limits.DOWNLOADS_IN_FLIGHT)
+        self._downloads = Downloads()
         # A * stands for the third part of the path.
         self._table: dict[str, dict[str, Handler]] = {
             "/": {"GET": self._dashboard},
@@ -140,17 +141,19 @@ class Routes:
         if not _flag(request, "full"):
             return await self._listing(self._api.page(after, partial), rows=_USUAL_PAGE_ROWS)
         self._budget.charge(limits.FULL_PAGE_PRICE_S)  # now, or hundreds would queue for a slot unpaid
-        async with self._download_slots:
-            return await send(request, as_json(await self._api.full_page(after, partial)))
+        async with self._downloads.of(lambda: self._api.full_page(after, partial)) as page:
+            return await send(request, as_json(page))
 
     async def _get(self, request: web.BaseRequest) -> web.StreamResponse:
         return as_json(await self._look_up(self._api.get, request))
 
     async def _weights(self, request: web.BaseRequest) -> web.StreamResponse:
-        # Weights can be large, so the slot is held until they have left this process.
-        async with self._download_slots:
+        async def read() -> bytes:
             await self._budget.turn(0)  # many waits for a slot can end together
-            weights = await self._look_up(self._api.weights, request)
+            return await self._look_up(self._api.weights, request)
+
+        # Weights can be large, so the slot is held until they have left this process.
+        async with self._downloads.of(read) as weights:
             self._budget.charge(limits.LOOKUP_PRICE_S + len(weights) * limits.BYTE_PRICE_S)
             return await send(request, answer(weights, "application/octet-stream"))
 
@@ -164,8 +167,8 @@ class Routes:
         peer = _number("a peer's id", _subject(request), 0, model_limits.IDS - 1)
         if (name := request.query.get("file")) is None:
             return as_json(await self._history.names(peer))
-        async with self._download_slots:
-            return await send(request, answer(await self._history.file(peer, name), "application/octet-stream"))
+        async with self._downloads.of(lambda: self._history.file(peer, name)) as content:
+            return await send(request, answer(content, "application/octet-stream"))
 
     async def _submit(self, request: web.BaseRequest) -> web.StreamResponse:
         submission = await _read_json(request, _Submission)
