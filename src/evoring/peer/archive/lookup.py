@@ -32,6 +32,7 @@ ASK_S = 0.12
 FETCH_HEDGE_S = 0.3
 REFETCH_S = 2.0
 USUAL_BYTES = 2_000_000
+LARGE_READS = 4  # at a time, of larger records: every peer may be asking for one
 POLL_EVERY = 5
 REMEMBER_S = 30.0
 CACHED_SUMMARIES = 1000
@@ -118,6 +119,7 @@ class Lookup:
         self._lineage_best = lineage_best
         self._summaries: dict[bytes, Summary] = {}  # least recently read first
         self._found: dict[bytes, tuple[Found, object, float]] = {}  # with what it depends on, and when
+        self._large_reads = asyncio.Semaphore(LARGE_READS)
         ctx.rpc.serve(Describe, self._on_describe)
         ctx.rpc.serve(DescribeBatch, self._on_describe_batch)
         ctx.rpc.serve(Fetch, self._on_fetch)
@@ -252,7 +254,9 @@ class Lookup:
         best = self.best_record
         if best is not None and best.id == id and self._archive.lacks(best.fitness * self._ctx.sign, id):
             return [best]
-        return await self._archive.get([id])
+        is_large = (label := self._archive.label(id)) is not None and label.size_bytes > USUAL_BYTES
+        async with self._large_reads if is_large else contextlib.nullcontext():
+            return await self._archive.get([id])
 
     async def _on_fetch(self, request: Fetch, sender: int) -> list[Record]:
         return await self._here(request.id) or self._lineage_best(request.id)
