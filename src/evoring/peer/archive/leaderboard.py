@@ -3,6 +3,7 @@
 The list's age is judged after the read of the best, whose round trip to a quorum has set the ring's clock here.
 """
 
+import asyncio
 import bisect
 import contextlib
 from typing import NamedTuple
@@ -21,6 +22,7 @@ from evoring.peer.storage.leaders import LOWEST
 from evoring.peer.waiting import now
 
 REFRESH_AFTER_S = 2.3  # a heartbeat has been missed
+REFRESH_WAIT_S = 2.5  # then the list is given with no rank exact
 SLOW_S = 0.2  # of slack. Heartbeats are then late because of the load, which more polls would add to
 EXACT_FOR_S = 3.3  # after its poll began; with `outbox.OVERDUE_S`, less than P8's 5 s
 
@@ -53,7 +55,7 @@ class Leaderboard:
             # While peers are falling silent a poll takes long, and its list would not be exact for long.
             is_worth_waiting = self._register.finished or not ctx.members.suspects
             if is_worth_waiting and not self._is_fresh(self._polls.outcome, EXACT_FOR_S, asked, epoch):
-                await refresh
+                await asyncio.wait([refresh], timeout=None if self._register.finished else REFRESH_WAIT_S)
         outcome, ranking, floor = self._polls.outcome, self._index.ranking, self._register.run_state.floor
         if len(ranking) < floor.leaders:  # the floor has come before the leaders that raised it
             ranking = self._polls.ranking

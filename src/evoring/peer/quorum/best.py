@@ -53,7 +53,7 @@ class BestReader:
 
     def _spacing_s(self) -> float:
         """The slower the ring, the more readers share each round."""
-        return max(CONFIRM_SPACING_S, self._ctx.health.slack_s / 2, self._ctx.health.loss_s)
+        return max(CONFIRM_SPACING_S, self._ctx.health.readers_slack_s / 2, self._ctx.health.loss_s)
 
     def _on_change(self, peer: int) -> None:
         self._members_changed_at = now()

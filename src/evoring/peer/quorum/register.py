@@ -350,7 +350,9 @@ class Register:
             )
             return is_over or replies.answer.config is not None
 
-        replies = await self._scatter.poll(quorum_round, enough, hasty=by_digest)
+        replies = await self._scatter.poll(
+            quorum_round, enough, hasty=by_digest, for_readers=caught_up and not thorough
+        )
         self.merge(replies.answer.run_state or self.run_state, replies.answer.config)
         members.merge(replies.answer.news)
         self.note_lost_disks(replies.answered, replies.answer.lost)

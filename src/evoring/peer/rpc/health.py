@@ -3,6 +3,9 @@
 A timeout cannot tell slow from dead, and each wrong guess makes more work. So every timeout gains the *slack*, which
 follows the round trips to other peers and the lag of this peer's own loop. It takes the median over several peers, so
 that one slow peer is still found out. Where packets are lost, a verdict on a peer takes more tries.
+
+Poor links to half of the others raise the slack too. The rest may be a majority, so a read of the best does not pause
+for longer than the quickest answers call for, unless this peer is overloaded.
 """
 
 import math
@@ -15,6 +18,8 @@ SAMPLE_LASTS_S = 3.0
 SLACK_PER_DELAY = 4
 MAX_SLACK_S = 4.0
 OVERLOAD_LAG_S = 0.05
+POOR_LINK_S = 0.25
+QUICKEST_LASTS_S = 5.0
 LOSS_WEIGHT = 1 / 32
 TOLERATED_LOSS = 0.16  # of calls
 MAX_TRIES_FACTOR = 4
@@ -25,6 +30,8 @@ TIMEOUTS_COUNTED = 4  # in a row; a longer silence is an outage
 class Health:
     def __init__(self) -> None:
         self._round_trips: dict[int, tuple[float, float]] = {}  # by peer, oldest first: when it answered, and how fast
+        # Of each of the last two periods with an answer. After a poll, the table above has only the slowest.
+        self._quickest_s, self._period_ends = (math.inf, math.inf), -math.inf
         self._lags_s = (0.0, 0.0)  # of the last two heartbeats
         self._timeouts: dict[int, int] = {}  # by peer, since its last answer
         self._answered_at: dict[int, float] = {}
@@ -35,6 +42,18 @@ class Health:
         since = now() - SAMPLE_LASTS_S
         recent_s = [took_s for when, took_s in self._round_trips.values() if when > since]
         return min(SLACK_PER_DELAY * max(statistics.median_low(recent_s or [0.0]), self._lags_s[-1]), MAX_SLACK_S)
+
+    @property
+    def prompt_s(self) -> float:
+        """An answer that takes longer has come over a poor link."""
+        return math.inf if self.is_overloaded else POOR_LINK_S + SLACK_PER_DELAY * max(0.0, min(self._quickest_s))
+
+    @property
+    def readers_slack_s(self) -> float:
+        return min(self.slack_s, self.prompt_s)
+
+    def has_poor_link(self, peer: int) -> bool:
+        return self.prompt_s < self.round_trip_s(peer) < math.inf
 
     @property
     def is_overloaded(self) -> bool:
@@ -83,6 +102,9 @@ class Health:
         """Timeouts count as losses only now that the peer has shown itself to be alive."""
         self._round_trips.pop(peer, None)
         self._round_trips[peer], self._answered_at[peer] = (now(), took_s), now()
+        if now() > self._period_ends:
+            self._quickest_s, self._period_ends = (self._quickest_s[1], took_s), now() + QUICKEST_LASTS_S
+        self._quickest_s = self._quickest_s[0], min(self._quickest_s[1], took_s)
         if len(self._round_trips) > SAMPLED_PEERS:
             del self._round_trips[next(iter(self._round_trips))]
         lost = min(self._timeouts.pop(peer, 0), TIMEOUTS_COUNTED)

@@ -7,6 +7,7 @@ relays and twice the patience.
 """
 
 import asyncio
+import functools
 import math
 from collections.abc import Callable
 from dataclasses import dataclass
@@ -70,10 +71,12 @@ class ScatterGather:
         enough: Callable[[Replies[Answer]], bool] = lambda replies: False,
         hasty: bool = False,
         straggler_waves: int = WAVES_FOR_STRAGGLERS,
+        for_readers: bool = False,
     ) -> Replies[Answer]:
         """Ask every live peer, this one included. Ends early once the set of replies is `enough`.
 
-        If `hasty`, a short wave comes first, whose relays do not wait for the silent.
+        If `hasty`, a short wave comes first, whose relays do not wait for the silent. If `for_readers`, only the last
+        wave waits for peers on poor links.
         """
         members = self._ctx.members
         replies, everyone = Replies(NOBODY, query.combine([])), members.config.everyone
@@ -85,16 +88,19 @@ class ScatterGather:
             wake.set()
 
         for wave, usual_s in enumerate((HASTY_WAVE_S, *WAVES_S) if hasty else WAVES_S, -hasty):
-            if usual_s == WAVES_S[-1]:  # a vote waits for a sync
-                usual_s += self._ctx.store.patience_s
-            wait_s = usual_s + 2 * self._ctx.health.slack_s
+            is_last = usual_s == WAVES_S[-1]
+            wait_s = functools.partial(
+                self._wait_s,
+                usual_s + is_last * self._ctx.store.patience_s,  # a vote waits for a sync
+                for_readers and not is_last,
+            )
             missing = [peer for peer in members.alive() if peer not in replies.answered]
             if not missing or (wave >= straggler_waves and members.is_majority(replies.answered)):
                 break
             awaited = peerset.of(missing)
-            self._ask(query, missing, wait_s, count)
+            self._ask(query, missing, wait_s(), count)
             began = now()
-            while awaited - replies.answered and await self._is_woken(wake, began, usual_s):
+            while awaited - replies.answered and await self._is_woken(wake, began, wait_s):
                 replies.answer = query.combine([replies.answer, *(answer for _, answer in arrived)])
                 for answered, _ in arrived:
                     replies.answered |= answered
@@ -121,11 +127,14 @@ class ScatterGather:
 
         for peer in peers:
             self._ctx.rpc.ask(peer, query, 2 * WAVES_S[-1], count)
-        return bool(await within(wait_s + self._ctx.health.slack_s, verdict))
+        return bool(await within(wait_s + self._ctx.health.readers_slack_s, verdict))
 
-    async def _is_woken(self, wake: AutoResetEvent, began: float, usual_s: float) -> bool:
+    def _wait_s(self, usual_s: float, is_urgent: bool) -> float:
+        return usual_s + 2 * (self._ctx.health.readers_slack_s if is_urgent else self._ctx.health.slack_s)
+
+    async def _is_woken(self, wake: AutoResetEvent, began: float, wait_s: Callable[[], float]) -> bool:
         """Before the wave ends. The slack is that of now, since what a pause has caused is soon gone."""
-        while (left_s := began + 1.5 * (usual_s + 2 * self._ctx.health.slack_s) - now()) > LOOK_EVERY_S:
+        while (left_s := began + 1.5 * wait_s() - now()) > LOOK_EVERY_S:
             if await wake.wait(LOOK_EVERY_S):
                 return True
         return await wake.wait(left_s)
