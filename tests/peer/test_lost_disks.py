@@ -6,7 +6,7 @@ import pytest
 from msgspec.structs import replace
 
 from evoring.model.errors import NotFound, Unsure
-from evoring.proving.faults import Join, Kill, PowerLoss, Stop
+from evoring.proving.faults import Join, Kill, Leave, PowerLoss, Retire, Stop
 from evoring.proving.history import Call
 from evoring.proving.sim.disk import Medium
 from tests.peer.test_founding import play
@@ -127,3 +127,18 @@ def test_a_folder_that_was_moved_resumes_if_the_ring_vouches_for_it():
         machines[0].launch([machines[1].address], "intact")
 
     assert outcomes(play(ring(3), script)[0], 0) == ["new", "resumed"]
+
+
+def test_a_retired_peer_counts_towards_a_majority_of_lost_disks():
+    async def script(ask, machines):
+        await asyncio.sleep(36)
+        refused, status = [await ask(3, "best"), await ask(3, "top", 5)], await ask(3, "status")
+        await ask(3, "recover", True)
+        await asyncio.sleep(6)
+        return refused, status, await ask(3, "best")
+
+    restored = Kill(at_s=15, for_s=3, victims=(0, 1), disk="old", old_by_s=12)
+    gone = Leave(at_s=15, victims=(2,)), Retire(at_s=27, victims=(2,))
+    _, (refused, status, best) = play(ring(4, PowerLoss(at_s=4, for_s=14, victims=(3,)), restored, *gone), script)
+    assert are_refused(refused) and "lost_disks" in [each.kind for each in status.obstacles]
+    assert not isinstance(best, Exception)

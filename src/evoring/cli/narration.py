@@ -37,8 +37,8 @@ _LINES = {
     "continued": "The run goes on.",
 }
 _LEFT_BEHIND = (
-    "this peer has left the ring, but its disk would not yield some of its history ({files}), and rows that have no "
-    "other copy are only in its folder. A peer that is started on that folder joins anew, and brings what it can read"
+    "this peer has left the ring, but its disk would not yield all that it held ({files}), and what has no "
+    "other copy is only in its folder. A peer that is started on that folder joins anew, and brings what it can read"
 )
 _RECURRING = {
     "evaluation_failed": "Warning: an evaluation failed (the event log has each failure): {error}",

@@ -229,18 +229,18 @@ class HistoryCopies:
             await ctx.history.discard(name, size)
 
     def _candidates(self, name: str, writer: int, holders: list[int]) -> Iterator[int]:
-        """Those on a holder's machine come last."""
+        """Those on a holder's machine come last, with those whose disks fail."""
         members, near = self._ctx.members, []
         order = members.order
         first = members.position_of(hashlib.blake2b(name.encode()).digest())
         ring = (peer for step in range(len(order)) if (peer := order[(first + step) % len(order)]) != writer)
         for peer in filter(members.stays, itertools.chain([writer], ring)):
             hosts = [row.host for each in (peer, *holders) if (row := members.rows.get(each))]
-            if len(set(hosts)) < len(hosts):
+            if len(set(hosts)) < len(hosts) or peer in members.failing_disks:
                 near.append(peer)
             else:
                 yield peer
-        yield from near
+        yield from sorted(near, key=lambda peer: peer in members.failing_disks)
 
     async def _supply(self, peer: int, name: str, size: int) -> int:
         """As the answer to `KeepHistory`."""

@@ -197,7 +197,8 @@ class Lifecycle:
         # The config credits it only with the counts that were known when it was removed.
         told = ctx.spawn(node.token.exchange(itertools.islice(ctx.members.staying(ctx.me), TOLD_THE_COUNTS)))
         if has_left:
-            if files := node.history.left_behind:
+            islands = [f"a copy of former peer {peer}'s islands" for peer in node.replica.unreadable]
+            if files := islands + node.history.left_behind:
                 ctx.log("left_behind", files=", ".join(files[:FILES_NAMED]))
             ctx.log("left", epoch=ctx.config.epoch)
             try:

@@ -24,6 +24,7 @@ from evoring.peer.change.standing_order import StandingOrder
 from evoring.peer.change.wishes import Wishes
 from evoring.peer.context import Context
 from evoring.peer.history import HistoryCopies
+from evoring.peer.membership import peerset
 from evoring.peer.membership.failure_detector import FailureDetector
 from evoring.peer.membership.gossip import Gossip
 from evoring.peer.membership.peerset import PeerSet
@@ -222,6 +223,7 @@ class Node:
         return (row.tally, row.missing_copies) if row else ((0, 0), 0)
 
     def _on_progress_merged(self) -> None:
+        self.ctx.members.failing_disks = self.progress.failing_disks() - peerset.of([self.ctx.me])
         self.claims.settle()
         self.termination.look()
 

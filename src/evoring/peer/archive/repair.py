@@ -5,6 +5,11 @@ a little later when its own entries have changed. The receiver pulls what it lac
 leaders, best first. Pulling paces the transfer and lets two suppliers share it, and a peer that returns fetches only
 what is new. Where that fails, or packets are being lost, acknowledged entries also come by `rescue`.
 
+The last holder of a large segment spends its link on a second copy of each entry. Its two new holders begin at opposite
+ends, and those of its other segments are left to the other suppliers for a while.
+
+A holder whose disk fails gets a stand-in, even if it lacks nothing: its digests are in memory, and outlive the disk.
+
 Spare copies stay, as a cache for the next outage, until space is needed. One is then dropped only if enough peers
 *nearer to the key* have just confirmed theirs, so two peers never drop a copy on each other's word.
 """
@@ -27,6 +32,7 @@ from evoring.peer.membership.config import Span
 from evoring.peer.membership.peerset import PeerSet
 from evoring.peer.quorum.register import Register
 from evoring.peer.rpc.calls import Request, transfer_timeout_s
+from evoring.peer.storage.archive import Retention
 from evoring.peer.storage.store import Unreadable
 from evoring.peer.waiting import AutoResetEvent, now
 
@@ -40,6 +46,8 @@ SMALL_PULL_BYTES = 20_000
 PULL_ENTRIES = 32
 PULL_TURN_S = 4.0
 BEHIND_S = 15.0
+LARGE_BYTES = 4 * PULL_BYTES
+PUT_OFF_S = 30.0
 SAFE_HOLDERS = 3  # fewer read their copies back before a peer gives up its own
 SPARE_BUDGETS = 2  # spare copies go when all entries take this many times `archive.disk_mb`
 
@@ -51,6 +59,7 @@ class Offer(Request[int], frozen=True):
     segment: Span
     digests: list[int]
     read_back: bool = False
+    is_put_off: bool = False  # the receiver is only to note that it is behind
 
 
 class ListSegment(Request[list[Label]], frozen=True):
@@ -69,6 +78,7 @@ class Pull(Request[list[Record]], frozen=True):
 CANNOT_STORE = -1
 OTHER_CONFIG = -2
 STILL_READING = -3
+PUT_OFF = -4
 
 
 @dataclass(frozen=True)
@@ -92,6 +102,7 @@ class Repair:
         self._offering: set[tuple[Span, int]] = set()
         self._refusing: dict[Span, set[int]] = {}  # by segment: peers whose disks are full, or too slow to answer
         self._behind_until: dict[Span, float] = {}  # unless it is offered again: the supplier may be gone
+        self._only_here: dict[Span, float] = {}  # large segments that no other peer has confirmed, and since when
         self._ring_due = now() + RING_START_S
         self._offers_due = now() + 2 * LOOK_EVERY_S
         self._config = ctx.config
@@ -107,7 +118,7 @@ class Repair:
         missing = 0
         for span, segment in self._archive.segments.items():
             others = [peer for peer in self.targets(span) if peer != self._ctx.me]
-            willing = [peer for peer in others if peer not in self._refusing.get(span, ())]  # the rest lack new entries
+            willing = [peer for peer in others if peer not in self._unable(span)]
             if sum(self._confirmation(span, peer) is not None for peer in willing) + 1 < self._register.copies:
                 missing += len(segment.entries)
         return missing
@@ -127,7 +138,7 @@ class Repair:
             confirmations = (self._confirmation(span, peer) for peer in self.targets(span) if peer != self._ctx.me)
             if sum(each.digests == segment.digests for each in confirmations if each) < enough:
                 return False
-        return not self._archive.arriving
+        return not self._archive.arriving or self._ctx.store.has_just_failed  # a write may hang
 
     async def run(self) -> None:
         self._ctx.spawn(self._make_room())
@@ -135,6 +146,8 @@ class Repair:
             self.rescue.forget_what_was_read()
             wanted = {(span, peer): None for span in self._archive.segments for peer in self.targets(span)}
             self._confirmed = {key: value for key, value in self._confirmed.items() if key in wanted}
+            only_here = filter(self._is_large_and_only_here, self._archive.segments)
+            self._only_here = {span: self._only_here.get(span, now()) for span in only_here}
             for span, peer in wanted:
                 if peer != self._ctx.me and (span, peer) not in self._offering and self._is_due(span, peer):
                     self._offering.add((span, peer))
@@ -148,7 +161,10 @@ class Repair:
         """None for a segment that a later config has cut differently."""
         position = self._ctx.config.spans.get(span)
         holders = iter(()) if position is None else self._ctx.members.holders(position)
-        return self._ctx.members.with_fallbacks(holders, self._register.copies, self._refusing.get(span, ()))
+        return self._ctx.members.with_fallbacks(holders, self._register.copies, self._unable(span))
+
+    def _unable(self, span: Span) -> set[int]:
+        return {*self._refusing.get(span, ()), *self._ctx.members.failing_disks}
 
     def _on_run_state(self) -> None:
         if self._config is not self._ctx.config:
@@ -165,9 +181,19 @@ class Repair:
             return None
         return confirmed if confirmed.is_read_back or not self._needs_reading_back(span) else None
 
+    def _is_large_and_only_here(self, span: Span) -> bool:
+        if not (others := [peer for peer in self.targets(span) if peer != self._ctx.me]):
+            return False
+        sizes = (label.size_bytes for label in self._archive.segments[span].entries.values())
+        return not any(self._confirmation(span, peer) for peer in others) and sum(sizes) > LARGE_BYTES
+
+    def _is_put_off(self, span: Span) -> bool:
+        is_pressed = any(now() - since < PUT_OFF_S for since in self._only_here.values())
+        return is_pressed and any(self._confirmation(span, peer) for peer in self.targets(span))
+
     def _needs_reading_back(self, span: Span, to_drop: bool = False) -> bool:
         is_giving_up = to_drop or not self._ctx.members.stays(self._ctx.me)
-        return is_giving_up and len(set(self.targets(span)).difference(self._refusing.get(span, ()))) < SAFE_HOLDERS
+        return is_giving_up and len(set(self.targets(span)) - self._unable(span)) < SAFE_HOLDERS
 
     def _is_due(self, span: Span, peer: int) -> bool:
         confirmed = self._confirmation(span, peer)
@@ -206,7 +232,7 @@ class Repair:
         if (segment := self._archive.segments.get(span)) is None:
             return False
         best = max(segment.entries.values())[:2]
-        offer = Offer(span, list(segment.digests), self._needs_reading_back(span, to_drop))
+        offer = Offer(span, list(segment.digests), self._needs_reading_back(span, to_drop), self._is_put_off(span))
         confirmation = Confirmation(self._ctx.members.incarnation_of(peer), offer.digests, best, now(), offer.read_back)
         lacking = await self._ctx.rpc.call(peer, offer, PULL_TURN_S / 2, self._ctx.health.tries(4))
         if lacking == 0:
@@ -252,6 +278,8 @@ class Repair:
             return 0
         if self._ctx.store.has_just_failed:
             return CANNOT_STORE
+        if offer.is_put_off:
+            return PUT_OFF
         rescue = functools.partial(self.rescue.begin, offer.segment, buckets, sender)
         if self._ctx.health.loss_s:
             rescue()
@@ -260,7 +288,7 @@ class Repair:
             rescue()
             return None
         await self._archive.follow_retentions(listed)  # or one that is here as a leader could be evicted meanwhile
-        lacking = sorted(filter(self._is_wanted, listed), key=lambda each: (each.retention, each), reverse=True)
+        lacking = self._in_order(offer.segment, list(filter(self._is_wanted, listed)))
         turn_ends, lacked = now() + PULL_TURN_S, len(lacking)
         retentions = {label.id: label.retention for label in lacking}
         while lacking and now() < turn_ends:
@@ -281,6 +309,13 @@ class Repair:
             rescue()
             return CANNOT_STORE
         return len(lacking)
+
+    def _in_order(self, span: Span, lacking: list[Label]) -> list[Label]:
+        lacking.sort(key=lambda each: (each.retention, each), reverse=True)
+        if self._ctx.me in self.targets(span)[1::2]:
+            acknowledged = sum(each.retention > Retention.LEADER for each in lacking)
+            lacking[:acknowledged] = reversed(lacking[:acknowledged])
+        return lacking
 
     async def _pull(self, wanted: list[Label], sender: int) -> list[Record] | None:
         """A small reply is a datagram. Until a lost one is given up, no other peer is asked for these."""

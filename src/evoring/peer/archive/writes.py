@@ -162,7 +162,7 @@ class Writer:
         if is_new and self._ctx.members.owner_of(record.id) == self._ctx.me:
             for listener in self.listeners:
                 listener(record)
-        return True
+        return self._ctx.members.stays(self._ctx.me)  # a hand-over does not wait for a write that hangs
 
     def _timeout_s(self, record: Record) -> float:
         return transfer_timeout_s(len(record.body)) + self._ctx.store.patience_s

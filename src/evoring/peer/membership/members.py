@@ -73,6 +73,7 @@ class Members:
         self.incarnations_digest = 0  # of the incarnations alone: the crash vector, as quorum rounds compare it
         self.silent: dict[int, None] = {}
         self.given_up: deque[str] = deque(maxlen=GIVEN_UP_KEPT)  # addresses: they may have gone on as a ring
+        self.failing_disks = NOBODY  # of other peers, as the progress table has it. What they hold may be gone
         self.suspects: set[int] = set()  # alive as far as anyone knows, but being checked
         self.listeners: list[Callable[[int], None]] = []  # told of a peer that came, went, restarted or began to leave
         self.own_row_listeners: list[Callable[[MemberState], None]] = []  # told of another row for this very peer

@@ -121,7 +121,7 @@ class Register:
         self._saved = self.run_state
         self._saved_config: Config | None = None
         self._saved_as_lost: bool | None = None
-        self._said_lost = NOBODY
+        self._said_lost = self._said_sound = NOBODY
         self._saved_digest = self.run_state.digest()
         self._only_me = peerset.pack(peerset.of([ctx.me])) if ctx.me != ANYONE else b""
         self._derive()
@@ -155,8 +155,12 @@ class Register:
 
     @property
     def has_lost_a_majority(self) -> bool:
-        """Then a value that was read, or a later config, may be on none of the disks that are here."""
-        return any(peerset.is_majority(self.lost_disks, (voters,)) for voters in self._ctx.members.electorates)
+        """Then a value that was read, or a later config, may be on none of the disks that are here.
+
+        A retired voter is not waited for, so its disk counts as lost unless it has answered.
+        """
+        lost = self.lost_disks | self._ctx.members.counted - self.required_voters - self._said_sound
+        return any(peerset.is_majority(lost, (voters,)) for voters in self._ctx.members.electorates)
 
     async def load(self) -> None:
         ctx = self._ctx
@@ -194,7 +198,7 @@ class Register:
     def admit(self, incarnation: int) -> None:
         """This incarnation has caught up. Nothing comes of that if the peer has had to take another meanwhile."""
         if incarnation == self._ctx.members.mine.incarnation and not self.caught_up:
-            self._caught_up_incarnation, self._said_lost = incarnation, NOBODY
+            self._caught_up_incarnation, self._said_lost, self._said_sound = incarnation, NOBODY, NOBODY
             if self.disk_is_lost:
                 self.trust_the_disk()
                 self._ctx.spawn(self.sync())
@@ -377,6 +381,7 @@ class Register:
 
     def note_lost_disks(self, answered: PeerSet, lost: bytes) -> None:
         self._said_lost = self._said_lost - answered | peerset.unpack(lost)
+        self._said_sound = (self._said_sound | answered) - self._said_lost
 
     def has_quorum(self, replies: Replies[Votes], caught_up: bool) -> bool:
         voters = replies.answer.voters(caught_up)

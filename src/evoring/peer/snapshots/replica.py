@@ -4,7 +4,8 @@ While a peer is down, its holders keep three copies alive among themselves. When
 version that is not from its present session and keeps that version until the peer has merged it, so a fork is never
 lost unseen. After that a former fallback replica keeps its copy as a cache for the next outage.
 
-The state of a peer that has left the ring is adopted by each peer that holds it, and then discarded.
+The state of a peer that has left the ring is adopted by each peer that holds it, and then discarded. One whose disk
+will not yield its copy leaves that to the other holders.
 """
 
 import asyncio
@@ -39,6 +40,7 @@ from evoring.peer.waiting import AutoResetEvent, now
 LOOK_EVERY_S = 1.0
 STALE_S = 5.0
 UNFINISHED_S = 600.0
+UNREADABLE_S = 20.0
 CACHED_OWNERS = 5
 
 
@@ -60,6 +62,7 @@ class SnapshotReplica:
         self._replicator = replicator
         self._changing: set[int] = set()  # owners
         self._tending: set[int] = set()
+        self._reading_since: dict[int, float] = {}  # by former member, until its state is adopted
         self._updated: dict[int, float] = ctx.members.by_peer()  # when each owner's copy last changed
         self._merged: dict[tuple[int, Session], int] = {}  # by which incarnation of the owner
         # By owner: a holder, its incarnation, and the version.
@@ -73,8 +76,14 @@ class SnapshotReplica:
     @property
     def has_orphans(self) -> bool:
         """Their outboxes may hold results that belong on the leaderboard."""
-        former = filter(self._ctx.config.is_former, self._snapshots.manifests)
+        former = set(filter(self._ctx.config.is_former, self._snapshots.manifests)).difference(self.unreadable)
         return any((owner, each.version) not in self._adopted for owner in former for each in self._snapshots.of(owner))
+
+    @property
+    def unreadable(self) -> list[int]:
+        """The former members whose states this disk has not yielded for long, while it keeps failing."""
+        late = [owner for owner, since in self._reading_since.items() if now() - since > UNREADABLE_S]
+        return late if self._ctx.store.keeps_failing else []
 
     def has_handed_over(self, heirs: PeerSet) -> bool:
         """Whether each copy here is also on enough of the heirs."""
@@ -85,7 +94,7 @@ class SnapshotReplica:
             unmerged = (each.version for each in self._snapshots.of(owner) if (owner, each.version) not in self._merged)
             if any(passed[version] < enough for version in unmerged):
                 return False
-        return not self.has_orphans and not self._changing
+        return not self.has_orphans and (not self._changing or self._ctx.store.has_just_failed)  # a write may hang
 
     async def run(self) -> None:
         self._ctx.spawn(self._clear_unfinished())
@@ -129,7 +138,9 @@ class SnapshotReplica:
             with contextlib.suppress(Unreadable):
                 for manifest in self._snapshots.of(owner):
                     if (owner, manifest.version) not in self._adopted:
+                        self._reading_since.setdefault(owner, now())
                         records = await self._snapshots.read(owner, sorted(manifest.refs()))
+                        del self._reading_since[owner]
                         self._adopt(owner, Snapshot(manifest, {record.ref: record for record in records}))
                         self._adopted.add((owner, manifest.version))
                         self._replicator.changed()
@@ -141,7 +152,7 @@ class SnapshotReplica:
 
     async def _pass_on(self, owner: int) -> None:
         members = self._ctx.members
-        holders = members.with_fallbacks(members.successors(owner), COPIES, self._refusing)
+        holders = members.with_fallbacks(members.successors(owner), COPIES, {*self._refusing, *members.failing_disks})
         passed = self._passed_on.setdefault(owner, set())
         for peer, manifest in itertools.product(holders, self._snapshots.of(owner)):
             mark = (peer, members.incarnation_of(peer), manifest.version)
@@ -192,13 +203,14 @@ class SnapshotReplica:
         return self._store(owner, base.changed(delta.head, delta.slots), delta.records, owner)
 
     async def _store(self, owner: int, manifest: Manifest, records: list[Record], source: int) -> Stored:
-        if owner in self._changing or owner == self._ctx.me or not self._ctx.members.stays(self._ctx.me):
+        if owner == self._ctx.me or not self._ctx.members.stays(self._ctx.me):
             return Stored.NOT_YET
-        if any(held.dominates(manifest.version) for held in self._snapshots.of(owner)):
+        is_changing = owner in self._changing
+        if not is_changing and any(held.dominates(manifest.version) for held in self._snapshots.of(owner)):
             return Stored.YES
         if self._ctx.store.has_just_failed:
             return Stored.CANNOT
-        if self._is_restoring() and not records:
+        if is_changing or (self._is_restoring() and not records):
             return Stored.NOT_YET
         self._changing.add(owner)
         records = [record for record in records if record.is_intact()]
@@ -216,7 +228,7 @@ class SnapshotReplica:
         self._changing.discard(owner)
         if saved:
             self._updated[owner] = now()
-            return Stored.YES
+            return Stored.YES if self._ctx.members.stays(self._ctx.me) else Stored.NOT_YET
         return Stored.CANNOT if self._ctx.store.trouble else Stored.NOT_YET
 
     def _on_get_manifest(self, request: GetManifest, sender: int) -> list[Manifest]:

@@ -10,6 +10,7 @@ A holder that goes down is usually back, with its copy, within a minute or two, 
 a peer sends. So while two holders remain, the third is replaced only after a wait that grows with the state's size.
 There is no wait if both are the very next peers, as three neighbours that die together would then take every copy.
 A holder that a newcomer displaces is kept for a random part of that wait, so a wave of joins is paid for slowly.
+It is then kept current until the new one has its copy.
 
 A version is *saved* once any one disk has synced it. Work that nothing saves would be lost by a crash, and nobody could
 say so afterwards, so the peer evaluates only while saving keeps up.
@@ -194,7 +195,9 @@ class Replicator:
         holders = members.with_fallbacks(successors, count, self._refusing, self._ctx.me)
         if all(map(self._is_lagging, holders)) or not any(map(self._is_far, holders)):
             holders += itertools.islice((peer for peer in successors if peer not in holders), 1)
-        return holders
+        empty = sum(peer not in self._confirmed and peer not in self._refusing for peer in holders)
+        displaced = (p for p in self._confirmed if p not in holders and members.is_alive(p) and members.stays(p))
+        return holders + list(itertools.islice(displaced, empty))
 
     def _take(self, holders: list[int]) -> _Taken:
         return _Taken(self._take_snapshot(tuple(holders)), now(), self._batches)

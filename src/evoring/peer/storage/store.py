@@ -34,12 +34,17 @@ class Store:
         self._disk = disk
         self._log = log
         self._has_tables = False
-        self._failed_at = 0.0
+        self._failed_at = float("-inf")
 
     @property
     def has_just_failed(self) -> bool:
         """If so, it is not worth fetching anything in order to write it."""
-        return self.trouble is not None and now() - self._failed_at < RETRY_S
+        return self.trouble is not None and self.keeps_failing
+
+    @property
+    def keeps_failing(self) -> bool:
+        """Even if a write has succeeded since: it may be only the reads that fail."""
+        return now() - self._failed_at < RETRY_S
 
     @property
     def is_blank(self) -> bool:

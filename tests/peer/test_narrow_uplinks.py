@@ -1,0 +1,63 @@
+"""Copies are made in time though they fill a peer's uplink (P1, P2)."""
+
+import asyncio
+
+from msgspec.structs import replace
+
+from evoring.model.search import ArchiveSettings, IslandSettings
+from evoring.peer.archive import repair
+from evoring.peer.archive.rescue import Rescue
+from evoring.peer.membership.placement import ring_order
+from evoring.proving.faults import Join, Leave
+from evoring.proving.workload import Shape
+from tests.peer.test_configure import follow
+from tests.peer.test_founding import play
+from tests.peer.test_poor_links import acknowledged
+from tests.peer.test_submits import ISLANDS, QUICK, Inheriting, poor, submit_all
+from tests.peer.watched import calm, evolving
+
+
+def narrow(machines, mb_s):
+    network = machines[0]._stage.network
+    network.machines = replace(network.machines, bandwidth_mb_s=mb_s)
+
+
+def test_the_last_holder_gives_every_entry_a_second_copy_before_a_third(monkeypatch):
+    monkeypatch.setattr(Rescue, "begin", lambda *_: None)  # simulated datagrams take no bandwidth
+    monkeypatch.setattr(repair, "PULL_BYTES", 200_000)  # the link is a quarter of 20 Mbit/s, and so are the entries
+    *dying, last = ring_order(7)[:3]
+
+    async def script(stage, machines):
+        for batch in zip(*[iter(poor(280, size=300_000))] * 7, strict=True):
+            await submit_all(machines, batch)
+        held = {id: acknowledged(node) for id, node in evolving(machines).items()}
+        only_there = held[last].difference(*(ids for id, ids in held.items() if id not in (*dying, last)))
+        assert len(held) == 7 and len(only_there) > 20
+        narrow(machines, len(only_there) * 0.3 / 21)  # so they can cross the link once in 21 s
+        while len(evolving(machines)) == 7:
+            await asyncio.sleep(0.1)
+        await asyncio.sleep(30)
+        return only_there.difference(*(acknowledged(node) for id, node in evolving(machines).items() if id != last))
+
+    faults = (Leave(at_s=45, victims=tuple(dying)),)
+    scenario = calm(7, ISLANDS, ArchiveSettings(size=5), workload=QUICK, warm_up=0, duration_s=78, faults=faults)
+    assert not follow(scenario, script, Inheriting())[1]
+
+
+def test_displaced_holders_are_kept_current_until_the_new_ones_have_the_islands():
+    async def script(ask, machines):
+        await asyncio.sleep(10)
+        narrow(machines, 0.8)
+        ages = []
+        for _ in range(130):
+            await asyncio.sleep(1)
+            nodes = evolving(machines)
+            copies = [each.head.stamp.time for id in nodes.keys() - {0} for each in nodes[id].snapshots.of(0)]
+            ages.append(nodes[0].ctx.wall_clock() - max(copies))
+        return max(ages), set(nodes[0].replicator.committed.manifest.head.stamp.holders)
+
+    islands, shape = IslandSettings(count=1, population=300, founders=300), Shape(cost_s=5, members=300, trend=0)
+    joins = (Join(at_s=12, victims=tuple(range(4, 16))),)
+    scenario = calm(4, islands, ArchiveSettings(size=1), spare=12, workload=shape, warm_up=0, duration_s=145)
+    _, (age_s, holders) = play(replace(scenario, faults=joins), script, must_pass=False)
+    assert age_s < 15 and holders.isdisjoint(range(4))
