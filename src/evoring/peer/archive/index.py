@@ -6,7 +6,7 @@ forgotten only if a majority forget it. It says nothing of where the weights are
 
 import bisect
 import math
-from collections.abc import Iterable
+from collections.abc import Callable, Iterable
 
 from evoring.peer.archive.store import Label, Rank, Segment, bucket_of
 from evoring.peer.context import Context
@@ -50,6 +50,7 @@ class Index:
         self.ranking: list[Label] = []  # worst first; replaced, never changed
         self.coverage = Coverage()
         self.saved_digest: int | None = None
+        self.listeners: list[Callable[[bytes], None]] = []  # told the id of each label that is added or changed
         self._ctx = ctx
         self._register = register
         self._all = Segment()
@@ -105,6 +106,8 @@ class Index:
                 added[label.id] = max(label, known or label)._replace(retention=retention)
                 self._all.add(added[label.id])
                 bisect.insort(ranking, added[label.id])
+                for listener in self.listeners:
+                    listener(label.id)
         self.ranking = ranking
         self._unsaved += added.values()
         return list(added.values())

@@ -24,6 +24,7 @@ from msgspec.structs import replace
 
 from evoring.model.record import Record
 from evoring.peer.archive.budget import budget_of, floor_for
+from evoring.peer.archive.holdings import Holdings
 from evoring.peer.archive.index import Index, Leaders
 from evoring.peer.archive.listing import Entry, merged
 from evoring.peer.archive.outbox import Outbox
@@ -136,6 +137,7 @@ class LeaderPoll:
         self._scatter = scatter
         self._index = index
         self._archive = archive
+        self._holdings = Holdings(index, archive)
         self._outbox = outbox
         self._in_islands = in_islands
         self._hear = hear
@@ -256,19 +258,20 @@ class LeaderPoll:
         index, archive, me = self._index, self._archive, self._ctx.me
         index.merge(query.news)
         run_state, agrees = self._register.run_state, index.digest == query.digest
-        here = archive.settled_from(run_state.floor.rank)
+        held, here = self._holdings.compare(run_state.floor.rank)
         copied = self._outbox.delivered_labels()
         if agrees:
             indexed = [label.id for label in copied if not index.is_news(label)]
             self._indexed = dict([*self._indexed.items(), (query.digest, indexed)][-4:])
-            here, copied = list(filter(index.is_news, here)), list(filter(index.is_news, copied))
+            copied = list(filter(index.is_news, copied))
         else:
+            held, here = 0, archive.settled_from(run_state.floor.rank)
             copied += [label for each in here if (label := index.get(each.id))]
         only_me = peerset.pack(peerset.of([me]))
         return Findings(
             only_me if agrees else b"",
             only_me if agrees and index.saved_digest == query.digest else b"",
-            _bytes_of(self._held() if agrees else 0),
+            _bytes_of(held),
             _best(copied + index.announced(), query.most),
             [Entry.of(label, me) for label in here[-query.most :]],
             self._outbox.best_overdue(),
@@ -278,16 +281,6 @@ class LeaderPoll:
             query.heartbeat is not None and self._hear(query.heartbeat),
             run_state.best_rank,
         )
-
-    def _held(self) -> int:
-        """A peer has few of the leaders, so only those are looked at one by one."""
-        ranking, own = self._index.ranking, self._archive.ranking
-        held = own[bisect.bisect_left(own, ranking[0][:2]) :] if ranking else ()
-        listed = (known for label in held if (known := self._index.get(label.id)) and known.score <= label.score)
-        bits = bytearray(b"0" * len(ranking))
-        for label in listed:
-            bits[bisect.bisect_left(ranking, label)] = ord("1")
-        return int(bits or b"0", 2)
 
     def _on_outcome(self, outcome: Outcome, sender: int) -> None:
         self._index.merge(outcome.news)
@@ -338,7 +331,7 @@ def _not_held(ranking: list[Label], found: Findings) -> list[Label]:
     """Best first."""
     elsewhere = {entry[:2] for entry in found.entries}
     bits = f"{int.from_bytes(found.held):0{len(ranking)}b}"
-    lacking = (label for label, bit in zip(ranking, bits, strict=False) if bit == "0")
+    lacking = itertools.compress(ranking, map("0".__eq__, bits))
     return [label for label in lacking if label[:2] not in elsewhere][::-1]
 
 

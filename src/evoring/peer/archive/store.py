@@ -87,6 +87,7 @@ class ArchiveStore:
         self.arriving: Counter[bytes] = Counter()  # being fetched or written, so neither asked for again nor dropped
         self.damaged: list[Label] = []  # for `Lookup` to fetch again
         self.found_damage = AutoResetEvent()
+        self.listeners: list[Callable[[bytes], None]] = []  # told the id of each entry that comes, changes or goes
         self._ctx = ctx
         self._register = register
         self._labels: dict[bytes, Label] = {}
@@ -129,10 +130,12 @@ class ArchiveStore:
         return len(self.ranking) - bisect.bisect_left(self.ranking, self._floor)
 
     def settled_from(self, least: Rank) -> list[Label]:
+        return self.settled(self.ranking[bisect.bisect_left(self.ranking, least) :])
+
+    def settled(self, labels: list[Label]) -> list[Label]:
         """Leaves out leaders that are so new that their other copies may be on the way."""
         self._arrived = {id: time for id, time in self._arrived.items() if time > now() - SETTLE_S}
-        above = self.ranking[bisect.bisect_left(self.ranking, least) :]
-        return [label for label in above if label.id not in self._arrived or label.is_archived]
+        return [label for label in labels if label.id not in self._arrived or label.is_archived]
 
     @contextlib.contextmanager
     def expecting(self, ids: Sequence[bytes]) -> Iterator[None]:
@@ -285,6 +288,7 @@ class ArchiveStore:
         if before := self._labels.get(label.id):
             self._forget(before)
         self._labels[label.id] = label
+        self._tell_listeners(label.id)
         self.size_bytes += label.size_bytes
         if self.is_displaced(label):
             self._displaced[label.id] = label
@@ -292,8 +296,13 @@ class ArchiveStore:
             self._segment_for(label.id).add(label)
             bisect.insort(self.ranking, label)
 
+    def _tell_listeners(self, id: bytes) -> None:
+        for listener in self.listeners:
+            listener(id)
+
     def _forget(self, label: Label) -> None:
         del self._labels[label.id]
+        self._tell_listeners(label.id)
         self.size_bytes -= label.size_bytes
         if self._displaced.pop(label.id, None) is None:
             span = self._config.span_of(label.id)
