@@ -24,6 +24,7 @@ __all__ = ["PeerOptions", "run_peer"]
 
 DESCRIPTORS = 16384  # enough for every connection that the network allows; the usual soft limit is 1024
 YOUNG_OBJECTS = 10_000  # more than a batch makes, so that its jobs die before any collection sees them
+SWITCH_S = 0.025  # a thread that waits for the GIL wakes this often, which on a full core adds to the load
 
 
 def run_peer(
@@ -41,6 +42,7 @@ def run_peer(
         signal.signal(signal_number, lambda *_: sys.exit(0))  # until there is something to save
     signal.pthread_sigmask(signal.SIG_UNBLOCK, [signal.SIGINT])  # a launcher starts its peers with it blocked
     gc.set_threshold(YOUNG_OBJECTS)
+    sys.setswitchinterval(SWITCH_S)
     # Importing aiohttp loads the system's certificates twice, for a client that a peer never uses. Workers inherit
     # `os.environ`, which this leaves alone.
     os.putenv("SSL_CERT_FILE", os.devnull)

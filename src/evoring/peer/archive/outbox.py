@@ -75,7 +75,7 @@ class Outbox:
     def rank(self, record: Record) -> Rank:
         return record.fitness * self._ctx.sign + 0.0, record.id
 
-    def post(self, record: Record, submitted: bool = False, late: bool = False) -> None:
+    def post(self, record: Record, submitted: bool = False, late: bool = False, waited_s: float = 0.0) -> None:
         """A result that ties with the floor is left out, or a plateau would go on replacing its leaders."""
         self.highest_score = max(self.highest_score, self.rank(record)[0])
         if submitted:
@@ -84,7 +84,7 @@ class Outbox:
             if not submitted and self._index.has(self.rank(record)):
                 self.delivered[record.id] = record
             else:
-                self._add(record, -math.inf if late else self.expected.get(record.id, (None, now()))[1])
+                self._add(record, -math.inf if late else self.expected.get(record.id, (None, now() - waited_s))[1])
 
     def expect(self, record: Record) -> None:
         self.expected[record.id] = self.rank(record), now()

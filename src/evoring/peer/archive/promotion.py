@@ -21,6 +21,7 @@ from evoring.peer.storage.archive import Retention
 from evoring.peer.waiting import AutoResetEvent, now
 
 LOOK_EVERY_S = 2.0
+CROWDED_LOOK_EVERY_S = 10.0  # so that more leaders share each sync
 STEP_IN_S = 2.0
 HOLD_UP_THE_FINISH_S = 60.0
 WITHOUT_ROOM_S = 6.0
@@ -68,7 +69,8 @@ class Promoter:
 
     async def run(self) -> None:
         while True:
-            await self._wake.wait(self._ctx.tick_in(LOOK_EVERY_S))
+            can_wait = self._ctx.health.is_crowded and self._register.awaited
+            await self._wake.wait(self._ctx.tick_in(CROWDED_LOOK_EVERY_S if can_wait else LOOK_EVERY_S))
             if self._polled_for != (ending_since := self._ending_since) < math.inf:
                 await self._polls.refresh()
                 self._polled_for = ending_since

@@ -68,8 +68,8 @@ class Rescue:
         ctx.rpc.serve(GetPiece, self._on_get_piece)
 
     def begin(self, span: Span, buckets: list[int], source: int) -> None:
-        """An overloaded peer's timeouts are no fault of the link."""
-        if (span, source) not in self._under_way and not self._ctx.health.is_overloaded:
+        """A crowded peer's timeouts are no fault of the link."""
+        if (span, source) not in self._under_way and not self._ctx.health.is_crowded:
             self._under_way.add((span, source))
             self._ctx.spawn(self._copy(span, buckets, source))
 

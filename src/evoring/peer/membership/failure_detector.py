@@ -5,7 +5,7 @@ hangs up. Only a reply is proof of life, since a request may have come over a on
 is *silent* for this peer.
 It is declared down only if an indirect probe fails too and none succeeds. So a peer that is deaf or starved declares
 nobody down, and since a peer falls silent only once, verdicts and refutations cannot loop.
-An overloaded peer checks few others at a time.
+A crowded peer checks few others at a time, and gives each more pings.
 
 A process that finds its id alive elsewhere refuses to start, unless the other's disk has never taken a write and its
 own has. Then, or if it could not see the other, both run until they meet. The one with the lower incarnation then
@@ -33,7 +33,7 @@ SEEDS_AT_ONCE = 4
 SEEDS_ASKED = 16
 SEEDS_EVERY_TURNS = 3
 FIRST_TURNS = 6  # a peer that is launched with this one may not be listening yet
-CHECKS_WHEN_OVERLOADED = 2
+CHECKS_WHEN_CROWDED = 2
 
 
 class Pong(Message, frozen=True):
@@ -128,7 +128,7 @@ class FailureDetector:
             watched = [peer for peer in itertools.islice(after_me, width) if peer != ctx.me]
             if watched and not ctx.health.has_answered(watched[0], max(pinged_at, now() - ANSWERED_S)):
                 answered, pinged_at = await asyncio.gather(*(self._greet(peer) for peer in watched)), now()
-                if not any(answered) and len(watched) == width and not (width > 1 and ctx.health.is_overloaded):
+                if not any(answered) and len(watched) == width and not (width > 1 and ctx.health.is_crowded):
                     width *= 4  # so that a run of 300 silent peers takes five rounds, not 300
                     continue
             width = 1
@@ -224,7 +224,7 @@ class FailureDetector:
 
     def doubt(self, peer: int, pings: int = PINGS_BEFORE_SILENT) -> None:
         row = self._members.rows.get(peer)
-        if self._ctx.health.is_overloaded and len(self._members.suspects) >= CHECKS_WHEN_OVERLOADED:
+        if self._ctx.health.is_crowded and len(self._members.suspects) >= CHECKS_WHEN_CROWDED:
             return
         if row and peer != self._ctx.me and self._members.is_alive(peer) and peer not in self._members.suspects:
             self._members.suspects.add(peer)
@@ -232,7 +232,8 @@ class FailureDetector:
 
     async def _check(self, row: MemberState, pings: int) -> None:
         members, health, began = self._members, self._ctx.health, now()
-        if not await self._greet(row.peer, tries=health.tries(pings)) and members.is_alive(row.peer):
+        tries = max(health.tries(pings), 2 * pings if health.is_crowded and pings > 1 else 0)
+        if not await self._greet(row.peer, tries=tries) and members.is_alive(row.peer):
             testimony = await self._probe_indirectly(row)
             in_haste = pings < PINGS_BEFORE_SILENT
             is_up = health.has_answered(row.peer, began) or (in_haste and True in testimony)

@@ -53,7 +53,8 @@ class BestReader:
 
     def _spacing_s(self) -> float:
         """The slower the ring, the more readers share each round."""
-        return max(CONFIRM_SPACING_S, self._ctx.health.readers_slack_s / 2, self._ctx.health.loss_s)
+        health = self._ctx.health
+        return max(CONFIRM_SPACING_S, health.readers_slack_s / (1 if health.is_crowded else 2), health.loss_s)
 
     def _on_change(self, peer: int) -> None:
         self._members_changed_at = now()
@@ -65,7 +66,7 @@ class BestReader:
         rank = (confirmed.score, confirmed.id) if confirmed else None
         request = ReadBest(rank, best if best and (confirmed is None or best > confirmed) else None)
         reading = await ask_hub(self._ctx, Hub.BEST, request, READ_HEDGE_S, timeout_s=4.0)
-        if reading is not None and not reading.caught_up and not self._ctx.health.is_overloaded:
+        if reading is not None and not reading.caught_up and not self._ctx.health.is_crowded:
             reading = await self._on_read(request, self._ctx.me)  # the hub may be behind a bad link
         if reading is None or not reading.caught_up:
             return None

@@ -73,7 +73,7 @@ class Surveyor:
 
     async def survey(self, by_myself: bool) -> Surveyed | None:
         """`by_myself` is for a second try: the hub may not reach a holder that this peer does."""
-        if by_myself and not self._ctx.health.is_overloaded:
+        if by_myself and not self._ctx.health.is_crowded:
             return await self._on_survey(SurveyForMe(), self._ctx.me)
         return await ask_hub(self._ctx, Hub.COPIES, SurveyForMe(), 0.8 + self._ctx.members.size / 600, timeout_s=5.0)
 

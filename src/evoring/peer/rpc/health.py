@@ -5,7 +5,10 @@ follows the round trips to other peers and the lag of this peer's own loop. It t
 that one slow peer is still found out. Where packets are lost, a verdict on a peer takes more tries.
 
 Poor links to half of the others raise the slack too. The rest may be a majority, so a read of the best does not pause
-for longer than the quickest answers call for, unless this peer is overloaded.
+for longer than the quickest answers call for, unless this peer is crowded.
+
+A peer is *crowded* while its core is full. It then takes no timeout for a fault of the network, and so begins none of
+the work that would get round one. That goes by the mean lag, since on a full core many a single turn comes at once.
 """
 
 import math
@@ -18,6 +21,9 @@ SAMPLE_LASTS_S = 3.0
 SLACK_PER_DELAY = 4
 MAX_SLACK_S = 4.0
 OVERLOAD_LAG_S = 0.05
+CROWDED_LAG_S = 0.02
+LAGS_KEPT = 8
+LONGEST_LAG_S = 0.12  # that counts in their mean, so that one pause is no load
 POOR_LINK_S = 0.25
 QUICKEST_LASTS_S = 5.0
 LOSS_WEIGHT = 1 / 32
@@ -32,7 +38,8 @@ class Health:
         self._round_trips: dict[int, tuple[float, float]] = {}  # by peer, oldest first: when it answered, and how fast
         # Of each of the last two periods with an answer. After a poll, the table above has only the slowest.
         self._quickest_s, self._period_ends = (math.inf, math.inf), -math.inf
-        self._lags_s = (0.0, 0.0)  # of the last two heartbeats
+        self._lags_s = (0.0,) * LAGS_KEPT  # of the last heartbeats
+        self._mean_lag_s = 0.0
         self._timeouts: dict[int, int] = {}  # by peer, since its last answer
         self._answered_at: dict[int, float] = {}
         self._loss = 0.0
@@ -46,7 +53,7 @@ class Health:
     @property
     def prompt_s(self) -> float:
         """An answer that takes longer has come over a poor link."""
-        return math.inf if self.is_overloaded else POOR_LINK_S + SLACK_PER_DELAY * max(0.0, min(self._quickest_s))
+        return math.inf if self.is_crowded else POOR_LINK_S + SLACK_PER_DELAY * max(0.0, min(self._quickest_s))
 
     @property
     def readers_slack_s(self) -> float:
@@ -58,7 +65,16 @@ class Health:
     @property
     def is_overloaded(self) -> bool:
         """The loop lags and goes on lagging, which one pause or one burst does not cause."""
-        return min(self._lags_s) > OVERLOAD_LAG_S
+        return min(self._lags_s[-2:]) > OVERLOAD_LAG_S
+
+    @property
+    def is_crowded(self) -> bool:
+        return self._mean_lag_s > CROWDED_LAG_S or self.is_overloaded
+
+    @property
+    def is_swamped(self) -> bool:
+        """Overloaded on the whole, for some seconds."""
+        return self._mean_lag_s > OVERLOAD_LAG_S
 
     def tries(self, usual: int) -> int:
         """As many as it takes for all to be lost as rarely as `usual` tries are on a fair network."""
@@ -86,7 +102,8 @@ class Health:
         return self._answered_at.get(peer, -math.inf) > since
 
     def note_lag(self, lag_s: float) -> None:
-        self._lags_s = (self._lags_s[-1], lag_s)
+        self._lags_s = (*self._lags_s[1:], lag_s)
+        self._mean_lag_s = sum(min(each_s, LONGEST_LAG_S) for each_s in self._lags_s) / LAGS_KEPT
 
     def forget(self, peer: int) -> None:
         """It is down or no member, so its timeouts were no losses."""
@@ -107,5 +124,5 @@ class Health:
         self._quickest_s = self._quickest_s[0], min(self._quickest_s[1], took_s)
         if len(self._round_trips) > SAMPLED_PEERS:
             del self._round_trips[next(iter(self._round_trips))]
-        lost = min(self._timeouts.pop(peer, 0), TIMEOUTS_COUNTED)
+        lost = min(self._timeouts.pop(peer, 0), 0 if self.is_crowded else TIMEOUTS_COUNTED)
         self._loss = (1 - (1 - self._loss) * (1 - LOSS_WEIGHT) ** lost) * (1 - LOSS_WEIGHT)

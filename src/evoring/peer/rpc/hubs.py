@@ -33,7 +33,7 @@ class Hub(enum.IntEnum):
 
 async def ask_hub(ctx: Context, hub: Hub, request: Request[Reply], hedge_s: float, timeout_s: float) -> Reply | None:
     health, usual = ctx.health, next(_trusted(ctx, hub), ctx.me)
-    tries = round(timeout_s / RETRY_S) if health.loss_s and not health.is_overloaded else 1
+    tries = round(timeout_s / RETRY_S) if health.loss_s and not health.is_crowded else 1
     calls = (ctx.rpc.call(peer, request, timeout_s / tries, tries) for peer in _in_turn(ctx, hub))
 
     def slack_s() -> float:
@@ -57,7 +57,7 @@ def _in_turn(ctx: Context, hub: Hub) -> Iterator[int]:
         is_prompt = not _minds_links(ctx, hub) or health.round_trip_s(peer) <= health.prompt_s
         return members.is_alive(peer) and peer not in members.suspects and is_prompt
 
-    if health.is_overloaded:
+    if health.is_crowded:
         yield from peers[: HUBS_ASKED - 1]
     elif members.size <= SMALL_RING:
         yield from peers[:HUBS_ASKED] if ctx.me in peers[:HUBS_ASKED] else [*peers[: HUBS_ASKED - 1], ctx.me]

@@ -43,6 +43,8 @@ AHEAD_JOBS = 2  # for the whole peer
 MAX_AHEAD_JOBS = 256  # for each evaluator
 MAX_AHEAD_BYTES = 2_000_000  # of structures, which travel in every manifest
 LOW_S = 0.4
+SLOW_S = 0.25
+HAND_OVER_S = 0.1  # that the 5 s of P8 have to spare
 SUSPECT_RESTARTS = 2
 FATAL_RESTARTS = 5
 COMMIT_WAIT_S = 1.0
@@ -305,7 +307,9 @@ class Breeder:
 
     def _ahead(self, cost_s: float) -> int:
         """A child that is bred far ahead has stale parents. So the evaluators share what is spare, and quick ones are
-        held to a part of the population."""
+        held to a part of the population. On a swamped peer slow ones wait for each child, which eases the load."""
+        if cost_s >= SLOW_S and self._ctx.health.is_swamped:
+            return self.slots
         slots, each = self.slots, min(AHEAD_BATCHES * batch_s(cost_s) / cost_s, MAX_AHEAD_JOBS)
         jobs = slots + AHEAD_JOBS + math.ceil(slots * each)
         jobs = min(jobs, self._ctx.run.islands.lookahead * slots or jobs)
@@ -392,7 +396,7 @@ class Breeder:
             state.count_evaluation(output)
             self._ctx.history.add(order, output, state.evaluations, self._ctx.session, state.made)
         if isinstance(output, Evaluated) and not output.is_loser:
-            state.outbox.post(output.record)
+            state.outbox.post(output.record, waited_s=self._waited_s(output))
         state.outbox.expected.pop(order.id, None)
         if child is None:
             if isinstance(output, Evaluated):
@@ -405,6 +409,12 @@ class Breeder:
         elif isinstance(output, Failed):
             state.inherited.append(child)
             self.failures.note_vain_try(order.id, output)
+
+    def _waited_s(self, output: Evaluated) -> float:
+        """Since it was made. On a full core an evaluator may wait long for its turn to hand a result over (P8)."""
+        if not (self._ctx.health.is_crowded and (origin := output.record.open().origin)):
+            return 0.0
+        return max(0.0, self._ctx.wall_clock() - origin.time - output.seconds - HAND_OVER_S)
 
     def _on_result(self, child: Child, output: Evaluated | Failed) -> None:
         id = child.waiting.id

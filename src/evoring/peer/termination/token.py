@@ -34,6 +34,7 @@ USUAL_HOP_S = 0.25
 HOP_S = 0.01  # at least, so that in a large ring a lap is longer and each peer's share of the bytes stays the same
 PASS_S = 0.5
 HEARTBEAT_S = 1.4  # with the wait for a hop and a tick, under 2 s
+HEAVY_SLACK_S = 1.0
 SILENCE_S = 4.5
 DEFER_S = 0.35
 DEFER_HEDGE_S = 0.1
@@ -181,10 +182,9 @@ class TokenRing:
         return _progress(self.seen) > _progress(mark)
 
     def _heartbeat_if_due(self, mark: Mark) -> Mark:
-        if (
-            now() - self._heartbeat_at < HEARTBEAT_S + self._ctx.health.slack_s / 2
-            or mark.identity != self.seen.identity
-        ):
+        """A list of leaders is exact only for a while after one, so only a heavy load spaces them further apart."""
+        spacing_s = HEARTBEAT_S + max(0.0, self._ctx.health.slack_s - HEAVY_SLACK_S) / 2
+        if now() - self._heartbeat_at < spacing_s or mark.identity != self.seen.identity:
             return mark
         mark = Mark(mark.identity, mark.travel, mark.hops, max(mark.heartbeats, self.seen.heartbeats) + 1)
         self._see(mark, self._ctx.me)

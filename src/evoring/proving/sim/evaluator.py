@@ -400,7 +400,7 @@ class _Worker:
     def _evaluate(self, job: Evaluate) -> Output | None:
         problem, parents = self._pool.problem, [user_code.Parent(parent) for parent in job.parents]
         try:
-            origin = Origin(job.peer, self._loop.clock.now, "simulated")
+            origin = Origin(job.peer, self._loop.clock.now - self._evaluation_s, "simulated")
             record = user_code.evaluate(problem, job.id, job.structure, parents, origin, self._pool.sign, job.bar)
         except Exception as error:
             self._unlogged = self._pool.log.take(self._began)
