@@ -32,6 +32,7 @@ T = TypeVar("T")
 STATUS_BEST_S = 1.0
 FINAL_BEST_S = 8.0  # more, at most
 FINAL_COUNTS_S = 2.0
+SLACKS_FOR_COUNTS = 6  # two polls
 FOUNDING_S = 5.0
 
 
@@ -272,7 +273,7 @@ class PeerApi:
         best = await within(STATUS_BEST_S, _caught(self.best())) if read_best else None
         if read_best and best is None and self.node.register.finished:  # the read may be waiting for slow syncs
             best = await within(min(FINAL_BEST_S, 2 * self.node.ctx.store.patience_s), _caught(self.best()))
-        await within(FINAL_COUNTS_S, self.node.last_counts.gather())
+        await within(FINAL_COUNTS_S + SLACKS_FOR_COUNTS * self.node.ctx.health.slack_s, self.node.last_counts.gather())
         ranked = views.Ranked(best.id, best.fitness) if isinstance(best, views.Best) else None
         return status.of_ring(self.member if of_a_member else self.node, ranked, best_refused=isinstance(best, Unsure))
 

@@ -8,7 +8,6 @@ that they never pass half, however long the search improves. Only submits may ta
 import bisect
 import itertools
 import math
-import operator
 from collections import Counter
 from collections.abc import Sequence
 
@@ -78,7 +77,7 @@ def floor_for(ctx: Context, leaders: Sequence[Leader], floor: Floor, most_segmen
     budget, used_bytes = budget_of(ctx), Counter[Span]()
     leaders = leaders[: budget.leaders]
     count = len(leaders)
-    if sum(map(operator.itemgetter(2), leaders)) > budget.leader_bytes:
+    if sum(size_bytes for _, _, size_bytes, _ in leaders) > budget.leader_bytes:
         for before, (_, id, size_bytes, _) in enumerate(leaders):
             used_bytes[segment := ctx.config.span_of(id)] += size_bytes
             if before and used_bytes[segment] > budget.leader_bytes:

@@ -4,13 +4,11 @@ Every poll asks for both. A peer may hold 100,000 leaders, and to look at each w
 pass for a crash. So only those are looked at that have changed since, here or there.
 """
 
-import operator
+import bisect
 
 from evoring.peer.archive.index import Index
 from evoring.peer.archive.store import ArchiveStore, Label, Rank
 from evoring.peer.storage.leaders import LOWEST
-
-DIGITS = bytes.maketrans(b"\0\1", b"01")
 
 
 class Holdings:
@@ -18,7 +16,6 @@ class Holdings:
         self._index = index
         self._archive = archive
         self._changed: set[bytes] = set()
-        self._held: set[bytes] = set()
         self._unindexed: dict[bytes, Label] = {}
         self._floor = LOWEST
         index.listeners.append(self._changed.add)
@@ -33,12 +30,13 @@ class Holdings:
             self._look_at(id)
         self._changed.clear()
         self._unindexed = {id: label for id, label in self._unindexed.items() if label >= floor}
-        bits = bytes(map(self._held.__contains__, map(operator.itemgetter(1), self._index.ranking)))
-        return int(bits.translate(DIGITS) or b"0", 2), self._archive.settled(sorted(self._unindexed.values()))
+        return int(self._index.is_held or b"0", 2), self._archive.settled(sorted(self._unindexed.values()))
 
     def _look_at(self, id: bytes) -> None:
         own, known = self._archive.label(id), self._index.get(id)
-        (self._held.add if own and known and known.score <= own.score else self._held.discard)(id)
+        if known:
+            digit = "1" if own and known.score <= own.score else "0"
+            self._index.is_held[bisect.bisect_left(self._index.ranking, known)] = ord(digit)
         if own and self._index.is_news(own):
             self._unindexed[id] = own
         else:

@@ -48,6 +48,7 @@ class PullLeaders(Request[tuple[Leaders, float]], frozen=True):
 class Index:
     def __init__(self, ctx: Context, register: Register) -> None:
         self.ranking: list[Label] = []  # worst first; replaced, never changed
+        self.is_held = bytearray()  # a digit for each of those, which `holdings` sets
         self.coverage = Coverage()
         self.saved_digest: int | None = None
         self.listeners: list[Callable[[bytes], None]] = []  # told the id of each label that is added or changed
@@ -100,12 +101,14 @@ class Index:
                 ranking = ranking if added else list(ranking)
                 if known := self.get(label.id):
                     self._all.remove(known)
-                    del ranking[bisect.bisect_left(ranking, known)]
+                    place = bisect.bisect_left(ranking, known)
+                    del ranking[place], self.is_held[place]
                 is_archived = label.is_archived or (known and known.is_archived)
                 retention = Retention.ARCHIVED if is_archived else Retention.LEADER
                 added[label.id] = max(label, known or label)._replace(retention=retention)
                 self._all.add(added[label.id])
-                bisect.insort(ranking, added[label.id])
+                ranking.insert(place := bisect.bisect(ranking, added[label.id]), added[label.id])
+                self.is_held.insert(place, ord("0"))
                 for listener in self.listeners:
                     listener(label.id)
         self.ranking = ranking
@@ -169,6 +172,7 @@ class Index:
             for label in self.ranking[:below]:
                 self._all.remove(label)
             self.ranking = self.ranking[below:]
+            del self.is_held[:below]
 
     def _on_leaders(self, part: Leaders, sender: int) -> None:
         self.merge(part)

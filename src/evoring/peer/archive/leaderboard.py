@@ -6,6 +6,7 @@ The list's age is judged after the read of the best, whose round trip to a quoru
 import asyncio
 import bisect
 import contextlib
+import itertools
 from typing import NamedTuple
 
 from evoring.model.errors import Unsure
@@ -95,8 +96,8 @@ def exact_ranks(ranking: list[Label], head: Rank, floor: Rank, unsure: Rank, mos
         return 0
     if floor == unsure == LOWEST:
         return most  # there are no other results
-    above = ranking[bisect.bisect(ranking, unsure, key=lambda label: label[:2]) :]
-    return min(most, len(above) + all(label.id != head[1] for label in reversed(above)))
+    above = len(ranking) - bisect.bisect(ranking, unsure, key=lambda label: label[:2])
+    return min(most, above + all(label.id != head[1] for label in itertools.islice(reversed(ranking), above)))
 
 
 _UNKNOWN = Label(0.0, b"", 0, Retention.LEADER)

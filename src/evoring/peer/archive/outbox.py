@@ -86,6 +86,9 @@ class Outbox:
             else:
                 self._add(record, -math.inf if late else self.expected.get(record.id, (None, now() - waited_s))[1])
 
+    def waited_s(self, id: bytes) -> float:
+        return now() - self._posted_at.get(id, now())
+
     def expect(self, record: Record) -> None:
         self.expected[record.id] = self.rank(record), now()
 

@@ -28,6 +28,7 @@ from evoring.peer.storage.archive import Retention
 from evoring.peer.waiting import now, resolve
 
 RETRY_S = 0.5
+LATE_S = 0.05  # on a full core, such a result has no time left to wait for a shared sync
 SORTED_AT_ONCE = 1000  # a larger outbox is not sorted again for every delivery
 LEAST_BACKLOG = 1000
 BACKLOG_S = 5.0
@@ -142,7 +143,8 @@ class Migration:
     async def _deliver(self, record: Record) -> None:
         outbox, id, began = self._outbox, record.id, now()
         submitted, size_bytes = id in outbox.submitted, charge(len(record.body))
-        kept = await self._writer.write(record, submitted, others_wait=len(outbox) > MOST_ENTRIES)
+        is_late = self._ctx.health.is_crowded and outbox.waited_s(id) > LATE_S
+        kept = await self._writer.write(record, submitted, others_wait=is_late or len(outbox) > MOST_ENTRIES)
         if kept is None or (submitted and kept.is_short):
             await asyncio.sleep(RETRY_S)
         # Slow disks must not pass for a full link. This peer's own stands for the holders'.
