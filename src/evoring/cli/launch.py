@@ -23,6 +23,7 @@ from evoring.launch.addresses import address as spell_address
 from evoring.launch.addresses import reserve
 from evoring.launch.folder import PeerName, RingFolder
 from evoring.launch.share import evaluators_here, even_share, parse_ids, room_for, spell_ids
+from evoring.launch.silence import Silence
 from evoring.launch.supervisor import PATIENCE_S, Plan, Supervisor, refusal_of
 from evoring.model import limits
 from evoring.model.errors import Conflict, EvoringError, InvalidInput, NotLeft
@@ -211,10 +212,11 @@ def _install(run_file: Path, folder: RingFolder, old: Path | None) -> None:
 
 def _supervise(run: Run, plan: Plan, exiting: Exiting) -> None:
     supervisor, missed_the_finish = Supervisor(plan, warn, say), False
-    ending = Ending(run, plan.folder, plan.peers, exiting.linger_s)
+    ending, silence = Ending(run, plan.folder, plan.peers, exiting.linger_s), Silence(plan.folder, warn)
     with suppress(KeyboardInterrupt), supervisor.running():
         while not missed_the_finish and not supervisor.idle.wait(RETRY_S):
             missed_the_finish = exiting.exit_when_finished and ending.was_missed()
+            silence.ask_if_due(run, supervisor.http_addresses())
         if missed_the_finish:
             say("The run has finished, and the other peers have exited.")
         elif supervisor.refusals:

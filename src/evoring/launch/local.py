@@ -1,6 +1,5 @@
 """Sees a ring on this machine from its start to its finish, as an operator would: through the HTTP API alone."""
 
-import math
 import time
 from collections.abc import Callable, Mapping
 from contextlib import suppress
@@ -12,6 +11,7 @@ from evoring.host.folder import id_in
 from evoring.launch import resume
 from evoring.launch.folder import RingFolder
 from evoring.launch.share import spell_ids
+from evoring.launch.silence import Silence
 from evoring.launch.supervisor import Supervisor, refusal_of
 from evoring.model.errors import Conflict, EvoringError, InvalidInput, Unsure
 from evoring.model.search import Run, StopRules
@@ -21,16 +21,16 @@ FIRST_POLL_S = 0.02
 POLL_S = 0.25
 ANSWER_TIMEOUT_S = 5.0
 SPREAD_PATIENCE_S = 10.0
-SILENT_S = 10.0
 
 
 class LocalRing:
     def __init__(self, folder: RingFolder, run: Run, supervisor: Supervisor, report: Callable[[str], None]) -> None:
         self._folder, self._run, self._supervisor, self._report = folder, run, supervisor, report
-        self._down_since: dict[int, float] = {}
+        self._down: list[int] = []
+        self._silence = Silence(folder, report)
 
     def connect(self, patience_s: float = 0.0) -> Client:
-        addresses = self._supervisor.http_addresses()
+        addresses = list(self._supervisor.http_addresses().values())
         if not addresses:
             raise Unsure("no peer has started yet")
         return Client(self._run, addresses, timeout_s=ANSWER_TIMEOUT_S, patience_s=patience_s)
@@ -79,22 +79,14 @@ class LocalRing:
             raise EvoringError("no peer is running")
 
     def _notice_silent(self, status: Status) -> None:
-        """A process that hangs is not replaced, and the ring's own advice is meant for machines that are gone."""
-        now, folder = time.monotonic(), self._folder
-        down = [peer for peer in range(self._run.peers) if status.absent and _id_of(folder, peer) in status.absent]
-        self._down_since = {peer: self._down_since.get(peer, now) for peer in down}
-        for peer, since in self._down_since.items():
-            if now - since > SILENT_S and folder.is_running(peer) and (where := folder.whereabouts(peer)):
-                self._down_since[peer] = math.inf
-                self._report(
-                    f"peer {peer} runs but does not answer (see {folder.log(peer)}). "
-                    f"If it hangs, `kill -9 {where.pid}` has it started again"
-                )
+        peers = range(self._run.peers if status.absent else 0)
+        self._down = [peer for peer in peers if _id_of(self._folder, peer) in status.absent]
+        self._silence.note(self._down)
 
     def _start(self, client: Client) -> None:
         """Only once every peer waits is it certain that none of them remembers a start."""
         if not self._everyone(lambda peer: peer.status().state == "waiting", []):
-            down = spell_ids(list(self._down_since))
+            down = spell_ids(self._down)
             raise Unsure(f"not up yet: {down}" if down else "they are finding each other")
         if resume.told(self._folder):
             raise Conflict(

@@ -1,6 +1,6 @@
 """Keeps some peers of this machine running.
 
-The peers never hear from it. If it is killed they carry on, and the next launcher in their folder takes over the
+The peers do not depend on it. If it is killed they carry on, and the next launcher in their folder takes over the
 ones that still run and starts the rest.
 """
 
@@ -61,8 +61,8 @@ class Supervisor:
             ports = (plan.port and plan.port + at, plan.http_port and plan.http_port + at)
             self._slots.append(Slot(plan.folder, peer, plan.host, ports, plan.patience_s))
 
-    def http_addresses(self) -> list[str]:
-        return [slot.where.http for slot in self._slots if slot.where and not slot.ended]
+    def http_addresses(self) -> dict[PeerName, str]:
+        return {slot.peer: slot.where.http for slot in self._slots if slot.where and not slot.ended}
 
     def still_members(self) -> dict[int, str]:
         """Once peers that were to leave have been stopped: the ids of those that did not, each with what it said."""

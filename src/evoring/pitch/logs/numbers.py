@@ -28,7 +28,8 @@ def read_numbers(cells: pl.DataFrame) -> Numbers:
     values = cells.cast(pl.Float32, strict=False)
     leftovers = _leftovers(cells, values)
     if any((left.str.contains(_SPELLED) & ~left.str.contains(r"^[\d.]+$")).any() for left in leftovers.values()):
-        values = cells.select(_respelled(_decimal_mark(cells))).cast(pl.Float32, strict=False)
+        mark = _decimal_mark(cells)
+        values = cells.select(_respelled(column, mark) for column in cells).cast(pl.Float32, strict=False)
         leftovers = _leftovers(cells, values)
     found = Numbers({}, {}, [], {}, {})
     for column in values:
@@ -67,7 +68,7 @@ def exact_numbers(column: pl.Series, cells: pl.DataFrame) -> Floats:
     values = column.cast(pl.Float64, strict=False)
     if column.filter(values.is_null()).str.contains(_SPELLED).any():
         mark = _decimal_mark(cells.gather_every(1 + len(cells) // 1000))
-        values = column.to_frame().select(_respelled(mark)).to_series().cast(pl.Float64, strict=False)
+        values = column.to_frame().select(_respelled(column, mark)).to_series().cast(pl.Float64, strict=False)
     return np.where(np.isfinite(numbers := values.to_numpy()), numbers, np.nan)
 
 
@@ -98,24 +99,36 @@ def _leftovers(cells: pl.DataFrame, values: pl.DataFrame) -> dict[str, pl.Series
 
 
 def _decimal_mark(cells: pl.DataFrame) -> str:
-    """Only numbers that can be read in one way have a say: 1,5 or 0,125 or 1.234,5, but not 1,234."""
-    everything = pl.concat(cells.get_columns()).drop_nulls().str.replace_all(rf"^[-+{_MINUS}]|{_SPACES}", "")
-    says = {
-        mark: everything.str.contains(
-            rf"^([\d{other}]*[{mark}](\d{{1,2}}|\d{{4,}})|(0|\d{{4,}}|\d+[{other}]\d{{3}})[{mark}]\d+)([eE].*)?$"
-        ).sum()
-        for mark, other in (".,", ",.")
-    }
+    everything = _digits(pl.concat(cells.get_columns()))
+    says = _says(everything)
     doubtful = everything.filter(everything.str.contains(r"^\d{1,3},\d{3}$"))
     if len(doubtful) and not any(says.values()):
         raise InvalidInput(f"the comma in {doubtful[0]!r} may mark decimals or thousands; save it with decimal points")
     return "," if says[","] > says["."] else "."
 
 
-def _respelled(decimal_mark: str) -> pl.Expr:
-    cell = pl.all().str.replace(_MINUS, "-", literal=True)
-    between = _SPACES[:-1] + ("." if decimal_mark == "," else ",") + "]"
-    grouped = cell.str.contains(rf"^[-+]?[1-9]\d{{0,2}}({between}\d{{3}})+([{decimal_mark}]\d*)?$")
-    return (
-        pl.when(grouped).then(cell.str.replace_all(between, "")).otherwise(cell).str.replace(f"[{decimal_mark}]", ".")
-    )
+def _digits(cells: pl.Series) -> pl.Series:
+    return cells.drop_nulls().str.replace_all(rf"^[-+{_MINUS}]|{_SPACES}", "")
+
+
+def _says(digits: pl.Series) -> dict[str, int]:
+    """By mark, the numbers that can be read only with it for their decimals: 1,5 or 0,125 or 1.234,5, but not 1,234."""
+    return {
+        mark: int(
+            digits.str.contains(
+                rf"^([\d{other}]*[{mark}](\d{{1,2}}|\d{{4,}})|(0|\d{{4,}}|\d+[{other}]\d{{3}})[{mark}]\d+)([eE].*)?$"
+            ).sum()
+        )
+        for mark, other in (".,", ",.")
+    }
+
+
+def _respelled(column: pl.Series, mark_of_file: str) -> pl.Expr:
+    """A column's own numbers have the last word. A writer leaves the marks of one that it takes for text."""
+    digits = _digits(column)
+    marks = "".join(mark for mark, count in _says(digits).items() if count > len(digits) // 100) or mark_of_file
+    cell = pl.lit(column).str.replace(_MINUS, "-", literal=True)
+    between = _SPACES[:-1] + "".join(mark for mark in ".," if mark not in marks) + "]"
+    grouped = cell.str.contains(rf"^[-+]?[1-9]\d{{0,2}}({between}\d{{3}})+([{marks}]\d*)?$")
+    spelled = pl.when(grouped).then(cell.str.replace_all(between, "")).otherwise(cell)
+    return spelled.str.replace(f"[{marks}]", ".").alias(column.name)
