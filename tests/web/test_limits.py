@@ -1,5 +1,6 @@
 import asyncio
 import contextlib
+import http.client
 import select
 import socket
 import ssl
@@ -120,9 +121,28 @@ def test_stalled_connections_make_room_for_a_client(served, connect, monkeypatch
 
 def test_more_clients_than_connections_are_all_served(served, client, monkeypatch):
     monkeypatch.setattr(limits, "CONNECTIONS", 8)
+    monkeypatch.setattr(limits, "PLACE_WAIT_S", 600)  # the next test shows that places come back without a wait
     served.api.delay_s = 0.02
     with ThreadPoolExecutor(30) as pool:
         assert {best.fitness for best in pool.map(lambda _: client.best(), range(120))} == {0.38}
+
+
+def test_a_newcomer_gets_the_place_of_a_client_that_is_answered(served, connect, monkeypatch):
+    monkeypatch.setattr(limits, "CONNECTIONS", 8)
+    for name in ("PLACE_WAIT_S", "EVICTABLE_AFTER_S", "IDLE_S"):
+        monkeypatch.setattr(limits, name, 600)
+
+    def is_answered_and_closed(sock):
+        sock.sendall(get(served))
+        (answer := http.client.HTTPResponse(sock)).begin()
+        assert answer.status == 200 and answer.read()
+        return answer.will_close
+
+    inside = [connect() for _ in range(8)]
+    assert not any(map(is_answered_and_closed, inside))
+    (newcomer := connect()).sendall(get(served))
+    wait_until(lambda: is_answered_and_closed(inside[0]))
+    assert read_answer(newcomer)[0] == 200
 
 
 def test_a_crowd_costs_those_inside_few_connections_and_those_outside_little_time(served, connect, monkeypatch):
@@ -191,13 +211,22 @@ def test_a_burst_of_ordinary_use_is_never_refused(served):
         assert set(pool.map(lambda _: served.ask("GET", "/v1/best")[0], range(500))) == {200}
 
 
-def test_costly_requests_get_their_share_of_the_loop_and_the_rest_are_refused():
+def test_costly_requests_get_their_share_of_the_loop(monkeypatch):
+    monkeypatch.setattr(limits, "STRANGER_S", 600)  # on a busy machine they wait long to be read
     with serving(Costly(), make_run()) as served, ThreadPoolExecutor(50) as pool:
         began, before_s = time.monotonic(), loop_cpu_s(served)
         statuses = set(pool.map(lambda _: served.ask("GET", "/v1/top")[0], range(100)))
         share = (loop_cpu_s(served) - before_s) / (time.monotonic() - began)
-    assert statuses == {200, 429}
+    assert statuses - {429} == {200}
     assert share < 0.45
+
+
+def test_costly_requests_beyond_their_share_are_refused(monkeypatch):
+    """With next to no share, since a loop that gets little of a busy machine never uses up the usual one."""
+    monkeypatch.setattr(limits, "CLIENTS_SHARE", 1e-9)
+    with serving(Costly(), make_run()) as served:
+        statuses = [served.ask("GET", "/v1/top")[0] for _ in range(4)]  # the burst pays for three at most
+    assert (statuses[0], statuses[-1]) == (200, 429)
 
 
 def test_listings_are_paid_for_before_they_are_under_way(served, connect):
