@@ -10,6 +10,11 @@
 
 **Test.** `tests/peer/test_no_progress.py`.
 
-**Cost.** While nearly every result is a leader, a peer evaluates no faster than it delivers: 20,100 evaluations in place of 25,300 in that case. With the default `archive.size`, only submits can take an outbox past the limit.
+**Cost.** While nearly every result is a leader, a peer evaluates no faster than it delivers: 20,100 evaluations in place of 25,300 in that case.
 
 **Tried and failed.** A fixed bound was rejected, since a peer that is cut off must go on evaluating.
+
+## Large leaders
+
+The second finder showed it again with the default `archive.size`: 16 results of 500 KB a second, on an uplink of 100 Mbit/s, finished 37 and 57 s after `stop`. The backlog that is always allowed was 1,000 results whatever they weighed.
+It is now also at most 10 MB. The test is in `tests/peer/test_narrow_uplinks.py`.

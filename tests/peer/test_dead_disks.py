@@ -3,10 +3,12 @@
 import asyncio
 
 import pytest
+from msgspec.structs import replace
 
 from evoring.model.search import ArchiveSettings
 from evoring.peer.membership.placement import ring_order
 from evoring.proving.faults import Drain, Kill, Leave, Retire, StalledDisk, Stop, UnreadableDisk
+from evoring.proving.sim.network import Socket
 from evoring.proving.workload import Shape
 from tests.peer.test_founding import play
 from tests.peer.test_history_copies import SMALL, disks  # noqa: F401
@@ -97,3 +99,21 @@ def test_the_peer_itself_can_be_drained_as_status_advises(fault):
     faults = fault(at_s=10, for_s=70, victims=(SICK,)), Drain(at_s=32, victims=(SICK,))
     run, _ = play(ring(*faults, duration_s=85), idle)
     assert [each.time < 75 for each in events(run, "left", SICK)] == [True]
+
+
+def test_the_neighbour_of_a_peer_that_takes_no_stream_can_leave(monkeypatch):
+    take, deaf = Socket._take_stream, []
+
+    def take_unless_deaf(socket, *arguments):
+        return None if deaf and socket.peer == SICK else take(socket, *arguments)
+
+    async def script(ask, machines):
+        await asyncio.sleep(10)
+        deaf.append(True)
+        await asyncio.sleep(70)
+        deaf.clear()
+
+    monkeypatch.setattr(Socket, "_take_stream", take_unless_deaf)
+    scenario = replace(ring(Drain(at_s=30, victims=(BEFORE,)), duration_s=90), workload=Shape(cost_s=0.3))
+    run, _ = play(scenario, script, must_pass=False)
+    assert [each.time < 75 for each in events(run, "left", BEFORE)] == [True]

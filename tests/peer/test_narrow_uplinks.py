@@ -6,15 +6,16 @@ from msgspec.structs import replace
 
 from evoring.model.search import ArchiveSettings, IslandSettings
 from evoring.peer.archive import repair
+from evoring.peer.archive.outbox import Outbox
 from evoring.peer.archive.rescue import Rescue
 from evoring.peer.membership.placement import ring_order
-from evoring.proving.faults import Join, Leave
+from evoring.proving.faults import Join, Leave, Stop
 from evoring.proving.workload import Shape
 from tests.peer.test_configure import follow
 from tests.peer.test_founding import play
 from tests.peer.test_poor_links import acknowledged
 from tests.peer.test_submits import ISLANDS, QUICK, Inheriting, poor, submit_all
-from tests.peer.watched import calm, evolving
+from tests.peer.watched import calm, events, evolving, watch
 
 
 def narrow(machines, mb_s):
@@ -61,3 +62,36 @@ def test_displaced_holders_are_kept_current_until_the_new_ones_have_the_islands(
     scenario = calm(4, islands, ArchiveSettings(size=1), spare=12, workload=shape, warm_up=0, duration_s=145)
     _, (age_s, holders) = play(replace(scenario, faults=joins), script, must_pass=False)
     assert age_s < 15 and holders.isdisjoint(range(4))
+
+
+BUSY = Shape(cost_s=0.2, fill_cost_s=0.2, weights_bytes=400_000, enter_share=1, trend=50, rediscover_share=0)
+
+
+def busy_ring(islands, archive, *faults, duration_s):
+    """Three copies of what a peer makes are twice what its link carries."""
+    scenario = calm(4, islands, archive, workload=BUSY, warm_up=0, duration_s=duration_s, faults=faults)
+    return replace(scenario, machines=replace(scenario.machines, bandwidth_mb_s=3.0))
+
+
+def test_a_peer_does_not_outrun_the_copies_of_its_islands(monkeypatch):
+    monkeypatch.setattr(Outbox, "post", lambda *_, **__: None)  # the link is left to the islands
+
+    async def script(ask, machines):
+        ages = []
+        await asyncio.sleep(5)
+        for _ in range(45):
+            await asyncio.sleep(1)
+            nodes = evolving(machines)
+            copies = [each.head.stamp.time for id in nodes.keys() - {0} for each in nodes[id].snapshots.of(0)]
+            ages.append(nodes[0].ctx.wall_clock() - max(copies))
+        return max(ages), nodes[0].state.evaluations
+
+    scenario = busy_ring(IslandSettings(count=1, population=150, founders=150), ArchiveSettings(size=1), duration_s=52)
+    _, (age_s, made) = play(replace(scenario, settle_s=1), script, must_pass=False)
+    assert age_s < 15 and made > 60
+
+
+def test_a_backlog_of_large_leaders_does_not_hold_up_the_finish():
+    islands, archive = IslandSettings(count=1, population=2, founders=2), ArchiveSettings(disk_mb=5000)
+    run = watch(busy_ring(islands, archive, Stop(at_s=40), duration_s=41), must_pass=False)
+    assert events(run, "finished")[0].time - events(run, "stopping")[0].time < 30

@@ -231,7 +231,7 @@ class Breeder:
             if state.inherited[0] is not self._blamed and self._is_held_back():
                 break
             self._claim(state.inherited.pop(0))
-        is_held_back = self._is_held_back() or self._migration.is_behind
+        is_held_back = self._is_held_back() or self._migration.is_behind or self._replicator.is_outrun
         room = 0 if is_held_back else min(self._ahead(self._cost_s), allowance, self.failures.room)
         if room > 0 and self._repeats.stuck and not self._evaluating:
             self.failures.retry(self._evaluator.works)

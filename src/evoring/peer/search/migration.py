@@ -31,6 +31,7 @@ RETRY_S = 0.5
 LATE_S = 0.05  # on a full core, such a result has no time left to wait for a shared sync
 SORTED_AT_ONCE = 1000  # a larger outbox is not sorted again for every delivery
 LEAST_BACKLOG = 1000
+LEAST_BACKLOG_BYTES = 10_000_000
 BACKLOG_S = 5.0
 DRAW_BYTES = 2_000_000
 DRAW_WHEN_STUCK = 3
@@ -133,10 +134,10 @@ class Migration:
             self._delivered_at.popleft()
         return len(self._delivered_at)
 
-    def _note_delivery(self) -> None:
+    def _note_delivery(self, size_bytes: int) -> None:
         """A backlog that a cut has left shrinks by one for every two, so that the search goes on meanwhile."""
-        lately = self._lately_delivered()
-        self._backlog = max(LEAST_BACKLOG, lately, (self._backlog if lately else len(self._unsent)) - 0.5)
+        lately, least = self._lately_delivered(), min(LEAST_BACKLOG, LEAST_BACKLOG_BYTES / size_bytes)
+        self._backlog = max(least, lately, (self._backlog if lately else len(self._unsent)) - 0.5)
         self._delivered_at.append(now())
         self.deliveries += 1
 
@@ -152,7 +153,7 @@ class Migration:
         outbox.posted.set()
         if kept is None:
             return
-        self._note_delivery()
+        self._note_delivery(size_bytes)
         is_archived = submitted and not kept.is_short
         retention = Retention.ARCHIVED if is_archived else Retention.LEADER
         self._index.announce(Label(*outbox.rank(record), size_bytes, retention), kept.holders)

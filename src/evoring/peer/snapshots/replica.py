@@ -20,7 +20,7 @@ from evoring.peer.membership import peerset
 from evoring.peer.membership.peerset import PeerSet
 from evoring.peer.rpc.calls import transfer_timeout_s
 from evoring.peer.snapshots.manifest import Manifest, Session, Snapshot
-from evoring.peer.snapshots.replicator import COPIES, Replicator
+from evoring.peer.snapshots.replicator import COPIES, Replicator, needs_a_stand_in
 from evoring.peer.snapshots.store import SnapshotStore
 from evoring.peer.snapshots.transfer import (
     PULL_BYTES,
@@ -161,7 +161,7 @@ class SnapshotReplica:
                 if stored == Stored.YES:
                     passed.add(mark)
                     self._refusing.pop(peer, None)
-                elif stored == Stored.CANNOT:
+                elif needs_a_stand_in(self._ctx, peer, stored):
                     self._refusing[peer] = None
 
     async def _show(self, owner: int) -> None:

@@ -13,7 +13,8 @@ A holder that a newcomer displaces is kept for a random part of that wait, so a 
 It is then kept current until the new one has its copy.
 
 A version is *saved* once any one disk has synced it. Work that nothing saves would be lost by a crash, and nobody could
-say so afterwards, so the peer evaluates only while saving keeps up.
+say so afterwards, so the peer evaluates only while saving keeps up. It also breeds nothing for a while after its newest
+copy has come late for its size. One whose copies do not come at all goes on, since it may be cut off (P7).
 """
 
 import asyncio
@@ -46,6 +47,9 @@ DELTA_BYTES = 8_000_000  # more than this is pulled in batches
 WHOLE_TRIES = 4  # a holder that is still starting drops what it is sent
 LAGGING_S = 6.0
 UNSAVED_S = 10.0
+OUTRUN_S = 2.0
+OUTRUN_BYTES = 1_000_000
+REST_S = 15.0
 
 
 class _Taken(NamedTuple):
@@ -91,6 +95,7 @@ class Replicator:
         self._overdue: dict[int, None] = ctx.members.by_peer()  # a delta may be on its way, so they pull what they lack
         self._away: dict[int, float] = {}  # holders that are down, and since when
         self._wait_s = 0.0
+        self._copied_at = self._rests_until = float("-inf")  # when the newest confirmed copy was taken
         self._keeps_holders_until = float("-inf")
         ctx.members.listeners.append(self._on_change)
         ctx.rpc.serve(Holding, self._on_holding)
@@ -107,6 +112,11 @@ class Replicator:
     def keeps_up(self) -> bool:
         """Whether more work may be begun."""
         return now() - self._saved_at < UNSAVED_S
+
+    @property
+    def is_outrun(self) -> bool:
+        """Whether results come faster than the link carries their copies."""
+        return now() < self._rests_until
 
     async def until(self, condition: Callable[[], bool]) -> None:
         """For a condition that a save makes true."""
@@ -267,6 +277,7 @@ class Replicator:
     async def _send(self, holder: int, taken: _Taken) -> None:
         rpc, snapshot, began = self._ctx.rpc, taken.snapshot, now()
         stored: Stored | None = Stored.SEND_WHOLE
+        size = 0
         if holder not in self._confirmed:
             await self._take_from(holder, None)
         elif holder not in self._overdue:
@@ -285,12 +296,23 @@ class Replicator:
         if stored == Stored.YES:
             self._confirmed[holder] = _Confirmed(snapshot.manifest, taken.time, began, taken.batches)
             self._note_saved(taken)
+            self._note_copied(taken, is_late=size > OUTRUN_BYTES and now() - began > OUTRUN_S)
             self.settled_claims = max(self.settled_claims, snapshot.settled_claims)
             self._refusing.pop(holder, None)
             self._overdue.pop(holder, None)
-        elif stored == Stored.CANNOT:
+        elif needs_a_stand_in(self._ctx, holder, stored):
             self._refusing[holder] = None
         del self._sending[holder]
+
+    def _note_copied(self, taken: _Taken, is_late: bool) -> None:
+        if taken.time > self._copied_at:
+            self._copied_at, self._rests_until = taken.time, now() + REST_S * is_late
+
+
+def needs_a_stand_in(ctx: Context, holder: int, stored: Stored | None) -> bool:
+    """A peer that leaves waits for all its copies, so it also does without a holder that is up and does not answer."""
+    is_silent = stored is None and ctx.members.is_alive(holder)
+    return stored == Stored.CANNOT or (is_silent and not ctx.members.stays(ctx.me))
 
 
 def _delta(base: Manifest, snapshot: Snapshot) -> Delta:
