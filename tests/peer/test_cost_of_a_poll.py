@@ -1,10 +1,12 @@
 """A poll that looked at every leader here would stop the loop of a peer with a large leaderboard."""
 
 from evoring.model.search import ArchiveSettings
+from evoring.peer.archive import promotion
 from evoring.peer.archive.index import Index
 from evoring.peer.archive.poll import LeaderPoll
+from evoring.peer.archive.store import ArchiveStore
 from evoring.proving.faults import Kill
-from tests.peer.watched import calm, watch
+from tests.peer.watched import calm, events, watch
 
 MANY = ArchiveSettings(size=10_000, disk_mb=1000)
 
@@ -42,3 +44,14 @@ def test_its_answer_is_that_of_a_look_at_all_of_them(monkeypatch):
     faults = Kill(at_s=4, for_s=2, victims=(1,), disk="empty"), Kill(at_s=8, for_s=2, victims=(2,))
     watch(calm(5, archive=ArchiveSettings(size=20), faults=faults, duration_s=14, settle_s=5))
     assert any(each.entries for each in compared) and any(each.held for each in compared)
+
+
+def test_the_finish_neither_polls_after_each_batch_nor_ranks_a_leader_anew(monkeypatch):
+    refresh, forget, polls, forgotten = LeaderPoll.refresh, ArchiveStore._forget, [], []
+    monkeypatch.setattr(promotion, "BATCH_BYTES", 1)
+    monkeypatch.setattr(LeaderPoll, "refresh", lambda poll: polls.append(poll) or refresh(poll))
+    monkeypatch.setattr(ArchiveStore, "_forget", lambda store, label: forgotten.append(label) or forget(store, label))
+    run = watch(calm(3, archive=MANY, duration_s=15, settle_s=1))
+    done_s = events(run, "done")[-1].time
+    batches = sum(event.time > done_s for event in events(run, "archived"))
+    assert batches > 100 and len(polls) < batches / 4 and len(forgotten) < batches / 4

@@ -99,21 +99,28 @@ class Index:
         for label in labels:
             if label >= floor and self.is_news(label):
                 ranking = ranking if added else list(ranking)
-                if known := self.get(label.id):
-                    self._all.remove(known)
-                    place = bisect.bisect_left(ranking, known)
-                    del ranking[place], self.is_held[place]
+                known = self.get(label.id)
                 is_archived = label.is_archived or (known and known.is_archived)
                 retention = Retention.ARCHIVED if is_archived else Retention.LEADER
-                added[label.id] = max(label, known or label)._replace(retention=retention)
-                self._all.add(added[label.id])
-                ranking.insert(place := bisect.bisect(ranking, added[label.id]), added[label.id])
-                self.is_held.insert(place, ord("0"))
+                added[label.id] = Label(*max(label, known or label)[:3], retention)
+                self._put(ranking, added[label.id], known)
                 for listener in self.listeners:
                     listener(label.id)
         self.ranking = ranking
         self._unsaved += added.values()
         return list(added.values())
+
+    def _put(self, ranking: list[Label], label: Label, known: Label | None) -> None:
+        """One that has only been archived keeps its place."""
+        if known:
+            self._all.remove(known)
+            ranking[place := bisect.bisect_left(ranking, known)] = label
+            if known.score != label.score:
+                del ranking[place], self.is_held[place]
+        self._all.add(label)
+        if not known or known.score != label.score:
+            ranking.insert(place := bisect.bisect(ranking, label), label)
+            self.is_held.insert(place, ord("0"))
 
     def announce(self, label: Label, holders: list[int]) -> None:
         """One that has all its copies. A submit goes to all at once, for its client's next `top`.

@@ -79,7 +79,8 @@ class Promoter:
             due = {span: labels for span in self._archive.segments if (labels := self._due(span))}
             promoted = await asyncio.gather(*(self._promote(span, labels) for span, labels in due.items()))
             if any(promoted) and self._ending_since < math.inf:
-                await self._polls.refresh()
+                if not any(map(self._due, self._archive.segments)):  # with many leaders a poll takes long
+                    await self._polls.refresh()
                 self._wake.set()
 
     def _note_the_ending(self) -> None:

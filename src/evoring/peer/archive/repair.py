@@ -199,7 +199,7 @@ class Repair:
         confirmed = self._confirmation(span, peer)
         if confirmed is None:
             return not self._is_premature(span, peer)
-        if self._ctx.health.is_overloaded:
+        if self._ctx.health.is_crowded:
             return False  # what is new since then came with all its copies
         changed = confirmed.digests != self._archive.segments[span].digests
         new_entries_s = NEW_ENTRIES_S if self._ctx.members.stays(self._ctx.me) and self._register.awaited else 0.0

@@ -178,7 +178,8 @@ class ArchiveStore:
             with self.expecting(lower):
                 promoted = await self._ctx.store.write(lambda c: archive.promote(c, lower, retention), commit_delay_s)
                 for label in filter(None, map(self._labels.get, promoted or ())):
-                    self._add(label._replace(retention=max(retention, label.retention)))
+                    if label.retention < retention:
+                        self._raise(label, Label(label.score, label.id, label.size_bytes, retention))
         return [id for id in ids if id in self._labels and self._labels[id].retention >= retention]
 
     async def follow_retentions(self, labels: Sequence[Label]) -> int:
@@ -295,6 +296,17 @@ class ArchiveStore:
         else:
             self._segment_for(label.id).add(label)
             bisect.insort(self.ranking, label)
+
+    def _raise(self, label: Label, raised: Label) -> None:
+        """It keeps its place in the ranking. The finish raises every leader twice."""
+        if label.id in self._displaced:
+            self._add(raised)
+            return
+        segment = self._segment_for(label.id)
+        segment.remove(label)
+        segment.add(raised)
+        self._labels[label.id] = self.ranking[bisect.bisect_left(self.ranking, label)] = raised
+        self._tell_listeners(label.id)
 
     def _tell_listeners(self, id: bytes) -> None:
         for listener in self.listeners:
