@@ -22,3 +22,11 @@ def test_copies_of_descents_do_not_pile_up(tmp_path):
     keep_rows(107, 2000)  # which that descent still places
     keep_rows(0, 2001)
     assert "107-1070.descent.json" in files.sizes and "108-1080.descent.json" not in files.sizes
+
+
+def test_no_pattern_is_compiled_for_a_file_that_is_asked_for_by_name(tmp_path, monkeypatch):
+    """Python would keep each."""
+    files = Files(tmp_path, 20_000, Backlog())
+    files.keep(name := "1-5.descent.json", 0, b"{}")
+    monkeypatch.setattr("re.compile", None)
+    assert files.find(name, 0) == {name: b"{}"} and not files.find("1-6.descent.json", 0)

@@ -89,7 +89,12 @@ def _paths(folder: Path, pattern: str) -> dict[str, Path]:
     else:
         files = sorted(os.listdir(folder), reverse=True) if folder.exists() else []
     named = {file + ".gz" * file.endswith(_OPEN): file for file in files}
-    return {name: folder / named[name] for name in sorted(named) if fnmatchcase(name, pattern) and NAME.fullmatch(name)}
+    return {name: folder / named[name] for name in sorted(named) if _matches(name, pattern) and NAME.fullmatch(name)}
+
+
+def _matches(name: str, pattern: str) -> bool:
+    """`fnmatch` would keep a compiled pattern for each of the last 32,768 files that were asked for by name."""
+    return name == pattern if NAME.fullmatch(pattern) else fnmatchcase(name, pattern)
 
 
 def _size_of(path: Path) -> int:
@@ -205,7 +210,7 @@ class Files:
         return find(self._folder, pattern, offset) | {
             name: gzip.compress(content[offset:], 1) if name.endswith(SEGMENT) else content
             for name, content in self._aside.items()
-            if fnmatchcase(name, pattern)
+            if _matches(name, pattern)
         }
 
     def count(self, peer: int, failures: list[Failure]) -> None:

@@ -115,6 +115,7 @@ class HistoryCopies:
                 due |= self._doubted | self._awaiting
                 due = {name for name in sizes if is_audit or name in due or sizes[name] != self._placed.get(name)}
                 self._confirmed = {name: peers for name, peers in self._confirmed.items() if name in sizes}
+                self._unreadable_since = {n: t for n, t in self._unreadable_since.items() if n in sizes or n == FOLDER}
                 self._placed = {name: size for name, size in self._placed.items() if name in sizes}
                 for name in sorted(due, key=lambda name: (sizes[name] != self._placed.get(name), order_of(name)))[::-1]:
                     if now() < ends and await self._place(name, sizes[name], failed):
