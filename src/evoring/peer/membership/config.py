@@ -24,6 +24,7 @@ from evoring.peer.membership.totals import FormerTotals
 KEYS = 1 << 64
 ANCESTORS_KEPT = 32
 COMMANDS_KEPT = 256
+WITNESSES = 4
 RETIRED_LISTED = limits.PEERS  # at least
 RETIRED_PACKED_AT_ONCE = 1024
 FIELDS_OF_FORMAT_2 = 16
@@ -152,6 +153,10 @@ class Config(msgspec.Struct, array_like=True, frozen=True, dict=True):
 
     def is_reserved(self, peer: int) -> bool:
         return peer in peerset.unpack(self.reserved)
+
+    def witnesses(self) -> list[int]:
+        """The members that log this config too, since its decider may be killed before its own line is written."""
+        return [self.members[(self.epoch + at) % len(self.members)].id for at in range(WITNESSES) if self.members]
 
     def descends_from(self, other: "Config") -> bool | None:
         """Or is that very one. None if it is too far back to tell."""

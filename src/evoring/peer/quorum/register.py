@@ -229,9 +229,10 @@ class Register:
             )
             self._note_epoch(config)
         if config is not ctx.config or merged.agreement.transferred != before.transferred:
+            whole = {"config": config} if config is not ctx.config and ctx.me in config.witnesses() else {}
             ctx.members.follow(config, merged.agreement.electorates(config))
-            joint = not merged.agreement.transferred
-            ctx.log("epoch", epoch=config.epoch, digest=config.version[1], members=len(config.members), joint=joint)
+            joint, count = not merged.agreement.transferred, len(config.members)
+            ctx.log("epoch", epoch=config.epoch, digest=config.version[1], members=count, joint=joint, **whole)
         if merged.agreement != before:
             self.agreement_changed_at = now()
         self.run_state = self._trimmed(merged)

@@ -8,6 +8,7 @@ They lie apart from the peers' data, so a fault of that disk does not take the e
 """
 
 import fcntl
+import math
 import shutil
 import time
 from collections.abc import Sequence
@@ -18,6 +19,7 @@ import msgspec
 from evoring.model.errors import InvalidInput
 from evoring.model.files import write_private
 from evoring.proving import history
+from evoring.proving.check.epochs import decided_in, version_in
 from evoring.proving.drill import packing
 from evoring.proving.drill.layout import Layout
 from evoring.proving.drill.outside import OutsideFaults, end_stranded_processes
@@ -27,6 +29,7 @@ from evoring.proving.workload import Shape
 FORMAT = 1
 MANIFEST = "drill.json"
 PACK = "history.pack"
+_JUST_BEFORE_S = 1e-6
 
 
 class Manifest(msgspec.Struct, frozen=True):
@@ -100,7 +103,27 @@ def collect(folders: Sequence[Path], outside: OutsideFaults) -> history.History:
             part.extend(end_stranded_processes(part))
         whole.extend(outside.unseen_power_losses(part, machine, first.layout))
         whole.extend(part)
+    whole.extend(unwritten_decisions(whole))
     return whole
+
+
+def unwritten_decisions(whole: history.History) -> list[history.Event]:
+    """A thread writes a peer's events, so a kill can take the line of a decision that others have already followed.
+
+    A witness has that config, and the first to follow it stands for the decider. Only a kill explains such a gap.
+    """
+    killed = {(end.peer, end.pid) for end in whole.all(history.Exit) if end.how in ("kill", "power_loss")}
+    since = min((each.time for each in whole.all(history.Launch) if (each.peer, each.pid) in killed), default=math.inf)
+    events = whole.all(history.Event)
+    decided = {decided_in(event).version for event in events if event.event == "decided"}
+    followed = sorted((event for event in events if event.event == "epoch"), key=lambda event: -event.time)
+    first = {version_in(event): event for event in followed}
+    witnessed = {version_in(event): event.fields["config"] for event in followed if "config" in event.fields}
+    return [
+        history.Event(event.time - _JUST_BEFORE_S, event.peer, event.pid, "decided", {"config": witnessed[version]})
+        for version, event in first.items()
+        if version not in decided and version in witnessed and event.time > since
+    ]
 
 
 def _read_part(folder: Path, manifest: Manifest) -> history.History:

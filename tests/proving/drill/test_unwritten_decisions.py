@@ -1,0 +1,39 @@
+"""A kill may take the line in which a peer logs a decision. The ring is judged by that config all the same."""
+
+import pytest
+from msgspec.structs import replace
+
+from evoring.proving.check import check
+from evoring.proving.check.epochs import decided_in
+from evoring.proving.drill.logs import collect, unwritten_decisions
+from evoring.proving.drill.outside import OutsideFaults
+from evoring.proving.faults import Kill
+from evoring.proving.history import Event, Exit, History, Launch
+from tests.peer.test_history_copies import SMALL
+from tests.peer.watched import calm, events, watch
+from tests.proving.drill.test_logs import plan, write_log
+
+
+@pytest.fixture(scope="module")
+def run():
+    return watch(calm(4, SMALL, duration_s=10, faults=(Kill(at_s=1, for_s=2, victims=(3,), disk="empty"),)))
+
+
+@pytest.mark.parametrize("epoch", [1, 2])
+def test_a_witness_makes_up_for_the_line(run, epoch):
+    lost = events(run, "decided")[epoch - 1]
+    history = History(item for item in run.history if item is not lost)
+    assert epoch == 2 or not check(history).passed
+    (restored,) = unwritten_decisions(history)
+    history.add(restored)
+    assert decided_in(restored) == decided_in(lost) and check(history).passed
+    assert unwritten_decisions(history) == []
+
+
+@pytest.mark.parametrize(("how", "count"), [("kill", 1), ("power_loss", 1), ("term", 0), ("exited", 0)])
+def test_only_after_a_kill(run, tmp_path, how, count):
+    followed = replace(next(each for each in events(run, "epoch") if "config" in each.fields), peer=0, pid=10, time=5)
+    write_log(
+        plan(0), tmp_path, Launch(0, 0, 10), Launch(0, 1, 11), followed, Exit(6, 1, 11, how), Exit(9, 0, 10, "term")
+    )
+    assert [each.event for each in collect([tmp_path], OutsideFaults()).all(Event)] == ["epoch"] + ["decided"] * count
