@@ -13,3 +13,8 @@
 **Cost.** If results grow during a search, the estimate follows later. Large submits still set it while they are most of a peer's leaders, as in the first moments of a run.
 
 **Tried and failed.** Rejected: the mean. In the finder's case it is about 70 KB, or 35 times what the search makes.
+
+## Poor submits passed for leaders
+
+A simulated test of repair showed it once more, after an unrelated change had moved its five leaders. A peer that held only two of them made up the number with large, poor submits, and refused the next with a third of the room free.
+The median is now of the ring's index of leaders, which is the same at every peer. `tests/peer/test_large_repair.py` fails without that.

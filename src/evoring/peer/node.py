@@ -84,6 +84,7 @@ class Node:
             self.register,
             self.writer,
             self.repair,
+            self.room,
             self.leader_poll,
             lambda: self.progress.elapsed_s,
         )
@@ -122,7 +123,7 @@ class Node:
         self.state = State(ctx, self.outbox)
         self.lineages = Lineages(ctx, self.state.islands, scatter)
         self.lookup = Lookup(ctx, self.archive, self.register, scatter, self.repair, self.lineages.kept)
-        self.room = Room(ctx, self.archive, self.writer, scatter)
+        self.room = Room(ctx, self.archive, self.index, self.writer, scatter)
         self.earlier = EarlierResults(ctx, self.state, self.archive, self.index, scatter)
         self.listing = Listing(ctx, self.archive, self.register, scatter)
         self.leader_poll = LeaderPoll(
@@ -206,6 +207,7 @@ class Node:
             self.termination,
             self.claims.known,
             self.archive,
+            self.room,
             self.watchdog,
             self.history,
         )

@@ -11,7 +11,7 @@ from collections.abc import Callable
 from evoring.peer.archive.budget import budget_of
 from evoring.peer.archive.poll import LeaderPoll
 from evoring.peer.archive.repair import Repair
-from evoring.peer.archive.room import usual_bytes
+from evoring.peer.archive.room import Room
 from evoring.peer.archive.store import ArchiveStore, Label, Segment
 from evoring.peer.archive.writes import Writer
 from evoring.peer.context import Context
@@ -36,6 +36,7 @@ class Promoter:
         register: Register,
         writer: Writer,
         repair: Repair,
+        room: Room,
         polls: LeaderPoll,
         elapsed_s: Callable[[], float],
     ) -> None:
@@ -44,6 +45,7 @@ class Promoter:
         self._register = register
         self._writer = writer
         self._repair = repair
+        self._room = room
         self._polls = polls
         self._elapsed_s = elapsed_s
         self._ending_since = math.inf
@@ -100,9 +102,7 @@ class Promoter:
         # A peer that is still being repaired would take its own gaps for room, and so would one on a smaller side.
         if turn == 0 and self._ctx.members.margin >= 0 and self._repair.is_caught_up(span):
             budget = budget_of(self._ctx)
-            return self._within(
-                segment, budget.for_promotions(usual_bytes(self._ctx, self._archive), self._elapsed_s())
-            )
+            return self._within(segment, budget.for_promotions(self._room.usual_bytes, self._elapsed_s()))
         return []
 
     def _within(self, segment: Segment, allowed_bytes: float) -> list[Label]:

@@ -15,6 +15,7 @@ from collections.abc import Awaitable
 
 from evoring.model.errors import NoRoom, Unsure
 from evoring.peer.archive.budget import budget_of, charge
+from evoring.peer.archive.index import Index
 from evoring.peer.archive.store import ArchiveStore
 from evoring.peer.archive.writes import Writer
 from evoring.peer.context import Context
@@ -53,26 +54,34 @@ class Fullest(Query[int], frozen=True):
         return max(answers, default=0)
 
 
-def usual_bytes(ctx: Context, archive: ArchiveStore) -> int:
-    """The median size of the leaders here, which the next will be like. The very best may be a few large submits."""
-    count = min(max(archive.count_leaders(), SIZES_SAMPLED), ctx.run.archive.size)
-    best = archive.ranking[-count :: max(1, count // SIZES_SAMPLED)]
-    return sorted(label.size_bytes for label in best)[(len(best) - 1) // 2] if best else charge(0)
-
-
-def submits_share_bytes(ctx: Context, archive: ArchiveStore) -> float:
-    return budget_of(ctx).for_submits(usual_bytes(ctx, archive))
-
-
 class Room:
-    def __init__(self, ctx: Context, archive: ArchiveStore, writer: Writer, scatter: ScatterGather) -> None:
+    def __init__(
+        self, ctx: Context, archive: ArchiveStore, index: Index, writer: Writer, scatter: ScatterGather
+    ) -> None:
         self._ctx = ctx
         self._archive = archive
+        self._index = index
         self._writer = writer
         self._scatter = scatter
         self._reserved: dict[bytes, tuple[int, float]] = {}  # by id: how many bytes, and until when
         ctx.rpc.serve(Reserve, self._on_reserve)
         ctx.rpc.serve(Fullest, self._on_fullest)
+
+    @property
+    def usual_bytes(self) -> int:
+        """The median size of all leaders, which the next will be like. The very best may be a few large submits.
+
+        While the index is too short to tell, the best entries here stand in for it.
+        """
+        ranking, size = self._index.ranking, self._ctx.run.archive.size
+        count = min(max(len(ranking), SIZES_SAMPLED), size)
+        ranking = ranking if len(ranking) >= count else self._archive.ranking
+        sizes = sorted(label.size_bytes for label in ranking[-count :: max(1, count // SIZES_SAMPLED)])
+        return sizes[(len(sizes) - 1) // 2] if sizes else charge(0)
+
+    @property
+    def submits_share_bytes(self) -> float:
+        return budget_of(self._ctx).for_submits(self.usual_bytes)
 
     async def reserve(self, id: bytes, size_bytes: int | None = None) -> None:
         """Raises NoRoom or Unsure. A result that has a size holds up the finish, so its wait is short."""
@@ -132,9 +141,9 @@ class Room:
         held_bytes, _ = self._reserved.pop(id, (0, 0.0))
         if request.size_bytes == 0 or self._is_pinned(id):
             return Verdict.GRANTED
-        size_bytes = charge(request.size_bytes or usual_bytes(self._ctx, archive))
+        size_bytes = charge(request.size_bytes or self.usual_bytes)
         others_bytes = sum(each[0] for of, each in self._reserved.items() if span_of(of) == span_of(id))
-        free_bytes = submits_share_bytes(self._ctx, archive) - archive.segment_of(id).pinned_bytes
+        free_bytes = self.submits_share_bytes - archive.segment_of(id).pinned_bytes
         if size_bytes > max(held_bytes, free_bytes - others_bytes):
             return Verdict.USED_UP if size_bytes > free_bytes else Verdict.RESERVED_BY_OTHERS
         self._reserved[id] = size_bytes, now() + RESERVED_S

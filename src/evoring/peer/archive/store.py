@@ -126,9 +126,6 @@ class ArchiveStore:
     def top(self, count: int) -> list[Label]:
         return self.ranking[: -count - 1 : -1]
 
-    def count_leaders(self) -> int:
-        return len(self.ranking) - bisect.bisect_left(self.ranking, self._floor)
-
     def settled_from(self, least: Rank) -> list[Label]:
         return self.settled(self.ranking[bisect.bisect_left(self.ranking, least) :])
 

@@ -8,7 +8,7 @@ import msgspec
 
 from evoring.peer.archive.losses import own_tally
 from evoring.peer.archive.repair import Repair
-from evoring.peer.archive.room import submits_share_bytes
+from evoring.peer.archive.room import Room
 from evoring.peer.archive.store import ArchiveStore
 from evoring.peer.context import Context
 from evoring.peer.history import HistoryCopies
@@ -43,6 +43,7 @@ class ProgressReporter:
         termination: Termination,
         known: KnownIds,
         archive: ArchiveStore,
+        room: Room,
         watchdog: Watchdog,
         history: HistoryCopies,
     ) -> None:
@@ -58,6 +59,7 @@ class ProgressReporter:
         self._termination = termination
         self._known = known
         self._archive = archive
+        self._room = room
         self._watchdog = watchdog
         self._history = history
         self._rate = RateMeter()
@@ -136,7 +138,7 @@ class ProgressReporter:
             successes=None if islands.success_share is None else round(1000 * islands.success_share),
             vitals=msgspec.structs.replace(vitals, evaluators=max(1, breeder.slots)),
             per_hour=self._per_hour(),
-            archive_percent=math.ceil(100 * pinned_bytes / submits_share_bytes(ctx, self._archive)),
+            archive_percent=math.ceil(100 * pinned_bytes / self._room.submits_share_bytes),
             http=ctx.http,
             tally=own_tally(ctx, self._archive),
             state_time=int(report.state_time or 0) if report.outcome == "recovered" else 0,
