@@ -19,3 +19,17 @@ What is left is a change that no file shows, or in a file that the source does n
 
 A second tester found that a problem which writes into a folder that it names, or names one of over 1,000 files, has everything scored again though nothing has changed. That stays: `init` cannot tell such files from data, and the doubt costs only time.
 It also changed a file named as `f"data/{name}.csv"`, and one behind a linked folder. Both are now compared.
+
+## Names that are built
+
+**How it showed.** A model that tested the operator's tools edited a file that only bred structures read, as `f"{HERE}/data/{name}.csv"`, `f"set_{name}.csv"` or `f"data_{name}/values.csv"`. The fork kept the old scores, and about 30 entries showed twice their true fitness.
+
+**Cause.** A built name was followed only if it began with a whole folder.
+
+**Fix.** `init` notes the digest of each file in the problem's folder that ends as one of its strings does, such as in `.csv` (`results/nearby.py`). An edit of any has everything scored again. A file that is added or deleted does not, or every export would.
+
+**Test.** `tests/ring/test_forks_after_an_edit_nearby.py`.
+
+**Cost.** `init` reads for up to 2 s more, and the run file lists up to 1,000 more files. An edit of an unrelated file of the same kind has everything scored again. Files beyond those limits, and names of which no end is written out, still need `--rescore`.
+
+**Tried and failed.** Rejected without being built: having the peers note every file that they read, as those of a noisy run do. That would be exact, but each worker of every run would hash all its data.

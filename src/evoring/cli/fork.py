@@ -19,6 +19,7 @@ from evoring.launch.resume import as_written
 from evoring.model.errors import InvalidInput
 from evoring.model.files import is_run_file, load_run, load_search, refuse_existing, write_run
 from evoring.model.search import SLOW_REFERENCE_S, Fork, Run, Search
+from evoring.results.nearby import is_any_edited
 
 CODE_DIGITS = 12
 
@@ -135,7 +136,8 @@ def _is_known_to_score_alike(run: Run, old: Run) -> bool:
     noisy fitness no sample can make up for that."""
     is_unseen = run.problem.noisy and max(run.reference.seconds, old.reference.seconds) >= SLOW_REFERENCE_S
     has_same_hash = bool(run.reference.all_files) and not set(run.reference.hashes).isdisjoint(old.reference.hashes)
-    return has_same_hash and not is_unseen and _fitness_of(run) == _fitness_of(old)
+    is_alike = has_same_hash and not is_unseen and _fitness_of(run) == _fitness_of(old)
+    return is_alike and not is_any_edited(run.problem.directory, old.reference.nearby)
 
 
 def _fitness_of(run: Run) -> Sequence[object]:

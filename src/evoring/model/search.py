@@ -147,6 +147,7 @@ class Reference(Section, frozen=True, omit_defaults=True, kw_only=False):
     sources: dict[str, str] = {}  # the same, so that a refusal can name one
     outputs: tuple[str, ...] = ()  # files that the user says are no inputs
     all_files: str = ""  # a hash of `files` and of those that could be `unread`, for a fork. Empty: there are too many
+    nearby: dict[str, str] = {}  # further files for a fork to compare; see `results/nearby.py`
 
     def record(self) -> Record | None:
         if not self.structure:

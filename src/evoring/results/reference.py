@@ -21,6 +21,7 @@ from evoring.host.resources import peak_memory
 from evoring.model.errors import InvalidInput
 from evoring.model.search import SLOW_REFERENCE_S, ProblemSettings, Reference, Run
 from evoring.peer.ports import Bred, Breed, Evaluate, Evaluated, Failed, Output
+from evoring.results.nearby import nearby_files
 from evoring.results.trial import do, one_evaluator
 
 STRUCTURES = 5
@@ -98,9 +99,13 @@ def _files_in(folders: Iterable[str]) -> Iterator[str]:
         yield from (os.path.join(folder, name) for name in sorted(names))
 
 
+def _sources(home: str, hashed: Hashed) -> list[str]:
+    return [read(os.path.join(home, name)).decode(errors="replace") for name in hashed.sources]
+
+
 def _named_in_part(home: str, hashed: Hashed) -> Iterator[str]:
     """Files whose names are filled in, and modules. An evaluation may read them only for some structures."""
-    texts = [read(os.path.join(home, name)).decode(errors="replace") for name in hashed.sources]
+    texts = _sources(home, hashed)
     folders = {os.path.join(home, folder) for text in texts for folder in _TEMPLATE.findall(text)}
     yield from _files_in(sorted(each for each in folders if each not in _SYSTEM))
     paths = [os.path.join(home, word) for word in sorted({word for text in texts for word in re.findall(r"\w+", text)})]
@@ -112,6 +117,8 @@ def _named_in_part(home: str, hashed: Hashed) -> Iterator[str]:
 def _reference(problem: ProblemSettings, hashed: Hashed, is_slow: bool) -> Reference:
     unread, is_all = ({}, True) if problem.is_pitch else _unread(problem, hashed)  # pitch's identity has all its logs
     inputs = {name: each for name, each in (unread | hashed.files).items() if each != OUTPUT}
+    home = os.path.realpath(problem.directory)
+    texts = [] if problem.is_pitch else [*_sources(home, hashed), repr(problem.options)]
     return Reference(
         (hashed.hash,),
         hashed.data_files,
@@ -120,6 +127,7 @@ def _reference(problem: ProblemSettings, hashed: Hashed, is_slow: bool) -> Refer
         unread=unread if is_slow or problem.noisy else {},
         sources=hashed.sources,
         all_files=digest(sorted(inputs.items()), 8).hex() if is_all else "",
+        nearby=nearby_files(home, texts, unread | hashed.files),
     )
 
 
