@@ -7,6 +7,7 @@ supplied the first live peers from the key. A candidate may be missing only if n
 
 from collections import Counter
 from collections.abc import Iterator
+from itertools import islice, takewhile, tee
 from typing import NamedTuple
 
 from evoring.proving.check.facts import SETTLE_S, Facts
@@ -179,7 +180,10 @@ def sure_copies(facts: Facts, owed: list[Acknowledgement], until: float) -> Iter
     changes.update(each.time + facts.skew_s for each in owed)
     for begin in sorted(time + 0.001 for time in changes if owed[0].time <= time <= until - WINDOW_S):
         end = begin + WINDOW_S
-        sources = {copy.peer for copy in copies if copy.last <= begin and machines.disk_keeps(*copy, end)}
+        sources: set[int] = set()
+        for copy in copies:
+            if copy.peer not in sources and copy.last <= begin and machines.disk_keeps(*copy, end):
+                sources.add(copy.peer)
         supplied = {
             peer
             for source in sources
@@ -189,6 +193,20 @@ def sure_copies(facts: Facts, owed: list[Acknowledgement], until: float) -> Iter
         for peer in sorted(supplied - sources):
             copies.append(Copy(peer, begin, end))
             yield copies[-1]
+
+
+class SureCopies:
+    """Works out `sure_copies` once for all times, and only as far as it is asked. A large ring has many changes."""
+
+    def __init__(self, facts: Facts) -> None:
+        self._facts = facts
+        self._known: dict[tuple[Acknowledgement, ...], Iterator[Copy]] = {}
+
+    def until(self, owed: list[Acknowledgement], time: float) -> Iterator[Copy]:
+        key = tuple(owed)
+        self._known[key], copies = tee(self._known.get(key) or sure_copies(self._facts, owed, self._facts.ended))
+        yield from islice(copies, sum(len(each.holders) for each in owed))
+        yield from takewhile(lambda copy: copy.last <= time + 0.001, copies)
 
 
 def check_uniqueness(facts: Facts) -> Verdict:

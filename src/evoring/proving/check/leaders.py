@@ -12,7 +12,14 @@ from itertools import pairwise, takewhile
 from math import inf
 from operator import attrgetter
 
-from evoring.proving.check.archive import Acknowledgement, acknowledgements, handed_over, leaving_since, sure_copies
+from evoring.proving.check.archive import (
+    Acknowledgement,
+    SureCopies,
+    acknowledgements,
+    handed_over,
+    leaving_since,
+    sure_copies,
+)
 from evoring.proving.check.conditions import HARMLESS
 from evoring.proving.check.epochs import NOWHERE
 from evoring.proving.check.facts import QUIET_S, SETTLE_S, Facts
@@ -123,6 +130,7 @@ def _archived_after_the_finish(facts: Facts) -> Iterator[Breach]:
 class _Truth:
     def __init__(self, facts: Facts) -> None:
         self._facts = facts
+        self._sure_copies = SureCopies(facts)
         self._members = lru_cache(1)(lambda time: set(facts.members(time)))
         self._first_loss = first_loss(facts)
         troubles = [*(each.end for each in facts.machines.processes), *(each.begin for each in facts.conditions.all)]
@@ -178,7 +186,7 @@ class _Truth:
             return False
         copied = [each for each in self._copied.get(result.id, ()) if each.fitness * facts.sign >= facts.score(result)]
         if timely := [each for each in copied if each.time <= as_of]:
-            is_intact = all(peer in self._holders(timely, call) for peer in timely[0].holders)
+            is_intact = all(peer in self._holders(timely, call, only=peer) for peer in timely[0].holders)
             was_never_split = not any(facts.conditions.on_links(result.end, call.end))
             if was_never_split and (is_intact or self._is_witnessed(timely[0], call)):
                 return True
@@ -296,10 +304,11 @@ class _Truth:
     def _is_gone(self, copied: list[Acknowledgement], call: Call) -> bool:
         return next(self._holders(copied, call), None) is None
 
-    def _holders(self, copied: list[Acknowledgement], call: Call) -> Iterator[int]:
+    def _holders(self, copied: list[Acknowledgement], call: Call, only: int | None = None) -> Iterator[int]:
         """The acknowledged ones first. Working out those that repair has added takes far longer."""
         facts = self._facts
-        copies = (copy for copy in sure_copies(facts, copied, call.begin) if facts.machines.disk_keeps(*copy, call.end))
+        made = (copy for copy in self._sure_copies.until(copied, call.begin) if only in (None, copy.peer))
+        copies = (copy for copy in made if facts.machines.disk_keeps(*copy, call.end))
         members = self._members(call.end)
         return (c.peer for c in copies if c.peer in members and not facts.is_given_up(c.peer, c.first, call.end))
 
