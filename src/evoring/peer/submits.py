@@ -22,6 +22,8 @@ TELL_S = 0.25
 
 
 def refuse_if_stopping(node: Node) -> None:
+    if node.ctx.me not in node.register.unretired and not node.register.finished:
+        raise Unsure("this peer is no member of the ring just now; try another")
     if reason := node.termination.reason():
         raise Conflict(f"this peer takes no more submits: {reason}. After the finish, `continue` takes it up")
     if not node.ctx.members.stays(node.ctx.me):
