@@ -1,5 +1,6 @@
 """Gathering the archive and the leaderboard: from a running ring, or from the disks of one that has stopped."""
 
+import functools
 import heapq
 import itertools
 import math
@@ -31,6 +32,7 @@ from evoring.peer.archive.store import Label, Rank
 from evoring.peer.membership.config import Config
 from evoring.peer.membership.totals import Account, Totals
 from evoring.peer.quorum import stored
+from evoring.peer.quorum.imports import Imports
 from evoring.peer.quorum.run_state import Floor, RunState
 from evoring.peer.search.lineages import LineageBest, best_of_each
 from evoring.peer.snapshots.manifest import Head
@@ -41,6 +43,7 @@ from evoring.peer.termination import progress
 
 _REPORT_EVERY_S = 5.0
 _DAMAGE = (OSError, sqlite3.Error, UnicodeDecodeError)
+NOT_IMPORTED = "incomplete: this fork has yet to import results of the old run, so keep that run's folders"
 LINEAGES = 32  # that an export of pitch may average
 
 
@@ -57,6 +60,7 @@ class Collected(NamedTuple):
 def from_ring(client: Client, top: int, report: Callable[[str], None], partial: bool = False) -> Collected:
     """The best are chosen by one `top`, since the pages of a running ring are read at different times."""
     found: dict[str, Candidate] = {}
+    is_importing = _is_importing(client)  # first, as the import may end meanwhile
     unreachable, reported = 0, time.monotonic()
     for page in client.full_pages(partial=partial):
         found |= {entry.id: _candidate(entry) for entry in page.candidates}
@@ -76,7 +80,24 @@ def from_ring(client: Client, top: int, report: Callable[[str], None], partial: 
         notes.insert(
             0, f"incomplete: {unreachable} of the peers did not answer; entries that only they hold are missing"
         )
+    if is_importing:
+        notes, exact_to = [NOT_IMPORTED, *notes], 0
     return Collected(best + rest, notes, min(exact_to, read_to), len(best), lineages)
+
+
+def _is_importing(client: Client) -> bool:
+    obstacles = client.status().obstacles if client.run.fork.run_id else []
+    return any(each.kind in ("importing", "not_imported") for each in obstacles)
+
+
+def is_half_imported(run: Run, folders: Sequence[Path]) -> bool:
+    """By these disks. Earlier releases kept no account of an import."""
+    if not run.fork.run_id:
+        return False
+    databases = _databases(run, folders)
+    imports = functools.reduce(Imports.merge, (agreed_on(run, each)[0].imports for each in databases))
+    fork = configured(run, _agreed(run, databases)[1].settings).fork
+    return imports.is_open(fork) if run.format_at_init > 1 else bool(imports.owed(fork))
 
 
 def _with_weights(
@@ -137,6 +158,8 @@ def from_disks(run: Run, folders: Sequence[Path], top: int) -> Collected:
             f"the best has the fitness {max(lost.values()) * sign + 0.0!r}"
         )
     exact_to = board.exact_to({id: each.fitness * sign for id, each in found.items()})
+    if is_half_imported(run, folders):
+        notes, exact_to = [NOT_IMPORTED, *notes], 0
     found |= {id: each.candidate() for id, each in _best(best, top, run).items()}
     ranked = _ranked(list(found.values()), run)
     lineages = [each.candidate() for each in lineages_of_disks(run, databases, LINEAGES if run.problem.is_pitch else 0)]
