@@ -19,6 +19,7 @@ The lab asked for six things, [quoted in the guarantees](../docs/guarantees.md) 
 | A fork leaves out a folder that no machine is given, or entries that do not fit | [It waits for them](what-a-fork-owes.md) |
 | Clients send the token in clear on loopback | [They use TLS there too](bugs/token-sent-to-dead-peers-port.md) |
 | A peer that cannot pass the token on keeps it | [It lets it go](bugs/token-trapped-at-one-peer.md) |
+| Newcomers that are cut off as they join can idle for 13 to 16 s | [The vote on their first results](bugs/cut-off-newcomers-idle.md) |
 
 ## No protocol can avoid these
 
