@@ -299,9 +299,8 @@ class ArchiveStore:
         if label.id in self._displaced:
             self._add(raised)
             return
-        segment = self._segment_for(label.id)
-        segment.remove(label)
-        segment.add(raised)
+        self._leave_the_segment(label)
+        self._segment_for(label.id).add(raised)
         self._labels[label.id] = self.ranking[bisect.bisect_left(self.ranking, label)] = raised
         self._tell_listeners(label.id)
 
@@ -314,8 +313,11 @@ class ArchiveStore:
         self._tell_listeners(label.id)
         self.size_bytes -= label.size_bytes
         if self._displaced.pop(label.id, None) is None:
-            span = self._config.span_of(label.id)
-            self.segments[span].remove(label)
+            self._leave_the_segment(label)
             del self.ranking[bisect.bisect_left(self.ranking, label)]
-            if not self.segments[span].entries:
-                del self.segments[span]
+
+    def _leave_the_segment(self, label: Label) -> None:
+        span = self._config.span_of(label.id)
+        self.segments[span].remove(label)
+        if not self.segments[span].entries:
+            del self.segments[span]

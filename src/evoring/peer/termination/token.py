@@ -34,7 +34,7 @@ USUAL_HOP_S = 0.25
 HOP_S = 0.01  # at least, so that in a large ring a lap is longer and each peer's share of the bytes stays the same
 PASS_S = 0.5
 HEARTBEAT_S = 1.4  # with the wait for a hop and a tick, under 2 s
-HEAVY_SLACK_S = 1.0
+CROWDED_SLACK_S = 1.0
 SILENCE_S = 4.5
 DEFER_S = 0.35
 DEFER_HEDGE_S = 0.1
@@ -182,8 +182,9 @@ class TokenRing:
         return _progress(self.seen) > _progress(mark)
 
     def _heartbeat_if_due(self, mark: Mark) -> Mark:
-        """A list of leaders is exact only for a while after one, so only a heavy load spaces them further apart."""
-        spacing_s = HEARTBEAT_S + max(0.0, self._ctx.health.slack_s - HEAVY_SLACK_S) / 2
+        """A list of leaders is exact only for a while after one, so a full core alone does not space them apart."""
+        health = self._ctx.health
+        spacing_s = HEARTBEAT_S + max(0.0, health.slack_s - CROWDED_SLACK_S * health.is_crowded) / 2
         if now() - self._heartbeat_at < spacing_s or mark.identity != self.seen.identity:
             return mark
         mark = Mark(mark.identity, mark.travel, mark.hops, max(mark.heartbeats, self.seen.heartbeats) + 1)
