@@ -21,4 +21,4 @@ The first fix took any function whose name began or ended with any string. A mod
 It also hashed all of a settings object, the time of the start included, and still missed a generator in a `partial`, in an estimator and in slots.
 
 The second allowed one word of the space between strings, and took words from docstrings. The next tester built names from two options, a number or a global, and had "start" in a docstring stand for `START`.
-A function's name may now be spelt from any number of pieces, and a value must be named exactly. Strings with a space in them name nothing.
+A name may now be spelt from any number of pieces. Strings with a space in them name nothing.

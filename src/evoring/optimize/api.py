@@ -22,6 +22,7 @@ from evoring.model.search import Count, IslandSettings, ProblemSettings, Search,
 from evoring.optimize import shipping
 from evoring.optimize.encoding import Encoding
 from evoring.optimize.fingerprint import Fingerprint
+from evoring.optimize.identities import Identities
 from evoring.optimize.progress import ProgressBar
 from evoring.optimize.reports import Progress, Request
 from evoring.optimize.running import Running
@@ -120,20 +121,20 @@ def _optimize(
     points, defaults = options.pop("points", None), options.pop("defaults", None)  # they may hold any object
     began_ns, options, encoding = time.time_ns(), _checked(options, direction), Encoding(space)
     search = _search(direction, options)
-    fingerprint = Fingerprint(function, encoding.objects, re.findall(r"\w+", repr(encoding.outline())))
-    version = options.get("version")
-    identity = encoding.description | (fingerprint.own if version is None else {"version": version})
-    identity |= {} if options.get("seed") is None else {"seed": str(options["seed"])}
-    starts = _starts(points, options.get("start_from"), defaults, encoding, identity, search)
+    words = re.findall(r"\w+", repr(encoding.outline()))
+    fingerprint = Fingerprint(function, encoding.objects_by_label(), words, search.problem.noisy, _keys(defaults))
+    identities = Identities(fingerprint, encoding.description, options.get("version"), options.get("seed"))
+    dir, identity = identities.choose(lambda each: options.get("dir") or _default_folder(function, each, direction))
+    starts = _starts(points, options.get("start_from"), defaults, encoding, identities, search)
     bar = ProgressBar(search.stop.evaluations, options.get("progress", True))
     with tempfile.TemporaryDirectory(prefix="evoring-", dir="/dev/shm", ignore_cleanup_errors=True) as scratch:
         request = Request(
-            dir=options.get("dir") or _default_folder(function, identity, direction),
+            dir=dir,
             is_named=bool(options.get("dir")),
             scratch=scratch,
             search=search,
             identity=identity,
-            imported=fingerprint.imported,
+            imported=fingerprint.imported | ({} if identity == identities.present else fingerprint.own),
             outline=encoding.outline(),
             peers=options.get("peers"),
             workers=options.get("workers") or _default_workers(search),
@@ -166,7 +167,7 @@ def _optimize(
 
 
 def _starts(
-    points: Any, dir: str | None, defaults: Any, encoding: Encoding, identity: dict[str, str], search: Search
+    points: Any, dir: str | None, defaults: Any, encoding: Encoding, identities: Identities, search: Search
 ) -> dict[str, Any]:
     if defaults is not None and not (dir and isinstance(defaults, Mapping)):
         raise InvalidInput("defaults is a dict of values for the parameters that the search in start_from lacked")
@@ -176,8 +177,14 @@ def _starts(
 
     return {
         "points": starts.points_in(encoding, () if points is None else points, search.stop.evaluations),
-        "earlier": starts.earlier_search(dir, encoding, identity, search, defaults) if dir else None,
+        "earlier": starts.earlier_search(dir, encoding, identities, search, defaults) if dir else None,
     }
+
+
+def _keys(defaults: object) -> list[str]:
+    """Of the new parameters."""
+    items = defaults.items() if isinstance(defaults, Mapping) else ()
+    return [name for key, value in items for name in _keys(value) or [str(key)]]
 
 
 def _search(direction: Literal["minimize", "maximize"], options: Options) -> Search:

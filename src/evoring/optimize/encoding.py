@@ -14,7 +14,7 @@ from evoring.model.candidate import Structure, canonical
 from evoring.model.errors import InvalidInput
 from evoring.optimize import constants
 from evoring.optimize.constants import Constant
-from evoring.optimize.namesakes import Option, tell_apart
+from evoring.optimize.namesakes import OPTION, Option, tell_apart
 from evoring.optimize.parts import Fixed, Items, Number, OneOf, Part, Stepped, Table
 from evoring.optimize.space import MAX_PARAMETERS, Choice, Float, Int, List, Space
 
@@ -76,6 +76,13 @@ class Encoding:
     def outline(self) -> Any:
         """JSON, from which `space_of` makes the space again."""
         return self._root.outline()
+
+    def objects_by_label(self) -> dict[str, object]:
+        """Under names that hold wherever an option stands among the others. Namesakes share one."""
+        named: dict[str, list[object]] = {}
+        for path, each in self.objects.items():
+            named.setdefault(f"{self.description[path]} in {OPTION.sub('', path)}", []).append(each)
+        return {name: each[0] if len(each) == 1 else each for name, each in sorted(named.items())}
 
     def _compile(self, space: Space, path: str, used_if: Condition | None) -> Part:
         self._parts.append((path, part := self._part_for(space, path, used_if)))

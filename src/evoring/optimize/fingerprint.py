@@ -4,12 +4,13 @@ It covers the function's code, its defaults, and the globals and closed-over val
 follows calls through all the user's modules; installed packages count by name alone. Comments, layout and line numbers
 do not count, and nor does the process: a serialisation would differ from one to the next.
 
-Code that looks names up as it runs may mean what a string in it or in the space names, and any function or class whose
-name is put together from the space's words, numbers and such strings.
+Code that looks names up as it runs may mean what a string in it or in the space names, and anything whose name is put
+together from the space's words, numbers and such strings.
 """
 
 import copyreg
 import dis
+import functools
 import hashlib
 import os
 import re
@@ -21,8 +22,10 @@ from contextlib import suppress
 from types import CodeType, FunctionType, ModuleType
 from typing import Any, NamedTuple
 
+from evoring.optimize import states
+
 _DIGITS = 16
-_GENERATORS = ("random.", "numpy.random.")
+_CHANGES_CASE = {"upper", "lower", "title", "capitalize", "casefold"}
 _LOOKS_INTO_A_MODULE = {"getattr", "vars", "__dict__", "attrgetter", "methodcaller", "getmembers", "import_module"}
 _TAKES_ALL_FIELDS = {"vars", "__dict__", "asdict"}
 _LIBRARIES = sysconfig.get_path("stdlib"), *site.getsitepackages(), site.getusersitepackages()
@@ -36,26 +39,42 @@ def is_installed(path: str) -> bool:
 class Fingerprint:
     """A hash for each name, so that a refusal can say which has changed."""
 
-    def __init__(self, function: Callable[..., Any], objects: Mapping[str, object], words: Iterable[str] = ()) -> None:
-        """`objects` and `words` are the space's."""
-        hasher = _Hasher({"__main__", getattr(function, "__module__", "")}, set(words))
+    def __init__(
+        self,
+        function: Callable[..., Any],
+        objects: Mapping[str, object],
+        words: Iterable[str] = (),
+        noisy: bool = False,
+        new: Iterable[str] = (),
+    ) -> None:
+        """`objects` and `words` are the space's, and so are the `new` parameters."""
+        modules = {"__main__", getattr(function, "__module__", "")}
+        hasher = _Hasher(modules, set(words), functools.partial(states.state_of, noisy=noisy), set(new))
         parts: dict[str, object] = {"function": function}
         if isinstance(function, FunctionType):
             hasher.meets(function)
             parts = {"function": _body(function), **{f"function's {name}": value for name, value in _names(function)}}
         # The first is in the run's identity. The second is not, as it grows with the modules that are loaded.
         self.own = {"python": "{}.{}".format(*sys.version_info), **hasher.each(parts)}
+        self._to_hash_as_released = (modules, parts) if hasher.has_used_a_state else None
         self.imported = hasher.each(objects)
         self.settings: dict[tuple[str, str], object] = {}  # what it names in other modules, by module and name
         found = self._follow(hasher, by_name=False)  # first, as a hash within a cycle depends on the order
         found |= self._follow(hasher, by_name=True)
-        lasting = _Hasher(hasher.own, set(), minds_generators=False)
+        lasting = _Hasher(modules, set(), functools.partial(states.state_of, noisy=True), set(new), False)
         for name in [name for name, value in found.items() if id(value) in hasher.live]:
             del self.imported[name]
             parts = dict(hasher.parts_of_live(name, found[name], set()))
             self.imported |= {
                 key: hash for key, hash in lasting.each(parts).items() if id(parts[key]) not in lasting.live
             }
+        self.using = hasher.using | lasting.using  # the parts whose code names a new parameter
+
+    @functools.cached_property
+    def as_released(self) -> dict[str, str]:
+        """What `own` is in a folder of format 2, whose hashes knew nothing of `states`."""
+        modules, parts = self._to_hash_as_released or (set(), {})
+        return self.own | _Hasher(modules, set(), lambda _: None, set()).each(parts)
 
     def _follow(self, hasher: "_Hasher", by_name: bool) -> dict[str, object]:
         while True:
@@ -69,9 +88,19 @@ class Fingerprint:
 
 
 class _Hasher:
-    def __init__(self, own_modules: set[str], words: set[str], minds_generators: bool = True) -> None:
+    def __init__(
+        self,
+        own_modules: set[str],
+        words: set[str],
+        state_of: Callable[[object], list[object] | None],
+        new: set[str],
+        minds_generators: bool = True,
+    ) -> None:
         self.own = own_modules
-        self._minds_generators = minds_generators  # or else they count by their type
+        self._state_of, self.has_used_a_state = state_of, False
+        self._new, self._users = new, set[int]()  # parameters, and the ids of what holds code that names one
+        self.using: set[str] = set()  # the names of those
+        self._minds_generators = minds_generators  # or else they are not live
         self._words = words  # the space's
         self._strings: set[str] = set()  # of all the code so far, and its globals, but for sentences
         self._homes: set[str] = set()  # the modules whose functions may look into their own globals
@@ -82,7 +111,9 @@ class _Hasher:
         self.definitions: dict[str, object] = {}  # of the functions and classes met in the user's other modules
 
     def each(self, parts: Mapping[str, object]) -> dict[str, str]:
-        return {name: self.digest(value).hex()[:_DIGITS] for name, value in parts.items()}
+        hashes = {name: self.digest(value).hex()[:_DIGITS] for name, value in parts.items()}
+        self.using.update(name for name, value in parts.items() if id(value) in self._users)
+        return hashes
 
     def attributes(self) -> Iterator[tuple[tuple[str, str], object]]:
         """Of the user's other modules, all that the code so far could mean."""
@@ -111,14 +142,16 @@ class _Hasher:
         self._strings.update(word for text in texts for word in re.findall(r"\w+", text.replace("%s", " ")))
 
     def _is_meant(self, name: str, value: object) -> bool:
-        if name.startswith("__") or not isinstance(value, FunctionType | type | ModuleType):
-            return not name.startswith("__") and (name in self._words or name in self._strings)
-        words, pieces = _pieces(self._words), _pieces(self._words | self._strings) | {*"0123456789"}
-        spelt, reached = name.lower().replace("_", ""), {0}
+        """A value may be the time of the start, so the case of its name counts unless the code changes cases."""
+        if name.startswith("__") or name in self._words or name in self._strings:
+            return not name.startswith("__")
+        fold = str.lower if callable(value) or isinstance(value, ModuleType) or self._names & _CHANGES_CASE else str
+        words, strings = _pieces(map(fold, self._words)), _pieces(map(fold, self._strings))
+        pieces, spelt, reached = words | strings | {*"0123456789"}, fold(name).replace("_", ""), {0}
         for end in range(1, len(spelt) + 1):
             reached |= {end} if any(spelt[begin:end] in pieces for begin in reached) else set()
         varies = spelt[-1:].isdigit() or any(word in spelt for word in words)
-        return name in self._strings or (len(spelt) in reached and varies)
+        return len(spelt) in reached and varies
 
     def parts_of_live(self, name: str, value: object, seen: set[int]) -> Iterator[tuple[str, object]]:
         """Settings may also hold a lock or the time of the start. So they count by the fields that the code names."""
@@ -145,11 +178,14 @@ class _Hasher:
             return hashlib.sha256(value.view if isinstance(value, _Bytes) else value).digest()
         if id(value) not in self._seen:
             self._seen[id(value)] = value, b"a cycle"
-            is_generator = f"{type(value).__module__}.".startswith(_GENERATORS)
-            parts = [] if is_generator and not self._minds_generators else self._parts(value)
+            state = self._state_of(value)
+            self.has_used_a_state |= state is not None
+            parts = self._parts(value) if state is None else state
             digests = [self.digest(part) for part in parts]
-            if (is_generator and self._minds_generators) or not self.live.isdisjoint(map(id, parts)):
+            if (self._minds_generators and states.is_generator(value)) or not self.live.isdisjoint(map(id, parts)):
                 self.live.add(id(value))
+            if self._new and (_mentions(value, self._new) or not self._users.isdisjoint(map(id, parts))):
+                self._users.add(id(value))
             whole = b"".join(sorted(digests) if isinstance(value, set | frozenset) else digests)
             self._seen[id(value)] = value, hashlib.sha256(type(value).__name__.encode() + whole).digest()
         return self._seen[id(value)][1]
@@ -211,6 +247,9 @@ class _Hasher:
 
     def _is_imported(self, module: str) -> bool:
         path = getattr(sys.modules.get(module), "__file__", None)
+        if path is None:  # a folder without `__init__.py`
+            spec = getattr(sys.modules.get(module), "__spec__", None)
+            path = next(iter(getattr(spec, "submodule_search_locations", None) or ()), None)
         return module != "__main__" and isinstance(path, str) and not is_installed(path)
 
 
@@ -234,8 +273,17 @@ def _definition(value: FunctionType | type) -> list[object]:
     return [value.__bases__, *(each for each in vars(value).items() if callable(each[1]) or each[0][:2] != "__")]
 
 
+def _mentions(code: object, names: set[str]) -> bool:
+    """A call's keywords and a dict's keys are in a constant tuple."""
+    if not isinstance(code, CodeType):
+        return False
+    constants = (part for each in code.co_consts for part in (each if isinstance(each, tuple) else [each]))
+    arguments = code.co_varnames[: code.co_argcount + code.co_kwonlyargcount]
+    return any(isinstance(each, str) and each in names for each in (*constants, *arguments, *code.co_names))
+
+
 def _pieces(words: Iterable[str]) -> set[str]:
-    return set(re.findall(r"[^\W_]+", " ".join(words).lower()))
+    return set(re.findall(r"[^\W_]+", " ".join(words)))
 
 
 def _looks_into_its_module(function: FunctionType) -> bool:

@@ -74,9 +74,9 @@ def _from_earlier(earlier: Earlier, run: Run, request: Request, note: Callable[[
 def _why_not_kept(earlier: Earlier, run: Run, request: Request) -> str | None:
     if not earlier.results:
         return "none of its structures is in this space (for a new parameter, `defaults` gives its earlier value)"
-    if not (earlier.is_same_code or earlier.has_defaults):
-        return "the function has changed"
-    if changed := sameness.changed_inputs(RingFolder(Path(earlier.dir)), request, code_too=not earlier.has_defaults):
+    if mixture := outcome.mixture(folder := RingFolder(Path(earlier.dir))):
+        return mixture
+    if changed := sameness.in_words(earlier.changed) or sameness.changed_inputs(folder, request, earlier.excused):
         return changed
     samples = random.sample(earlier.results, min(sameness.SAMPLES, len(earlier.results)))
     if not run.problem.noisy:  # a noisy best is a lucky draw

@@ -4,15 +4,19 @@ A *hint* is a folder that it lists, a database, or a file that it opens for upda
 change for other reasons, so a change only has old results evaluated again.
 
 No noisy score shows that a file was wrong for a while. So there an evaluator also lists the hash of each later
-*version* of a listed file, as it opens it.
+*version* of a listed file, as it opens it, and the files that have come or gone in a folder that it lists.
+
+Python source counts without its comments and layout.
 """
 
+import ast
 import errno
 import hashlib
 import importlib.util
 import os
 import stat
 import sys
+import warnings
 from collections import Counter
 from collections.abc import Iterator
 from contextlib import contextmanager, suppress
@@ -22,13 +26,22 @@ from typing import Any, NamedTuple
 import msgspec
 
 from evoring.host.evaluator.contents import Unwatched
-from evoring.host.evaluator.inputs import FILE_EVENTS, file_use, is_checkpoint, opens_for_update
+from evoring.host.evaluator.inputs import (
+    FILE_EVENTS,
+    FOLDER_EVENTS,
+    file_use,
+    is_checkpoint,
+    opens_for_update,
+    portable_name,
+)
 from evoring.host.evaluator.watched import HARMLESS_AFTER
 from evoring.optimize.fingerprint import is_installed
+from evoring.optimize.listings import Listings, kind_of
 
 MOST_FILES = 1000
 _LIST = "inputs.jsonl"
 _HINTS = {"os.scandir": 0, "os.listdir": 0, "sqlite3.connect": 0, "os.system": 0, "subprocess.Popen": 1}  # the argument
+_REMOVALS = {"os.remove": 1, "os.rename": 2}  # the argument that is the descriptor of its folder
 _SYSTEM = ("/proc/", "/sys/", "/dev/", "/etc/", "/usr/share/")
 
 
@@ -36,12 +49,15 @@ class Seen(msgspec.Struct, frozen=True):
     size: int
     mtime_ns: int
     sha256: str = ""  # empty: it had changed before it could be hashed
+    is_relative: bool = False  # it was opened by a name that leads from the working folder
 
     def holds_for(self, path: str) -> bool:
         now = _seen(path)
-        return (
-            now is not None and now.size == self.size and (now.mtime_ns == self.mtime_ns or _hash(path) == self.sha256)
-        )
+        may_hold = now is not None and (now.size == self.size or is_source(path))
+        return may_hold and (self.is_untouched(path) or _hash(path) == self.sha256)
+
+    def is_untouched(self, path: str) -> bool:
+        return _seen(path) == Seen(self.size, self.mtime_ns)
 
 
 MIXED = Seen(-1, 0)  # it was read with two contents, and so holds for none
@@ -50,6 +66,19 @@ MIXED = Seen(-1, 0)  # it was read with two contents, and so holds for none
 class Read(msgspec.Struct, frozen=True):
     files: dict[str, Seen] = {}
     hints: dict[str, int] = {}  # their times
+
+    def moved_from(self, home: str) -> "Read":
+        """As seen from this working folder. A full name may or may not move with the project, so both places count."""
+
+        def places(path: str, is_relative: bool = False) -> list[str]:
+            if is_relative:
+                return [os.path.abspath(os.path.relpath(path, home))]
+            return list(filter(os.path.exists, (path, os.path.abspath(portable_name(path, home))))) or [path]
+
+        if home in ("", os.getcwd()):
+            return self
+        files = {place: seen for path, seen in self.files.items() for place in places(path, seen.is_relative)}
+        return Read(files, {place: time_ns for path, time_ns in self.hints.items() for place in places(path)})
 
 
 class _State(NamedTuple):
@@ -69,6 +98,19 @@ class Versions:
         self._untold: dict[str, Seen] = {}
         self._told: set[tuple[str, str]] = set()
         self._tears = Counter[str]()
+        self._listings = Listings()
+        self._kinds_written: set[str] = set()
+
+    def note_written(self, path: str) -> None:
+        """So that no evaluator takes it for added data."""
+        has_room = len(self._kinds_written) < MOST_FILES or self._listings.has(os.path.dirname(path))
+        if has_room and (kind := kind_of(path)) not in self._kinds_written and not is_checkpoint(path):
+            self._kinds_written.add(kind)
+            _append(self._list, kind, None)
+
+    def note_listed(self, folder: str) -> None:
+        for path in filter(self._first, self._listings.gone_from(folder)):
+            self._untold[path] = MIXED
 
     def note_opened(self, path: str) -> None:
         if (state := _state(path)) and state != self._states.get(path) and (first := self._first(path)):
@@ -78,6 +120,8 @@ class Versions:
                 self._untold[path] = Seen(state.size, state.mtime_ns, _hash(path))
         if path in self._states:
             self._opened.add(path)
+        if not is_source(path):
+            self._listings.note_opened(path)
 
     def vouch(self) -> None:
         """Before an outcome is given. If a file changed under the evaluation, this has it made again."""
@@ -87,11 +131,17 @@ class Versions:
         for path in torn:
             if self._tears[path] <= HARMLESS_AFTER:
                 raise OSError(errno.ESTALE, "it was written during the evaluation, which is made again", path)
+        for path in self._listings.added_beside(filter(self._first, opened)):
+            if not self._is_written(kind_of(path)):
+                self._untold[path] = MIXED
         for path, seen in self._untold.items():
             if (path, seen.sha256) not in self._told:
                 self._told.add((path, seen.sha256))
-                os.write(self._list, msgspec.json.encode((path, seen)) + b"\n")
+                _append(self._list, path, seen)
         self._untold.clear()
+
+    def _is_written(self, path: str) -> bool:
+        return self._first(path) is None and path in self._listed
 
     def _first(self, path: str) -> Seen | None:
         lines = os.pread(self._list, os.fstat(self._list).st_size - self._offset, self._offset).rpartition(b"\n")
@@ -103,13 +153,13 @@ class Versions:
 
 
 class Recorder:
-    """A file that is newer than the call of `minimize`, or that the function writes, is its output."""
+    """A file that is newer than the call of `minimize`, or that the function writes or removes, is its output."""
 
     def __init__(self, scratch: Path, began_ns: int, lists_versions: bool = False) -> None:
         self.is_on = False
         self._list = os.open(scratch / _LIST, os.O_RDWR | os.O_APPEND | os.O_CREAT, 0o600)
         self._versions = Versions(self._list, began_ns) if lists_versions else None
-        self._began_ns = began_ns
+        self._began_ns, self._home = began_ns, os.getcwd()
         self._hinted: set[str] = set()
         self._listed: set[tuple[str, bool]] = set()
         # Warnings read these, and the fingerprint covers them.
@@ -121,17 +171,27 @@ class Recorder:
             self._versions.vouch()
 
     def _audit(self, event: str, arguments: tuple[object, ...]) -> None:
+        if event in _REMOVALS and self.is_on:
+            with suppress(OSError, ValueError, TypeError):
+                self._note(_path(arguments[0], arguments[_REMOVALS[event]]), writes=True)
         if event in FILE_EVENTS and self.is_on and (use := file_use(event, arguments)):
             with suppress(OSError, ValueError):
-                if len(self._listed) < MOST_FILES:
-                    self._note(*use)
-                    if opens_for_update(event, arguments) and len(self._hinted) < MOST_FILES:
-                        self._hint(event, use[0])
-                if self._versions and not use[1]:
-                    self._versions.note_opened(use[0])
-        elif event in _HINTS and self.is_on and len(self._hinted) < MOST_FILES:
+                self._note_use(event, arguments, *use)
+        elif event in _HINTS and self.is_on and not isinstance(arguments[0], Unwatched):
             with suppress(OSError, ValueError, TypeError):
-                self._hint(event, arguments[_HINTS[event]])
+                if len(self._hinted) < MOST_FILES:
+                    self._hint(event, arguments[_HINTS[event]])
+                if self._versions and event in FOLDER_EVENTS and (folder := _path(arguments[0])) in self._hinted:
+                    self._versions.note_listed(folder)
+
+    def _note_use(self, event: str, arguments: tuple[Any, ...], path: str, writes: bool) -> None:
+        path = importlib.util.source_from_cache(path) if path.endswith(".pyc") and not writes else path
+        if len(self._listed) < MOST_FILES:
+            self._note(path, writes, not os.path.isabs(arguments[0]) and os.getcwd() == self._home)
+            if opens_for_update(event, arguments) and len(self._hinted) < MOST_FILES:
+                self._hint(event, path)
+        if self._versions:
+            (self._versions.note_written if writes else self._versions.note_opened)(path)
 
     def _hint(self, event: str, argument: Any) -> None:
         names = list(map(os.fsdecode, argument if isinstance(argument, list | tuple) else [argument or "."]))
@@ -141,17 +201,30 @@ class Recorder:
             if not (is_import or path.startswith(_SYSTEM) or is_installed(path) or is_checkpoint(path)):
                 self._hinted.add(path)
                 if (mtime_ns := time_of(path)) < self._began_ns:
-                    os.write(self._list, msgspec.json.encode((path, mtime_ns)) + b"\n")
+                    _append(self._list, path, mtime_ns)
 
-    def _note(self, path: str, writes: bool) -> None:
-        path = importlib.util.source_from_cache(path) if path.endswith(".pyc") and not writes else path
+    def _note(self, path: str, writes: bool, is_relative: bool = False) -> None:
         if (path, writes) in self._listed or path in self._sources or path.startswith(_SYSTEM) or is_installed(path):
             return
         if is_checkpoint(path):
             return
         if (seen := _seen(path)) and (seen.mtime_ns < self._began_ns or (writes and (path, False) in self._listed)):
             self._listed.add((path, writes))
-            os.write(self._list, msgspec.json.encode((path, None if writes else seen)) + b"\n")
+            _append(self._list, path, None if writes else msgspec.structs.replace(seen, is_relative=is_relative))
+
+
+def is_source(path: str) -> bool:
+    return path.endswith(".py")
+
+
+def _path(name: Any, folder: object = -1) -> str:
+    """`folder` is a descriptor."""
+    start = "" if folder == -1 else os.readlink(f"/proc/self/fd/{folder}")
+    return os.path.abspath(os.path.join(start, os.fsdecode(name or ".")))
+
+
+def _append(shared_list: int, path: str, entry: Seen | int | None) -> None:
+    os.write(shared_list, msgspec.json.encode((path, entry)) + b"\n")
 
 
 @contextmanager
@@ -188,12 +261,14 @@ def gathered(folder: Path, before: Read) -> Read:
     firsts = {path: seen for path, seen in reversed(entries) if seen and not seen.sha256}
     read = {path: seen for path, seen in firsts.items() if path not in known and path not in written}
     hashed = {
-        path: msgspec.structs.replace(seen, sha256=_hash(path)) if _seen(path) == seen else seen
+        path: msgspec.structs.replace(seen, sha256=_hash(path)) if seen.is_untouched(path) else seen
         for path, seen in read.items()
     }
     files = {path: seen for path, seen in known.items() if path not in written} | hashed
     versions = ((path, seen.sha256) for path, seen in entries if seen and seen.sha256 and path in files)
-    return Read(files | {path: MIXED for path, sha256 in versions if sha256 != files[path].sha256}, hints)
+    mixed = {path for path, sha256 in versions if sha256 != files[path].sha256}
+    mixed |= {path for path, seen in entries if seen == MIXED} - written
+    return Read(files | dict.fromkeys(mixed, MIXED), hints)
 
 
 def _entries(folder: Path) -> Iterator[tuple[str, Seen | int | None]]:
@@ -220,6 +295,10 @@ def _state(path: str) -> _State | None:
 
 def _hash(path: str) -> str:
     with suppress(OSError), open(Unwatched(path), "rb") as file:
+        if is_source(path):
+            with suppress(SyntaxError, ValueError, RecursionError), warnings.catch_warnings(action="ignore"):
+                return hashlib.sha256(ascii(ast.dump(ast.parse(file.read()))).encode()).hexdigest()
+            file.seek(0)
         return hashlib.file_digest(file, "sha256").hexdigest()
     return "unreadable"
 

@@ -40,7 +40,6 @@ from evoring.results.reevaluate import evaluators, reevaluate
 
 LOOK_S = 0.1
 COMPARE_S = 5.0
-MIXED = "mixed"  # in a folder whose data changed during a noisy search
 CAUSES_SHOWN = 10
 EVALUATIONS_PER_REPEAT = 10
 LEAST_REPEATS = 8
@@ -178,10 +177,13 @@ def _reevaluate(folder: RingFolder, run: Run, request: Request) -> None:
 @contextmanager
 def _recording_function(folder: RingFolder, request: Request) -> Iterator[None]:
     """Files are hashed soon after they are read, as this process may be killed."""
-    known = outcome.saved_function(folder).with_list_in(folder.path).with_list_in(Path(request.scratch))
+    known = outcome.function_here(folder).with_list_in(Path(request.scratch))
     hints = {path: inputs.time_of(path) for path in known.hints}  # the function has passed with them
-    function = outcome.Function(request.outline, known.imported | request.imported, known.files, hints)
-    size = -1
+    function = outcome.Function(request.outline, known.imported | request.imported, known.files, hints, known.home)
+    if function != outcome.saved_function(folder):
+        outcome.save_function(folder, function)
+    inputs.forget_list(folder.path)  # whose names may be those of another home
+    size = 0
 
     def record() -> None:
         nonlocal function, size
@@ -194,7 +196,6 @@ def _recording_function(folder: RingFolder, request: Request) -> Iterator[None]:
         with suppress(OSError):  # a full disk must not hide what the peers make of it
             record()
 
-    record()
     with inputs.listed_in(folder.path, Path(request.scratch)), _watching(try_to_record):
         yield
     record()
@@ -206,6 +207,8 @@ def _created(folder: RingFolder, request: Request, reason: str) -> Run:
         raise InvalidInput(f"{folder.path} holds peers but not their run.toml; restore it or give a new dir")
     if reason:
         _note(f"{reason}. Beginning anew in {folder.path}")
+    elif not (request.is_named or request.earlier) and (other := sameness.last_relative(folder, request)):
+        _note(f"{other}. Beginning anew in {folder.path}{_VERSION_ADVICE}")
     run = create_run(request.search, request.peers or 1, request.identity)
     write_run(run, folder.run_file)
     return run
@@ -232,8 +235,8 @@ def _resumed(folder: RingFolder, request: Request) -> Run:
     if giving.has_news(folder, run, request) and _is_spent(folder, run, request):
         reason = f"the search in {folder.path} has finished without this start_from or these points"
         raise _Changed(reason, "Raise its budget, or give a new dir")
-    if (folder.path / MIXED).exists():
-        raise _Changed(f"in {folder.path}, {(folder.path / MIXED).read_text()}", "Give a new dir")
+    if mixture := outcome.mixture(folder):
+        raise _Changed(f"in {folder.path}, {mixture}", "Give a new dir")
     if difference := sameness.difference(folder, run, request, _note):
         reason = f"{folder.path} holds the search of another function: {difference}"
         raise _Changed(reason, f"Give a new dir{_VERSION_ADVICE}")
@@ -254,11 +257,10 @@ def _ignore(_text: str) -> None:
 
 
 def _refuse_other_data(folder: RingFolder, request: Request) -> None:
-    """Peers see a change of data by a score that does not repeat, and no noisy one does. A deleted file gives none."""
-    is_noisy = request.search.problem.noisy
-    if is_noisy and (changed := sameness.changed_inputs(folder, request, code_too=False, gone_too=False)):
-        reason = f"{changed} during the search, so its scores are of two functions"
-        write_private(folder.path / MIXED, reason.encode(errors="replace"), overwrite=True)
+    """Peers see a change of data by a score that does not repeat, and no noisy one does."""
+    if request.search.problem.noisy and (changed := sameness.changed_data(folder, request)):
+        reason = outcome.mixed_by(changed)
+        write_private(folder.path / outcome.MIXTURE, reason.encode(errors="replace"), overwrite=True)
         raise EvoringError(f"{reason}{_VERSION_ADVICE}")
 
 

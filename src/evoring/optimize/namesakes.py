@@ -7,16 +7,16 @@ from evoring.model.candidate import canonical
 from evoring.optimize import constants
 from evoring.optimize.parts import Fixed, Part
 
-_OPTION = re.compile(r"\.options\[\d+\]")
+OPTION = re.compile(r"\.options\[\d+\]")
 
 
 class Option:
     def __init__(self, place: str, parts: list[tuple[str, Part]]) -> None:
         """`parts` are all that it is made of, with their paths."""
         inside = [(path.removeprefix(place), each) for path, each in parts]
-        self.fixed = [(_OPTION.sub("", path), each) for path, each in inside if isinstance(each, Fixed)]
+        self.fixed = [(OPTION.sub("", path), each) for path, each in inside if isinstance(each, Fixed)]
         self._labels = {path: each.json if isinstance(each, Fixed) else None for path, each in inside}
-        self._choices = {path[: found.start()] for path in self._labels if (found := _OPTION.search(path))}
+        self._choices = {path[: found.start()] for path in self._labels if (found := OPTION.search(path))}
 
     def is_told_from(self, other: "Option") -> bool:
         """Whether that is certain. A choice inside may have any shape, so only the rest can tell."""

@@ -18,7 +18,7 @@ from evoring.model.errors import Conflict, EvoringError, InvalidInput, NotFound
 from evoring.model.export import Reevaluated
 from evoring.model.files import write_private
 from evoring.optimize.encoding import Encoding, space_of
-from evoring.optimize.inputs import Read, Seen, gathered
+from evoring.optimize.inputs import MIXED, Read, Seen, gathered
 from evoring.peer.storage import meta
 from evoring.peer.termination import progress
 from evoring.results.collect import from_disks, untouched
@@ -29,6 +29,7 @@ if TYPE_CHECKING:
     import pandas
 
 RANKING, FUNCTION = "reevaluated.json", "function.json"
+MIXTURE = "mixed"  # in a folder whose data changed during a noisy search
 PLAIN_COLUMNS = [name for name in COLUMNS if name not in ("structure", "metrics")]
 Scored = TypeVar("Scored", Candidate, Reevaluated)
 
@@ -86,16 +87,36 @@ class Function(msgspec.Struct):
     imported: dict[str, str] = {}
     files: dict[str, Seen] = {}
     hints: dict[str, int] = {}
+    home: str = ""  # the working folder of its last call
 
     def with_list_in(self, folder: Path) -> "Function":
         read = gathered(folder, Read(self.files, self.hints))
-        return Function(self.outline, self.imported, read.files, read.hints)
+        return Function(self.outline, self.imported, read.files, read.hints, self.home)
 
 
 def saved_function(folder: RingFolder) -> Function:
     with suppress(FileNotFoundError, msgspec.DecodeError):
         return msgspec.json.decode((folder.path / FUNCTION).read_bytes(), type=Function)
     return Function()
+
+
+def function_here(folder: RingFolder) -> Function:
+    """With the files that a kill has left only in the list, and at the places where this call would read them."""
+    known = saved_function(folder).with_list_in(folder.path)
+    read = Read(known.files, known.hints).moved_from(known.home)
+    return Function(known.outline, known.imported, read.files, read.hints, os.getcwd())
+
+
+def mixture(folder: RingFolder) -> str | None:
+    """Why its scores are of two functions, if they are. A kill may have come before the launcher could say so."""
+    with suppress(FileNotFoundError):
+        return (folder.path / MIXTURE).read_text()
+    files = saved_function(folder).with_list_in(folder.path).files
+    return next((mixed_by(f"the file {path} changed") for path in files if files[path] == MIXED), None)
+
+
+def mixed_by(change: str) -> str:
+    return f"{change} during the search, so its scores are of two functions"
 
 
 def save_function(folder: RingFolder, function: Function) -> None:
@@ -122,7 +143,10 @@ def save_ranking(folder: RingFolder, ranking: Ranking) -> None:
 
 def load(dir: str | os.PathLike[str]) -> SearchResult:
     """The results so far of the finished or interrupted search in a folder."""
-    outline = saved_function(RingFolder(Path(dir))).outline
+    if reason := mixture(folder := RingFolder(Path(dir))):
+        remedy = "`start_from` evaluates its best again, and `evoring history` writes each score with its time"
+        raise EvoringError(f"in {dir}, {reason}. {remedy}")
+    outline = saved_function(folder).outline
     return result_in(dir, Encoding(space_of(outline)) if outline else None)
 
 

@@ -22,8 +22,8 @@ class Earlier(msgspec.Struct, frozen=True):
     run_id: str
     results: list[tuple[Any, float, Metrics]]  # the structure, fitness and metrics of those that lie in it
     leaders: list[Any]  # with a random value for each parameter that they lack
-    is_same_code: bool
-    has_defaults: bool
+    changed: list[str]  # of the function's parts in the run's identity
+    excused: list[str]  # the rest of the fingerprint's parts that use a parameter with a default
     ids: list[str]  # that `results` had there
 
 

@@ -7,7 +7,7 @@ of any cause, but only at those structures. So both are done.
 import itertools
 import math
 import random
-from collections.abc import Callable, Iterable, Sequence
+from collections.abc import Callable, Container, Iterable, Sequence
 from contextlib import suppress
 
 from evoring.host.evaluator.check import AFFORDABLE_S
@@ -19,6 +19,7 @@ from evoring.model.errors import EvaluationFailed, InvalidInput, NotFound
 from evoring.model.history import Evaluation
 from evoring.model.search import SLOW_REFERENCE_S, Run
 from evoring.optimize import inputs, outcome
+from evoring.optimize.identities import run_in
 from evoring.optimize.reports import Request
 from evoring.peer.ports import Evaluated, Failed
 from evoring.results.history import history_of_disks
@@ -37,7 +38,7 @@ def difference(folder: RingFolder, run: Run, request: Request, note: Callable[[s
         return changed
     if run.reference.seconds:
         rounds = math.ceil(SAMPLES * (NOISY_REPEATS[0] if run.problem.noisy else 1) / request.workers)
-        hints = _function(folder).hints
+        hints = outcome.function_here(folder).hints
         if rounds * run.reference.seconds > AFFORDABLE_S and all(inputs.time_of(p) == hints[p] for p in hints):
             note("the code and the files that it is seen to use are the same. Evaluating old results takes too long")
             return None
@@ -48,6 +49,18 @@ def difference(folder: RingFolder, run: Run, request: Request, note: Callable[[s
     return other_scores(run, request, samples)
 
 
+def last_relative(folder: RingFolder, request: Request) -> str | None:
+    """How this call differs from the latest default folder of its name that has its space or its function."""
+    others = folder.path.parent.glob(f"{folder.path.name.rpartition('-')[0]}-*")
+    for path in sorted(others, key=lambda each: inputs.time_of(str(each)), reverse=True):
+        if (run := run_in(path)) and run.problem.direction == request.search.problem.direction:
+            names = request.identity | run.identity
+            changed = [name for name in names if request.identity.get(name) != run.identity.get(name)]
+            if "seed" not in changed and len({name.startswith("space") for name in changed}) == 1:
+                return f"{path} holds another search: {in_words(changed)}"
+    return None
+
+
 def training_s(folder: RingFolder, run: Run) -> float:
     """The longest evaluation of a function that uses `trial`, if that is slow; or 0."""
     rows = _rows(folder, run) if (folder.path / TRIALS).exists() else []
@@ -55,16 +68,24 @@ def training_s(folder: RingFolder, run: Run) -> float:
     return longest_s if longest_s >= SLOW_REFERENCE_S else 0.0
 
 
-def changed_inputs(folder: RingFolder, request: Request, code_too: bool = True, gone_too: bool = True) -> str | None:
+def changed_inputs(folder: RingFolder, request: Request, excused: Container[str] = ()) -> str | None:
     """The modules and files whose hashes differ, in words."""
     if "version" in request.identity:
         return None
-    known = _function(folder)
-    changed = [name for name, hash in known.imported.items() if code_too and request.imported.get(name, hash) != hash]
-    files = {path: seen for path, seen in known.files.items() if gone_too or inputs.time_of(path)}
-    changed += [f"the file {path}" for path, seen in files.items() if not seen.holds_for(path)]
-    more = f" and {len(changed) - NAMES_SHOWN} more" if len(changed) > NAMES_SHOWN else ""
-    return f"{', '.join(changed[:NAMES_SHOWN])}{more} changed" if changed else None
+    known = outcome.function_here(folder)
+    code = [name for name, hash in known.imported.items() if request.imported.get(name, hash) != hash]
+    return in_words([name for name in code if name not in excused] + _changed_files(known.files))
+
+
+def changed_data(folder: RingFolder, request: Request) -> str | None:
+    """During a call. An evaluator keeps the source that it has imported, so that counts only once two were read."""
+    files = {} if "version" in request.identity else outcome.function_here(folder).files
+    data = {path: seen for path, seen in files.items() if seen == inputs.MIXED or not inputs.is_source(path)}
+    return in_words(_changed_files(data))
+
+
+def _changed_files(files: dict[str, inputs.Seen]) -> list[str]:
+    return [f"the file {path}" for path, seen in files.items() if not seen.holds_for(path)]
 
 
 def other_scores(run: Run, request: Request, samples: list[Sample]) -> str | None:
@@ -80,9 +101,9 @@ def could_draw(fitness: float, draws: Sequence[float], tolerance: float) -> bool
     return 2 * low - high <= fitness <= 2 * high - low or is_close(fitness, low, tolerance)
 
 
-def _function(folder: RingFolder) -> outcome.Function:
-    """A kill may have left the last of its files only in the list."""
-    return outcome.saved_function(folder).with_list_in(folder.path)
+def in_words(changed: list[str]) -> str | None:
+    more = f" and {len(changed) - NAMES_SHOWN} more" if len(changed) > NAMES_SHOWN else ""
+    return f"{', '.join(changed[:NAMES_SHOWN])}{more} changed" if changed else None
 
 
 def _rows(folder: RingFolder, run: Run) -> list[Evaluation]:

@@ -12,6 +12,7 @@ from evoring.model.errors import InvalidInput
 from evoring.model.search import Search
 from evoring.optimize import outcome
 from evoring.optimize.encoding import Encoding, space_of
+from evoring.optimize.identities import Identities
 from evoring.optimize.reports import Earlier
 from evoring.results.history import history_of_disks
 
@@ -31,7 +32,7 @@ def points_in(encoding: Encoding, points: Iterable[Any], budget: int | None) -> 
 
 
 def earlier_search(
-    dir: str, encoding: Encoding, identity: dict[str, str], search: Search, defaults: Mapping[Any, Any] | None
+    dir: str, encoding: Encoding, identities: Identities, search: Search, defaults: Mapping[Any, Any] | None
 ) -> Earlier:
     folder = RingFolder(Path(dir))
     if not (outline := outcome.saved_function(folder).outline):
@@ -54,12 +55,9 @@ def earlier_search(
             same = encoding.structure(value)
             carried.setdefault(structure_id(same), (same, fitness, metrics))
             old_ids.setdefault(structure_id(same), id)
-    of_the_function = identity.keys() - {"seed"} - {k for k, v in encoding.description.items() if identity[k] == v}
-    is_same_code = all(
-        run.identity.get(key, key in encoding.objects and identity[key]) == identity[key] for key in of_the_function
-    )
+    changed = identities.changed_since(run.identity, has_defaults=defaults is not None)
     lists = list(carried.values()), list(guessed.values())
-    return Earlier(dir, run.run_id, *lists, is_same_code, defaults is not None, list(old_ids.values()))
+    return Earlier(dir, run.run_id, *lists, changed, sorted(identities.fingerprint.using), list(old_ids.values()))
 
 
 def _with_defaults(value: Any, defaults: Any) -> Any:

@@ -1,0 +1,86 @@
+"""A noisy search raises if its data is more or less, and not for its own files or for a comment."""
+
+import os
+import random
+import subprocess
+import sys
+import time
+from pathlib import Path
+
+import pytest
+
+import evoring
+
+
+def shell(command):
+    subprocess.run(command, shell=True, check=True)
+
+
+@pytest.fixture(autouse=True)
+def data(in_own_folder):
+    shell("mkdir data; echo 1 > data/a.txt; echo 2 > data/b.txt; echo 'GAIN = 1' > late.py")
+    shell("touch -d yesterday data/* data late.py")
+
+
+def search(commands, use=lambda: None, **options):
+    """The commands are run after that call, as if by another program."""
+
+    def loss(x):
+        value = sum(float(path.read_text()) for path in Path("data").rglob("*.txt"))
+        use()
+        with Path("calls").open("a") as calls:
+            calls.write("x")
+            command = commands.get(calls.tell())
+        if command:
+            shell(command)
+        time.sleep(0.005)  # a tick of the clock of files
+        return value + x + random.random() / 100
+
+    options = {"evaluations": 30, "workers": 1, "noisy": True, "dir": "search"} | options
+    return evoring.minimize(loss, evoring.Float(0, 1), **options)
+
+
+@pytest.mark.parametrize(
+    "commands",
+    [
+        {10: "rm data/b.txt"},
+        {10: "mv data/b.txt .", 15: "mv b.txt data"},
+        {10: "echo 3 > data/c.txt"},
+        {10: "mkdir data/d; echo 3 > data/d/c.txt; touch -d yesterday data/d/c.txt"},
+    ],
+)
+def test_the_call_names_the_file(commands):
+    with pytest.raises(evoring.EvoringError, match=r"[bc]\.txt changed during the search"):
+        search(commands)
+
+
+def test_a_file_that_it_does_not_read_or_has_written_is_no_change():
+    def use():
+        Path("data", f"{os.urandom(8).hex()}.txt").write_text("0")
+
+    assert search({10: "touch data/notes.md"}, use).evaluations == 30
+
+
+def test_the_scores_of_two_versions_are_neither_loaded_nor_kept(capfd):
+    commands = {28: "echo 2.0 > data/b.txt"}
+    with pytest.raises(evoring.EvoringError, match="changed during the search"):
+        search(commands)
+    shell("echo 2 > data/b.txt")
+    with pytest.raises(evoring.EvoringError, match=r"of two functions\. `start_from` evaluates its best again"):
+        evoring.load("search")
+    search(commands, dir="next", start_from="search")
+    assert "of two functions. Evaluating its best 7 again" in capfd.readouterr().err
+
+
+def test_a_comment_in_a_module_that_it_imports_is_no_change(monkeypatch, tmp_path):
+    def use():
+        return __import__("late").GAIN
+
+    monkeypatch.syspath_prepend(tmp_path)
+    monkeypatch.setattr(sys, "dont_write_bytecode", True)
+    commands = {10: "until grep -q late.py search/function.json; do sleep 0.01; done; echo '# A comment' >> late.py"}
+    assert search(commands, use).evaluations == 30
+    assert search(commands, use, evaluations=32).evaluations == 32
+    shell("echo 'GAIN = 2' > late.py")
+    with pytest.raises(evoring.EvoringError, match=r"late\.py changed"):
+        search(commands, use)
