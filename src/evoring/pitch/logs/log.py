@@ -136,7 +136,7 @@ def _numbers(
         )
         remarks.changes.add(shifts.CHANGED)
         table, found = table.head(row), read_numbers(readings.head(row))
-    columns, rejected, notes, marked, doubted = found
+    columns, rejected, notes, marked, doubted, worded = found
     remarks.notes += notes
     if target in rejected or is_only_a_mark(columns[target]):
         raise InvalidInput(f"its column {target!r} {rejected.get(target) or _void(columns[target])}")
@@ -145,7 +145,9 @@ def _numbers(
         remarks.column_changes[name.casefold()] = "marks for no data are missing values"
     for name, mark in doubted.items():
         doubt = f"{name!r} leaps to {mark} and back, which is taken as a value; if it means no data, empty those cells"
-        remarks.caveats[name.casefold()] = "; ".join(filter(None, [remarks.caveats.get(name.casefold()), doubt]))
+        remarks.add_caveat(name, doubt)
+    for name, words in worded.items():
+        remarks.add_caveat(name, f"{name!r} holds {words}, which is taken to mean no data")
     for name in table.twins.keys() & columns.keys():
         del columns[name]
         rejected[name] = table.twins[name]

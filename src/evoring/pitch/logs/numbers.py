@@ -22,6 +22,7 @@ class Numbers(NamedTuple):
     notes: list[str]
     marked: dict[str, str]  # what stood for no data in a column
     doubted: dict[str, str]  # what may have, and was kept
+    worded: dict[str, str]  # how many of a column's values are missing, as words stand for them
 
 
 def read_numbers(cells: pl.DataFrame) -> Numbers:
@@ -31,7 +32,7 @@ def read_numbers(cells: pl.DataFrame) -> Numbers:
         mark = _decimal_mark(cells)
         values = cells.select(_respelled(column, mark) for column in cells).cast(pl.Float32, strict=False)
         leftovers = _leftovers(cells, values)
-    found = Numbers({}, {}, [], {}, {})
+    found = Numbers({}, {}, [], {}, {}, {})
     for column in values:
         name, unread = column.name, leftovers.get(column.name, pl.Series())
         if not column.count() and not cells[name].count():
@@ -46,6 +47,9 @@ def read_numbers(cells: pl.DataFrame) -> Numbers:
             found.columns[name] = numbers
             if len(unread):
                 found.notes.append(f"{name}: {len(unread)} not numbers, such as {unread[0][:40]!r}; taken as missing")
+            if cells[name].count() - column.count() > max(1, len(cells) // 100):
+                words = cells[name].filter(column.is_null()).drop_nulls()
+                found.worded[name] = f"text, such as {words[0][:40]!r}, in {len(words):,} of {len(cells):,} rows"
     return found
 
 

@@ -16,3 +16,6 @@ class Remarks:
     def assume(self, text: str) -> None:
         self.notes.append(text)
         self.assumptions.append(text)
+
+    def add_caveat(self, column: str, text: str) -> None:
+        self.caveats[column.casefold()] = "; ".join(filter(None, [self.caveats.get(column.casefold()), text]))

@@ -18,8 +18,10 @@ from evoring.pitch.logs.numbers import exact_numbers
 DIAL_S = 12 * 3600
 _SECONDS = r"(?<seconds>[0-5]\d(?:[.,]\d+)?)"
 TIME_OF_DAY = r"^(?<date>.*?)(?<hours>\d{1,2}):(?<minutes>\d\d):(?<seconds>\d\d(?:[.,]\d+)?)"
+# Its last number is no hour: 2024:03:05 as in EXIF, 2024:065 or 065 as in IRIG, 05/Mar/2024, or 05/03/24.
+_DATE_AND_COLON = r"\d{4}:\d\d:\d\d[: T]|.*\d{3}:|\W?\w+[-/.]\w+[-/.]\d\d:"
 _LAYOUTS = {  # and after how many seconds each wraps round
-    r"^(?<date>\d{3}):(?<hours>\d\d):(?<minutes>\d\d):(?<seconds>\d\d(?:[.,]\d+)?)$": DIAL_S,  # IRIG: the day first
+    rf"^(?<date>{_DATE_AND_COLON})(?<hours>\d\d?):(?<minutes>\d\d):(?<seconds>\d\d(?:[.,]\d+)?)(?:\D|$)": DIAL_S,
     TIME_OF_DAY: DIAL_S,
     rf"^(?<date>.+[ T_]|)(?<hours>\d\d?)(?:\.|h ?)(?<minutes>[0-5]\d)(?:\.|m ?){_SECONDS}\D*$": DIAL_S,  # 9.05.30
     rf"^(?<date>.{{6,}}[ T_])(?<hours>\d\d)[-_]?(?<minutes>[0-5]\d)[-_]?{_SECONDS}(?:Z|[-+][\d:]+)?$": DIAL_S,
