@@ -58,12 +58,12 @@ def server(given: Task, threads: int) -> Iterator[Server]:
             if (pid := _fork()) == 0:
                 with _never_returning():
                     ours.close()
-                    _prepare(given, inheritance, threads)
+                    _prepare(given, inheritance, threads, [listener.fileno(), theirs.fileno()])
                     _Server(listener, theirs, inheritance, Doubts(given.scratch)).serve()
                     shutil.rmtree(given.scratch)
         try:
             has_threads = len(os.listdir("/proc/self/task")) > 1  # OpenBLAS's have ended at the fork
-            yield Server(pid, {FORK_SERVER: path}, ours.fileno(), not (has_threads or inheritance.connections))
+            yield Server(pid, {FORK_SERVER: path}, ours.fileno(), not (has_threads or inheritance.has_connections))
         finally:
             with suppress(ChildProcessError):
                 if os.waitpid(pid, os.WNOHANG)[0] == 0:
@@ -89,7 +89,7 @@ def _never_returning() -> Iterator[None]:
         os._exit(0)
 
 
-def _prepare(given: Task, inheritance: Inheritance, threads: int) -> None:
+def _prepare(given: Task, inheritance: Inheritance, threads: int, own: list[int]) -> None:
     gc.disable()  # the caller's garbage is its own to finalize
     os.setsid()  # Ctrl-C is for the caller
     signal.set_wakeup_fd(-1)
@@ -98,7 +98,7 @@ def _prepare(given: Task, inheritance: Inheritance, threads: int) -> None:
     generators = randomness.generators()
     gc.freeze()  # and a collection would copy every page
     gc.enable()
-    inheritance.part_from_caller(threads)
+    inheritance.part_from_caller(threads, own)
     os.environ.update(dict.fromkeys(ONE_THREAD, str(threads)))
     for module in ("evoring.host.evaluator.worker", "evoring.optimize.calling", "numpy.random"):
         importlib.import_module(module)

@@ -12,6 +12,7 @@ import socket
 import stat
 import sys
 from collections import Counter
+from collections.abc import Collection
 from contextlib import suppress
 from typing import Any
 
@@ -29,7 +30,7 @@ def instances(*kinds: type) -> list[Any]:
 
 
 class Inheritance:
-    """Made in the caller, just before it forks."""
+    """Made in the caller, just before it forks. Its other threads may close and open descriptors until then."""
 
     def __init__(self) -> None:
         self._libraries = ThreadpoolController()
@@ -41,7 +42,7 @@ class Inheritance:
         buffered = instances(io.TextIOWrapper, io.BufferedWriter, io.BufferedRandom)
         self._writers = [each for each in buffered if _written_descriptor(each) in {1, 2, *self._files}]
         self.flush()  # or every fork would write it again
-        self.connections = _connections()
+        self.has_connections = bool(_connections())
 
     def flush(self) -> None:
         """A fork is killed when it is no longer needed, so it flushes after each evaluation."""
@@ -49,12 +50,13 @@ class Inheritance:
             with suppress(OSError, ValueError):
                 writer.flush()
 
-    def part_from_caller(self, threads: int) -> None:
-        """In the first fork, from which the others are made."""
+    def part_from_caller(self, threads: int, own: Collection[int]) -> None:
+        """In the first fork, from which the others are made. It keeps its `own` connections."""
+        self._files, connections = _regular_files(), [each for each in _connections() if each not in own]
         dead, other_end = socket.socketpair()
         other_end.close()
         with dead, open(os.devnull) as nothing:
-            for descriptor in self.connections:  # clients that can reconnect do so; others fail, and that is noticed
+            for descriptor in connections:  # clients that can reconnect do so; others fail, and that is noticed
                 os.dup2(dead.fileno(), descriptor, inheritable=False)
             os.dup2(nothing.fileno(), 0)
         self.reopen_files()
