@@ -1,11 +1,13 @@
 """The worker process: a loop that takes jobs from the queue, and never waits for the peer while there are any."""
 
 import gc
+import math
 import os
 import signal
 import sys
 import threading
 import time
+from collections.abc import Sequence
 from functools import partial
 from typing import NoReturn, TypeVar
 
@@ -24,6 +26,7 @@ from evoring.host.evaluator.protocol import (
     RUNNING_JOB,
     URGENT,
 )
+from evoring.host.evaluator.scratch import Scratch
 from evoring.host.evaluator.spool import Spooler
 from evoring.host.evaluator.trial import Interrupted, Trials, note_signal
 from evoring.model.candidate import Infeasible, Origin, Problem, Pruned
@@ -72,6 +75,7 @@ class Worker:
         self._blame = Blame()
         self._has_started, inputs.on_output = False, self._tell_output
         self._trials = Trials(settings, channel.words, inputs)
+        self._scratch = Scratch(self._trials.show_life)
         start = self._answer_until(protocol.Start)
         self._has_started = True
         self._taker, self._spool, self._workers = Taker(channel, start), Spooler(start.stem), start.workers
@@ -162,7 +166,7 @@ class Worker:
             inputs: Fingerprints = ()
             try:
                 origin = Origin(peer, self._inputs.begin(is_repeat=tries > 1), self._inputs.code)
-                record = problem.evaluate(self._problem, id, structure, parents, origin, self._sign, bar)
+                record = self._score(id, structure, parents, origin, bar)
                 inputs = self._inputs.fingerprints()
                 if trials.current or trials.was_signalled:
                     trials.finish(keep=inputs == self._passed_inputs)
@@ -200,6 +204,10 @@ class Worker:
             channel.ring()
         return reply.seconds
 
+    def _score(self, id: bytes, structure: bytes, parents: Sequence[Parent], origin: Origin, bar: float) -> Record:
+        evaluate = partial(problem.evaluate, self._problem, id, structure, parents, origin, self._sign, bar)
+        return self._scratch.undisturbed(evaluate, self._trials.begin_anew)
+
     def _await_verdict(self, result: protocol.Scored) -> Record | None:
         if result.inputs == self._passed_inputs:  # a later entry for the same job replaces this one
             start = protocol.append_frame(frame := bytearray(), result)
@@ -226,7 +234,7 @@ class Worker:
             origin = Origin(
                 body.origin.peer if body.origin else 0, self._inputs.begin(is_repeat=True), self._inputs.code
             )
-            found = problem.evaluate(self._problem, claimed.id, body.structure, [*map(Parent, parents)], origin)
+            found = self._score(claimed.id, body.structure, [*map(Parent, parents)], origin, -math.inf)
             inputs = self._inputs.fingerprints()
             self._trials.finish(keep=False)
             agrees = problem.reproduces(self._problem, claimed, found, self._tolerance, scale)
@@ -255,10 +263,24 @@ def _leave_signals_to_the_peer() -> None:
     """Slurm and systemd signal every process of a job, which must not count as a failed evaluation.
 
     Unlike SIG_IGN, a handler does not pass to programs that user code starts, and forks get the default back.
+    Until they have it the signals are blocked, or a fork that is terminated at once would live on.
     """
-    for number in (signal.SIGTERM, signal.SIGINT):
-        default = signal.signal(number, note_signal)
-        os.register_at_fork(after_in_child=partial(signal.signal, number, default))
+    defaults = {number: signal.signal(number, note_signal) for number in (signal.SIGTERM, signal.SIGINT)}
+    thread = threading.local()
+
+    def block() -> None:
+        thread.mask = signal.pthread_sigmask(signal.SIG_BLOCK, defaults)
+
+    def unblock() -> None:
+        signal.pthread_sigmask(signal.SIG_SETMASK, thread.mask)
+
+    def restore() -> None:
+        for number, default in defaults.items():
+            if signal.getsignal(number) is note_signal:
+                signal.signal(number, default)
+        unblock()
+
+    os.register_at_fork(before=block, after_in_parent=unblock, after_in_child=restore)
 
 
 def _load_and_work(channel: Channel) -> None:
