@@ -186,7 +186,7 @@ class Recorder:
 
     def _note_use(self, event: str, arguments: tuple[Any, ...], path: str, writes: bool) -> None:
         path = importlib.util.source_from_cache(path) if path.endswith(".pyc") and not writes else path
-        if len(self._listed) < MOST_FILES:
+        if writes or len(self._listed) < MOST_FILES:  # or a listed file that it writes would pass for data
             self._note(path, writes, not os.path.isabs(arguments[0]) and os.getcwd() == self._home)
             if opens_for_update(event, arguments) and len(self._hinted) < MOST_FILES:
                 self._hint(event, path)
