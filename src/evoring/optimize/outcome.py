@@ -19,6 +19,7 @@ from evoring.model.export import Reevaluated
 from evoring.model.files import write_private
 from evoring.optimize.encoding import Encoding, space_of
 from evoring.optimize.inputs import MIXED, Read, Seen, gathered
+from evoring.optimize.ranks import completed
 from evoring.peer.storage import meta
 from evoring.peer.termination import progress
 from evoring.results.collect import from_disks, untouched
@@ -153,7 +154,7 @@ def load(dir: str | os.PathLike[str]) -> SearchResult:
 def result_in(dir: str | os.PathLike[str], encoding: Encoding | None) -> SearchResult:
     """With its structures as the function gets them."""
     folder = RingFolder(Path(dir))
-    raw = stored(folder, with_held=True)
+    raw = stored(folder, whole=True)
 
     def typed(each: Scored) -> Scored:
         return msgspec.structs.replace(each, structure=encoding.value(each.structure)) if encoding else each
@@ -172,13 +173,14 @@ def result_in(dir: str | os.PathLike[str], encoding: Encoding | None) -> SearchR
     return SearchResult(best, raw.evaluations, raw.failures, raw.dir, top, leaders, structures, encoding)
 
 
-def stored(folder: RingFolder, with_held: bool = False) -> SearchResult:
-    """As the ring has it, or also with the records that it has yet to confirm."""
+def stored(folder: RingFolder, whole: bool = False) -> SearchResult:
+    """As the ring has it. The `whole` also has the records that it has yet to confirm, and those it had no room for."""
     run, dir = folder.load_run(), folder.path
     if folder.any_running():
         raise Conflict(f"the search in {dir} is running; `evoring top --dir {dir}` asks its peers")
     disks = folder.all_data()
-    ranked, notes, *_ = with_held_records(from_disks(run, disks, top=1), run, disks if with_held else [])
+    collected = from_disks(run, disks, top=1)
+    ranked, notes, *_ = with_held_records(completed(collected, run, folder), run, disks) if whole else collected
     for note in notes:
         warnings.warn(note, stacklevel=2)
     if not ranked:
