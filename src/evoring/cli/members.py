@@ -115,6 +115,12 @@ def _account(recovery: Recovery) -> str:
         )
     if not given_up:
         return f"The ring works, with {len(recovery.members)} members. Nobody is given up; `retire` takes single peers."
+    if not recovery.members:
+        return (
+            f"No member is in reach. This would give up {words.named(given_up)}, and go on with the folders of the "
+            "peers that wait to be let in. What those lack is lost, and cannot be counted.\n"
+            "Nothing has changed. If the members are gone for good, repeat this with --confirm."
+        )
     counts = f"{len(given_up)} of {len(given_up) + len(recovery.members)} members"
     entries = f"about {lost.acknowledged:,} acknowledged entries"
     if lost.uncounted:
@@ -138,7 +144,7 @@ def _account(recovery: Recovery) -> str:
     lines.append(
         "Not counted: what they found or archived in their last seconds, or while cut off, and islands that have no "
         "copy here. Some leaders may yet come back from their finders' islands. A member that returns after all joins "
-        "as a new one, and brings what it has."
+        "as a new one, and brings what it has, as does a former member."
     )
     if not recovery.confirmed:
         lines.append("Nothing has changed. If they are gone for good, repeat this with --confirm.")

@@ -81,6 +81,10 @@ async def _caught(request: Awaitable[T]) -> T | EvoringError:
         return error
 
 
+def _is_a_member(node: Node) -> bool:
+    return not node.ctx.is_applicant and node.ctx.me in node.ctx.config.by_id
+
+
 class PeerApi:
     def __init__(self, peer: Peer) -> None:
         self.reads = asyncio.Semaphore(1)
@@ -138,9 +142,24 @@ class PeerApi:
 
     async def recover(self, confirmed: bool = False, revision: int | None = None) -> views.Recovery:
         """Changes nothing unless it is `confirmed`."""
-        if self.member.ctx.me not in self.node.ctx.config.by_id:
-            raise Unsure(f"this peer has been removed, and waits to be let in again. {status.LET_IN}")
-        return await self._command(Command(revision), Operator.recover, confirmed)
+        command = Command(revision)
+        if (node := self.node).ctx.config.is_started and not _is_a_member(node):
+            await self._require_no_member()
+            if not confirmed:
+                absent = list(node.ctx.config.everyone)
+                return views.Recovery(absent, [], confirmed, views.Lost(uncounted=absent))
+            command.check(node.ctx.config)
+            node.joining.stand_in()
+            ends = now() + FOUNDING_S
+            while not _is_a_member(self._peer.node):  # it goes on as another node
+                if now() > ends:
+                    raise Unsure("this peer is taking over an absent member's id; try again")
+                await asyncio.sleep(0.02)
+        return await self._command(command, Operator.recover, confirmed)
+
+    @_in_the_node
+    async def _require_no_member(self) -> None:
+        await self.node.joining.require_no_member()
 
     async def set_stop_rules(
         self, rules: StopRules, confirmed: bool = False, revision: int | None = None, id: int | None = None

@@ -154,7 +154,8 @@ class Lifecycle:
         ctx.members.mine = replace(ctx.members.mine, granted=granted)
         for part in (node.register, node.snapshots):
             await until_readable(part.load)
-        if witness.shows_a_rollback(node.snapshots.of(ctx.me), ctx.me, await ctx.store.last_note()):
+        is_rolled_back = witness.shows_a_rollback(node.snapshots.of(ctx.me), ctx.me, await ctx.store.last_note())
+        if is_rolled_back or (admitted and admitted.stands_in):
             node.register.distrust_the_disk()
         if admitted:
             node.register.merge(admitted.run_state, admitted.config)

@@ -24,8 +24,8 @@ OTHER_RING_SHOWN_S = 120.0
 FORK_SHOWN_S = 3600.0
 RESTART = "Start their ids on any machine, with `evoring launch --ids`."
 LET_IN = (
-    "That needs a majority. If most members are gone for good, run `evoring recover` at one that is left. If none is, "
-    "launch the peers again, former members on new folders, and run `evoring start --anew`."
+    "That needs a majority. If most members are gone for good, run `evoring recover` at one that is left, "
+    "or here if none is."
 )
 
 

@@ -40,8 +40,8 @@ def test_a_retired_peer_that_is_being_checked_is_waited_for_and_advises_no_recov
     assert not [each for each in run.history.all(Call) if each.operation == "recover"]
 
 
-def test_an_applicant_of_a_finished_ring_that_is_gone_is_started_anew_as_its_refusal_advises():
+def test_an_applicant_of_a_finished_ring_that_is_gone_is_recovered_as_its_refusal_advises():
     faults = Stop(at_s=1), Leave(at_s=10, victims=(1, 2)), Join(at_s=11, victims=(3,)), Leave(at_s=20, victims=(0,))
     run = watch(calm(3, SMALL, spare=1, duration_s=25, faults=faults))
     assert any(each.status == 503 for each in run.history.all(Call) if each.operation == "status" and each.peer == 3)
-    assert "anew" in [each.name for each in run.history.all(Mark)]
+    assert events(run, "recovered") and "anew" not in [each.name for each in run.history.all(Mark)]

@@ -2,11 +2,13 @@
 
 It asks at its join addresses. A member answers with the config and the applicant's id: a new one, or the one that its
 machine and folder had before a wipe, unless that was last started on another machine, or runs in another folder. Where
-nobody knows of a ring, the applicants can found one (`founding`).
+nobody knows of a ring, the applicants can found one (`founding`). Where no member is left to let them in, an operator's
+`recover` has one of them *stand in*: it starts an absent member's id, as any machine may, and its disk counts as lost.
 
 An applicant passes on the rows of the members that answer it, since it may be the only join address that they share.
 """
 
+import asyncio
 import hashlib
 from collections import deque
 from collections.abc import Sequence
@@ -14,9 +16,10 @@ from dataclasses import dataclass
 
 from msgspec.structs import replace
 
+from evoring.model.errors import Unsure
 from evoring.peer.archive.rescue import Rescue
 from evoring.peer.change.coordinator import Coordinator
-from evoring.peer.change.founding import ASK_S, Applicant, AskFounder, Election, Founding, KeepTicket
+from evoring.peer.change.founding import ASK_S, UNCHECKED, Applicant, AskFounder, Election, Founding, KeepTicket
 from evoring.peer.change.next_config import Application
 from evoring.peer.context import Context
 from evoring.peer.membership.config import Config
@@ -71,6 +74,7 @@ class Admitted:
     config: Config
     rows: Sequence[MemberState] = ()
     is_new: bool = False  # it was granted to this very process
+    stands_in: bool = False
 
 
 def id_of(applicant: Applicant, config: Config) -> int | None:
@@ -106,6 +110,7 @@ class Joining:
         self._heard: deque[MemberState] = deque(maxlen=ROWS_PASSED_ON)
         self._asking: set[str] = set()
         self._taken: set[int] = set()  # ids of this process's seats, with which other processes run
+        self._stands_in_for: int | None = None
         self._informants: list[str] = []  # the last member to answer, or the last to show a later config
         self._wake = AutoResetEvent()
         self.founding = Founding(ctx, self._me, seeds, self._wake, self._announce)
@@ -119,8 +124,7 @@ class Joining:
         me = self._me = replace(self._me, has_islands=has_islands, granted=ctx.members.mine.granted)
         self.founding.view = Election(me, me)
         while (id := await self._free_id()) is None:
-            rows = self._rows or ctx.members.table()  # the join addresses may all leave before it is let in
-            known = [*self._seeds, *(row.address for row in rows if row.peer != ctx.me)]
+            known = self._addresses()
             asked = ctx.rng.sample(known, min(len(known), 1 if ctx.config.is_started else SEEDS_AT_ONCE))
             caller = [ctx.rpc.last_caller] if ctx.rpc.last_caller else []  # the join addresses may all have moved
             informants, self._informants = self._informants, []  # most of the other addresses may be dead
@@ -131,11 +135,43 @@ class Joining:
             round_s = ASK_S if ctx.config.is_started else FIRST_ROUND_S + (now() - began) / 4
             await self._wake.wait(min(self.founding.round_s, round_s + ctx.health.slack_s))
         self._is_applying, granted = False, ctx.config.by_id[id].nonce
-        return Admitted(id, granted, self._register.run_state, ctx.config, self._rows, is_new=granted == me.nonce)
+        is_new, stands_in = granted == me.nonce, id == self._stands_in_for
+        return Admitted(id, granted, self._register.run_state, ctx.config, self._rows, is_new, stands_in)
 
     @property
     def id(self) -> int | None:
-        return id_of(self._seated(), self._ctx.config)
+        if (id := id_of(self._seated(), config := self._ctx.config)) is not None:
+            return id
+        return self._stands_in_for if self._stands_in_for in config.by_id else None
+
+    async def require_no_member(self) -> None:
+        """Raises Unsure if one answers. The others may know a later config, with other members."""
+        ctx, asked = self._ctx, {self._me.address}
+        if not ctx.has_passed.is_set():
+            raise Unsure(UNCHECKED)
+        request, rows = Apply(Election(self._me, self._me), None, []), []
+        while addresses := sorted({*self._addresses(), *(row.address for row in self._heard)} - asked):
+            asked.update(addresses)
+            for answer in await asyncio.gather(*(ctx.rpc.call(ANYONE, request, ASK_S, 3, each) for each in addresses)):
+                if answer and answer.welcome and answer.welcome.config.ring == ctx.config.ring:
+                    self._on_welcome(answer.welcome)
+                    rows += [answer.mine] if answer.mine else []
+        for row in [row for row in rows if row.peer in ctx.config.by_id]:
+            raise Unsure(
+                f"this peer is no member, but peer {row.peer} at {row.address} is; run `evoring recover` there"
+            )
+
+    def stand_in(self) -> None:
+        """By chance, so that two which are asked at once seldom take the same id."""
+        config, unretired = self._ctx.config, self._register.unretired
+        if self._stands_in_for is None or self._stands_in_for not in config.by_id:
+            self._stands_in_for = self._ctx.rng.choice(list(unretired & config.staying or unretired))
+        self._wake.set()
+
+    def _addresses(self) -> list[str]:
+        """The join addresses may all leave before this process is let in."""
+        rows = self._rows or self._ctx.members.table()
+        return [*self._seeds, *(row.address for row in rows if row.peer != self._ctx.me)]
 
     async def _free_id(self) -> int | None:
         while (id := self.id) is not None and id not in self._taken and await self._runs_elsewhere(id):

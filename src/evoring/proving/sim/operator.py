@@ -16,7 +16,6 @@ from evoring.proving import faults, history
 from evoring.proving.check.epochs import Ids
 from evoring.proving.clients import Clients, is_undecided
 from evoring.proving.schedule import Peers
-from evoring.proving.sim.disk import Medium
 from evoring.proving.sim.machine import Machine
 from evoring.proving.sim.stage import Stage
 
@@ -97,8 +96,8 @@ class Operator:
             at = self._awake() if "one that is left" in advice else [peer]
             answer = await self.clients.insist(cast(history.Operation, command), argument, REMEDY_S, at)
         elif await self._all_are_applicants():
-            if command == "without --join" or "on new folders" in advice:
-                await self._launch_again(on_new_folders="on new folders" in advice)
+            if command == "without --join":
+                await self._launch_again()
             if command == "start --anew":
                 self._mark("anew")
                 self._ticket = ""
@@ -109,13 +108,11 @@ class Operator:
         if isinstance(answer, Exception):
             await self._follow(str(answer), ids, peer, command, *tried)
 
-    async def _launch_again(self, on_new_folders: bool) -> None:
+    async def _launch_again(self) -> None:
         machines = [self._machines[peer] for peer in self._awake()]
         for machine in machines:
             machine.take_down("kill")
-            if on_new_folders:
-                machine.medium = Medium()
-            machine.launch([machines[0].address], "empty" if on_new_folders else "intact")
+            machine.launch([machines[0].address], "intact")
         self._mark("calm")
         await asyncio.sleep(LOOK_EVERY_S)
 

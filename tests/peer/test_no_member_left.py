@@ -1,0 +1,48 @@
+"""`recover` goes on from the folders of former members, when every member is gone."""
+
+import asyncio
+
+import pytest
+
+from evoring.model.errors import Unsure
+from evoring.proving.faults import Drain, Join, Leave, Recover
+from tests.peer.test_founding import play
+from tests.peer.watched import calm, events
+
+FORMER, MEMBERS = (0, 1, 2), (3, 4, 5)
+
+
+def after_a_change_of_all_members(*faults):
+    replaced = Join(at_s=1, victims=MEMBERS), Drain(at_s=12, victims=FORMER)
+    return calm(3, spare=3, warm_up=5, duration_s=95, faults=(*replaced, *faults))
+
+
+@pytest.mark.parametrize("at", FORMER)
+def test_former_members_go_on_with_their_entries(at):
+    async def script(_, machines):
+        await asyncio.sleep(14)
+        best = await machines[0].request("best", None)
+        await asyncio.sleep(31)
+        planned = await machines[at].request("recover", False)
+        assert (planned.given_up, planned.members, planned.confirmed) == (list(MEMBERS), [], False)
+        await asyncio.sleep(3)
+        assert machines[at].processes[0].peer.node.ctx.me == at
+        await asyncio.sleep(40)
+        assert (await machines[0].request("best", None)).fitness >= best.fitness
+        await machines[0].request("get", best.id)
+        return [machines[place].processes[0].peer.node.ctx.config for place in FORMER]
+
+    gone = Leave(at_s=30, victims=MEMBERS), Join(at_s=32, victims=FORMER, disk="intact")
+    run, configs = play(after_a_change_of_all_members(*gone, Recover(at_s=50, victims=(at,))), script)
+    assert all(len(each.voters) == len(each.members) == 3 for each in configs)
+    assert len(events(run, "recovered")) == 1
+
+
+def test_no_id_is_taken_while_a_member_answers():
+    async def script(_, machines):
+        await asyncio.sleep(45)
+        with pytest.raises(Unsure, match=r"but peer [345] .* run `evoring recover` there"):
+            await machines[0].request("recover", True)
+
+    gone = Leave(at_s=30, victims=(3, 4)), Join(at_s=32, victims=FORMER, disk="intact")
+    play(after_a_change_of_all_members(*gone), script)
