@@ -102,7 +102,10 @@ class Lifetime:
             history = HistoryLog(folder.path / HISTORY, HISTORY_COPIES * self._run.history.disk_mb * 1e6)
             held.callback(history.close)
             # The ring gives one id to each seat, so no two live peers may share one.
-            seat = repr((socket.gethostname(), network.host, self._setup.endpoint.advertised.host, folder.real_path))
+            host = self._setup.endpoint.advertised.host
+            seat, unnamed = (
+                repr((socket.gethostname(), each, host, folder.real_path)) for each in (network.host, host)
+            )
             http = Address(*self._setup.http.getsockname()[:2])
             is_on_own_host = http.is_wildcard or http.host == parse_address(network.address).host
             served_at = f":{http.port}" if is_on_own_host else str(http)
@@ -114,6 +117,7 @@ class Lifetime:
                 history=history,
                 http=served_at,
                 in_flight=pool.in_flight,
+                earlier_seat=unnamed if unnamed != seat else "",
             )
             ports = _with_evaluators(self._adapt(ports), check, pool, culprits)
             gc.freeze()  # before there is a node, since what is frozen is never collected

@@ -177,7 +177,8 @@ class Lifecycle:
     async def _load(self) -> None:
         node, ctx = self._node, self._ctx
         if member := ctx.config.by_id.get(ctx.me):
-            ctx.members.mine = replace(ctx.members.mine, granted=member.nonce)
+            seat = node.joining.seat_for_the_row(member)
+            ctx.members.mine = replace(ctx.members.mine, granted=member.nonce, seat=seat)
         await until_readable(lambda: node.detector.load(self._is_newcomer))
         for part in (node.archive, node.index, node.progress, node.claims, node.recent, node.failures):
             await until_readable(part.load)

@@ -102,7 +102,7 @@ class Node:
         self.recent = RecentResults(ctx, self.state, self.replicator)
         self._wire_the_search(scatter, ports.evaluator)
         self.losses = LossCounter(ctx, self.archive, self.index, self.leader_poll, scatter, self._tally_of)
-        self._wire_the_changes(seeds, ports.seat)
+        self._wire_the_changes(seeds, ports)
         self.history = HistoryCopies(ctx, lambda: self.state.evaluations)
         self._wire_the_reports(scatter)
 
@@ -180,10 +180,10 @@ class Node:
             self.reconfigurer,
         )
 
-    def _wire_the_changes(self, seeds: Sequence[str], seat: str) -> None:
+    def _wire_the_changes(self, seeds: Sequence[str], ports: Ports) -> None:
         ctx, register, reconfigurer = self.ctx, self.register, self.reconfigurer
         coordinator = self.coordinator = Coordinator(ctx, register, reconfigurer, self.progress.accounts)
-        self.joining = Joining(ctx, register, coordinator, self.repair.rescue, seeds, seat)
+        self.joining = Joining(ctx, register, coordinator, self.repair.rescue, seeds, ports.seat, ports.earlier_seat)
         self.wishes = Wishes(ctx, register, self.gossip, coordinator, self.repair, self._hand_over)
         self.standing_order = StandingOrder(ctx, register, self.gossip, self.detector, coordinator)
         parts = self.detector, self.losses, self.room, self.termination.rule_met, self.token.exchange

@@ -22,7 +22,7 @@ from evoring.peer.change.coordinator import Coordinator
 from evoring.peer.change.founding import ASK_S, UNCHECKED, Applicant, AskFounder, Election, Founding, KeepTicket
 from evoring.peer.change.next_config import Application
 from evoring.peer.context import Context
-from evoring.peer.membership.config import Config
+from evoring.peer.membership.config import Config, Member
 from evoring.peer.membership.failure_detector import PING_S, WhereAmI
 from evoring.peer.membership.members import MemberState
 from evoring.peer.ports import PeerStopped
@@ -96,13 +96,15 @@ class Joining:
         rescue: Rescue,
         seeds: Sequence[str],
         seat: str,
+        earlier_seat: str,
     ) -> None:
         self._ctx = ctx
         self._register = register
         self._coordinator = coordinator
         self._rescue = rescue
         address, host = ctx.members.mine.address, ctx.members.mine.host
-        seat_hash = int.from_bytes(hashlib.blake2b((seat or address).encode(), digest_size=7).digest())
+        seat_hash = _hashed(seat or address)
+        self._earlier_seats = _seats_from(_hashed(earlier_seat)) if earlier_seat else range(0)
         self._seeds = [seed for seed in seeds if seed != address]
         self._me = Applicant(True, ctx.session, address, host, None if ctx.me == ANYONE else ctx.me, seat_hash)
         self._is_applying = False
@@ -190,13 +192,22 @@ class Joining:
     def _seated(self) -> Applicant:
         """At the seat of the latest member that was last on this machine, or else at a free one."""
         me, by_seat = self._me, self._ctx.config.by_seat
-        rows = self._rows or self._ctx.members.table()
-        moved = {row.peer for row in rows if row.host not in ("", me.host)}  # one that was never heard from has none
-        seats = range(me.seat, me.seat + SEATS)
-        own = {by_seat[seat].id: seat for seat in seats if seat in by_seat}
-        if ids := own.keys() - moved - self._taken:
+        rows = {row.peer: row for row in self._rows or self._ctx.members.table()}
+        own = {each.id: seat for seat, each in by_seat.items() if self._was_here(each, rows.get(each.id))}
+        if ids := own.keys() - self._taken:
             return replace(me, seat=own[max(ids)])
-        return replace(me, seat=next((seat for seat in seats if seat not in by_seat), me.seat))
+        return replace(me, seat=next((seat for seat in _seats_from(me.seat) if seat not in by_seat), me.seat))
+
+    def _was_here(self, member: Member, row: MemberState | None) -> bool:
+        me, host = self._me, row.host if row else ""  # one that was never heard from has none
+        if member.seat in self._earlier_seats:  # the machine was then named by its address
+            return host in ("", me.host, me.address.rpartition(":")[0].strip("[]"))
+        has_moved_in = row is not None and row.seat != 0 and row.seat == self.seat_for_the_row(member)
+        return host in ("", me.host) and (member.seat in _seats_from(me.seat) or has_moved_in)
+
+    def seat_for_the_row(self, member: Member) -> int:
+        """The config has the seat at which it joined. If it runs at another, its row says so."""
+        return self._me.seat % (1 << 32) if member.seat and member.seat not in _seats_from(self._me.seat) else 0
 
     def _on_run_state(self) -> None:
         if self._is_applying and self.id is not None:
@@ -263,6 +274,14 @@ class Joining:
             mine=None if ctx.is_applicant else ctx.members.mine,
             lacks_holders=not ctx.is_applicant and len(ctx.members.up & ctx.config.staying) < self._register.copies,
         )
+
+
+def _hashed(seat: str) -> int:
+    return int.from_bytes(hashlib.blake2b(seat.encode(), digest_size=7).digest())
+
+
+def _seats_from(first: int) -> range:
+    return range(first, first + SEATS)
 
 
 def _is_unknown(applicant: Applicant, config: Config) -> bool:

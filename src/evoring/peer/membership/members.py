@@ -48,6 +48,7 @@ class MemberState(msgspec.Struct, array_like=True, frozen=True, gc=False):
     granted: int = 0  # the nonce with which its id was granted; 0 in a row of format 2
     wish: Wish = Wish.NONE
     down_s: float = 0.0  # since it was declared down
+    seat: int = 0  # the low bits of the seat that it runs at, if it joined at another
 
     @classmethod
     def first(cls, member: Member, address: str, host: str) -> "MemberState":
