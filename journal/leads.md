@@ -23,7 +23,7 @@ Three leads did not show in the obvious test, and did with one more condition: c
 | The ONNX recipe uses other windows than `predict` | Read | [Fixed before](bugs/onnx-recipe-uses-other-windows.md) |
 | `status --watch --dir` trusts one disk | Real: it showed | [Fixed now](bugs/watch-trusts-one-disk.md) |
 | With 2 copies, some segments are on one machine | Computed by the placement's code: it showed | [Fixed now](bugs/two-copies-on-one-machine.md) |
-| The finish comes before a retired peer's state is adopted | Simulated: 0 of 340. With the operator's peer made to stop halfway, just after another change: 12 of 12 | [Fixed now](bugs/finish-comes-before-an-adoption.md) |
+| The finish comes before a retired peer's state is adopted | Simulated: 0 of 310 with plain faults. With the operator's peer made to stop halfway, just after another change: 12 of 12 | [Fixed now](bugs/finish-comes-before-an-adoption.md) |
 | A dead peer's closed history files keep one copy for 300 s | Read: now 15 to 90 s | [Fixed before](bugs/machines-replaced-one-at-a-time-lose-the-history.md) |
 | A backup that is copied over a crashed folder meets a newer log | Real: it showed | [Fixed now](bugs/backup-meets-a-newer-log.md) |
 | A fork reads neither the spool nor the spare copy of the best | Read | [Fixed before](bugs/fork-takes-stale-islands-from-a-disk-that-was-full.md) |
