@@ -314,11 +314,10 @@ class Repair:
         return len(lacking)
 
     def _in_order(self, span: Span, lacking: list[Label]) -> list[Label]:
-        lacking.sort(key=lambda each: (each.retention, each), reverse=True)
-        if self._ctx.me in self.targets(span)[1::2]:
-            acknowledged = sum(each.retention > Retention.LEADER for each in lacking)
-            lacking[:acknowledged] = reversed(lacking[:acknowledged])
-        return lacking
+        from_the_end = self._ctx.me in self.targets(span)[1::2]
+        leaders = sorted((each for each in lacking if each.retention == Retention.LEADER), reverse=True)
+        pinned = sorted((each for each in lacking if each.retention > Retention.LEADER), reverse=not from_the_end)
+        return sorted(pinned, key=lambda each: each.retention, reverse=True) + leaders
 
     async def _pull(self, wanted: list[Label], sender: int) -> list[Record] | None:
         """A small reply is a datagram. Until a lost one is given up, no other peer is asked for these."""
