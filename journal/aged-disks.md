@@ -40,3 +40,24 @@ rest. Three copies within 10 s leave no way to send less than the 100 MB that th
 
 In this run and the next, peers "stopped although no rule was met". All were on one machine, which logged the stop 0.1005 s before any machine had asked for it. Its clock was behind, and
 the checker took 0.1 s on trust. It was the drill's fault. Each machine now compares its clock with the first one's in the audit, and the checker allows for a larger difference only if that shows one.
+
+## On one machine, with full cores and a full disk queue
+
+The run on 512 cores could not be repeated. These are slept, with 120 s of faults, on 5 or 6 cores of a machine whose other cores and disk were in use. A monitor noted each second how busy those cores were.
+*Light* disks have the same 4,000 entries each, of a tenth the size, and islands of 25. One run of each.
+
+| Peers | Disks | Warm-up | Commit | Result | Slowest `best`, s | Memory, MB |
+|---|---|---|---|---|---|---|
+| 44 | One real disk | The fill | `4d32dd1` | **P8 and `progress`**, in two runs. Writes hung for over 15 s in both | 10 | 136, 139 |
+| 44 | In memory | The fill | `4d32dd1` | No breach, though the cores were nearly always full | 0.8 | 123 |
+| 44 | One real disk | 120 s, fill included | `084b1d8` | No breach | 0.7 | 104 |
+| 160 | Light, in memory | The fill | `d5347a8` | **P8 and `progress`**. The cores were 99 to 100% busy at each breach that was listed | 8.6 | 82 |
+| 100 | Light, in memory | The fill | `9ae70ad` | **P8**: too few exact ranks for 2 s after the fill, with the cores 99% busy. All were exact 2 s before the cores fell to 71% | 1.7 | 75 |
+| 130 | Light, in memory | 100 s, fill included | `084b1d8` | No breach. While other jobs filled the cores and the first three hubs were killed, 24 reads were refused | 7.4 | 79 |
+
+No run gave a wrong answer, lost an entry or breached `rules`, and no peer swelled, with relays in use. The breaches are ranks that were not called exact, reads that were refused or timed out, and live peers that were declared down.
+They came with the fill of the islands, which evaluates 1,600 times faster than the search, on cores or a disk that it had filled. The checker is not told of either.
+
+**Open: slow disks are given more to write.** A holder that does not answer an offer in 8 s gets a stand-in, which copies the whole segment. If all disks are that slow, the stand-ins are too. In the second run on the real disk, repair sent 3.9 GB, against 1.5
+in memory. Three copies took up to 35 and 37 s, against 3.7. Simulated, with syncs of 14 s on all 10 peers, 30 copies of segments became 63; with 2 s they stayed 30. `tests/known_issues/test_slow_disks.py` shows it.
+A peer could wait longer when its own disk is slow, as it does for writes. That was not tried: it would also delay the stand-in for a disk that has really hung, within P1's 30 s.
