@@ -9,7 +9,7 @@ from evoring.peer.context import Context
 from evoring.peer.quorum.register import Register
 from evoring.peer.quorum.run_state import Best, RunState
 from evoring.peer.rpc.calls import Message, Request
-from evoring.peer.rpc.hubs import Hub, ask_hub
+from evoring.peer.rpc.hubs import SMALL_RING, Hub, ask_hub
 from evoring.peer.waiting import Batcher, now
 
 FORWARD_SPACING_S = 0.004
@@ -56,6 +56,11 @@ class BestReader:
         health = self._ctx.health
         return max(CONFIRM_SPACING_S, health.readers_slack_s / (1 if health.is_crowded else 2), health.loss_s)
 
+    @property
+    def _may_poll(self) -> bool:
+        """In a hub's place. A large ring that waits for a voter after a power cut would be polled for every read."""
+        return not self._ctx.health.is_crowded and (self._register.caught_up or self._ctx.members.size <= SMALL_RING)
+
     def _on_change(self, peer: int) -> None:
         self._members_changed_at = now()
 
@@ -66,7 +71,7 @@ class BestReader:
         rank = (confirmed.score, confirmed.id) if confirmed else None
         request = ReadBest(rank, best if best and (confirmed is None or best > confirmed) else None)
         reading = await ask_hub(self._ctx, Hub.BEST, request, READ_HEDGE_S, timeout_s=4.0)
-        if reading is not None and not reading.caught_up and not self._ctx.health.is_crowded:
+        if reading is not None and not reading.caught_up and self._may_poll:
             reading = await self._on_read(request, self._ctx.me)  # the hub may be behind a bad link
         if reading is None or not reading.caught_up:
             return None
