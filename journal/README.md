@@ -52,6 +52,7 @@ pitch search through crashes and passed every check. `evoring bench` prints its 
 | | [What the fixes cost](cost-of-the-fixes.md) | 0.6 points of goodput, and all are kept |
 | | [Soak and scale](soak-and-scale.md) | What levels off, and 2,000 peers |
 | | [Hours on real machines](long-run.md) | A search and a fleet, judged by the fitness function's own log |
+| | [Memory over weeks](memory-over-weeks.md) | What grows in a peer, and where it stops |
 | | [Runs at full size](six-hundred.md) | Every full-size run, and what differed |
 | | [Against Ray](against-ray.md) | The same cores, costs and crashes |
 | | [Earlier figures](earlier-figures.md) | The tables for 512 cores, and for growing and shrinking |

@@ -96,7 +96,7 @@ The best never fell in 14,150 reads, and none of 746 answered submits is gone. E
 The largest readings of any peer were 35 MB of disk and 101 MB of memory. The check wants the last quarter within 5% of the one before for memory, and within 10% for disk. Those limits were set before any size was read, and it passed.
 
 **Memory slowed, but was not flat.** The second peer still gained 0.05 MB a minute at the end. The first stepped up by 3 MB near minute 53, and gained 2 MB more. We did not trace either. A peer keeps up to 200,000
-known ids in memory, and its share was about 190,000 by the end, so this run ended before that limit could show.
+known ids in memory, and its share was about 190,000 by the end, so this run ended before that limit could show. [A later run](memory-over-weeks.md) traced the rise to those ids.
 
 The checker had not finished with this record after 5 minutes, since it listed every result for every `top`. It now stops at the last rank that matters, and gave the verdict above in one.
 

@@ -10,6 +10,6 @@
 
 **Test.** `tests/cli/test_until_left.py`, and `test_a_retired_peer_that_is_not_let_in_again_says_that_it_has_not_handed_over` in `tests/peer/test_notice_beside_a_crash.py`.
 
-**Cost.** At first the config named only the latest 64 retired peers, so an earlier one still passed for one that had left. It now names all (`tests/peer/test_long_retired.py`), at about 3 bytes each, and so does `/v1/status`.
+**Cost.** At first the config named only the latest 64 retired peers, so an earlier one still passed for one that had left. It now knows all (`tests/peer/test_long_retired.py`), [the early ones by a bit each](config-names-every-peer-that-was-ever-retired.md).
 
 **Tried and failed.** Refusing the request in the ring was written and undone: a list with one retired id would have drained none of the others.

@@ -9,7 +9,8 @@
 **Fix.** Rows are counted by session (`model/gaps.py`). A row names its session and its place in it. Whenever a state takes in another, the peer adds a small file to the history, a *descent*, with the evaluations of each session that its count now stands for.
 A row is missing if a descent names its place and no file has it. So a jump is no gap, and a row that a crash rolled back stands in for no other. For the counts of failures, the saved state has each session's part, and a merge adds what is new.
 
-**Test.** `tests/host/test_history_by_session.py`, whose random stories of 60 sessions demand the exact number, and `tests/peer/test_merged_counts.py`.
+**Test.** `tests/host/test_history_by_session.py`, whose random stories of 60 sessions demand the exact number, and `tests/peer/test_merged_counts.py`. Counting by number again fails 22 of the first file's 25 cases, and each of seven smaller undoings fails some.
+But all passed when the breeder gave its rows no session. `tests/ring/test_history_by_session.py` fails then, and also when the client or the reader of disks drops the session.
 
 **Cost.** About 40 bytes a row before compression, one or two small files for each restart, and two fields in `/v1/ring`. Rows of earlier formats are still counted by number, and so are those before a session whose descent was on a lost machine only.
 Of a former member the reader knows no count of its own, so it takes the highest that the files show. If two lines of its sessions were adopted apart, the rows of the shorter are called missing.

@@ -20,7 +20,7 @@
 
 **Fix.** A peer writes each submit to a file before it queues it, and strikes it out at its end or at an orderly exit. The next process takes what is left for crashes, and tells the other members. After six in the whole ring the structure fails at once, with 422, and `failures` lists it. The objection above is met in two ways. Structures that have met two crashes are evaluated one at a time, so a harmless one gets through. And a crash is forgotten after a day.
 
-**Test.** `tests/host/test_deadly_submits.py` and `tests/ring/test_deadly_submit.py`.
+**Test.** `tests/host/test_deadly_submits.py` and `tests/ring/test_deadly_submit.py`. The second was seen to fail when a submit is not written down, when the other members are not told, and when it is not refused.
 
 **Cost.** A submit waits for one unsynced write, and the first on a disk that hangs for 5 s. A crash counts only once its peer has started again, so a loop that moves on at once can take down more than six. The file may not outlast a crash of the whole machine.
 
