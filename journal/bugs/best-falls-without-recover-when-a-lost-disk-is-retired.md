@@ -11,3 +11,5 @@
 **Test.** `tests/peer/test_lost_disks.py`, `test_a_retired_peer_counts_towards_a_majority_of_lost_disks`.
 
 **Cost.** Such a ring needs `recover`.
+
+The checker then expected such a ring to vote again by itself, and failed seed 102000334 on `b024041`. It now counts the retired as the guarantee does, and the same run passes.

@@ -142,3 +142,9 @@ def test_a_retired_peer_counts_towards_a_majority_of_lost_disks():
     _, (refused, status, best) = play(ring(4, PowerLoss(at_s=4, for_s=14, victims=(3,)), restored, *gone), script)
     assert are_refused(refused) and "lost_disks" in [each.kind for each in status.obstacles]
     assert not isinstance(best, Exception)
+
+
+def test_the_checker_lets_such_a_ring_wait_for_its_operator():
+    restored = Kill(at_s=15, for_s=3, victims=(0, 1), disk="old", old_by_s=12)
+    run = watch(ring(4, restored, Leave(at_s=15, victims=(2,)), Retire(at_s=27, victims=(2,))))
+    assert [call for call in run.history.all(Call) if call.operation == "recover"]

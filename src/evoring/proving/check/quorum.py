@@ -153,7 +153,10 @@ def first_loss(facts: Facts) -> float:
 
 
 def awaits_an_operator(facts: Facts, time: float) -> bool:
-    """Most voters have come back on disks that they can tell are lost, and no `recover` has been answered since."""
+    """Most voters have come back on disks that they can tell are lost, and no `recover` has been answered since.
+
+    Those that are retired and down count with them.
+    """
     since = max(
         (call.end for call in facts.answered("recover") if call.argument == "True" and call.end <= time), default=-inf
     )
@@ -164,6 +167,9 @@ def awaits_an_operator(facts: Facts, time: float) -> bool:
         return since < lost and all(each.first("sure") > time for each in lives if each.begin >= lost)
 
     lost = [peer for peer, lives in enumerate(facts.machines.of_peer) if is_lost_then(lives)]
+    voting = _voters(facts, time)
+    retired = facts.places(voting - facts.unretired(voting, time), time) if lost else []
+    lost = list({*lost, *(peer for peer in retired if not _is_up(facts, peer, time))})
     return any(voters and facts.is_majority(lost, time, [voters]) for voters in facts.epochs.electorates(time))
 
 
