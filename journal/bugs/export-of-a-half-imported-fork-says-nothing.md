@@ -6,8 +6,8 @@
 
 **Cause.** Only the peers looked at what the run still owed.
 
-**Fix.** `export` asks the ring or its disks, says that it is incomplete, and calls no rank exact. `run --from` and `fork --from` refuse a run whose disks all show an open import, and say how to end it.
+**Fix.** `export` asks the ring or its disks, says that it is incomplete, and calls no rank exact. Every command that takes `--from` refuses folders that show an open import, and says how to end it.
 
 **Test.** `tests/ring/test_half_imported_forks.py`.
 
-**Cost.** The export of a fork asks for the status once. A fork that is made from a run file alone, or from some machines' folders, is not refused: those may have stopped before the import ended.
+**Cost.** The export of a fork asks for the status once. A machine that stopped before the import ended is refused even if the rest ended it. It must rejoin the old run once, or be launched without `--from` and have its folder given up. A peer's folder with no launcher's run file beside it is not checked.

@@ -244,7 +244,7 @@ class Client:
             return Store(f"peer {peer}", sizes, lambda name: self._call(Request("GET", f"{path}?file={name}")))
 
         counts = {each.id: Count(each.evaluations, each.session, each.session_evaluations) for each in members}
-        return History([store(each.id) for each in members], counts, total)
+        return History([store(each.id) for each in members], counts, total, self.run.format_at_init == 1)
 
     def this_peer(self) -> views.ThisPeer:
         return self._read("/v1/peer", views.ThisPeer)

@@ -40,7 +40,8 @@ def test_status_says_so_if_that_folder_comes_after_scores_were_kept(only_folder_
         assert "mixed_scores" not in await obstacles(machines[0])
         hidden.clear()
         await asyncio.sleep(25)
-        assert "--rescore" in (await obstacles(machines[0]))["mixed_scores"].remedy
+        remedy = (await obstacles(machines[0]))["mixed_scores"].remedy
+        assert remedy.index("import end") < remedy.index("--rescore")
 
     hide(monkeypatch, hidden := {(0, 2), (1, 2)})
     follow(fork(2, 3, fitness="undeclared", duration_s=50), script)

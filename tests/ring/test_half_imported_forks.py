@@ -21,6 +21,9 @@ def test_its_export_is_incomplete_and_it_is_not_forked_until_the_import_has_ende
     stored = from_disks(run := fork.folder.load_run(), fork.folder.all_data(), 1)
     assert (stored.notes, stored.exact_to) == ([NOT_IMPORTED], 0)
     assert "has not imported all" in refusal("run", search, "--from", new, "--dir", tmp_path / "third")
+    evoring("fork", fork.folder.run_file, "--out", blind := tmp_path / "blind.toml")
+    one_machine = "--from", fork.folder.data(0), "--dir", tmp_path / "third", "--host", "127.0.0.1"
+    assert "has not imported all" in refusal("launch", blind, *one_machine, "--port", 0, "--http-port", 0)
 
     shutil.move(away, old / "peer-1")
     evoring("continue", "--dir", new, "--evaluations", 100)

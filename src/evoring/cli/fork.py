@@ -1,6 +1,5 @@
 """`evoring fork`."""
 
-import operator
 import sqlite3
 from collections.abc import Sequence
 from contextlib import suppress
@@ -20,7 +19,6 @@ from evoring.launch.resume import as_written
 from evoring.model.errors import InvalidInput
 from evoring.model.files import is_run_file, load_run, load_search, refuse_existing, write_run
 from evoring.model.search import SLOW_REFERENCE_S, Fork, Run, Search
-from evoring.results.collect import is_half_imported, members_read
 from evoring.results.nearby import is_any_edited
 
 CODE_DIGITS = 12
@@ -67,7 +65,7 @@ def fork(
     if min(drop_peer, default=0) < 0:
         raise InvalidInput(f"--drop-peer takes a peer's id, not {min(drop_peer)}")
     refuse_existing(out)
-    _refuse_half_an_import(old, folders_in)
+    folders.refuse_half_an_import(old, folders_in)
     run = _forked(old, settings, (old.peers or None) if peers is None else peers)
     run = replace(
         run, fork=replace(run.fork, rescore=rescore or run.fork.rescore, drop_peers=drop_peer, drop_code=drop_code)
@@ -100,22 +98,11 @@ def for_local_ring(file: Path | None, old: Path, new: RingFolder, peers: int | N
         run = replace(run, peers=peers or run.peers or len(folders.data_folders(old)))
     else:
         before = RingFolder(old).load_run()
-        _refuse_half_an_import(before, old)
         count = len(folders.data_folders(old)) or None if peers is None else peers
         run = _forked(before, load_search(file) if file else before, count)
     folders.check(run, old, new.path)
     say(describe(run, old))
     return run
-
-
-def _refuse_half_an_import(run: Run, old: Path | None) -> None:
-    """Some of its disks cannot tell, since the import may have ended without them."""
-    disks = folders.data_folders(old) if run.fork.run_id else []
-    if disks and is_half_imported(run, disks) and operator.eq(*members_read(run, disks)):
-        raise InvalidInput(
-            f"the run in {old} is a fork that has not imported all of its old run, so a fork of it would lack the "
-            "rest. Resume it, or `continue` it if it was stopped, until `status` no longer names the import"
-        )
 
 
 def describe(run: Run, old: Path | None) -> str:

@@ -73,6 +73,8 @@ def _watch(run_file: str | None, target: Target, json: bool, report: Callable[[C
                         print_json(found) if json else board.show(client, found)
                         time.sleep(WATCH_EVERY_S)
                         answered_at = time.monotonic()
+                    if found.epoch < (finish.running_in or 0):
+                        raise Unsure(f"peer {found.peer} has not heard that the run was continued")
                     shown.close()
                     return report(client, found)
             except Unsure as error:

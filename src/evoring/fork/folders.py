@@ -9,7 +9,7 @@ from pathlib import Path
 from evoring.host.folder import DATABASE, id_in, run_in
 from evoring.launch.folder import RingFolder
 from evoring.model.errors import InvalidInput
-from evoring.model.files import write_private
+from evoring.model.files import load_run_as_written, write_private
 from evoring.model.search import Run
 
 REMEMBERED = "from"
@@ -33,6 +33,22 @@ def check(run: Run, old: Path, new: Path) -> None:
             raise InvalidInput(f"{folder} belongs to run {found}, but this run is a fork of {run.fork.run_id}")
         with at_rest(folder):
             pass
+    if (launchers := RingFolder(folders[0].parent)).run_file.exists():
+        refuse_half_an_import(load_run_as_written(launchers.run_file), old)
+
+
+def refuse_half_an_import(before: Run, old: Path | None) -> None:
+    """By the folders that are here. If they stopped before the import ended, they cannot show that it has."""
+    if not (folders := [each for each in data_folders(old) if before.fork.run_id and run_in(each) == before.run_id]):
+        return
+    from evoring.results.collect import is_half_imported  # slow to import, and a launcher should stay small
+
+    if is_half_imported(before, folders):
+        raise InvalidInput(
+            f"the run in {old} is a fork that has not imported all of its old run, as far as these folders show, so a "
+            "fork of it would lack the rest. Resume it on all its machines, or `continue` it if it was stopped, until "
+            "`status` no longer names the import"
+        )
 
 
 @contextmanager

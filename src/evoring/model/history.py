@@ -71,8 +71,11 @@ class Store(NamedTuple):
 class History:
     """Every row that can be read, peer by peer. Once it has been iterated, `notes` says what is missing."""
 
-    def __init__(self, stores: Iterable[Store], counts: Mapping[int, Count], total: int) -> None:
+    def __init__(
+        self, stores: Iterable[Store], counts: Mapping[int, Count], total: int, may_be_of_format_1: bool = False
+    ) -> None:
         """`counts` are the members' evaluations. `total` includes those of peers that have left."""
+        self._or_never_kept = ", or date from evoring 0.2.0, which kept none" * may_be_of_format_1
         self.rows = self.missing = 0
         self.notes: list[str] = []
         self._stores, self._counts, self._total = list(stores), counts, total
@@ -124,7 +127,8 @@ class History:
                 gaps["were rotated away"][peer] = gone = min(own.head(count) + own.between_segments(), missing)
                 lost = "were rotated away, or lost with a crash or a failing disk"
             else:
-                gaps["are on a disk that was wiped, replaced or not read"][peer] = gone = min(own.head(count), missing)
+                unread = f"are on a disk that was wiped, replaced or not read{self._or_never_kept}"
+                gaps[unread][peer] = gone = min(own.head(count), missing)
             gaps[lost][peer] = missing - gone + own.undone_without_rows(count)
         for reason, by_peer in gaps.items():
             if rows := sum(by_peer.values()):

@@ -215,6 +215,7 @@ def _obstacles(node: Node, best_refused: bool) -> Iterator[views.Obstacle]:
     if members.margin < 0:
         needed = up - members.margin
         message = f"This peer reaches {up} of {members.size} peers. Reading the best and finishing need {needed}."
+        message += " The others may have continued the run." * node.register.finished
         yield views.Obstacle("no_majority", message, down, BRING_BACK)
     elif (best_refused or not node.register.caught_up) and (absent := node.register.absent()):
         message = "No best is read, and the run cannot finish, until the absent peers have answered."

@@ -152,6 +152,8 @@ def from_disks(run: Run, folders: Sequence[Path], top: int) -> Collected:
         take(_spare_copies(database, lacking(), sign))
     if board.read < board.peers:
         notes.append(f"the disks of {board.read} of {board.peers} peers were read; what only others hold is missing")
+    for folder in _abandoned(databases) if board.read < board.peers else ():
+        notes.append(f"{folder} does not count as peer {id_in(folder)}'s disk, since that id had moved to another")
     if lost := lacking():
         notes.append(
             f"incomplete: these disks list {len(lost):,} entries of which they hold no intact copy; "
@@ -322,9 +324,24 @@ def members_read(run: Run, folders: Sequence[Path]) -> tuple[int, int]:
 
 
 def _of_members(databases: Sequence[Path], config: Config) -> int:
-    """How many are. The disk of a peer that has left does not make up for one that is missing."""
-    labelled = [database.parent for database in databases if any(database.parent.glob("evoring-v*"))]
-    return len(config.by_id.keys() & map(id_in, labelled)) + len(databases) - len(labelled)
+    """How many are. A disk whose peer has left the ring, or moved away, does not make up for one that is missing."""
+    labelled = {database.parent for database in databases if any(database.parent.glob("evoring-v*"))}
+    ids = map(id_in, labelled.difference(_abandoned(databases)))
+    return len(config.by_id.keys() & ids) + sum(database.parent not in labelled for database in databases)
+
+
+def _abandoned(databases: Sequence[Path]) -> list[Path]:
+    """The folders whose islands are from before the last move of their id that any copy shows."""
+    latest: dict[int, int] = {}
+    own: dict[Path, tuple[int, int]] = {}
+    for database in databases:
+        with suppress(*_DAMAGE), untouched(database) as connection:
+            for key, head in meta.items(connection, "head/", Head).items():
+                owner, moved_in = int(key.split("/")[1]), head.stamp.last_move
+                latest[owner] = max(moved_in, latest.get(owner, 0))
+                if owner == id_in(folder := database.parent):
+                    own[folder] = max((owner, moved_in), own.get(folder, (owner, 0)))
+    return [folder for folder, (owner, moved_in) in own.items() if moved_in < latest[owner]]
 
 
 def labels(database: Path, notes: list[str]) -> list[archive.LabelRow]:

@@ -41,7 +41,7 @@ Writer = Callable[[History, Path], None]
 
 def history_of_disks(run: Run, folders: Sequence[Path]) -> History:
     counts, total, _ = progress_from_disks(run, folders)
-    return History(map(_store, folders), counts, total.evaluations)
+    return History(map(_store, folders), counts, total.evaluations, run.format_at_init == 1)
 
 
 def failures_of_disks(run: Run, folders: Sequence[Path]) -> Failures:

@@ -85,6 +85,8 @@ def _unread(settings: ProblemSettings, hashed: Hashed) -> tuple[Digests, bool]:
     for path in chain(_files_in(os.path.join(home, each) for each in hashed.folders), _named_in_part(home, hashed)):
         if len(found) >= LATE_FILES or time.monotonic() > deadline:
             return found, False
+        if not path:
+            continue
         name, state = portable_name(os.path.abspath(path), home), state_of(path)
         if state and name not in hashed.files and name not in hashed.sources and name.isprintable():
             is_all &= state[0] <= UNREAD_BYTES
@@ -93,10 +95,12 @@ def _unread(settings: ProblemSettings, hashed: Hashed) -> tuple[Digests, bool]:
     return found, is_all
 
 
-def _files_in(folders: Iterable[str]) -> Iterator[str]:
+def _files_in(folders: Iterable[str], ending: str = "") -> Iterator[str]:
+    """And "" for each folder, so that the caller can give up on a tree in which nothing is found."""
     for folder, others, names in chain.from_iterable(os.walk(each, followlinks=True) for each in folders):
         others[:] = sorted(each for each in others if not each.startswith((".", "__")))
-        yield from (os.path.join(folder, name) for name in sorted(names))
+        yield ""
+        yield from (os.path.join(folder, name) for name in sorted(names) if name.endswith(ending))
 
 
 def _sources(home: str, hashed: Hashed) -> list[str]:
@@ -111,7 +115,7 @@ def _named_in_part(home: str, hashed: Hashed) -> Iterator[str]:
     paths = [os.path.join(home, word) for word in sorted({word for text in texts for word in re.findall(r"\w+", text)})]
     yield from (f"{path}.py" for path in paths)
     packages = (path for path in paths if not os.path.exists(os.path.join(path, "pyvenv.cfg")))
-    yield from (path for path in _files_in(packages) if path.endswith(".py"))
+    yield from _files_in(packages, ".py")
 
 
 def _reference(problem: ProblemSettings, hashed: Hashed, is_slow: bool) -> Reference:

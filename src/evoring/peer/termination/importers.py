@@ -20,7 +20,7 @@ MIXED_SCORES = views.Obstacle(
     "mixed_scores",
     "Old scores were kept, but a later sample has scored differently. Some results may have a wrong score.",
     [],
-    "End the peers, and fork this run with `evoring fork --rescore`.",
+    "Let any import end first. Then end the peers, and fork this run with `evoring fork --rescore`.",
 )
 GIVE_FROM = "Launch a machine that has them with --from, or mend what the event `import_waits` names."
 
