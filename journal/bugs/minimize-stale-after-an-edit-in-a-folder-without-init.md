@@ -13,3 +13,6 @@ A value's name must match in case too, unless the code changes cases: that keeps
 **Test.** `tests/optimize/test_states.py`.
 
 **Cost.** A value that differs at each start keeps a search from resuming if the code looks names up and can spell its name. The message names it.
+
+The same model listed more blind spots, which now count too: a function's attributes that the code names, a property's setter, a `partial` that has been given its function's name, and a name that is held in a global dict or list.
+`os.environ` and `__subclasses__()` are left to the four results that are evaluated again.

@@ -62,6 +62,18 @@ def test_an_option_keeps_its_scores_wherever_it_stands_unless_it_is_edited(capfd
     assert said in capfd.readouterr().err
 
 
+def test_the_files_behind_kept_scores_are_compared_at_a_resume():
+    def loss(p):
+        return p["x"] + 0 * len(Path("rare").read_text()) if p["x"] == 0.75 else p["x"]
+
+    Path("rare").write_text("old")
+    first = search(loss, points=[{"x": 0.75}], evaluations=100)
+    search(loss, start_from=first.dir, dir="next")
+    Path("rare").write_text("new")
+    with pytest.raises(evoring.EvoringError, match="rare changed"):
+        search(loss, start_from=first.dir, dir="next")
+
+
 @pytest.mark.parametrize("name", [str, os.path.abspath])
 @pytest.mark.parametrize("carry", [shutil.move, shutil.copytree])
 def test_a_project_that_is_moved_or_copied_goes_by_its_own_data(monkeypatch, tmp_path, carry, name):

@@ -16,7 +16,7 @@ from evoring.optimize import states
 from evoring.optimize.fingerprint import Fingerprint
 
 SCRIPT = """
-import collections, json, random, sys, types, typing, numpy
+import collections, functools, json, random, sys, types, typing, numpy
 from random import gauss
 from scipy.spatial import KDTree
 from scipy.stats import norm
@@ -28,12 +28,15 @@ class Pair(typing.NamedTuple):
     def score(self): return {0}
 padded = numpy.frombuffer(bytearray(random.randbytes(16)), numpy.dtype("u1,f8", align=True))
 padded["f0"], padded["f1"] = 0, {0}
+class Scaled:
+    value = property(lambda self: 0, lambda self, value: {0})
+bound = functools.update_wrapper(functools.partial(abs, {0}), abs)
 table, pair, lazy = Table(), Pair(), collections.defaultdict(lambda: {0})
 proxy, view = types.MappingProxyType(dict(a={0})), dict(a={0}).values()
 normal, draw, tree = norm({0}), (gauss, {0}), KDTree(numpy.arange(200.0).reshape(-1, 2) + {0})
 words = TfidfVectorizer(stop_words=["the"]).fit(["aa bb", "cc{0}"])
 seeded, unseeded = random.Random({0}), numpy.random.default_rng()
-def loss(): return table, pair, lazy, proxy, view, normal, draw, tree, words, padded, seeded
+def loss(): return table, pair, lazy, proxy, view, normal, draw, tree, words, padded, seeded, Scaled, bound
 print(json.dumps(Fingerprint(loss, dict()).own | dict(noisy=Fingerprint(lambda: unseeded, dict(), noisy=True).own)))
 """
 MODELS = """
@@ -42,6 +45,10 @@ STARTED = time.time_ns()
 deep_params = DEEP = {0}
 @functools.cache
 def build_deep(): return {0}
+def scaled(): return scaled.factor
+scaled.factor = other = {0}
+NAMES = dict(deep="other")
+def by_table(kind): return globals()[NAMES[kind]]
 bound_deep = functools.partial(abs, {0})
 """
 
@@ -77,6 +84,8 @@ def test_a_tensor_counts_by_the_bytes_of_its_storage(monkeypatch):
     "use",
     [
         "lib.models.DEEP",
+        "lib.models.scaled()",
+        "lib.models.by_table(kind)",
         "getattr(lib.models, kind + '_params')",
         "getattr(lib.models, kind.upper())",
         "getattr(lib.models, 'build_' + kind)()",

@@ -12,6 +12,7 @@ import copyreg
 import dis
 import functools
 import hashlib
+import itertools
 import os
 import re
 import site
@@ -25,6 +26,7 @@ from typing import Any, NamedTuple
 from evoring.optimize import states
 
 _DIGITS = 16
+_HELD = 1000  # of a table's items may be names; a longer one is data
 _CHANGES_CASE = {"upper", "lower", "title", "capitalize", "casefold"}
 _LOOKS_INTO_A_MODULE = {"getattr", "vars", "__dict__", "attrgetter", "methodcaller", "getmembers", "import_module"}
 _TAKES_ALL_FIELDS = {"vars", "__dict__", "asdict"}
@@ -80,6 +82,7 @@ class Fingerprint:
         while True:
             settings = dict(hasher.attributes())
             found = {".".join(key): value for key, value in settings.items()} | hasher.definitions
+            found |= hasher.attributes_of_functions()
             found |= hasher.by_name() if by_name else {}
             if not (new := {name: value for name, value in found.items() if name not in self.imported}):
                 return found
@@ -103,6 +106,8 @@ class _Hasher:
         self._minds_generators = minds_generators  # or else they are not live
         self._words = words  # the space's
         self._strings: set[str] = set()  # of all the code so far, and its globals, but for sentences
+        self._held: set[str] = set()  # the strings in its tables, which stand only for whole names
+        self._functions: list[FunctionType] = []  # the user's
         self._homes: set[str] = set()  # the modules whose functions may look into their own globals
         self._seen: dict[int, tuple[object, bytes]] = {}  # the object is held so that its id is not used again
         self.live: set[int] = set()  # ids of what holds a lock, a connection or a generator, and differs at each start
@@ -121,6 +126,14 @@ class _Hasher:
             members = vars(sys.modules[module])
             names = sorted(name for name in self._names & members.keys() if not name.startswith("__"))
             yield from (((module, name), members[name]) for name in names)
+
+    def attributes_of_functions(self) -> dict[str, object]:
+        return {
+            f"{function.__module__}.{function.__qualname__}.{name}": value
+            for function in self._functions
+            for name, value in vars(function).items()
+            if name in self._names and not name.startswith("__")
+        }
 
     def by_name(self) -> dict[str, object]:
         """What the code so far could look up as it runs."""
@@ -143,7 +156,7 @@ class _Hasher:
 
     def _is_meant(self, name: str, value: object) -> bool:
         """A value may be the time of the start, so the case of its name counts unless the code changes cases."""
-        if name.startswith("__") or name in self._words or name in self._strings:
+        if name.startswith("__") or name in self._words or name in self._strings or name in self._held:
             return not name.startswith("__")
         fold = str.lower if callable(value) or isinstance(value, ModuleType) or self._names & _CHANGES_CASE else str
         words, strings = _pieces(map(fold, self._words)), _pieces(map(fold, self._strings))
@@ -239,7 +252,10 @@ class _Hasher:
         """Gives its module."""
         module = definition.__module__
         if isinstance(definition, FunctionType) and (module in self.own or self._is_imported(module)):
-            self._note_strings(value for _, value in _names(definition))
+            self._functions.append(definition)
+            self._note_strings(values := [value for _, value in _names(definition)])
+            for table in (each for each in values if type(each) in (dict, list, tuple)):
+                self._held.update(_strings_in(table))
         is_users = module in sys.modules and (module in self.own or self._is_imported(module))
         if is_users and isinstance(definition, FunctionType) and _looks_into_its_module(definition):
             self._homes.add(module)
@@ -280,6 +296,11 @@ def _mentions(code: object, names: set[str]) -> bool:
     constants = (part for each in code.co_consts for part in (each if isinstance(each, tuple) else [each]))
     arguments = code.co_varnames[: code.co_argcount + code.co_kwonlyargcount]
     return any(isinstance(each, str) and each in names for each in (*constants, *arguments, *code.co_names))
+
+
+def _strings_in(table: Any) -> Iterator[str]:
+    items = table.values() if isinstance(table, dict) else table
+    return (each for each in itertools.islice(items, _HELD) if isinstance(each, str))
 
 
 def _pieces(words: Iterable[str]) -> set[str]:

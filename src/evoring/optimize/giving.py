@@ -24,7 +24,7 @@ def give(folder: RingFolder, run: Run, request: Request, note: Callable[[str], N
     before = given.read(folder.path)
     batches = dict(before)
     if earlier := _new_earlier(batches, run, request):
-        batches[earlier.run_id] = _from_earlier(earlier, run, request, note)
+        batches[earlier.run_id] = _from_earlier(folder, earlier, run, request, note)
     if points := _new_points(batches, request):
         batches[f"points-{len(batches)}"] = Batch(points)
     if batches != before:
@@ -60,9 +60,18 @@ def _kept(earlier: Earlier, count: int) -> list[Given]:
     return kept
 
 
-def _from_earlier(earlier: Earlier, run: Run, request: Request, note: Callable[[str], None]) -> Batch:
+def _inherit_files(folder: RingFolder, earlier: RingFolder) -> None:
+    """Kept scores depend on them, though this search may never read them."""
+    ours, theirs = outcome.function_here(folder), outcome.function_here(earlier)
+    outcome.save_function(folder, replace(ours, files=theirs.files | ours.files, hints=theirs.hints | ours.hints))
+
+
+def _from_earlier(
+    folder: RingFolder, earlier: Earlier, run: Run, request: Request, note: Callable[[str], None]
+) -> Batch:
     if (reason := _why_not_kept(earlier, run, request)) is None:
         kept, rest = _kept(earlier, run.archive.size), earlier.results[run.archive.size :]
+        _inherit_files(folder, RingFolder(Path(earlier.dir)))
         note(f"keeping {len(earlier.results):,} results of {earlier.dir}")
         return Batch(kept, [structure_id(structure) for structure, _, _ in rest])
     budget = request.search.stop.evaluations

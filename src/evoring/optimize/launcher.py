@@ -117,8 +117,9 @@ def _open_and_search(request: Request) -> None:
                 if request.is_named:
                     raise InvalidInput(f"{reason}. {advice}") from None
                 continue
+            _record(folder, request)
+            giving.give(folder, run, request, _note)
             with _recording_function(folder, request):
-                giving.give(folder, run, request, _note)
                 _search(folder, run, request)
                 _reevaluate(folder, run, request)
                 _refuse_other_data(folder, request)
@@ -174,16 +175,21 @@ def _reevaluate(folder: RingFolder, run: Run, request: Request) -> None:
         outcome.save_ranking(folder, outcome.Ranking(result.evaluations, budget, ranking))
 
 
-@contextmanager
-def _recording_function(folder: RingFolder, request: Request) -> Iterator[None]:
-    """Files are hashed soon after they are read, as this process may be killed."""
+def _record(folder: RingFolder, request: Request) -> outcome.Function:
+    """What is known of the function, while no peer runs."""
     known = outcome.function_here(folder).with_list_in(Path(request.scratch))
     hints = {path: inputs.time_of(path) for path in known.hints}  # the function has passed with them
     function = outcome.Function(request.outline, known.imported | request.imported, known.files, hints, known.home)
     if function != outcome.saved_function(folder):
         outcome.save_function(folder, function)
     inputs.forget_list(folder.path)  # whose names may be those of another home
-    size = 0
+    return function
+
+
+@contextmanager
+def _recording_function(folder: RingFolder, request: Request) -> Iterator[None]:
+    """Files are hashed soon after they are read, as this process may be killed."""
+    function, size = _record(folder, request), 0
 
     def record() -> None:
         nonlocal function, size

@@ -3,6 +3,7 @@
 Too little, and an edit goes unseen. Too much, such as an address, and an unchanged search does not resume.
 """
 
+import functools
 import random
 import sys
 import warnings
@@ -30,6 +31,10 @@ def state_of(value: Any, noisy: bool) -> list[object] | None:
         return list(value.items())
     if isinstance(value, KeysView | ValuesView | ItemsView) and type(value).__module__ == "builtins":
         return list(value)
+    if isinstance(value, property) and value.fset:
+        return [value.fget, value.fset]
+    if isinstance(value, functools.partial) and hasattr(value, "__wrapped__"):
+        return [value.func, value.args, value.keywords]
     return _of_a_library(value)
 
 
