@@ -94,3 +94,15 @@ def test_a_project_that_is_moved_or_copied_goes_by_its_own_data(monkeypatch, tmp
     Path("data").write_text("new")
     with pytest.raises(evoring.EvoringError, match="three/data changed"):
         search(loss, dir="search")
+
+
+def test_a_file_that_is_dated_in_the_future_is_data():
+    def loss(p):
+        return p["x"] + 0 * len(Path("data").read_text())
+
+    Path("data").write_text("old")
+    os.utime("data", (2**32, 2**32))
+    search(loss, dir="search")
+    Path("data").write_text("new")
+    with pytest.raises(evoring.EvoringError, match="data changed"):
+        search(loss, dir="search")

@@ -200,15 +200,20 @@ class Recorder:
             is_import = event == "os.listdir" and path in map(os.path.abspath, sys.path)
             if not (is_import or path.startswith(_SYSTEM) or is_installed(path) or is_checkpoint(path)):
                 self._hinted.add(path)
-                if (mtime_ns := time_of(path)) < self._began_ns:
-                    _append(self._list, path, mtime_ns)
+                if self._is_older(path):
+                    _append(self._list, path, time_of(path))
+
+    def _is_older(self, path: str) -> bool:
+        """Than the call. A file from an archive or another machine may be dated in the future."""
+        status = os.stat(path)
+        return min(status.st_mtime_ns, status.st_ctime_ns) < self._began_ns
 
     def _note(self, path: str, writes: bool, is_relative: bool = False) -> None:
         if (path, writes) in self._listed or path in self._sources or path.startswith(_SYSTEM) or is_installed(path):
             return
         if is_checkpoint(path):
             return
-        if (seen := _seen(path)) and (seen.mtime_ns < self._began_ns or (writes and (path, False) in self._listed)):
+        if (seen := _seen(path)) and (self._is_older(path) or (writes and (path, False) in self._listed)):
             self._listed.add((path, writes))
             _append(self._list, path, None if writes else msgspec.structs.replace(seen, is_relative=is_relative))
 
