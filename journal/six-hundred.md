@@ -89,3 +89,22 @@ the keys with no live holder; that is the likely cause of the unanswered reads. 
   to 200 MB or more. A stalled disk alone does not hold up reads: simulated, none took over 0.15 s.
 - **20,000 simulated cores.** With islands that fill at 0.5 ms an evaluation, 313 peers of 64 tripped the simulator's guard against storms at 2.9 s. The run that
   passed fills them at the full cost. As 2,500 peers of 8, it had not ended after 80 minutes and 20 GB.
+
+## Simulated, after the fixes
+
+Most fixes since `ec17ae2` were tried only on small rings, so these ran on large ones.
+
+| `evoring simulate` | Commit | Result |
+|---|---|---|
+| `--random 2 --peers 600 --first-seed 41000000` | `4d32dd1`, `084b1d8` | Both pass on each, in 23 minutes of CPU apiece |
+| `--random 4 --elastic --peers 200 --first-seed 41000200` | `d5347a8` | All pass |
+| `--random 40 --elastic --peers 33-48 --first-seed 41004000` | `86eb0fc` | All pass |
+| `--random 1 --elastic --peers 200 --first-seed 41000100` | `86eb0fc` | Passes |
+| The same seed with `--peers 200-600`, which gives 505 | `4d32dd1`, and later | **No verdict.** It was ended three times, after up to 45 minutes. It showed [a slow checker](bugs/checker-takes-hours-on-a-large-ring.md) and [needless polls](bugs/refused-reads-each-poll-a-large-ring.md) |
+| 200 peers spend a budget while 9% crash a minute | `4d32dd1` | Passes |
+
+A model also read most of the protocols for work that grows with the square of the ring. It found these, and measured none:
+
+- Each leaver tells every peer its last row, and each such message costs the receiver a pass over the whole table.
+- Each submit polls the ring for an earlier result.
+- After the finish, each peer that is asked for its status may poll for the last rows.

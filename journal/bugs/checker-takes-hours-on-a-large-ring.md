@@ -8,4 +8,4 @@
 
 **Fix.** It works that out once for each result, as far as it is asked. No verdict changes.
 
-**Test.** `tests/proving/check/test_cost_of_many_tops.py` compares the two ways and counts the work. It has no time limit, so only the seed above shows the gain.
+**Test.** `tests/proving/check/test_cost_of_many_tops.py` compares the two ways and counts the work. It has no time limit, and the seed above has not been run to its end since, so the gain there is not measured. With `--peers 200` it passes.
