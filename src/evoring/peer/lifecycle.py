@@ -12,6 +12,7 @@ from evoring.peer.membership import peerset
 from evoring.peer.membership.members import MemberState, Wish
 from evoring.peer.node import Node
 from evoring.peer.quorum.run_state import RunState
+from evoring.peer.rpc.calls import ANYONE
 from evoring.peer.snapshots import witness
 from evoring.peer.storage import meta
 from evoring.peer.storage.store import until_readable
@@ -135,6 +136,14 @@ class Lifecycle:
         if node.serving and not self._ctx.is_applicant:
             saves = node.register.sync(), node.progress_reporter.close(), node.recent.close(), node.claims.save()
             await within(DRAIN_S, asyncio.gather(*saves, node.gossip.save(with_downtimes=True)))
+
+    def gives_way(self) -> bool:
+        """To another process with its id, if it only stood in for that. It then applies as a newcomer."""
+        ctx = self._ctx
+        if stands_in := self._admitted is not None and self._admitted.stands_in:
+            ctx.log("removed", epoch=ctx.config.epoch)
+            self._go_on_as(Admitted(ANYONE, 0, self._node.register.run_state, ctx.config))
+        return stands_in
 
     async def _finish_evaluating(self) -> None:
         self._node.breeder.pause()

@@ -142,7 +142,7 @@ class Peer:
         replicator.commit()
         last_try_s = LAST_TRY_S if ctx.store.trouble else SLOW_LAST_TRY_S
         await within(last_try_s, replicator.until(lambda: not replicator.has_unsaved_results))
-        if (duplicate := node.detector.duplicate) is not None:
+        if (duplicate := node.detector.duplicate) is not None and not lifecycle.gives_way():
             message = f"a newer process runs as peer {ctx.me} at {duplicate.address}, so this one exits"
             raise Replaced(message, duplicate.address)
 

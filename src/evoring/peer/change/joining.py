@@ -144,7 +144,7 @@ class Joining:
     def id(self) -> int | None:
         if (id := id_of(self._seated(), config := self._ctx.config)) is not None:
             return id
-        return self._stands_in_for if self._stands_in_for in config.by_id else None
+        return self._stands_in_for if self._stands_in_for in config.by_id.keys() - self._taken else None
 
     async def require_no_member(self) -> None:
         """Raises Unsure if one answers. The others may know a later config, with other members."""
