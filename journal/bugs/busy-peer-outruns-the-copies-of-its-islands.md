@@ -6,10 +6,13 @@
 
 **Cause.** A peer stopped only if no disk at all saved its work, and its own did. Each delta took longer than the last, since it held all that was made meanwhile.
 
-**Fix.** If the newest copy weighed over 1 MB and took over 2 s, the peer breeds nothing until a newer one has come in good time, or for 15 s.
+**Fix.** Once it has sent over 1 MB at a time, a peer breeds nothing while its newest copy is over 1.5 s old. That holds only while copies move: some holder has confirmed one, or asked for a further batch, in the last 15 s.
 
 **Test.** `tests/peer/test_narrow_uplinks.py`, `test_a_peer_does_not_outrun_the_copies_of_its_islands`. Simulated, the newest copy was up to 37 s old before the fix.
 
 **Cost.** Such a peer evaluates only as fast as its link carries one copy in good time.
 
-**Tried and failed.** Rejected: to go by the age of the newest copy. A peer that has just been cut off, or whose holders' disks are slow, would then stand idle, and gain nothing by it.
+**What is left.** The copy is late by about 1.5 s for each time that three copies of the results exceed the link, and by what was bred ahead. So a peer that makes them ten times too fast can still date its state over 15 s back, though only a few seconds of work are lost.
+
+**Tried and failed.** The first fix made the peer rest for up to 15 s after a late copy had been *confirmed*. While that copy was under way it bred flat out, so a model that tested the fix still lost 81 s at 30 Mbit/s.
+Rejected: to go by the age of the newest copy alone. A peer that is cut off would then stand idle, and gain nothing by it.

@@ -2,6 +2,7 @@
 
 import asyncio
 
+import pytest
 from msgspec.structs import replace
 
 from evoring.model.search import ArchiveSettings, IslandSettings
@@ -67,13 +68,14 @@ def test_displaced_holders_are_kept_current_until_the_new_ones_have_the_islands(
 BUSY = Shape(cost_s=0.2, fill_cost_s=0.2, weights_bytes=400_000, enter_share=1, trend=50, rediscover_share=0)
 
 
-def busy_ring(islands, archive, *faults, duration_s):
-    """Three copies of what a peer makes are twice what its link carries."""
+def busy_ring(islands, archive, *faults, duration_s, mb_s=3.0):
+    """Three copies of what a peer makes take 6 MB a second."""
     scenario = calm(4, islands, archive, workload=BUSY, warm_up=0, duration_s=duration_s, faults=faults)
-    return replace(scenario, machines=replace(scenario.machines, bandwidth_mb_s=3.0))
+    return replace(scenario, machines=replace(scenario.machines, bandwidth_mb_s=mb_s))
 
 
-def test_a_peer_does_not_outrun_the_copies_of_its_islands(monkeypatch):
+@pytest.mark.parametrize(("mb_s", "least_made"), [(3.0, 60), (1.5, 30)])
+def test_a_peer_does_not_outrun_the_copies_of_its_islands(monkeypatch, mb_s, least_made):
     monkeypatch.setattr(Outbox, "post", lambda *_, **__: None)  # the link is left to the islands
 
     async def script(ask, machines):
@@ -86,9 +88,11 @@ def test_a_peer_does_not_outrun_the_copies_of_its_islands(monkeypatch):
             ages.append(nodes[0].ctx.wall_clock() - max(copies))
         return max(ages), nodes[0].state.evaluations
 
-    scenario = busy_ring(IslandSettings(count=1, population=150, founders=150), ArchiveSettings(size=1), duration_s=52)
+    scenario = busy_ring(
+        IslandSettings(count=1, population=150, founders=150), ArchiveSettings(size=1), duration_s=52, mb_s=mb_s
+    )
     _, (age_s, made) = play(replace(scenario, settle_s=1), script, must_pass=False)
-    assert age_s < 15 and made > 60
+    assert age_s < 15 and made > least_made
 
 
 def test_a_backlog_of_large_leaders_does_not_hold_up_the_finish():

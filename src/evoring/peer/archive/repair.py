@@ -199,13 +199,9 @@ class Repair:
         confirmed = self._confirmation(span, peer)
         if confirmed is None:
             return not self._is_premature(span, peer)
-        changed, stays = (
-            confirmed.digests != self._archive.segments[span].digests,
-            self._ctx.members.stays(self._ctx.me),
-        )
-        new_entries_s = NEW_ENTRIES_S if stays and self._register.awaited else 0.0
-        if stays and self._ctx.health.is_crowded:  # what is new since then came with all its copies
-            new_entries_s = AUDIT_S
+        changed = confirmed.digests != self._archive.segments[span].digests
+        can_wait = self._ctx.members.stays(self._ctx.me) and (self._register.awaited or self._ctx.health.is_crowded)
+        new_entries_s = NEW_ENTRIES_S if can_wait else 0.0
         return now() - confirmed.time >= (new_entries_s if changed else AUDIT_S)
 
     def _is_premature(self, span: Span, peer: int) -> bool:

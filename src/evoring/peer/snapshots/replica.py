@@ -239,4 +239,5 @@ class SnapshotReplica:
     async def _on_get_records(self, request: GetRecords, sender: int) -> list[Record]:
         if request.owner != self._ctx.me:
             return await self._snapshots.read(request.owner, request.refs, PULL_BYTES)
+        self._replicator.note_pull(sender, request.refs)
         return first_that_fit(request.refs, self._replicator.records_for(sender))

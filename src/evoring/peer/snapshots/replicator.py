@@ -13,8 +13,8 @@ A holder that a newcomer displaces is kept for a random part of that wait, so a 
 It is then kept current until the new one has its copy.
 
 A version is *saved* once any one disk has synced it. Work that nothing saves would be lost by a crash, and nobody could
-say so afterwards, so the peer evaluates only while saving keeps up. It also breeds nothing for a while after its newest
-copy has come late for its size. One whose copies do not come at all goes on, since it may be cut off (P7).
+say so afterwards, so the peer evaluates only while saving keeps up. It also breeds nothing while large copies are
+moving and the newest is late. One whose copies do not move at all goes on, since it may be cut off (P7).
 """
 
 import asyncio
@@ -47,9 +47,9 @@ DELTA_BYTES = 8_000_000  # more than this is pulled in batches
 WHOLE_TRIES = 4  # a holder that is still starting drops what it is sent
 LAGGING_S = 6.0
 UNSAVED_S = 10.0
-OUTRUN_S = 2.0
+OUTRUN_S = 1.5
 OUTRUN_BYTES = 1_000_000
-REST_S = 15.0
+MOVING_S = 15.0
 
 
 class _Taken(NamedTuple):
@@ -95,7 +95,10 @@ class Replicator:
         self._overdue: dict[int, None] = ctx.members.by_peer()  # a delta may be on its way, so they pull what they lack
         self._away: dict[int, float] = {}  # holders that are down, and since when
         self._wait_s = 0.0
-        self._copied_at = self._rests_until = float("-inf")  # when the newest confirmed copy was taken
+        self._copied_at = float("-inf")  # when the newest confirmed copy was taken
+        self._moved_at = float("-inf")  # when a holder last showed that it had received something
+        self._has_sent_much = False  # since a copy was last confirmed in good time
+        self._pulled_from: dict[int, list[bytes]] = ctx.members.by_peer()  # by holder: the first ref that it asked for
         self._keeps_holders_until = float("-inf")
         ctx.members.listeners.append(self._on_change)
         ctx.rpc.serve(Holding, self._on_holding)
@@ -116,7 +119,12 @@ class Replicator:
     @property
     def is_outrun(self) -> bool:
         """Whether results come faster than the link carries their copies."""
-        return now() < self._rests_until
+        return self._has_sent_much and self._is_late and now() - self._moved_at < MOVING_S
+
+    @property
+    def _is_late(self) -> bool:
+        """The newest copy. Slow disks must not pass for a full link."""
+        return now() - self._copied_at > OUTRUN_S + 2 * self._ctx.store.write_s
 
     async def until(self, condition: Callable[[], bool]) -> None:
         """For a condition that a save makes true."""
@@ -144,6 +152,11 @@ class Replicator:
             peer for peer, each in self._confirmed.items() if each.batches == self._batches or each.taken_at > until
         ]
         return sum(map(self._ctx.members.stays, holders)) >= min(COPIES, len(heirs))
+
+    def note_pull(self, holder: int, refs: list[bytes]) -> None:
+        if self._pulled_from.get(holder, refs[:1]) != refs[:1]:
+            self._moved_at = now()
+        self._pulled_from[holder] = refs[:1]
 
     def records_for(self, holder: int) -> dict[bytes, Record]:
         """The candidates of the version that this holder is being sent."""
@@ -277,12 +290,12 @@ class Replicator:
     async def _send(self, holder: int, taken: _Taken) -> None:
         rpc, snapshot, began = self._ctx.rpc, taken.snapshot, now()
         stored: Stored | None = Stored.SEND_WHOLE
-        size = 0
         if holder not in self._confirmed:
             await self._take_from(holder, None)
         elif holder not in self._overdue:
             delta = _delta(self._confirmed[holder].manifest, snapshot)
             if (size := sum(len(record.body) for record in delta.records)) <= DELTA_BYTES:
+                self._has_sent_much |= size > OUTRUN_BYTES
                 call = rpc.call(holder, delta, transfer_timeout_s(size) / 3, tries=1 if size else 3)
                 if not (await asyncio.wait([call], timeout=REPLY_S + self._ctx.health.slack_s))[0]:
                     self._ctx.rpc.doubt(holder)
@@ -291,12 +304,13 @@ class Replicator:
                     self._overdue[holder] = None
         if stored == Stored.SEND_WHOLE:
             size = sum(len(record.body) for record in snapshot.records.values())
+            self._has_sent_much |= size > OUTRUN_BYTES
             whole = Whole(self._ctx.me, snapshot.manifest)
             stored = await rpc.call(holder, whole, transfer_timeout_s(size // 20) / WHOLE_TRIES, WHOLE_TRIES)
         if stored == Stored.YES:
             self._confirmed[holder] = _Confirmed(snapshot.manifest, taken.time, began, taken.batches)
             self._note_saved(taken)
-            self._note_copied(taken, is_late=size > OUTRUN_BYTES and now() - began > OUTRUN_S)
+            self._note_copied(taken)
             self.settled_claims = max(self.settled_claims, snapshot.settled_claims)
             self._refusing.pop(holder, None)
             self._overdue.pop(holder, None)
@@ -304,9 +318,9 @@ class Replicator:
             self._refusing[holder] = None
         del self._sending[holder]
 
-    def _note_copied(self, taken: _Taken, is_late: bool) -> None:
-        if taken.time > self._copied_at:
-            self._copied_at, self._rests_until = taken.time, now() + REST_S * is_late
+    def _note_copied(self, taken: _Taken) -> None:
+        self._copied_at, self._moved_at = max(self._copied_at, taken.time), now()
+        self._has_sent_much &= self._is_late
 
 
 def needs_a_stand_in(ctx: Context, holder: int, stored: Stored | None) -> bool:
