@@ -141,7 +141,8 @@ a majority may be lost. After a fork that a fault allowed, P5 to P7 are not judg
 | 10,000 reads a second at 64 peers | The busiest peer is near the limit of its loop, and reads wait for seconds while clients open connections to it. [The collapse](many-readers.md) is mended |
 | `python -m blackbox crowded-reads` | **P8:** where other jobs share its one core, too few ranks are exact in the first 15 s. In one run of 20, on a commit before [the fixes](many-readers.md), an exact list lacked one result; that was not traced |
 | `python -m blackbox` on `4acdacd`, on 8 cores that other jobs shared | `readers-at-30-peers`, `readers-at-56-peers`, `crowded-rejoin` and `join-at-the-finish` breached progress or the least `exact_to`. `uneven-split` took 10.6 s for P7's 10, with a launch of 4 s. In `crowded-reads` an exact list lacked a result whose finder took 17 s to start again, which that checker counts as up. None was run again on idle cores |
-| `status` right after the finish | [The counts can be short](bugs/status-says-finished-before-its-last-counts.md) while a peer's last row is with nobody in reach. `python -m blackbox finish-under-churn` once had 3,008 of 3,017, at a peer that had just restarted. The reference allows that, and that checker does not |
+| `status` right after the finish | [The counts can be short](bugs/status-says-finished-before-its-last-counts.md) while a peer's last row is with nobody in reach |
+| `crowded-reads` and `crowded-rejoin` on `ca5bfbb` | [Both still fail](bugs/full-core-stays-full.md#what-is-left) on a machine that other jobs load |
 
 ## Three faults that only a shift in timing showed
 

@@ -6,7 +6,7 @@
 
 **Cause.** Nothing slowed evaluation when results came faster than they were delivered. Each delivery also pruned and sorted the whole outbox, so a backlog made delivery slower. The answer to a poll of the leaders took time in the square of their number.
 
-**Fix.** A peer that is delivering breeds nothing while its outbox has over 1,000 results and over 5 s of deliveries. A backlog that a cut has left shrinks by one for every two delivered, so the search goes on meanwhile. A large outbox is sorted at most four times a second, and the poll's answer is linear. The same case, on three shared cores with slept evaluations, then had about 1,000 in each outbox, and finished in 18 s. With `archive.size = 100000` and 126,000 evaluations of 2 ms, on the same cores of a loaded machine, the outboxes stayed under 800, but the finish took 30.1 s, just over its 30 s (one run, not traced).
+**Fix.** A peer that is delivering breeds nothing while its outbox has over 1,000 results and over 5 s of deliveries. A backlog that a cut has left shrinks by one for every two delivered, so the search goes on meanwhile. A large outbox is sorted at most four times a second, and the poll's answer is linear. The same case, on three shared cores with slept evaluations, then had about 1,000 in each outbox, and finished in 18 s. With `archive.size = 100000` and 126,000 evaluations of 2 ms, on the same cores of a loaded machine, the outboxes stayed under 800, but the finish took 30.1 s, just over its 30 s (one run).
 
 **Test.** `tests/peer/test_no_progress.py`.
 
@@ -18,3 +18,18 @@
 
 The second finder showed it again with the default `archive.size`: 16 results of 500 KB a second, on an uplink of 100 Mbit/s, finished 37 and 57 s after `stop`. The backlog that is always allowed was 1,000 results whatever they weighed.
 It is now also at most 10 MB. The test is in `tests/peer/test_narrow_uplinks.py`.
+
+## With 100,000 leaders
+
+**How it showed.** With `archive.size = 100000`, three peers on three cores of a loaded machine finished 51 s after a stop at 86,000 evaluations, slept and with a profiler.
+
+**Cause.** The finish archives every leader in two steps. Each step took the leader out of the sorted ranking and put it back, and so did the index. After every batch of 3,900 the peer also waited for a poll, which [looked at every leader](top-readers-swamp-one-peer.md#on-three-cores).
+
+**Fix.** A leader that is only archived keeps its place, and the poll comes after the last batch. The same case then took 22 s, at 91,000 evaluations. With 126,000 it took 22 s too, on a disk in memory and with no profiler.
+
+**Test.** `tests/peer/test_cost_of_a_poll.py`.
+
+## What is left
+
+A third run, on a disk that other jobs shared, had all three peers pause for want of a save. It had over 10,000 results in each outbox at the stop, and had not finished 60 s later. A peer that delivers nothing for 5 s
+does not slow down, since it may be cut off (P7), and that backlog then shrinks only by one for every two delivered. No fix was tried. `tests/known_issues/test_backlog.py` shows it in the simulator.

@@ -13,3 +13,15 @@
 **Cost.** One poll, and three messages a peer. The counts can still be short if a peer's row is with nobody in reach.
 
 **Tried and failed.** Saying "running" until the counts are there was rejected, since launchers exit soon after the finish, and a client might never see it.
+
+## After a restart
+
+**Found by** the outside check: `finish-under-churn` once had 3,008 evaluations for 3,017, at a peer that had just restarted. The reference allowed a short count, but only for a peer that is down, so the check was right.
+
+**Cause.** A peer never asked for its own row, which its disk may lack. Nobody answered for a peer that was up but had no row yet. And a peer that had just started could poll before it knew of anybody. That run's record was not traced; a simulated restart gave 200 for 240.
+
+**Fix.** A peer first catches up, for at most 1 s. It then asks each peer for its own row, and all peers for any that is still lacking. The wait of 2 s grows with the slack, as it was too short on a full core.
+
+**Test.** `tests/peer/test_counts_after_a_restart.py`.
+
+**Cost.** While a row is with nobody in reach, each status of a finished run polls. The count can also rise after the finish, if a peer that lost its disk finds more of its work late; one run of `crowded-reads` showed that.
