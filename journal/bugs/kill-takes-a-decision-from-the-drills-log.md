@@ -6,7 +6,7 @@
 
 **Cause.** Only its decider logged a config, and without that line the checker takes the ring for unstarted. A thread writes a peer's events, and also syncs them, so on a busy disk a line can wait while the other peers already follow the config. That run's logs were gone, so the kill is inferred: it also lacked one peer's `joined`, and taking the founder's line out of a real drill's logs gives the same message.
 
-**Fix.** Four members, which change with the epoch, add the config to their `epoch` event. If no `decided` has a config that peers followed, and a process was killed, the drill's reader takes it from them, with the first follower as its decider. No check is excused.
+**Fix.** Four members, which change with the epoch, add the config to their `epoch` event. If no `decided` has a config that peers followed, and a kill can have taken that line, the drill's reader takes it from them, with the first follower as its decider. The killed process must have outlived the config before, and written no later line. At first any kill in the drill was enough, which a model that reviewed the checker found too loose. No check is excused.
 
 **Test.** `tests/proving/drill/test_unwritten_decisions.py`.
 

@@ -16,7 +16,8 @@ from tests.proving.drill.test_logs import plan, write_log
 
 @pytest.fixture(scope="module")
 def run():
-    return watch(calm(4, SMALL, duration_s=10, faults=(Kill(at_s=1, for_s=2, victims=(3,), disk="empty"),)))
+    just_after_the_start = Kill(at_s=0.2, for_s=2, victims=(3,), disk="empty")
+    return watch(calm(4, SMALL, warm_up=0, duration_s=10, faults=(just_after_the_start,)))
 
 
 @pytest.mark.parametrize("epoch", [1, 2])
@@ -37,3 +38,13 @@ def test_only_after_a_kill(run, tmp_path, how, count):
         plan(0), tmp_path, Launch(0, 0, 10), Launch(0, 1, 11), followed, Exit(6, 1, 11, how), Exit(9, 0, 10, "term")
     )
     assert [each.event for each in collect([tmp_path], OutsideFaults()).all(Event)] == ["epoch"] + ["decided"] * count
+
+
+@pytest.mark.parametrize(("last_line_s", "killed_s", "count"), [(1, 21, 1), (1, 11, 1), (1, 5, 0), (25, 30, 0)])
+def test_and_only_after_one_that_can_have_taken_that_line(run, last_line_s, killed_s, count):
+    """The config before it is followed at 10 s, and this one at 20 s."""
+    witnesses = {each.fields["epoch"]: each for each in events(run, "epoch") if "config" in each.fields}
+    before = [replace(each, peer=0, pid=10, time=10) for each in (events(run, "decided")[0], witnesses[1])]
+    victim = Launch(0, 1, 11), Event(last_line_s, 1, 11, "voting", {}), Exit(killed_s, 1, 11, "kill")
+    history = History([Launch(0, 0, 10), *before, replace(witnesses[2], peer=0, pid=10, time=20), *victim])
+    assert len(unwritten_decisions(history)) == count

@@ -20,6 +20,7 @@ from evoring.model.errors import InvalidInput
 from evoring.model.files import write_private
 from evoring.proving import history
 from evoring.proving.check.epochs import decided_in, version_in
+from evoring.proving.check.facts import MOST_SKEW_S
 from evoring.proving.drill import packing
 from evoring.proving.drill.layout import Layout
 from evoring.proving.drill.outside import OutsideFaults, end_stranded_processes
@@ -112,18 +113,35 @@ def unwritten_decisions(whole: history.History) -> list[history.Event]:
 
     A witness has that config, and the first to follow it stands for the decider. Only a kill explains such a gap.
     """
-    killed = {(end.peer, end.pid) for end in whole.all(history.Exit) if end.how in ("kill", "power_loss")}
-    since = min((each.time for each in whole.all(history.Launch) if (each.peer, each.pid) in killed), default=math.inf)
     events = whole.all(history.Event)
     decided = {decided_in(event).version for event in events if event.event == "decided"}
     followed = sorted((event for event in events if event.event == "epoch"), key=lambda event: -event.time)
     first = {version_in(event): event for event in followed}
     witnessed = {version_in(event): event.fields["config"] for event in followed if "config" in event.fields}
-    return [
+    missing = [
         history.Event(event.time - _JUST_BEFORE_S, event.peer, event.pid, "decided", {"config": witnessed[version]})
         for version, event in first.items()
-        if version not in decided and version in witnessed and event.time > since
+        if version not in decided and version in witnessed
     ]
+
+    def is_explained(decision: history.Event) -> bool:
+        config = decided_in(decision)
+        before = first.get((config.epoch - 1, config.ancestors[-1]))
+        return _has_lost_lines(whole, before.time if before else -math.inf, decision.time)
+
+    return list(filter(is_explained, missing))
+
+
+def _has_lost_lines(whole: history.History, since: float, until: float) -> bool:
+    """Whether a process that was killed may have logged something in this span after its last written line.
+
+    A power cut may have come later than the logs say, since it takes their ends.
+    """
+    since, until = since - MOST_SKEW_S, until + MOST_SKEW_S
+    launched = {(each.peer, each.pid) for each in whole.all(history.Launch) if each.time < until}
+    silent = launched - {(each.peer, each.pid) for each in whole.all(history.Event) if each.time > until}
+    ends = (end for end in whole.all(history.Exit) if (end.peer, end.pid) in silent)
+    return any(end.how == "power_loss" or (end.how == "kill" and end.time > since) for end in ends)
 
 
 def _read_part(folder: Path, manifest: Manifest) -> history.History:
