@@ -18,6 +18,7 @@ from tests.host.test_process import OnePeer, held  # noqa: F401
 from tests.web.fakes import FakeApi, make_run, read_answer, serving
 
 LATER_S = 0.1  # more than the kernel's times may be off
+FIN_WAIT2 = 5  # the state of a socket whose hang-up has been acknowledged
 
 
 @pytest.fixture
@@ -112,6 +113,23 @@ def test_one_that_lay_in_a_kept_connection_while_its_peer_learnt_of_another_is_n
         assert read_answer(kept)[0] == 503
         kept.sendall(request(served, "POST", "/v1/stop", ""))
         assert read_answer(kept)[0] == 200
+
+
+def test_one_whose_client_has_hung_up_on_a_paused_peer_is_not_carried_out():
+    api, is_paused, has_hung_up = FakeApi(peers=3), threading.Event(), threading.Event()
+    with serving(api, make_run(3)) as served, closing(socket.create_connection(("127.0.0.1", served.port), 60)) as sock:
+        sock.sendall(request(served, "GET", "/v1/status", ""))
+        assert read_answer(sock)[0] == 200
+        before = list(api.calls)
+        served.loop.call_soon_threadsafe(lambda: is_paused.set() or has_hung_up.wait(60))
+        assert is_paused.wait(60)
+        sock.sendall(request(served, "POST", "/v1/stop", ""))
+        sock.shutdown(socket.SHUT_WR)
+        wait_for(lambda: sock.getsockopt(socket.IPPROTO_TCP, socket.TCP_INFO, 1)[0] == FIN_WAIT2)
+        has_hung_up.set()
+        while sock.recv(4096):
+            pass
+        assert api.calls == before
 
 
 @pytest.mark.parametrize("version", [b"1.1", b"1.0"])
