@@ -6,13 +6,14 @@ from evoring.client import Client
 from evoring.launch.folder import RingFolder
 from evoring.results.ending import has_exited
 from tests.ring.harness import evoring, until, write_search
+from tests.ring.test_changes import ANYWHERE
 
 
 def test_a_run_that_goes_on_after_recover_has_not_exited(tmp_path, launch):
     folder = RingFolder(tmp_path / "ring")
     evoring("run", write_search(tmp_path, "evaluations = 30"), "--peers", 3, "--dir", folder.path)
     run_file = shutil.copy(folder.run_file, tmp_path / "run.toml")
-    ring = launch("launch", run_file, "--ids", 0, "--host", "127.0.0.1", dir=folder.path)
+    ring = launch("launch", run_file, "--ids", 0, *ANYWHERE, dir=folder.path)
     until(lambda: ring.ask(0, Client.status).state == "finished", "the one peer to answer")
     assert has_exited(folder.load_run(), folder)
     evoring("recover", "--dir", folder.path, "--confirm", "--wait", 60)
