@@ -16,3 +16,4 @@
 
 **Tried and failed.** The first fix made the peer rest for up to 15 s after a late copy had been *confirmed*. While that copy was under way it bred flat out, so a model that tested the fix still lost 81 s at 30 Mbit/s.
 Rejected: to go by the age of the newest copy alone. A peer that is cut off would then stand idle, and gain nothing by it.
+That tester also found that a peer which was cut off meanwhile stood idle for up to 15 s, against the 10 s of P7. It now goes on as soon as its holders are down.

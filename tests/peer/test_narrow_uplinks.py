@@ -10,7 +10,8 @@ from evoring.peer.archive import repair
 from evoring.peer.archive.outbox import Outbox
 from evoring.peer.archive.rescue import Rescue
 from evoring.peer.membership.placement import ring_order
-from evoring.proving.faults import Join, Leave, Stop
+from evoring.proving.faults import Join, Leave, Partition, Stop
+from evoring.proving.history import Evaluation
 from evoring.proving.workload import Shape
 from tests.peer.test_configure import follow
 from tests.peer.test_founding import play
@@ -99,3 +100,11 @@ def test_a_backlog_of_large_leaders_does_not_hold_up_the_finish():
     islands, archive = IslandSettings(count=1, population=2, founders=2), ArchiveSettings(disk_mb=5000)
     run = watch(busy_ring(islands, archive, Stop(at_s=40), duration_s=41), must_pass=False)
     assert events(run, "finished")[0].time - events(run, "stopping")[0].time < 30
+
+
+def test_a_peer_that_waits_for_its_copies_goes_on_soon_after_it_is_cut_off():
+    islands, cut = IslandSettings(count=1, population=50, founders=50), Partition(at_s=9, victims=(0,))
+    scenario = busy_ring(islands, ArchiveSettings(size=1), cut, duration_s=26, mb_s=1.5)
+    run = watch(replace(scenario, settle_s=1), must_pass=False)
+    ends = [each.end for each in run.history.all(Evaluation) if each.peer == 0 and 9 < each.end < 26]
+    assert any(end < 19 for end in ends if end > 13)

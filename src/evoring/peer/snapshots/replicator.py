@@ -119,7 +119,8 @@ class Replicator:
     @property
     def is_outrun(self) -> bool:
         """Whether results come faster than the link carries their copies."""
-        return self._has_sent_much and self._is_late and now() - self._moved_at < MOVING_S
+        is_moving = now() - self._moved_at < MOVING_S and any(map(self._ctx.members.is_alive, self._confirmed))
+        return self._has_sent_much and self._is_late and is_moving
 
     @property
     def _is_late(self) -> bool:
