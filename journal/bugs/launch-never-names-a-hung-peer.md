@@ -11,3 +11,5 @@
 **Test.** `tests/ring/test_hung_peer.py`.
 
 **Cost.** One local request for each peer every 10 s.
+
+**Tried and failed.** At first any error counted as silence, so a model that tested the fix was told to kill a peer that was loading its problem for 40 s. A process is now asked only once it has logged an event, and only a wait counts.

@@ -1,7 +1,14 @@
 import os
 import signal
+import socket
+from types import SimpleNamespace
 
 from evoring.client import Client
+from evoring.host.folder import EVENTS
+from evoring.launch import silence
+from evoring.launch.folder import RingFolder
+from evoring.launch.supervisor import Plan, Supervisor
+from tests.host.support import a_run
 from tests.ring.harness import evoring, until, write_search
 from tests.ring.test_changes import ANYWHERE
 
@@ -15,3 +22,17 @@ def test_launch_names_a_hung_peer(tmp_path, launch):
         until(lambda: f"kill -9 {pid}" in " ".join(launcher.output.split()), "the launcher to name it")
     finally:
         os.kill(pid, signal.SIGCONT)
+
+
+def test_a_peer_that_is_loading_or_refuses_is_not_taken_for_hung(tmp_path, monkeypatch):
+    monkeypatch.setattr(silence, "ANSWER_S", 600)
+    supervisor = Supervisor(Plan(RingFolder(tmp_path), "r1", [0]), print, print)
+    (slot,) = supervisor._slots
+    slot.where, slot.child = SimpleNamespace(http="127.0.0.1:1"), object()
+    assert supervisor.loaded_addresses() == {}
+    slot.data.mkdir(parents=True)
+    (slot.data / EVENTS).write_text('{"event":"listening"}\n')
+    assert supervisor.loaded_addresses() == {0: "127.0.0.1:1"}
+    with socket.socket() as closed:
+        closed.bind(("127.0.0.1", 0))
+        assert not silence._keeps_waiting(a_run(), f"127.0.0.1:{closed.getsockname()[1]}")

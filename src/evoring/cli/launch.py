@@ -216,7 +216,7 @@ def _supervise(run: Run, plan: Plan, exiting: Exiting) -> None:
     with suppress(KeyboardInterrupt), supervisor.running():
         while not missed_the_finish and not supervisor.idle.wait(RETRY_S):
             missed_the_finish = exiting.exit_when_finished and ending.was_missed()
-            silence.ask_if_due(run, supervisor.http_addresses())
+            silence.ask_if_due(run, supervisor.loaded_addresses())
         if missed_the_finish:
             say("The run has finished, and the other peers have exited.")
         elif supervisor.refusals:

@@ -46,6 +46,10 @@ class Output:
         tail = _tail(self._events, 0)
         return max(("started", "continued", "finished"), key=lambda name: tail.rfind(f'"event":"{name}"')) == "finished"
 
+    @property
+    def has_events(self) -> bool:
+        return _size(self._events) != self._events_start
+
     def saw(self, event: str) -> bool:
         start = self._events_start if _size(self._events) >= self._events_start else 0  # or it was rotated
         return f'"event":"{event}"' in _tail(self._events, start)

@@ -36,16 +36,16 @@ class Silence:
     def ask_if_due(self, run: Run, addresses: Mapping[PeerName, str]) -> None:
         """For a launcher that does not follow the ring's status."""
         if time.monotonic() >= self._ask_at:
-            silent = [peer for peer, address in addresses.items() if not _answers(run, address)]
+            silent = [peer for peer, address in addresses.items() if _keeps_waiting(run, address)]
             with suppress(OSError):
                 self.note(silent)
             self._ask_at = time.monotonic() + SILENT_S
 
 
-def _answers(run: Run, address: str) -> bool:
-    try:
-        with Client(run, [address], timeout_s=ANSWER_S, patience_s=0.0) as client:
-            client.this_peer()
-    except EvoringError:
+def _keeps_waiting(run: Run, address: str) -> bool:
+    """A refusal is an answer, even one of the connection."""
+    began = time.monotonic()
+    with suppress(EvoringError), Client(run, [address], timeout_s=ANSWER_S) as client:
+        client.this_peer()
         return False
-    return True
+    return time.monotonic() - began > ANSWER_S / 2

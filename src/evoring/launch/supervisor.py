@@ -64,6 +64,11 @@ class Supervisor:
     def http_addresses(self) -> dict[PeerName, str]:
         return {slot.peer: slot.where.http for slot in self._slots if slot.where and not slot.ended}
 
+    def loaded_addresses(self) -> dict[PeerName, str]:
+        """A process logs its first event once it has loaded the problem, which may take long."""
+        loading = {slot.peer for slot in self._slots if slot.child and not slot.output.has_events}
+        return {peer: address for peer, address in self.http_addresses().items() if peer not in loading}
+
     def still_members(self) -> dict[int, str]:
         """Once peers that were to leave have been stopped: the ids of those that did not, each with what it said."""
         return {
