@@ -36,3 +36,17 @@ The same command, in the same way. These fixes add a field to every message, a l
 | From launch to evaluating, 95th percentile, s | 1.25, 1.38, 1.23 | 1.32, 1.20, 1.08 |
 
 No cost shows: the ranges overlap in every row. This problem reads no files, so the cost of watching them is not measured.
+
+## The fixes after those
+
+The same again, twice, since the first round showed a breach that the second was to name. These fixes add stand-ins for failing disks, a collection of garbage each minute, a longer switch interval for threads, and a look at each file that an evaluation writes.
+
+| | `4d32dd1` | `c32c1ed` | `4d32dd1` again | `c7c440a` |
+|---|---|---|---|---|
+| Goodput, % | 92.54, 92.44, 93.40 | 93.13, 93.02, 92.90 | 94.57, 94.94, 95.27 | 95.20, 94.80, 95.14 |
+| The ring's CPU for each evaluation, ms | 3.91, 3.73, 3.50 | 3.58, 3.47, 3.77 | 2.86, 2.64, 2.47 | 2.47, 2.73, 2.50 |
+| Sent, KB/s | 791, 792, 785 | 797, 796, 796 | 849, 797, 827 | 795, 817, 801 |
+| `best`, 99th percentile, ms | 38, 23, 31 | 26, 39, 19 | 20, 39, 27 | 13, 12, 12 |
+| `get`, 99th percentile, ms | 83, 30, 83 | 257, 15, 279 | 81, 42, 256 | 82, 83, 15 |
+
+No cost shows within either pair. The host was busier during the first. Three of the 12 runs [breached P2's check](open-failures.md#one-finished-result-lost-at-a-kill).

@@ -56,6 +56,13 @@ Every failure here is traced and mended. Each seed passes on its commit with onl
 | 84001063 | [A removed peer advised `recover` during its check](bugs/removed-peer-advises-recover-during-its-check.md) |
 | The other 11 | [The checker or the simulator was wrong](bugs/false-alarms-of-the-simulator.md) |
 
+## One finished result lost at a kill
+
+Three of 12 [timed drills](cost-of-the-fixes.md#the-fixes-after-those) with burnt evaluations on pinned cores failed the check of P2: two on `4d32dd1` and one on `c32c1ed`. Only one of the messages was kept. A killed peer had `resumed` without one result
+that its fitness function had logged as finished. That is far inside the promised 15 s, but the checker demands that a kill on a working disk loses only what is in flight.
+
+Probably the kill came between the function's return and the write to the spool. That is a guess: 56 kills of 4 such peers on another machine did not show it. So the checker is unchanged, and this is open.
+
 ## A fixed roster
 
 | Commit | Seeds | Failed |

@@ -77,12 +77,22 @@ One file for each bug, worst kind first. [An earlier list](../bugs.md) has those
 
 ## Wrong answers
 
+- [A comment in a module that was imported late ended a noisy `minimize` for good](a-comment-ends-a-noisy-minimize-for-good.md)
 - [A newcomer said that the run had finished, with 0 evaluations](applicant-says-finished-with-no-evaluations.md)
+- [A backup that was copied over a crashed folder was damaged by that folder's log](backup-meets-a-newer-log.md)
+- [The backup of a ring with `--leave-on-exit` could not be restored](backup-of-a-ring-with-leave-on-exit-cannot-be-restored.md)
+- [The best fell without `recover` when one of a lost majority was retired](best-falls-without-recover-when-a-lost-disk-is-retired.md)
 - [best.weights was empty after start_from, and for a noisy winner](best-has-no-weights.md)
+- [A busy peer outran the copies of its islands](busy-peer-outruns-the-copies-of-its-islands.md)
+- [The checker took hours to judge a large ring that had shrunk](checker-takes-hours-on-a-large-ring.md)
 - [The check's evaluations were in the fitness function's log, but not in `history` or `top`](checks-are-missing-from-history-and-top.md)
 - [A command whose answer was lost took effect twice, and undid a later one](command-whose-answer-is-lost-is-applied-twice.md)
+- [The config and every status named each peer that was ever retired](config-names-every-peer-that-was-ever-retired.md)
 - [A flight in other units, or at another rate, was in training and test at once](converted-copy-lands-in-test.md)
 - [Counts were wrong after a leave, a retirement or a `continue`](counts-wrong-after-leaves-and-continue.md)
+- [A peer on a full core offered no segment again](crowded-peer-never-hands-over.md)
+- [Newcomers that were cut off as they joined evaluated nothing for up to 16 s](cut-off-newcomers-idle.md)
+- [A peer that was cut off across a `continue` said that the run had finished](cut-off-peer-says-finished-after-a-continue.md)
 - [The dashboard's best got worse by rounding, and its chart went back](dashboard-best-worsens-by-rounding.md)
 - [A finished dashboard mixed runs, and called a continued run finished](dashboard-finished-page-mixes-runs.md)
 - [The dashboard showed a dead peer as up, and kept its live claims after the finish](dashboard-makes-stale-live-claims.md)
@@ -93,39 +103,60 @@ One file for each bug, worst kind first. [An earlier list](../bugs.md) has those
 - [The hash was of the file as it is now, not of what the worker had loaded](data-replaced-during-the-load-passes.md)
 - [Data that arrived after a peer's start was never compared](data-that-arrives-late-is-never-compared.md)
 - [Data that was wrong for part of an evaluation passed the check](data-wrong-for-part-of-an-evaluation-passes.md)
+- [A clock such as 2024:065:11:55:00 is read 60 times too fast](date-before-a-colon-is-read-as-the-hour.md)
 - [The disk of one stopped machine passed for the whole run](disks-of-one-stopped-machine-pass-for-the-run.md)
 - [After a mistaken `recover`, the losing side's dropped rules and settings acted on the reunited run](dropped-rule-of-the-losing-side-ends-the-reunited-run.md)
 - [Without a hub, every peer took the last evaluation of a budget](each-peer-takes-the-last-evaluation.md)
 - [Ctrl-C while the peers started said that results may be lost](early-ctrl-c-says-results-may-be-lost.md)
 - [An edit early in a slow run passed, and old and new scores mixed](edit-early-in-a-slow-run-mixes-scores.md)
 - [Empty peers said that there was no best, and retired the real members](empty-peers-retire-the-ring.md)
+- [An evaluation that uses a process pool sometimes hangs until its timeout](evaluation-with-a-process-pool-hangs.md)
 - [A peer went on after an exception in a handler](exception-in-a-handler-is-survived.md)
 - [An export from disks passed over a damaged best in silence](export-hides-a-damaged-best.md)
+- [The export of a fork whose import had not ended called its ranks exact](export-of-a-half-imported-fork-says-nothing.md)
+- [An export took an abandoned folder for its member's disk](export-takes-an-abandoned-folder-for-its-members.md)
+- [After a restore, new failures were hidden by the copies of an older table](failures-hidden-after-a-restore.md)
 - [`failures` said 1 where `status` said 55, after a new disk](failures-undercounted-after-new-disk.md)
 - [Healthy rings raised false alarms](false-alarms-on-healthy-rings.md)
+- [A run could finish before a retired peer's state was adopted](finish-comes-before-an-adoption.md)
 - [After a mistaken `recover`, the losing side's finish turned the running time back](finish-of-the-losing-side-turns-the-clock-back.md)
+- [With slow syncs, the status at the finish had no best](finished-status-has-no-best.md)
 - [Of founders that differed in a file that `init` had not seen, the first to read it was taken as right](first-founder-to-read-a-file-is-right.md)
 - [One restored disk showed an old best while the rest of the ring was up](first-machine-restored-shows-old-best.md)
 - [Restored founders showed an old best, denied an entry and finished the run](first-machines-restored-finish-the-run.md)
 - [Restored founders said `resumed`, and a moment later `recovered`](first-machines-restored-while-ring-runs.md)
+- [A fork took a restart for a move to another folder, and missed a real move](fork-cannot-tell-a-restart-from-a-move.md)
 - [A fork kept old scores wherever it could not see a change](fork-keeps-old-scores-without-evidence.md)
 - [A fork mixed old and new scores, though a sample had scored differently](fork-mixes-scores-though-a-sample-differed.md)
 - [A fork of a fork brings back the first run's scores](fork-of-a-fork-revives-old-scores.md)
 - [A fork after adding a log was tested on flights that it had trained on](fork-tests-on-trained-flights.md)
 - [A client that a fork inherited returned another candidate's weights](forked-client-gets-another-candidates-weights.md)
 - [What a former member made on an old disk was not counted](former-members-work-on-an-old-disk-is-not-counted.md)
+- [The last holder of a segment sent every entry twice before it had sent all once](full-archive-is-repaired-too-slowly.md)
+- [A full core stayed full after its overload had ended](full-core-stays-full.md)
+- [A full page dropped an archived entry, and called nobody unreachable](full-page-drops-an-archived-entry.md)
+- [An evaluation with a scratch file of a fixed name gets other structures' scores](function-with-a-scratch-file-gets-wrong-scores.md)
 - [`get` showed the worse of two results, beside the better one's weights](get-shows-the-worse-of-two-results.md)
+- [A peer that stopped could print that a coroutine was never awaited](handler-that-never-began-prints-a-warning.md)
+- [`history` blamed a wiped disk for rows that 0.2.0 never kept](history-blames-a-disk-for-the-first-release.md)
 - [After a replaced peer's hand-over, `history` called rows lost that it had written](history-calls-handed-over-rows-lost.md)
 - [Through a peer that had not joined, `history` and `failures` gave an empty answer as whole](history-empty-through-unjoined-peer.md)
 - [`history` missed rows of a retired peer that it had written](history-says-rows-are-missing-that-it-wrote.md)
+- [A holder whose disk had died under it still counted as a copy](holder-with-a-dead-disk-counts-as-a-copy.md)
+- [One hung disk kept its healthy neighbours from leaving, and could not be drained itself](hung-disk-keeps-its-neighbours-from-leaving.md)
 - [A paused peer whose id had moved woke and called an old `top` exact](id-moved-from-a-paused-peer.md)
+- [Clients that hung up on large weights took their holders to 5 GB](impatient-downloads-fill-the-memory.md)
 - [An export built the problem with None for inf and nan](inf-option-becomes-none-in-export.md)
 - [Infeasible and pruned outcomes under changed data set off no check](infeasible-under-wrong-data-is-never-checked.md)
+- [`init` walked a huge folder with no deadline](init-walks-a-huge-folder.md)
+- [After a wave of joins, a peer's islands had no current copy](joins-leave-the-islands-without-a-current-copy.md)
+- [The checker raised a false alarm when a kill took a decision from a peer's log](kill-takes-a-decision-from-the-drills-log.md)
 - [After a hard kill, minimize had no record of the files that the function read](killed-search-forgets-its-data-files.md)
 - [Integers over 2**53 were rounded as a metric or a fitness](large-integers-are-rounded.md)
 - [A target near 6,400,000 lost its digits](large-target-loses-its-digits.md)
 - [A large typical loss let other code pass the check](large-typical-loss-hides-a-wrong-machine.md)
 - [A large typical loss kept minimize from refusing a noisy function](large-typical-loss-hides-noise.md)
+- [`launch` never named a hung peer](launch-never-names-a-hung-peer.md)
 - [A leaver took the last index of the leaders with it, and ranks were then called exact without some](leaver-takes-the-index-with-it.md)
 - [`lineages` left out submitted candidates](lineages-leave-out-submits.md)
 - [Marks, units and copies of other shapes were still misread in silence](logs-still-misread-in-silence.md)
@@ -133,37 +164,55 @@ One file for each bug, worst kind first. [An earlier list](../bugs.md) has those
 - [The hash left out modules in packages, and mapped data](machine-with-other-model-package-passes.md)
 - [The hash left out the training script, late imports and much data](machine-with-other-training-script-passes.md)
 - [A slow run did not test a member that returned in another environment, nor any newcomer above 10 minutes](member-of-a-slow-run-returns-unchecked.md)
+- [In a copied project `minimize` compared the original's data, and in a moved one it did not resume](minimize-checks-the-data-of-the-folder-that-it-was-copied-from.md)
+- [`minimize` did not compare some files that its scores came from](minimize-forgets-files-behind-its-scores.md)
+- [`minimize` hangs if another thread closes a connection as it starts](minimize-hangs-when-called-from-threads.md)
 - [`minimize` searched another function than the caller's](minimize-searches-another-function.md)
+- [`minimize` gave the old answer after an edit in a folder without `__init__.py`, and in eight more ways](minimize-stale-after-an-edit-in-a-folder-without-init.md)
 - [`minimize` gave the old answer after an edit that it reached by `getattr`](minimize-stale-after-an-edit-reached-by-name.md)
 - [`minimize` returned an old answer after a module or a data file was edited](minimize-stale-after-an-edit.md)
 - [minimize returned the old answer after a number in a library's closure changed](minimize-stale-after-closure-edit.md)
+- [`minimize` started over in silence if the function named a tensor or `scipy.stats.norm`](minimize-starts-over-for-a-tensor-or-a-distribution.md)
+- [With large weights, `minimize`'s `top` lacks results and has gaps](minimize-top-has-gaps-when-results-have-weights.md)
 - [Columns Q and q were told apart by position](names-differing-in-case-are-swapped.md)
 - [8 Hz passed for 10 Hz, and 0.125 s was exported as 0.12](nearby-rate-is-accepted.md)
 - [A newcomer shared out again what absent peers had spent of the budget](new-hub-forgets-what-absent-peers-made.md)
 - [-9999 was read as pitch](no-data-marker-is-a-value.md)
+- [A noisy `minimize` mixed two data sets if a file was removed or added](noisy-minimize-mixes-scores-when-a-data-file-is-removed.md)
 - [A noisy `minimize` mixed scores from two versions of its data](noisy-minimize-mixes-two-versions-of-its-data.md)
 - [A peer with notice exited as a member, and did not say so](notice-during-a-rebuild.md)
+- [A TLS server name that was not ASCII printed a traceback](odd-server-name-prints-a-traceback.md)
 - [The documented ONNX recipe used other windows than predict](onnx-recipe-uses-other-windows.md)
 - [A Choice never tried an option whose object was named like an earlier option's](options-with-like-named-objects-never-tried.md)
 - [A poll that another overtook called no rank exact](overtaken-poll-calls-nothing-exact.md)
 - [A near copy of a flight was in training and test at once](partial-copy-lands-in-test.md)
 - [A paused peer whose wall clock was behind called an old `top` exact](paused-peer-with-a-slow-clock-calls-old-top-exact.md)
+- [A peer kept its islands in memory once more each time that it joined anew](peer-keeps-the-nodes-that-it-has-left-behind.md)
 - [A peer that was done for an exhausted space went back to work after a crash](peer-that-ran-out-evaluates-after-done.md)
+- [A machine that was wiped after the upgrade was not known again](peer-wiped-after-the-upgrade-starts-over.md)
 - [A peer that got nothing done was called healthy](peer-without-tcp-is-called-healthy.md)
+- [In a log of decimal commas, a column with points was multiplied by 1,000 in some rows](points-in-a-log-of-decimal-commas-are-thousands.md)
+- [`predict` says nothing when an input is mostly "ERR"](predict-is-silent-about-a-column-of-words.md)
 - [The row of a prediction was not the log's row](predict-row-numbers-shift.md)
 - [Queued submits made 355 evaluations on a budget of 200](queued-submits-overshoot-the-budget.md)
 - [Peers that stayed done after their limit was raised idled under "healthy"](raised-limit-per-peer-leaves-done-peers-idle.md)
 - [A program, database or mapped file that changed under a running peer set off no check](rebuilt-simulator-goes-unnoticed.md)
 - [`recover` said that about 0 acknowledged entries were lost when many were](recover-says-nothing-acknowledged-is-lost.md)
+- [`reevaluate` ended in a traceback at a fitness near 1e308](reevaluate-overflows.md)
 - [reevaluate ranked a run's leaders by edited code](reevaluate-ranks-by-other-code.md)
+- [While a large ring waited for an absent voter, every reader polled all of it](refused-reads-each-poll-a-large-ring.md)
+- [The remedy for mixed scores cut an import short](remedy-for-mixed-scores-cuts-an-import-short.md)
+- [A retired peer that returned said that the run took no more submits](retired-peer-says-that-the-run-takes-no-submits.md)
 - [EvoringRingDown stayed silent after a continue](ring-down-alert-silent-after-continue.md)
 - [A rolling restart made the client call a harmless submit deadly](rolling-restart-calls-a-harmless-submit-deadly.md)
 - [Rows that had made room were said to be lost with a crash](rotated-history-is-blamed-on-a-crash.md)
+- [Launchers ended a run that had been continued after `recover`](run-continued-after-recover-is-called-finished.md)
 - [A training script that was named by a joined path was in no hash](script-named-by-a-joined-path-is-not-hashed.md)
 - [A run could be founded twice](second-start-begins-again.md)
 - [Seeds kept the rate of their old logs](seeded-network-keeps-old-rate.md)
 - [Columns that changed within a log were misread](sensor-removed-mid-log.md)
 - [Four small promises of the API were broken](small-api-promises.md)
+- [The history's small files, and notes about them, piled up](small-files-of-the-history-pile-up.md)
 - [An export did not see a loss near 1e-9 become 400 times worse](small-fitness-drift-not-warned.md)
 - [An endless space "ran out" before the first result](space-runs-out-before-the-first-result.md)
 - [Spaces changed the values that they were given](spaces-change-values.md)
@@ -171,7 +220,10 @@ One file for each bug, worst kind first. [An earlier list](../bugs.md) has those
 - [The stall rule ended an improving run when a partition healed](stall-rule-fires-at-the-heal.md)
 - [The stall rule ended an improving run while one peer of three was down](stall-rule-fires-with-one-of-three-down.md)
 - [A stall that had passed was reported as lost work](stall-that-has-passed-is-reported-as-lost-work.md)
+- [`start_from` dropped every score if an option that is a function moved](start-from-drops-scores-when-an-option-is-put-first.md)
 - [A finished search ignored start_from and points](start-from-ignored-by-a-finished-folder.md)
+- [`start_from` and `load` gave the scores of a search whose data had changed](start-from-keeps-the-scores-of-a-mixed-search.md)
+- [With `defaults`, `start_from` kept old scores after any edit](start-from-with-defaults-keeps-scores-of-edited-code.md)
 - [`status` said "finished" before its last counts came](status-says-finished-before-its-last-counts.md)
 - [`status` said that no copy was missing while leaders had two](status-says-no-copy-is-missing-beside-a-full-disk.md)
 - [An export from stopped disks called ranks exact that lacked leaders](stopped-disks-call-a-list-with-lost-leaders-exact.md)
@@ -186,11 +238,15 @@ One file for each bug, worst kind first. [An earlier list](../bugs.md) has those
 - [A `top` just after the finish called no rank exact](top-just-after-the-finish-is-not-exact.md)
 - [minimize returned an old answer for a training function whose data had changed](training-search-stale-after-data-is-added.md)
 - [`evoring.trial()` in a kept helper process gave every structure the first one's checkpoints](trial-in-a-kept-process-pool-resumes-another-structure.md)
+- [With 2 copies, some segments were on one machine although it had only four fifths of the peers](two-copies-on-one-machine.md)
 - [A log's own row of units was ignored](units-row-is-ignored.md)
 - [A channel that was text in one log was blanked without a word](unreadable-channel-in-one-log-unmentioned.md)
+- [A copy of a retired peer's islands on a dead disk held up the finish for ever](unreadable-copy-of-a-former-peer-blocks-the-finish.md)
 - [After an upgrade from 0.2.0, `top` called ranks exact at which that release had dropped results](upgraded-run-calls-ranks-exact-that-the-first-release-dropped.md)
+- [`status --watch --dir` called a continued run finished](watch-trusts-one-disk.md)
 - [`status` never named a slow peer that had more evaluators](wide-slow-peer-is-never-named.md)
 - [A peer that had just woken took stop rules that ended the run, without `--confirm`](woken-peer-takes-rules-that-end-the-run.md)
+- [After 1,000 files, a function's own cache passes for data](writes-go-unnoted-after-many-files.md)
 - [Machines with another fitness function confirmed each other](wrong-fitness-wave-verifies-itself.md)
 - [0 and -1 for no data were read as values](zero-for-no-data-is-a-value.md)
 
