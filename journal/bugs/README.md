@@ -6,10 +6,14 @@ One file for each bug, worst kind first. [An earlier list](../bugs.md) has those
 
 - [Machines that were added to a ring without a majority took no copies](added-machines-take-no-copies.md)
 - [An applicant gave way to a twin whose disk was full](applicant-gives-way-to-a-twin-on-a-full-disk.md)
+- [A backup that was copied over a crashed folder was damaged by that folder's log](backup-meets-a-newer-log.md)
+- [The backup of a ring with `--leave-on-exit` could not be restored](backup-of-a-ring-with-leave-on-exit-cannot-be-restored.md)
 - [The best fell under "healthy" after most disks were wiped](best-falls-after-wiped-majority.md)
 - [The best fell when most disks had lost their write-ahead logs](best-falls-when-most-logs-are-lost.md)
+- [A busy peer outran the copies of its islands](busy-peer-outruns-the-copies-of-its-islands.md)
 - [A timeout that `configure` had changed kept the check from passing](changed-timeout-keeps-the-check-from-passing.md)
 - [Checkpoints that were trained on wrong data were resumed](checkpoints-of-wrong-data-are-resumed.md)
+- [A peer on a full core offered no segment again](crowded-peer-never-hands-over.md)
 - [After Ctrl-C, load lacked a wildly good result](ctrl-c-leaves-out-the-best.md)
 - [A copy of islands that was damaged on its holder's disk was never mended](damaged-copy-of-islands-is-never-mended.md)
 - [One flipped bit in the write-ahead log passed for `resumed`](damaged-log-passes-for-resumed.md)
@@ -30,6 +34,7 @@ One file for each bug, worst kind first. [An earlier list](../bugs.md) has those
 - [A run finished with a leader that was not archived](finish-before-a-leader-is-archived.md)
 - [After data was copied again with the same bytes, SIGTERM lost a finished training](finished-training-is-lost-after-data-is-staged-again.md)
 - [A founder had no copy of its islands for its first six seconds](first-copy-comes-late.md)
+- [A fork took a restart for a move to another folder, and missed a real move](fork-cannot-tell-a-restart-from-a-move.md)
 - [A fork with the same settings drops acknowledged submits](fork-drops-acknowledged-submits.md)
 - [A fork drops a dead machine's islands, though the imported folders hold copies](fork-drops-islands-of-dead-machine.md)
 - [An old folder is left out if its claimant never joins, is given up or is replaced](fork-leaves-out-a-folder-claimed-by-a-peer-that-never-joined.md)
@@ -37,6 +42,7 @@ One file for each bug, worst kind first. [An earlier list](../bugs.md) has those
 - [`imported` is logged after each folder, so following the docs deletes unread ones](fork-says-imported-too-early.md)
 - [A fork whose old folder is away for a moment imports nothing, and finishes](fork-skips-an-old-folder-that-is-away.md)
 - [A fork took stale islands from an old folder, and ignored the newer copies](fork-takes-stale-islands-from-a-disk-that-was-full.md)
+- [The last holder of a segment sent every entry twice before it had sent all once](full-archive-is-repaired-too-slowly.md)
 - [On a full disk, a problem that prints failed every evaluation](full-disk-fails-a-problem-that-prints.md)
 - [A full disk and then a crash passed for `resumed`](full-disk-then-crash-says-resumed.md)
 - [If `archive.size` was raised during a partition, the heal dropped the majority's leaders](heal-after-raising-archive-size-drops-the-leaders.md)
@@ -44,17 +50,21 @@ One file for each bug, worst kind first. [An earlier list](../bugs.md) has those
 - [The history dropped half its rows on a healthy disk, and blamed the disk](history-drops-rows-on-healthy-disk.md)
 - [After its folder was emptied, a peer's history went into a deleted file](history-goes-on-into-a-deleted-file.md)
 - [One crash lost the history of peers that had left in good order](history-of-drained-peers-dies-with-one-heir.md)
+- [A holder whose disk had died under it still counted as a copy](holder-with-a-dead-disk-counts-as-a-copy.md)
 - [Under 20% packet loss the copies of a peer's islands fell behind without bound](island-copies-fall-behind-under-packet-loss.md)
+- [After a wave of joins, a peer's islands had no current copy](joins-leave-the-islands-without-a-current-copy.md)
 - [A killed worker, or a disk that stayed full, failed a good structure](killed-worker-or-full-disk-fails-a-structure.md)
 - [Peers left on the word of a copy that could not be read](last-heir-confirms-a-damaged-copy.md)
 - [A launcher exited 0 though its peers could not save](launcher-hides-unsaved-results.md)
 - [Peers that left a fork took the import of copies with them](leavers-take-the-import-of-copies-with-them.md)
 - [Machines that lost their disks one at a time lost old history, under "none is missing"](machines-replaced-one-at-a-time-lose-the-history.md)
+- [`minimize` started over in silence if the function named a tensor or `scipy.stats.norm`](minimize-starts-over-for-a-tensor-or-a-distribution.md)
 - [In a finished ring, peers with notice gave up leaving after 1.5 s, and exited 0](notice-in-a-finished-ring-exits-0-without-leaving.md)
 - [A peer read an old folder again after another had said that it may go](old-folder-read-again-after-imported.md)
 - [With one disk full, entries had all three copies on one machine](one-full-disk-puts-all-copies-on-one-machine.md)
 - [One history file that was cut short stopped all copying of the history](one-torn-history-file-stops-all-copying.md)
 - [A short outage fails, for good, the results that a fork is scoring again](outage-fails-results-that-a-fork-scores-again.md)
+- [A machine that was wiped after the upgrade was not known again](peer-wiped-after-the-upgrade-starts-over.md)
 - [Under 20% packet loss, holders that died 35 s apart lost an acknowledged entry](repair-too-slow-under-packet-loss.md)
 - [The peers of a replaced machine counted each other as copies](replaced-machine-claims-a-hand-over.md)
 - [A peer that was cut off and replaced could not hand over](replaced-peer-cannot-hand-over-after-a-cut.md)
@@ -72,26 +82,19 @@ One file for each bug, worst kind first. [An earlier list](../bugs.md) has those
 - [Submitting a known result replaced it with a worse one](submit-replaces-a-result-with-a-worse-one.md)
 - [Clients sent the API token to whatever had a dead peer's port](token-sent-to-dead-peers-port.md)
 - [A training script's own log wiped its checkpoints at every restart](training-scripts-log-wipes-its-checkpoints.md)
+- [With 2 copies, some segments were on one machine although it had only four fifths of the peers](two-copies-on-one-machine.md)
 - [A peer with many evaluators lost finished work on an intact disk](wide-peers-lose-finished-work.md)
 - [A wiped peer behind a poor link said `lost`, with all its holders up](wiped-peer-on-a-poor-link-says-lost.md)
 
 ## Wrong answers
 
-- [A comment in a module that was imported late ended a noisy `minimize` for good](a-comment-ends-a-noisy-minimize-for-good.md)
 - [A newcomer said that the run had finished, with 0 evaluations](applicant-says-finished-with-no-evaluations.md)
-- [A backup that was copied over a crashed folder was damaged by that folder's log](backup-meets-a-newer-log.md)
-- [The backup of a ring with `--leave-on-exit` could not be restored](backup-of-a-ring-with-leave-on-exit-cannot-be-restored.md)
 - [The best fell without `recover` when one of a lost majority was retired](best-falls-without-recover-when-a-lost-disk-is-retired.md)
 - [best.weights was empty after start_from, and for a noisy winner](best-has-no-weights.md)
-- [A busy peer outran the copies of its islands](busy-peer-outruns-the-copies-of-its-islands.md)
-- [The checker took hours to judge a large ring that had shrunk](checker-takes-hours-on-a-large-ring.md)
 - [The check's evaluations were in the fitness function's log, but not in `history` or `top`](checks-are-missing-from-history-and-top.md)
 - [A command whose answer was lost took effect twice, and undid a later one](command-whose-answer-is-lost-is-applied-twice.md)
-- [The config and every status named each peer that was ever retired](config-names-every-peer-that-was-ever-retired.md)
 - [A flight in other units, or at another rate, was in training and test at once](converted-copy-lands-in-test.md)
 - [Counts were wrong after a leave, a retirement or a `continue`](counts-wrong-after-leaves-and-continue.md)
-- [A peer on a full core offered no segment again](crowded-peer-never-hands-over.md)
-- [Newcomers that were cut off as they joined evaluated nothing for up to 16 s](cut-off-newcomers-idle.md)
 - [A peer that was cut off across a `continue` said that the run had finished](cut-off-peer-says-finished-after-a-continue.md)
 - [The dashboard's best got worse by rounding, and its chart went back](dashboard-best-worsens-by-rounding.md)
 - [A finished dashboard mixed runs, and called a continued run finished](dashboard-finished-page-mixes-runs.md)
@@ -110,7 +113,6 @@ One file for each bug, worst kind first. [An earlier list](../bugs.md) has those
 - [Ctrl-C while the peers started said that results may be lost](early-ctrl-c-says-results-may-be-lost.md)
 - [An edit early in a slow run passed, and old and new scores mixed](edit-early-in-a-slow-run-mixes-scores.md)
 - [Empty peers said that there was no best, and retired the real members](empty-peers-retire-the-ring.md)
-- [An evaluation that uses a process pool sometimes hangs until its timeout](evaluation-with-a-process-pool-hangs.md)
 - [A peer went on after an exception in a handler](exception-in-a-handler-is-survived.md)
 - [An export from disks passed over a damaged best in silence](export-hides-a-damaged-best.md)
 - [The export of a fork whose import had not ended called its ranks exact](export-of-a-half-imported-fork-says-nothing.md)
@@ -125,38 +127,27 @@ One file for each bug, worst kind first. [An earlier list](../bugs.md) has those
 - [One restored disk showed an old best while the rest of the ring was up](first-machine-restored-shows-old-best.md)
 - [Restored founders showed an old best, denied an entry and finished the run](first-machines-restored-finish-the-run.md)
 - [Restored founders said `resumed`, and a moment later `recovered`](first-machines-restored-while-ring-runs.md)
-- [A fork took a restart for a move to another folder, and missed a real move](fork-cannot-tell-a-restart-from-a-move.md)
 - [A fork kept old scores wherever it could not see a change](fork-keeps-old-scores-without-evidence.md)
 - [A fork mixed old and new scores, though a sample had scored differently](fork-mixes-scores-though-a-sample-differed.md)
 - [A fork of a fork brings back the first run's scores](fork-of-a-fork-revives-old-scores.md)
 - [A fork after adding a log was tested on flights that it had trained on](fork-tests-on-trained-flights.md)
 - [A client that a fork inherited returned another candidate's weights](forked-client-gets-another-candidates-weights.md)
 - [What a former member made on an old disk was not counted](former-members-work-on-an-old-disk-is-not-counted.md)
-- [The last holder of a segment sent every entry twice before it had sent all once](full-archive-is-repaired-too-slowly.md)
-- [A full core stayed full after its overload had ended](full-core-stays-full.md)
 - [A full page dropped an archived entry, and called nobody unreachable](full-page-drops-an-archived-entry.md)
 - [An evaluation with a scratch file of a fixed name gets other structures' scores](function-with-a-scratch-file-gets-wrong-scores.md)
 - [`get` showed the worse of two results, beside the better one's weights](get-shows-the-worse-of-two-results.md)
-- [A peer that stopped could print that a coroutine was never awaited](handler-that-never-began-prints-a-warning.md)
 - [`history` blamed a wiped disk for rows that 0.2.0 never kept](history-blames-a-disk-for-the-first-release.md)
 - [After a replaced peer's hand-over, `history` called rows lost that it had written](history-calls-handed-over-rows-lost.md)
 - [Through a peer that had not joined, `history` and `failures` gave an empty answer as whole](history-empty-through-unjoined-peer.md)
 - [`history` missed rows of a retired peer that it had written](history-says-rows-are-missing-that-it-wrote.md)
-- [A holder whose disk had died under it still counted as a copy](holder-with-a-dead-disk-counts-as-a-copy.md)
-- [One hung disk kept its healthy neighbours from leaving, and could not be drained itself](hung-disk-keeps-its-neighbours-from-leaving.md)
 - [A paused peer whose id had moved woke and called an old `top` exact](id-moved-from-a-paused-peer.md)
-- [Clients that hung up on large weights took their holders to 5 GB](impatient-downloads-fill-the-memory.md)
 - [An export built the problem with None for inf and nan](inf-option-becomes-none-in-export.md)
 - [Infeasible and pruned outcomes under changed data set off no check](infeasible-under-wrong-data-is-never-checked.md)
-- [`init` walked a huge folder with no deadline](init-walks-a-huge-folder.md)
-- [After a wave of joins, a peer's islands had no current copy](joins-leave-the-islands-without-a-current-copy.md)
-- [The checker raised a false alarm when a kill took a decision from a peer's log](kill-takes-a-decision-from-the-drills-log.md)
 - [After a hard kill, minimize had no record of the files that the function read](killed-search-forgets-its-data-files.md)
 - [Integers over 2**53 were rounded as a metric or a fitness](large-integers-are-rounded.md)
 - [A target near 6,400,000 lost its digits](large-target-loses-its-digits.md)
 - [A large typical loss let other code pass the check](large-typical-loss-hides-a-wrong-machine.md)
 - [A large typical loss kept minimize from refusing a noisy function](large-typical-loss-hides-noise.md)
-- [`launch` never named a hung peer](launch-never-names-a-hung-peer.md)
 - [A leaver took the last index of the leaders with it, and ranks were then called exact without some](leaver-takes-the-index-with-it.md)
 - [`lineages` left out submitted candidates](lineages-leave-out-submits.md)
 - [Marks, units and copies of other shapes were still misread in silence](logs-still-misread-in-silence.md)
@@ -166,13 +157,11 @@ One file for each bug, worst kind first. [An earlier list](../bugs.md) has those
 - [A slow run did not test a member that returned in another environment, nor any newcomer above 10 minutes](member-of-a-slow-run-returns-unchecked.md)
 - [In a copied project `minimize` compared the original's data, and in a moved one it did not resume](minimize-checks-the-data-of-the-folder-that-it-was-copied-from.md)
 - [`minimize` did not compare some files that its scores came from](minimize-forgets-files-behind-its-scores.md)
-- [`minimize` hangs if another thread closes a connection as it starts](minimize-hangs-when-called-from-threads.md)
 - [`minimize` searched another function than the caller's](minimize-searches-another-function.md)
 - [`minimize` gave the old answer after an edit in a folder without `__init__.py`, and in eight more ways](minimize-stale-after-an-edit-in-a-folder-without-init.md)
 - [`minimize` gave the old answer after an edit that it reached by `getattr`](minimize-stale-after-an-edit-reached-by-name.md)
 - [`minimize` returned an old answer after a module or a data file was edited](minimize-stale-after-an-edit.md)
 - [minimize returned the old answer after a number in a library's closure changed](minimize-stale-after-closure-edit.md)
-- [`minimize` started over in silence if the function named a tensor or `scipy.stats.norm`](minimize-starts-over-for-a-tensor-or-a-distribution.md)
 - [With large weights, `minimize`'s `top` lacks results and has gaps](minimize-top-has-gaps-when-results-have-weights.md)
 - [Columns Q and q were told apart by position](names-differing-in-case-are-swapped.md)
 - [8 Hz passed for 10 Hz, and 0.125 s was exported as 0.12](nearby-rate-is-accepted.md)
@@ -181,15 +170,12 @@ One file for each bug, worst kind first. [An earlier list](../bugs.md) has those
 - [A noisy `minimize` mixed two data sets if a file was removed or added](noisy-minimize-mixes-scores-when-a-data-file-is-removed.md)
 - [A noisy `minimize` mixed scores from two versions of its data](noisy-minimize-mixes-two-versions-of-its-data.md)
 - [A peer with notice exited as a member, and did not say so](notice-during-a-rebuild.md)
-- [A TLS server name that was not ASCII printed a traceback](odd-server-name-prints-a-traceback.md)
 - [The documented ONNX recipe used other windows than predict](onnx-recipe-uses-other-windows.md)
 - [A Choice never tried an option whose object was named like an earlier option's](options-with-like-named-objects-never-tried.md)
 - [A poll that another overtook called no rank exact](overtaken-poll-calls-nothing-exact.md)
 - [A near copy of a flight was in training and test at once](partial-copy-lands-in-test.md)
 - [A paused peer whose wall clock was behind called an old `top` exact](paused-peer-with-a-slow-clock-calls-old-top-exact.md)
-- [A peer kept its islands in memory once more each time that it joined anew](peer-keeps-the-nodes-that-it-has-left-behind.md)
 - [A peer that was done for an exhausted space went back to work after a crash](peer-that-ran-out-evaluates-after-done.md)
-- [A machine that was wiped after the upgrade was not known again](peer-wiped-after-the-upgrade-starts-over.md)
 - [A peer that got nothing done was called healthy](peer-without-tcp-is-called-healthy.md)
 - [In a log of decimal commas, a column with points was multiplied by 1,000 in some rows](points-in-a-log-of-decimal-commas-are-thousands.md)
 - [`predict` says nothing when an input is mostly "ERR"](predict-is-silent-about-a-column-of-words.md)
@@ -198,9 +184,7 @@ One file for each bug, worst kind first. [An earlier list](../bugs.md) has those
 - [Peers that stayed done after their limit was raised idled under "healthy"](raised-limit-per-peer-leaves-done-peers-idle.md)
 - [A program, database or mapped file that changed under a running peer set off no check](rebuilt-simulator-goes-unnoticed.md)
 - [`recover` said that about 0 acknowledged entries were lost when many were](recover-says-nothing-acknowledged-is-lost.md)
-- [`reevaluate` ended in a traceback at a fitness near 1e308](reevaluate-overflows.md)
 - [reevaluate ranked a run's leaders by edited code](reevaluate-ranks-by-other-code.md)
-- [While a large ring waited for an absent voter, every reader polled all of it](refused-reads-each-poll-a-large-ring.md)
 - [The remedy for mixed scores cut an import short](remedy-for-mixed-scores-cuts-an-import-short.md)
 - [A retired peer that returned said that the run took no more submits](retired-peer-says-that-the-run-takes-no-submits.md)
 - [EvoringRingDown stayed silent after a continue](ring-down-alert-silent-after-continue.md)
@@ -212,7 +196,6 @@ One file for each bug, worst kind first. [An earlier list](../bugs.md) has those
 - [Seeds kept the rate of their old logs](seeded-network-keeps-old-rate.md)
 - [Columns that changed within a log were misread](sensor-removed-mid-log.md)
 - [Four small promises of the API were broken](small-api-promises.md)
-- [The history's small files, and notes about them, piled up](small-files-of-the-history-pile-up.md)
 - [An export did not see a loss near 1e-9 become 400 times worse](small-fitness-drift-not-warned.md)
 - [An endless space "ran out" before the first result](space-runs-out-before-the-first-result.md)
 - [Spaces changed the values that they were given](spaces-change-values.md)
@@ -220,7 +203,6 @@ One file for each bug, worst kind first. [An earlier list](../bugs.md) has those
 - [The stall rule ended an improving run when a partition healed](stall-rule-fires-at-the-heal.md)
 - [The stall rule ended an improving run while one peer of three was down](stall-rule-fires-with-one-of-three-down.md)
 - [A stall that had passed was reported as lost work](stall-that-has-passed-is-reported-as-lost-work.md)
-- [`start_from` dropped every score if an option that is a function moved](start-from-drops-scores-when-an-option-is-put-first.md)
 - [A finished search ignored start_from and points](start-from-ignored-by-a-finished-folder.md)
 - [`start_from` and `load` gave the scores of a search whose data had changed](start-from-keeps-the-scores-of-a-mixed-search.md)
 - [With `defaults`, `start_from` kept old scores after any edit](start-from-with-defaults-keeps-scores-of-edited-code.md)
@@ -238,10 +220,8 @@ One file for each bug, worst kind first. [An earlier list](../bugs.md) has those
 - [A `top` just after the finish called no rank exact](top-just-after-the-finish-is-not-exact.md)
 - [minimize returned an old answer for a training function whose data had changed](training-search-stale-after-data-is-added.md)
 - [`evoring.trial()` in a kept helper process gave every structure the first one's checkpoints](trial-in-a-kept-process-pool-resumes-another-structure.md)
-- [With 2 copies, some segments were on one machine although it had only four fifths of the peers](two-copies-on-one-machine.md)
 - [A log's own row of units was ignored](units-row-is-ignored.md)
 - [A channel that was text in one log was blanked without a word](unreadable-channel-in-one-log-unmentioned.md)
-- [A copy of a retired peer's islands on a dead disk held up the finish for ever](unreadable-copy-of-a-former-peer-blocks-the-finish.md)
 - [After an upgrade from 0.2.0, `top` called ranks exact at which that release had dropped results](upgraded-run-calls-ranks-exact-that-the-first-release-dropped.md)
 - [`status --watch --dir` called a continued run finished](watch-trusts-one-disk.md)
 - [`status` never named a slow peer that had more evaluators](wide-slow-peer-is-never-named.md)
@@ -252,40 +232,50 @@ One file for each bug, worst kind first. [An earlier list](../bugs.md) has those
 
 ## Hangs, crashes and needless refusals
 
+- [A comment in a module that was imported late ended a noisy `minimize` for good](a-comment-ends-a-noisy-minimize-for-good.md)
 - [With most machines gone, the documented remedy could not work](adding-machines-cannot-restore-a-majority.md)
 - [A peer that the token passed by got no share of the budget](bridged-side-starves-of-quota.md)
 - [A budget as large as a finite space hung the run](budget-equal-to-the-space-never-finishes.md)
 - [One `configure` with a 20-digit number killed a majority](configure-with-a-huge-number-kills-every-peer.md)
 - [`configure archive.disk_mb=1e-20` killed every peer, and again at each restart](configure-with-a-tiny-disk-budget-kills-the-ring-for-good.md)
 - [Results waited for their copies for seconds after an overload had ended](copies-wait-for-an-overload-that-is-over.md)
+- [Newcomers that were cut off as they joined evaluated nothing for up to 16 s](cut-off-newcomers-idle.md)
 - [A drain hangs after `stop` has cut an import short](drain-hangs-after-stop-cut-an-import-short.md)
 - [Editing an unrelated script stopped every peer of a noisy run](editing-an-unrelated-script-stops-a-noisy-run.md)
 - [An old database of length 0 blocked a fork](emptied-database-blocks-a-fork.md)
 - [An evaluation that signalled its own group waited 5 s, or timed out](evaluation-that-signals-its-group-waits-five-seconds.md)
+- [An evaluation that uses a process pool sometimes hangs until its timeout](evaluation-with-a-process-pool-hangs.md)
 - [A live export wrote nothing while one leader's holders were down](export-refused-while-three-neighbours-are-down.md)
 - [The finish waited for an unbounded backlog of leaders](finish-waits-for-a-backlog-of-leaders.md)
 - [The check of the fitness stopped good peers, and let wrong ones vote](fitness-check-stops-good-peers.md)
 - [Folders of 0.2.0 were refused, and edits of a run file were ignored](folders-of-the-first-release-are-refused.md)
 - [A fork's peers cannot restart once the old path is emptied or reused](fork-cannot-restart-once-the-old-folders-are-gone.md)
 - [A fork waited for ever for folders that nobody was reading](fork-waits-for-a-folder-that-nobody-reads.md)
+- [A full core stayed full after its overload had ended](full-core-stays-full.md)
 - [In a ring of three, a full disk kept another peer with notice from leaving](full-disk-keeps-a-peer-from-leaving.md)
 - [A database that its peer had written again counted as a copy](healed-folder-counts-as-a-copy-at-the-next-start.md)
 - [HTTP died in silence after one failed handshake](http-dies-in-silence-after-one-failed-handshake.md)
+- [One hung disk kept its healthy neighbours from leaving, and could not be drained itself](hung-disk-keeps-its-neighbours-from-leaving.md)
+- [Clients that hung up on large weights took their holders to 5 GB](impatient-downloads-fill-the-memory.md)
+- [`init` walked a huge folder with no deadline](init-walks-a-huge-folder.md)
 - [A killed `export` left a process behind](killed-export-leaves-its-inspector.md)
 - [Eighteen large results made a nearly empty archive refuse every submit](large-best-results-refuse-small-submits.md)
 - [A large result had the time of one of 2 MB to arrive](large-result-has-too-little-time-to-arrive.md)
 - [A project folder that is mounted late keeps the peer down for good](late-mount-keeps-the-peer-down.md)
 - [A task that started late stayed for an hour after the finish, and kept the disks from being read](late-task-outstays-a-continued-run.md)
+- [`launch` never named a hung peer](launch-never-names-a-hung-peer.md)
 - [The launcher quits, with its healthy peers, if its address is away at a restart](launcher-quits-when-its-address-is-away.md)
 - [A log of an earlier run kept a slow, noisy run from starting](log-of-an-earlier-run-keeps-a-noisy-run-from-starting.md)
 - [One lost datagram could use up a peer's notice](lost-reply-to-a-pull-of-tiny-entries.md)
 - [A wave of notices cost the ring its majority](mass-leave-on-exit-loses-the-majority.md)
 - [`minimize` failed on what works in a plain call](minimize-fails-where-a-plain-call-works.md)
 - [A structure that raised ENOSPC was made again for ever](minimize-hangs-on-a-disk-error-of-the-function.md)
+- [`minimize` hangs if another thread closes a connection as it starts](minimize-hangs-when-called-from-threads.md)
 - [A search in which nothing was feasible never stalled](minimize-never-ends-when-all-infeasible.md)
 - [With only TCP cut, the smaller side had no token until the heal](no-token-where-only-tcp-is-cut.md)
 - [With notice, nobody could leave while one of three members that stay was down](nobody-can-leave-while-one-of-three-stayers-is-down.md)
 - [The fork of a noisy search tried failed results for ever, and was called healthy](noisy-fork-tries-failed-results-for-ever.md)
+- [A TLS server name that was not ASCII printed a traceback](odd-server-name-prints-a-traceback.md)
 - [One full disk in a ring of three blocked the finish](one-full-disk-of-three-never-finishes.md)
 - [One submit with a 128-bit `founder` made `export` crash](one-large-founder-blocks-export.md)
 - [One large result made a nearly empty archive refuse every submit](one-large-result-refuses-all-submits.md)
@@ -297,8 +287,10 @@ One file for each bug, worst kind first. [An earlier list](../bugs.md) has those
 - [A task that misses the finish never exits](peer-that-misses-the-finish-never-exits.md)
 - [Reads timed out on aged disks, and no rank was exact for minutes](reads-time-out-and-ranks-stay-inexact.md)
 - [A read timed out at a majority that was well, because its hubs were on poor links](reads-wait-out-hubs-on-poor-links.md)
+- [`reevaluate` ended in a traceback at a fitness near 1e308](reevaluate-overflows.md)
 - [reevaluate refused a run over the run's own output](reevaluate-refuses-a-run-for-its-own-output.md)
 - [`reevaluate` waited for ever when the edited problem crashed or overran](reevaluate-waits-for-a-dead-worker.md)
+- [While a large ring waited for an absent voter, every reader polled all of it](refused-reads-each-poll-a-large-ring.md)
 - [A released search with nested choices no longer resumed](released-search-with-nested-choices-does-not-resume.md)
 - [A removed peer advised `recover` while it was checking its fitness](removed-peer-advises-recover-during-its-check.md)
 - [A reinstalled machine could not join again once its id had been given to another](repaired-machine-cannot-join-after-its-id-moved.md)
@@ -320,23 +312,31 @@ One file for each bug, worst kind first. [An earlier list](../bugs.md) has those
 - [A peer that could not send over TCP trapped the token](token-trapped-at-one-peer.md)
 - [Readers of `top` swamped one peer](top-readers-swamp-one-peer.md)
 - [Two threads that imported at once crashed a starting peer](two-threads-that-import-crash-a-starting-peer.md)
+- [A copy of a retired peer's islands on a dead disk held up the finish for ever](unreadable-copy-of-a-former-peer-blocks-the-finish.md)
 - [`status --watch --at` never ended if it missed the finish](watch-from-another-machine-never-ends.md)
 
 ## Wasted time and room
 
 - [A peer with empty islands and no new structure bred and claimed without a rest](a-stuck-peer-breeds-flat-out.md)
+- [The config and every status named each peer that was ever retired](config-names-every-peer-that-was-ever-retired.md)
 - [Each `continue` grew the archive by a whole leaderboard](each-continue-grows-the-archive.md)
 - [Peers that waited for a first result bred and claimed 2,000 repeats at a time](empty-islands-spin-on-claims.md)
+- [A peer that stopped could print that a coroutine was never awaited](handler-that-never-began-prints-a-warning.md)
 - [`init` left a folder of checkpoints behind when it gave up on a slow evaluation](init-leaves-checkpoints-behind.md)
 - [Rounds slowed down with every id ever given, and the event log blocked the loop](old-ids-and-the-event-log-slow-the-loop.md)
+- [A peer kept its islands in memory once more each time that it joined anew](peer-keeps-the-nodes-that-it-has-left-behind.md)
 - [A submit whose result found no room was evaluated again at each try](refused-submit-is-evaluated-again.md)
 - [A resumed ring evaluated saved results again](resume-repeats-saved-evaluations.md)
 - [Simultaneous submits put 61 MB into a budget of 10](simultaneous-submits-overfill-the-disk.md)
+- [The history's small files, and notes about them, piled up](small-files-of-the-history-pile-up.md)
+- [`start_from` dropped every score if an option that is a function moved](start-from-drops-scores-when-an-option-is-put-first.md)
 - [A submitted structure was evaluated again when it came up as a child](submitted-structure-is-evaluated-again-as-a-child.md)
 
 ## Tests
 
+- [The checker took hours to judge a large ring that had shrunk](checker-takes-hours-on-a-large-ring.md)
 - [Eleven simulated scenarios failed through faults of the checker and the simulated operator](false-alarms-of-the-simulator.md)
+- [The checker raised a false alarm when a kill took a decision from a peer's log](kill-takes-a-decision-from-the-drills-log.md)
 - [Tests of real processes failed CI at random](twelve-peers-fail-ci.md)
 - [A test failed on a warning about an earlier test's garbage](warnings-of-an-earlier-test.md)
 - [The simulator's watchdog took a garbage collection for a peer that spins](watchdog-fires-in-a-collection.md)

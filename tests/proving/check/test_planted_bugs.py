@@ -558,7 +558,7 @@ def reusing_ids(patch):
 @bug("members", "wiped-newcomers", "a member already")
 def giving_a_wiped_peer_a_new_id(patch):
     init = Joining.__init__
-    patch(Joining, "__init__", lambda joining, ctx, *parts: init(joining, ctx, *parts[:-1], str(ctx.session)))
+    patch(Joining, "__init__", lambda joining, ctx, *parts: init(joining, ctx, *parts[:-2], str(ctx.session), ""))
 
 
 @bug("rules", "competing-changes", "was acknowledged")
