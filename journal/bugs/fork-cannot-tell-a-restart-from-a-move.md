@@ -17,3 +17,14 @@ The same happened if the machine had restarted once, cut off, before it was repl
 States of formats 1 and 2 name no move. The last start that reported a loss stands in for it in format 2. So a fork of such folders, if no later release has run in them, still asks for `fork.without` after a restart on a full disk. Nothing stored there tells that from a move.
 
 **Tried and failed.** Rejected without being built: a random name for each folder. Names have no order, so a fork would need the whole descent of every copy to tell the last folder from an earlier one. Also rejected: the time at which a folder was made. An id that returns to its first folder, say after one start on a disk that was not mounted, would wait for the second for ever.
+
+## What is left
+
+A model that tested this fix started a folder alone, after the ring had stopped, in two ways that mislead a fork. Neither lost an acknowledged entry in its runs. No fix has been built for either.
+
+- An abandoned folder that counts as a copy, as after `chmod -R`, takes the latest move. The fork does not wait for the live folder.
+- A restored backup runs until it has more evaluations than the original. The neighbours' copies of the later islands are not imported.
+
+A version would have to say which work it descends from. Calling a folder stale whenever a copy names another move would also import a former holder's old copy, if that is read first.
+
+`tests/known_issues/test_forks.py` shows both, and the wait in format 2.

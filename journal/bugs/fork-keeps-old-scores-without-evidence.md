@@ -30,6 +30,24 @@ It also changed a file named as `f"data/{name}.csv"`, and one behind a linked fo
 
 **Test.** `tests/ring/test_forks_after_an_edit_nearby.py`.
 
-**Cost.** `init` reads for up to 2 s more, and the run file lists up to 1,000 more files. An edit of an unrelated file of the same kind has everything scored again. Files beyond those limits, and names of which no end is written out, still need `--rescore`.
+**Cost.** `init` reads for up to 2 s more, and the run file lists up to 1,000 more files. An edit of an unrelated file of the same kind has everything scored again.
 
 **Tried and failed.** Rejected without being built: having the peers note every file that they read, as those of a noisy run do. That would be exact, but each worker of every run would hash all its data.
+
+## Files that the scan skipped
+
+**How it showed.** A model that tested that fix kept old scores in three ways. The edited file was beyond the first 1,000, or was staged after `init`, or ended in `.out`.
+
+**Cause.** The scan did not say that it had given up. Only the old run's names were compared, and logs were left out.
+
+**Fix.** A scan that gives up has everything scored again. A path that has all the words of a built name is likely data: the list of those is part of `all_files`, whatever they end in. A launcher's folder is not scanned, as it holds checkpoints.
+
+**Test.** `tests/ring/test_forks_after_an_edit_nearby.py`. On real processes all three forks now score everything again.
+
+**Cost.** A needless rescoring if the problem saves files under built names in its own folder, or if that folder is too large to scan.
+
+**Tried and failed.** Rejected without being built: counting every added file. A table of history that is saved beside the problem would have everything scored again.
+
+### What is left
+
+These still need `--rescore`: a name of which no end is written out, a built name outside the problem's folder whose own folder is not written out, and a file that came after `init` and fits no built name. Only a record of what the old peers read would show them.

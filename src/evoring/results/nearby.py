@@ -2,38 +2,63 @@
 
 However a name is built, its end is nearly always written out, as in `f"set_{name}.csv"`. So those are the files that
 end as one of the problem's strings does. Most may be nothing to the problem, so only an edit of one counts.
+A path that has every word of such a built name is likely data. It counts too if it comes or goes, or ends like a log.
 """
 
 import os
 import re
 import time
-from collections.abc import Container, Iterable, Iterator
+from collections.abc import Container, Iterator, Sequence
 from contextlib import suppress
+from typing import NamedTuple
 
 from evoring.host.evaluator.contents import file_digest, state_of
 from evoring.host.evaluator.hashing import Digests
 from evoring.host.evaluator.inputs import LATE_FILES
 from evoring.host.evaluator.watched import LOGS
+from evoring.host.folder import LAUNCHER_LOCK
 
 WITHIN_S = 2.0
 MOST_BYTES = 10**9
 DIGITS = 16
-_ENDING = re.compile(r"""(?:%(?:\(\w+\))?[\d.]*\w|\$\w+)?([\w-]{0,32}\.[a-zA-Z]\w{0,15})["']""")  # after any "%s"
-_NOT_THE_USERS = ("pyvenv.cfg", "conda-meta", "export.json", "peer.db")  # each marks its folder
+_BLANK = r"""\{(?!["'])[^{}\n]{0,99}\}|%(?:\(\w+\))?[\d.]*\w|\$\w+"""  # "{name}", "%s" or "$name"
+_ENDING = re.compile(rf"""(?:{_BLANK})?([\w-]{{0,32}}\.[a-zA-Z]\w{{0,15}})["']""")
+_NAME = re.compile(rf"""((?:{_BLANK}|[\w./-])++)(["']?)""")
+_NOT_THE_USERS = ("pyvenv.cfg", "conda-meta", "export.json", "peer.db", LAUNCHER_LOCK)  # each marks its folder
 
 
-def nearby_files(home: str, texts: Iterable[str], known: Container[str]) -> Digests:
+class Nearby(NamedTuple):
+    files: Digests
+    likely: list[str]  # of those
+    is_all: bool
+
+
+def nearby_files(home: str, texts: Sequence[str], known: Container[str]) -> Nearby:
     """The nearest first, as many as can be read in a moment."""
-    endings = {each for text in texts for each in _ENDING.findall(text) if not each.endswith((".py", *LOGS))}
+    endings = tuple({each for text in texts for each in _ENDING.findall(text) if not each.endswith(".py")})
+    built = {each for text in texts for each in _built_names(text)}
     found: Digests = {}
-    deadline, wanted = time.monotonic() + WITHIN_S, tuple(endings)
-    for path in _by_depth(home) if wanted else ():
-        if len(found) >= LATE_FILES or time.monotonic() > deadline:
-            break
-        is_wanted = path.endswith(wanted) and (name := os.path.relpath(path, home)) not in known
-        if is_wanted and name.isprintable() and (digest := _digest(path)):
-            found[name] = digest
-    return found
+    likely: list[str] = []
+    deadline = time.monotonic() + WITHIN_S
+    for path in _by_depth(home) if endings else ():
+        if len(found) > LATE_FILES or time.monotonic() > deadline:
+            return Nearby({}, [], is_all=False)
+        if not path.endswith(endings) or (name := os.path.relpath(path, home)) in known or not name.isprintable():
+            continue
+        is_likely = any(path.endswith(ending) and all(word in path for word in words) for words, ending in built)
+        if (state := state_of(path)) and (is_likely or not path.endswith(LOGS)):
+            if state[0] > MOST_BYTES:
+                return Nearby({}, [], is_all=False)
+            found[name] = _digest(path)
+            likely += [name] * is_likely
+    return Nearby(found, likely, is_all=True)
+
+
+def _built_names(text: str) -> Iterator[tuple[tuple[str, ...], str]]:
+    """The words and the ending of each name that has a blank, or is no more than an ending."""
+    for name, quote in _NAME.findall(text):
+        if quote and (match := _ENDING.search(name + quote)) and (name.rfind(".") == 0 or re.search(_BLANK, name)):
+            yield tuple(re.findall(r"\w+", re.sub(_BLANK, " ", name))), match[1]
 
 
 def is_any_edited(home: str, files: Digests) -> bool:

@@ -123,6 +123,8 @@ def _reference(problem: ProblemSettings, hashed: Hashed, is_slow: bool) -> Refer
     inputs = {name: each for name, each in (unread | hashed.files).items() if each != OUTPUT}
     home = os.path.realpath(problem.directory)
     texts = [] if problem.is_pitch else [*_sources(home, hashed), repr(problem.options)]
+    nearby = nearby_files(home, texts, unread | hashed.files)
+    inputs |= dict.fromkeys(nearby.likely, "")  # their digests are compared apart
     return Reference(
         (hashed.hash,),
         hashed.data_files,
@@ -130,8 +132,8 @@ def _reference(problem: ProblemSettings, hashed: Hashed, is_slow: bool) -> Refer
         files=hashed.files,
         unread=unread if is_slow or problem.noisy else {},
         sources=hashed.sources,
-        all_files=digest(sorted(inputs.items()), 8).hex() if is_all else "",
-        nearby=nearby_files(home, texts, unread | hashed.files),
+        all_files=digest(sorted(inputs.items()), 8).hex() if is_all and nearby.is_all else "",
+        nearby=nearby.files,
     )
 
 
