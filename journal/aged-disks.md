@@ -58,6 +58,4 @@ The run on 512 cores could not be repeated. These are slept, with 120 s of fault
 No run gave a wrong answer, lost an entry or breached `rules`, and no peer swelled, with relays in use. The breaches are ranks that were not called exact, reads that were refused or timed out, and live peers that were declared down.
 They came with the fill of the islands, which evaluates 1,600 times faster than the search, on cores or a disk that it had filled. The checker is not told of either.
 
-**Open: slow disks are given more to write.** A holder that does not answer an offer in 8 s gets a stand-in, which copies the whole segment. If all disks are that slow, the stand-ins are too. In the second run on the real disk, repair sent 3.9 GB, against 1.5
-in memory. Three copies took up to 35 and 37 s, against 3.7. Simulated, with syncs of 14 s on all 10 peers, 30 copies of segments became 63; with 2 s they stayed 30. `tests/known_issues/test_slow_disks.py` shows it.
-A peer could wait longer when its own disk is slow, as it does for writes. That was not tried: it would also delay the stand-in for a disk that has really hung, within P1's 30 s.
+In the second run on the real disk, repair sent 3.9 GB, against 1.5 in memory, since [slow disks were given more to write](bugs/slow-disks-are-given-spare-copies.md).

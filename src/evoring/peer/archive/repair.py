@@ -9,6 +9,8 @@ The last holder of a large segment spends its link on a second copy of each entr
 ends, and those of its other segments are left to the other suppliers for a while.
 
 A holder whose disk fails gets a stand-in, even if it lacks nothing: its digests are in memory, and outlive the disk.
+So does one that is slow to answer. But a peer whose own disk is slow would only add to the load, so it stands in for
+such a holder only if the sender has the last copy.
 
 Spare copies stay, as a cache for the next outage, until space is needed. One is then dropped only if enough peers
 *nearer to the key* have just confirmed theirs, so two peers never drop a copy on each other's word.
@@ -60,6 +62,7 @@ class Offer(Request[int], frozen=True):
     digests: list[int]
     read_back: bool = False
     is_put_off: bool = False  # the receiver is only to note that it is behind
+    is_optional: bool = False  # a receiver whose disk is slow declines it
 
 
 class ListSegment(Request[list[Label]], frozen=True):
@@ -159,9 +162,12 @@ class Repair:
 
     def targets(self, span: Span) -> list[int]:
         """None for a segment that a later config has cut differently."""
+        return self._targets_without(span, self._unable(span))
+
+    def _targets_without(self, span: Span, unable: set[int]) -> list[int]:
         position = self._ctx.config.spans.get(span)
         holders = iter(()) if position is None else self._ctx.members.holders(position)
-        return self._ctx.members.with_fallbacks(holders, self._register.copies, self._unable(span))
+        return self._ctx.members.with_fallbacks(holders, self._register.copies, unable)
 
     def _unable(self, span: Span) -> set[int]:
         return {*self._refusing.get(span, ()), *self._ctx.members.failing_disks}
@@ -190,6 +196,13 @@ class Repair:
     def _is_put_off(self, span: Span) -> bool:
         is_pressed = any(now() - since < PUT_OFF_S for since in self._only_here.values())
         return is_pressed and any(self._confirmation(span, peer) for peer in self.targets(span))
+
+    def _is_optional(self, span: Span, peer: int) -> bool:
+        """It stands in for a holder that may only be slow, and a third peer has confirmed the segment."""
+        failing = set(self._ctx.members.failing_disks)
+        others = (other for other in self.targets(span) if other != peer and other not in failing)
+        is_stand_in = peer not in self._targets_without(span, failing)
+        return is_stand_in and any(self._confirmation(span, other) for other in others)
 
     def _needs_reading_back(self, span: Span, to_drop: bool = False) -> bool:
         is_giving_up = to_drop or not self._ctx.members.stays(self._ctx.me)
@@ -231,7 +244,8 @@ class Repair:
         if (segment := self._archive.segments.get(span)) is None:
             return False
         best = max(segment.entries.values())[:2]
-        offer = Offer(span, list(segment.digests), self._needs_reading_back(span, to_drop), self._is_put_off(span))
+        read_back = self._needs_reading_back(span, to_drop)
+        offer = Offer(span, list(segment.digests), read_back, self._is_put_off(span), self._is_optional(span, peer))
         confirmation = Confirmation(self._ctx.members.incarnation_of(peer), offer.digests, best, now(), offer.read_back)
         lacking = await self._ctx.rpc.call(peer, offer, PULL_TURN_S / 2, self._ctx.health.tries(4))
         if lacking == 0:
@@ -275,7 +289,7 @@ class Repair:
         self._behind_until[offer.segment] = now() + BEHIND_S * bool(buckets)
         if not buckets:
             return 0
-        if self._ctx.store.has_just_failed:
+        if self._ctx.store.has_just_failed or (offer.is_optional and self._ctx.store.is_slow):
             return CANNOT_STORE
         if offer.is_put_off:
             return PUT_OFF

@@ -19,6 +19,7 @@ T = TypeVar("T")
 RETRY_S = 2.0
 READ_RETRY_S = 0.5
 LONGEST_PATIENCE_S = 20.0
+SLOW_S = 4.0
 
 
 class Unreadable(Unsure):
@@ -34,7 +35,8 @@ class Store:
         self._disk = disk
         self._log = log
         self._has_tables = False
-        self._failed_at = float("-inf")
+        self._failed_at = self._slow_until = float("-inf")
+        self._writes_due: list[float] = []  # of those under way
 
     @property
     def has_just_failed(self) -> bool:
@@ -45,6 +47,11 @@ class Store:
     def keeps_failing(self) -> bool:
         """Even if a write has succeeded since: it may be only the reads that fail."""
         return now() - self._failed_at < RETRY_S
+
+    @property
+    def is_slow(self) -> bool:
+        """A write is taking seconds, or one has just done so."""
+        return now() < self._slow_until or any(now() - due > SLOW_S for due in self._writes_due)
 
     @property
     def is_blank(self) -> bool:
@@ -67,8 +74,13 @@ class Store:
             if not self._has_tables:
                 await self._disk.write(schema.create)
                 self._has_tables = True
-            due = now() + commit_delay_s
-            result = await self._disk.write(work, commit_delay_s=commit_delay_s)
+            self._writes_due.append(due := now() + commit_delay_s)
+            try:
+                result = await self._disk.write(work, commit_delay_s=commit_delay_s)
+            finally:
+                if (took_s := now() - due) > SLOW_S:  # other disks may be as long in getting over it
+                    self._slow_until = max(self._slow_until, now() + min(2 * took_s, LONGEST_PATIENCE_S))
+                self._writes_due.remove(due)
         except (DiskError, DiskDamaged) as error:
             self._note(error)
             return None
