@@ -29,7 +29,19 @@ It is now also at most 10 MB. The test is in `tests/peer/test_narrow_uplinks.py`
 
 **Test.** `tests/peer/test_cost_of_a_poll.py`.
 
+## When deliveries stall
+
+**How it showed.** A third run, on a disk that other jobs shared, had all three peers pause for want of a save. It had over 10,000 results in each outbox at the stop, and had not finished 60 s later.
+
+**Cause.** A peer that had delivered nothing for 5 s did not slow down, since it might be cut off (P7). The backlog that it then built shrank only by one for every two delivered.
+
+**Fix.** It slows down unless it sees too few peers with working disks for an entry's copies. That alone left the simulated finish at 33 s, since the 1,000 results that were always allowed take that long at 32 a second. 500 are now allowed.
+
+**Test.** `tests/peer/test_stalled_deliveries.py`. The real run has not been repeated.
+
+**Cost.** A peer whose holders are up but take nothing stops breeding at 500 waiting leaders, where it went on. That can now happen with the default `archive.size`.
+
 ## What is left
 
-A third run, on a disk that other jobs shared, had all three peers pause for want of a save. It had over 10,000 results in each outbox at the stop, and had not finished 60 s later. A peer that delivers nothing for 5 s
-does not slow down, since it may be cut off (P7), and that backlog then shrinks only by one for every two delivered. No fix was tried. `tests/known_issues/test_backlog.py` shows it in the simulator.
+A peer that is cut off must go on evaluating (P7), and may drop no result that could rank (P8). One whose holders' disks fail goes on too. Such a backlog is bounded only by `archive.size`, and the finish waits until it is delivered:
+44 s in the simulator, after a cut of 45 s and with syncs of 3 s. `tests/known_issues/test_backlog.py` shows it.

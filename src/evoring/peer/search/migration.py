@@ -4,8 +4,8 @@ A result above the floor waits in the outbox, which is island state, until it ha
 its open island. That reaches one peer in hundreds, so each also asks random peers for a leader better than its own.
 A peer of a sheltered group does neither: it draws from the open islands of its group.
 
-The finish waits for the outbox, so a peer that finds leaders faster than it delivers them slows down (P5). One that
-delivers nothing does not, since it may be cut off (P7).
+The finish waits for the outbox, so a peer that finds leaders faster than it delivers them slows down (P5). So does
+one whose deliveries stall, unless it is cut off (P7) or too few disks work.
 """
 
 import asyncio
@@ -30,7 +30,7 @@ from evoring.peer.waiting import now, resolve
 RETRY_S = 0.5
 LATE_S = 0.05  # on a full core, such a result has no time left to wait for a shared sync
 SORTED_AT_ONCE = 1000  # a larger outbox is not sorted again for every delivery
-LEAST_BACKLOG = 1000
+LEAST_BACKLOG = 500  # a full window of entries that only just count as quick delivers these in 24 s
 LEAST_BACKLOG_BYTES = 10_000_000
 BACKLOG_S = 5.0
 DRAW_BYTES = 2_000_000
@@ -74,14 +74,14 @@ class Migration:
         self._unsent: deque[Record] = deque()
         self._sorted_at = -math.inf
         self._delivered_at: deque[float] = deque()  # for the last BACKLOG_S
-        self._backlog = 0.0  # that is allowed
+        self._backlog: float = LEAST_BACKLOG  # that is allowed
         self._drawing = False
         writer.listeners.append(lambda record: None if self._group else self._take_in(record))
         ctx.rpc.serve(Draw, self._on_draw)
 
     @property
     def is_behind(self) -> bool:
-        return len(self._unsent) > self._backlog and self._lately_delivered() > 0
+        return len(self._unsent) > self._backlog and (self._lately_delivered() > 0 or self._has_holders())
 
     def send_with_receipt(self, record: Record) -> asyncio.Future[list[int]]:
         """Archive it whatever its rank. Ends, with the holders, when it is acknowledged."""
@@ -128,6 +128,11 @@ class Migration:
         unsent = [record for record in outbox.to_send() if record.id not in self._window] if outbox else []
         unsent.sort(key=lambda record: (record.id in outbox.submitted, outbox.rank(record)), reverse=True)
         self._unsent, self._sorted_at = deque(unsent), now()
+
+    def _has_holders(self) -> bool:
+        ctx = self._ctx
+        working = len(ctx.members.up & ctx.config.staying - ctx.members.failing_disks)
+        return working - bool(ctx.store.trouble) >= min(ctx.run.archive.copies, len(ctx.config.staying))
 
     def _lately_delivered(self) -> int:
         while self._delivered_at and self._delivered_at[0] < now() - BACKLOG_S:
