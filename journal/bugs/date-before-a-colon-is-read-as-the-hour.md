@@ -11,3 +11,5 @@
 **Test** `tests/pitch/test_colons_and_words.py`.
 
 **Cost** Parsed logs are cached anew, once. `05:11:55:00` is still read as a time with hundredths, since a day of two digits looks the same.
+
+**Tried and failed.** The first fix went by the date's spelling alone. A model that tested it found `05Mar24:10:58:30` still misread, and `03-05-10:58:30:10` newly so. More spellings are known now, and the last number must also behave as seconds do.

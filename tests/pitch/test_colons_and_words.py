@@ -11,6 +11,7 @@ from evoring.pitch.logs.times import read_times
 
 LAYOUTS = ["%Y:%j:%T", "%Y:%j:%T.%f", "%d/%b/%Y:%T", "[%d/%b/%Y:%T +0100]", "%d/%m/%y:%T", "%Y-%m-%d:%T", "%Y%m%d:%T"]
 LAYOUTS += ["%Y:%m:%d %T", "%Y:%m:%d:%T", "%j:%T", "%T:000", "%Y-%m-%d-%T:000", "%Y-%m-%dT%T+01:00"]
+LAYOUTS += ["%d%b%y:%T.100", "%d:%m:%Y %T", "%Y:%m:%d_%T", "%m-%d-%T:10", "%Y%m%d%T:10"]
 
 
 @pytest.mark.parametrize("layout", LAYOUTS)

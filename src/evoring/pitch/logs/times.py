@@ -18,10 +18,11 @@ from evoring.pitch.logs.numbers import exact_numbers
 DIAL_S = 12 * 3600
 _SECONDS = r"(?<seconds>[0-5]\d(?:[.,]\d+)?)"
 TIME_OF_DAY = r"^(?<date>.*?)(?<hours>\d{1,2}):(?<minutes>\d\d):(?<seconds>\d\d(?:[.,]\d+)?)"
-# Its last number is no hour: 2024:03:05 as in EXIF, 2024:065 or 065 as in IRIG, 05/Mar/2024, or 05/03/24.
-_DATE_AND_COLON = r"\d{4}:\d\d:\d\d[: T]|.*\d{3}:|\W?\w+[-/.]\w+[-/.]\d\d:"
+# Its last number is no hour: 2024:03:05 as in EXIF, 2024:065 or 065 as in IRIG, 05/Mar/2024, 05/03/24 or 05Mar24.
+_DATE_AND_COLON = r"(?:\d{4}:\d\d:\d\d|\d\d:\d\d:\d{4})[: T_]|.*\d{3}:|\W?\w+[-/.]\w+[-/.]\d\d:|\d\d?\pL{3}\d\d:"
+_AFTER_A_DATE = rf"^(?<date>{_DATE_AND_COLON})(?<hours>\d\d?):(?<minutes>\d\d):(?<seconds>\d\d(?:[.,]\d+)?)(?:\D|$)"
 _LAYOUTS = {  # and after how many seconds each wraps round
-    rf"^(?<date>{_DATE_AND_COLON})(?<hours>\d\d?):(?<minutes>\d\d):(?<seconds>\d\d(?:[.,]\d+)?)(?:\D|$)": DIAL_S,
+    _AFTER_A_DATE: DIAL_S,
     TIME_OF_DAY: DIAL_S,
     rf"^(?<date>.+[ T_]|)(?<hours>\d\d?)(?:\.|h ?)(?<minutes>[0-5]\d)(?:\.|m ?){_SECONDS}\D*$": DIAL_S,  # 9.05.30
     rf"^(?<date>.{{6,}}[ T_])(?<hours>\d\d)[-_]?(?<minutes>[0-5]\d)[-_]?{_SECONDS}(?:Z|[-+][\d:]+)?$": DIAL_S,
@@ -51,6 +52,8 @@ def read_times(column: pl.Series, table: pl.DataFrame, unit: str | None) -> Time
         if sample.str.contains(layout).sum() > (0.5 if layout != TIME_OF_DAY else 0.4) * len(sample):
             parts = column.str.extract_groups(layout if _is_padded(sample, layout) else [*_LAYOUTS][-1]).struct.unnest()
             hours, minutes, seconds = (_number(parts[part]) for part in ("hours", "minutes", "seconds"))
+            if layout == _AFTER_A_DATE and not _are_seconds(seconds, minutes):
+                continue
             return Times((np.nan_to_num(hours) * 3600 + minutes * 60 + seconds) % period_s, period_s, parts["date"])
     if len(suffixes := sample.str.extract(r"^[\d.,]+ ?(\pL+)$").unique()) == 1 and names.unit_in(suffixes[0] or ""):
         column, unit = column.str.strip_suffix(suffixes[0]).str.strip_chars(), names.unit_in(suffixes[0])
@@ -66,6 +69,12 @@ def read_times(column: pl.Series, table: pl.DataFrame, unit: str | None) -> Time
         return Times(seconds % DIAL_S, DIAL_S, pl.Series(values // 1e6, nan_to_null=True))
     unit, is_guess = (unit, False) if unit else _likely_unit(column.name, values[np.isfinite(values)])
     return Times(values * names.UNIT_S[unit or "s"], 0, None, unit, is_guess)
+
+
+def _are_seconds(last: Floats, before: Floats) -> bool:
+    """Or else frames or hundredths after a third colon. Seconds pass through most of a minute before the next."""
+    last, before = last[np.isfinite(last)], before[np.isfinite(before)]
+    return bool(last.max() < 61 and (np.ptp(last) >= 30 or not np.ptp(before)))
 
 
 def _is_padded(sample: pl.Series, layout: str) -> bool:
