@@ -12,6 +12,6 @@ A new file is added data if an evaluation that began after it reads it beside ol
 **Test.** `tests/optimize/test_files_come_and_go.py`.
 
 **Cost.** A `stat` for each listing, and a second listing if the folder has changed. An added file goes unseen if the function also writes files with its suffix in its folder, or if every evaluator is replaced before it reads the file.
-A file that the function reads and has another program delete counts as a change.
+This fix [refused some right functions](noisy-function-that-moves-its-work-folder-is-refused.md).
 
 **Tried and failed.** Rejected: raising at any change of a listed folder. A note saved beside the data, or a simulator's output, would end a long search for good.

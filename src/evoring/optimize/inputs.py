@@ -6,6 +6,9 @@ change for other reasons, so a change only has old results evaluated again.
 No noisy score shows that a file was wrong for a while. So there an evaluator also lists the hash of each later
 *version* of a listed file, as it opens it, and the files that have come or gone in a folder that it lists.
 
+A listed file *may go* if it came during the call, as a copy that keeps its date does; or while the only evaluation that
+has read it lets a program have it.
+
 Python source counts without its comments and layout.
 """
 
@@ -17,13 +20,14 @@ import os
 import stat
 import sys
 import warnings
-from collections import Counter
-from collections.abc import Iterator
+from collections import Counter, defaultdict
+from collections.abc import Iterable, Iterator
 from contextlib import contextmanager, suppress
 from pathlib import Path
 from typing import Any, NamedTuple
 
 import msgspec
+from msgspec.structs import replace
 
 from evoring.host.evaluator.contents import Unwatched
 from evoring.host.evaluator.inputs import (
@@ -41,6 +45,7 @@ from evoring.optimize.listings import Listings, kind_of
 MOST_FILES = 1000
 _LIST = "inputs.jsonl"
 _HINTS = {"os.scandir": 0, "os.listdir": 0, "sqlite3.connect": 0, "os.system": 0, "subprocess.Popen": 1}  # the argument
+_PROGRAMS = "os.system", "subprocess.Popen"
 _REMOVALS = {"os.remove": 1, "os.rename": 2}  # the argument that is the descriptor of its folder
 _SYSTEM = ("/proc/", "/sys/", "/dev/", "/etc/", "/usr/share/")
 
@@ -50,11 +55,14 @@ class Seen(msgspec.Struct, frozen=True):
     mtime_ns: int
     sha256: str = ""  # empty: it had changed before it could be hashed
     is_relative: bool = False  # it was opened by a name that leads from the working folder
+    may_go: bool = False
 
     def holds_for(self, path: str) -> bool:
         now = _seen(path)
         may_hold = now is not None and (now.size == self.size or is_source(path))
-        return may_hold and (self.is_untouched(path) or _hash(path) == self.sha256)
+        if may_hold and (self.is_untouched(path) or _hash(path) == self.sha256):
+            return True
+        return self.may_go and None in (now, _seen(path))
 
     def is_untouched(self, path: str) -> bool:
         return _seen(path) == Seen(self.size, self.mtime_ns)
@@ -108,6 +116,9 @@ class Versions:
             self._kinds_written.add(kind)
             _append(self._list, kind, None)
 
+    def note_program(self) -> None:
+        self._listings.note_program()
+
     def note_listed(self, folder: str) -> None:
         for path in filter(self._first, self._listings.gone_from(folder)):
             self._untold[path] = MIXED
@@ -120,8 +131,8 @@ class Versions:
                 self._untold[path] = Seen(state.size, state.mtime_ns, _hash(path))
         if path in self._states:
             self._opened.add(path)
-        if not is_source(path):
-            self._listings.note_opened(path)
+        if not is_source(path) and self._listings.note_opened(path) and not self._first(path):
+            self.note_written(path)
 
     def vouch(self) -> None:
         """Before an outcome is given. If a file changed under the evaluation, this has it made again."""
@@ -162,18 +173,26 @@ class Recorder:
         self._began_ns, self._home = began_ns, os.getcwd()
         self._hinted: set[str] = set()
         self._listed: set[tuple[str, bool]] = set()
+        self._fresh: dict[str, Seen] = {}  # older than the call, and listed by this evaluation
+        self._handed: dict[str, Seen] = {}  # those of them that it has named to a program
         # Warnings read these, and the fingerprint covers them.
         self._sources = {vars(each).get("__file__") for each in list(sys.modules.values()) if type(each) is type(sys)}
         sys.addaudithook(self._audit)
 
     def vouch(self) -> None:
+        for path in filter(_seen, self._handed):
+            _append(self._list, path, self._handed[path])
+        self._fresh, self._handed = {}, {}
         if self._versions:
             self._versions.vouch()
 
     def _audit(self, event: str, arguments: tuple[object, ...]) -> None:
         if event in _REMOVALS and self.is_on:
             with suppress(OSError, ValueError, TypeError):
-                self._note(_path(arguments[0], arguments[_REMOVALS[event]]), writes=True)
+                self._note_removal(_path(arguments[0], arguments[_REMOVALS[event]]))
+        if event in _PROGRAMS and self.is_on:
+            with suppress(OSError, ValueError, TypeError):
+                self._note_program(arguments[_HINTS[event]])
         if event in FILE_EVENTS and self.is_on and (use := file_use(event, arguments)):
             with suppress(OSError, ValueError):
                 self._note_use(event, arguments, *use)
@@ -183,6 +202,19 @@ class Recorder:
                     self._hint(event, arguments[_HINTS[event]])
                 if self._versions and event in FOLDER_EVENTS and (folder := _path(arguments[0])) in self._hinted:
                     self._versions.note_listed(folder)
+
+    def _note_removal(self, path: str) -> None:
+        inside = [each for each, _ in self._listed if each.startswith(path + os.sep)] if os.path.isdir(path) else []
+        for each in (path, *inside):
+            self._note(each, writes=True)
+
+    def _note_program(self, command: Any) -> None:
+        if self._versions:
+            self._versions.note_program()
+        named = {os.path.abspath(word.partition("*")[0]) for word in _words(command) if self._fresh}
+        for path in [path for path in self._fresh if any(map(Path(path).is_relative_to, named))]:
+            self._handed[path] = self._fresh.pop(path)
+            _append(self._list, path, replace(self._handed[path], may_go=True))
 
     def _note_use(self, event: str, arguments: tuple[Any, ...], path: str, writes: bool) -> None:
         path = importlib.util.source_from_cache(path) if path.endswith(".pyc") and not writes else path
@@ -194,9 +226,7 @@ class Recorder:
             (self._versions.note_written if writes else self._versions.note_opened)(path)
 
     def _hint(self, event: str, argument: Any) -> None:
-        names = list(map(os.fsdecode, argument if isinstance(argument, list | tuple) else [argument or "."]))
-        words = [word for name in names for word in name.replace("=", " ").split()]
-        for path in set(map(os.path.abspath, filter(os.path.exists, names + words))) - self._hinted:
+        for path in set(map(os.path.abspath, filter(os.path.exists, _words(argument)))) - self._hinted:
             is_import = event == "os.listdir" and path in map(os.path.abspath, sys.path)
             if not (is_import or path.startswith(_SYSTEM) or is_installed(path) or is_checkpoint(path)):
                 self._hinted.add(path)
@@ -215,11 +245,20 @@ class Recorder:
             return
         if (seen := _seen(path)) and (self._is_older(path) or (writes and (path, False) in self._listed)):
             self._listed.add((path, writes))
-            _append(self._list, path, None if writes else msgspec.structs.replace(seen, is_relative=is_relative))
+            seen = replace(seen, is_relative=is_relative, may_go=os.stat(path).st_ctime_ns >= self._began_ns)
+            _append(self._list, path, None if writes else seen)
+            if not (writes or seen.may_go):
+                self._fresh[path] = seen
 
 
 def is_source(path: str) -> bool:
     return path.endswith(".py")
+
+
+def _words(argument: Any) -> list[str]:
+    """Of a name or a command, all that may be a path."""
+    names = list(map(os.fsdecode, argument if isinstance(argument, list | tuple) else [argument or "."]))
+    return names + [word for name in names for word in name.replace("=", " ").split()]
 
 
 def _path(name: Any, folder: object = -1) -> str:
@@ -264,16 +303,30 @@ def gathered(folder: Path, before: Read) -> Read:
     hints = {path: seen for path, seen in reversed(listed) if isinstance(seen, int)} | before.hints
     written = {path for path, seen in entries if seen is None}
     firsts = {path: seen for path, seen in reversed(entries) if seen and not seen.sha256}
+    added = {path for path, seen in entries if seen == MIXED} - {path for path, seen in entries if seen != MIXED}
+    written |= {path for path in added if kind_of(path) in written}  # its maker was not the first to read it
     read = {path: seen for path, seen in firsts.items() if path not in known and path not in written}
     hashed = {
-        path: msgspec.structs.replace(seen, sha256=_hash(path)) if seen.is_untouched(path) else seen
-        for path, seen in read.items()
+        path: replace(seen, sha256=_hash(path)) if seen.is_untouched(path) else seen for path, seen in read.items()
     }
     files = {path: seen for path, seen in known.items() if path not in written} | hashed
+    files |= {
+        path: replace(files[path], may_go=may) for path, may in _may_go(entries) if files.get(path, MIXED) != MIXED
+    }
     versions = ((path, seen.sha256) for path, seen in entries if seen and seen.sha256 and path in files)
-    mixed = {path for path, sha256 in versions if sha256 != files[path].sha256}
-    mixed |= {path for path, seen in entries if seen == MIXED} - written
+    mixed = {path for path, sha256 in versions if sha256 != files[path].sha256 and not files[path].may_go}
+    moved = {path for path, seen in entries if seen == MIXED} - written
+    mixed |= {path for path in moved if not files.get(path, MIXED).may_go or _seen(path)}
     return Read(files | dict.fromkeys(mixed, MIXED), hints)
+
+
+def _may_go(entries: Iterable[tuple[str, Seen | None]]) -> Iterator[tuple[str, bool]]:
+    """Of each file. One that is older than the call may only if nothing has followed its handing to a program."""
+    said = defaultdict[str, list[bool]](list)
+    for path, seen in entries:
+        if seen and not seen.sha256 and seen != MIXED:
+            said[path].append(seen.may_go)
+    return ((path, all(each[1:] or each)) for path, each in said.items())
 
 
 def _entries(folder: Path) -> Iterator[tuple[str, Seen | int | None]]:
