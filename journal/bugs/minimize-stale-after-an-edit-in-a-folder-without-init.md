@@ -15,4 +15,4 @@ A value's name must match in case too, unless the code changes cases: that keeps
 **Cost.** A value that differs at each start keeps a search from resuming if the code looks names up and can spell its name. The message names it.
 
 The same model listed more blind spots, which now count too: a function's attributes that the code names, a property's setter, a `partial` that has been given its function's name, and a name that is held in a global dict or list.
-`os.environ` and `__subclasses__()` are left to the four results that are evaluated again.
+So do the subclasses of the user's classes, if the code names `__subclasses__` (`tests/optimize/test_subclasses.py`).

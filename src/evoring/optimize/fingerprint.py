@@ -83,7 +83,7 @@ class Fingerprint:
             settings = dict(hasher.attributes())
             found = {".".join(key): value for key, value in settings.items()} | hasher.definitions
             found |= hasher.attributes_of_functions()
-            found |= hasher.by_name() if by_name else {}
+            found |= hasher.by_name() | hasher.subclasses() if by_name else {}
             if not (new := {name: value for name, value in found.items() if name not in self.imported}):
                 return found
             self.imported |= hasher.each(new)
@@ -134,6 +134,13 @@ class _Hasher:
             for name, value in vars(function).items()
             if name in self._names and not name.startswith("__")
         }
+
+    def subclasses(self) -> dict[str, object]:
+        """Of the user's classes, if the code so far asks for any."""
+        met = (each for each, _ in self._seen.values() if isinstance(each, type) and self._is_users(each.__module__))
+        children = (child for each in met for child in type.__subclasses__(each))
+        wanted = children if "__subclasses__" in self._names else ()
+        return {f"the subclass {each.__module__}.{each.__qualname__}": each for each in wanted}
 
     def by_name(self) -> dict[str, object]:
         """What the code so far could look up as it runs."""
@@ -251,15 +258,18 @@ class _Hasher:
     def meets(self, definition: FunctionType | type) -> str:
         """Gives its module."""
         module = definition.__module__
-        if isinstance(definition, FunctionType) and (module in self.own or self._is_imported(module)):
+        if isinstance(definition, FunctionType) and self._is_users(module):
             self._functions.append(definition)
             self._note_strings(values := [value for _, value in _names(definition)])
             for table in (each for each in values if type(each) in (dict, list, tuple)):
                 self._held.update(_strings_in(table))
-        is_users = module in sys.modules and (module in self.own or self._is_imported(module))
+        is_users = module in sys.modules and self._is_users(module)
         if is_users and isinstance(definition, FunctionType) and _looks_into_its_module(definition):
             self._homes.add(module)
         return module
+
+    def _is_users(self, module: str) -> bool:
+        return module in self.own or self._is_imported(module)
 
     def _is_imported(self, module: str) -> bool:
         path = getattr(sys.modules.get(module), "__file__", None)
