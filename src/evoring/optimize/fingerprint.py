@@ -138,8 +138,9 @@ class _Hasher:
     def subclasses(self) -> dict[str, object]:
         """Of the user's classes, if the code so far asks for any."""
         met = (each for each, _ in self._seen.values() if isinstance(each, type) and self._is_users(each.__module__))
-        children = (child for each in met for child in type.__subclasses__(each))
-        wanted = children if "__subclasses__" in self._names else ()
+        wanted: Iterable[type] = (
+            itertools.chain(*map(type.__subclasses__, met)) if "__subclasses__" in self._names else ()
+        )
         return {f"the subclass {each.__module__}.{each.__qualname__}": each for each in wanted}
 
     def by_name(self) -> dict[str, object]:
