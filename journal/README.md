@@ -89,6 +89,7 @@ pitch search through crashes and passed every check. `evoring bench` prints its 
 | | [Editing a search](editing-a-search.md) | Points and earlier results enter as a fork's do |
 | | [The history](history.md), [a noisy winner](noisy-winner.md) | Gzipped JSON lines on two machines; successive halving, then a fresh measurement |
 | | [Upgrades](upgrades.md), [true alarms](true-alarms.md) | Pin what is stored, not what is sent; a deadband in the gauge |
+| | [What `minimize` cannot see](what-minimize-cannot-see.md) | The open cases, and why each stays |
 | | [The manual](manual.md) | By task, with its examples run; the guarantees' exceptions, counted |
 | | [The size of the protocol](size.md) | It was to shrink by a tenth and grew by a seventh; the cuts that were weighed |
 | Reviews | [Structure](structure.md), [the first hour](first-hour.md), [dependencies](dependencies.md) | What fresh eyes found |
