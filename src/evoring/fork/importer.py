@@ -6,13 +6,15 @@ copy is imported once no member can read that peer's own folder, or that has pro
 """
 
 import asyncio
+import math
 from collections.abc import Awaitable, Callable
 from contextlib import suppress
 from typing import NamedTuple
 
 from evoring.fork.intake import Intake
 from evoring.fork.reading import COUNTED, MAY_PASS, Reader, Source
-from evoring.fork.results import OldResults
+from evoring.fork.reservation import Reservation
+from evoring.fork.results import PROBES, OldResults
 from evoring.peer.membership import peerset
 from evoring.peer.membership.peerset import NOBODY, PeerSet
 from evoring.peer.node import Node
@@ -53,6 +55,7 @@ class _Importer:
         self._source = source
         self._intake = intake
         self._reader = reader
+        self._reservation = Reservation(intake)
         self._folders: dict[int, str] = {}  # that it can read, with where each is
         self._own: list[int] = []
         self._seen = NOBODY  # by this process
@@ -74,6 +77,8 @@ class _Importer:
                 continue
             is_undecided = self._is_undecided()
             intake.set_importing(is_undecided)
+            if not is_undecided:
+                self._reservation.shrink_to(0)
             self._say_if_imported(is_undecided)
             change = intake.until_it_opens_or_ends()
             await (within(IDLE_S, change) if intake.is_open or is_undecided else change)
@@ -187,6 +192,7 @@ class _Importer:
                     intake.note(Imports(heirs=((part.folder, intake.peer),)))
                 for each in copies:
                     intake.progress.setdefault(Part(*each).name, UNBEGUN)
+                self._reserve_for(old, part)
                 await intake.await_room(old.archive_bytes)
                 await self._await_the_samples(old, part.folder)
                 counts = await self._reader.take_in(old, part.name, where)
@@ -203,6 +209,13 @@ class _Importer:
         if part.copy_of is None:
             intake.note(Imports(versions=FolderVersions(read=own)))
         intake.log("import_read", folder=where, copy_of=part.copy_of, **{kind: counts[kind] for kind in COUNTED})
+
+    def _reserve_for(self, old: OldResults, part: Part) -> None:
+        """It takes its other folders to be as large. A result that fails is tried twice."""
+        if part.copy_of is None:
+            mine = self._taken() | peerset.of([part.folder, *self._share()])
+            even_share = math.ceil(len(self._unread()) / self._intake.ring_size)  # they may not be shared out yet
+            self._reservation.shrink_to(2 * (len(old.items) + PROBES) * max(len(mine), even_share))
 
     async def _await_the_samples(self, old: OldResults, folder: int) -> None:
         """A score that has been kept cannot be taken back. So first every folder in reach is sampled, by whoever will

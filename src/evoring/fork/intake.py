@@ -73,6 +73,10 @@ class Intake:
         return self.run.reference.record() is not None or self._results() > self._results_before
 
     @property
+    def ring_size(self) -> int:
+        return max(1, len(self._node.ctx.config.members))
+
+    @property
     def is_open(self) -> bool:
         return self._node.register.owes_imports
 
