@@ -10,6 +10,6 @@
 
 **Test.** `tests/peer/test_no_member_left.py`. The finder's script gets all 40 entries back.
 
-**Cost.** The count of lost entries is made before the others have joined, so it is too high: 33 in that run. A confirmed `recover` at a newcomer that is only cut off now makes a second ring, as one at a member always did.
+**Cost.** The lost entries cannot be counted, as the others have yet to join, and `recover` says so. At first it gave a count: 33 in that run, where none were lost. A confirmed `recover` at a newcomer that is only cut off now makes a second ring, as one at a member always did.
 
 **Tried and failed.** At first, if `recover` was confirmed at two peers that knew nothing of each other and both took one id, one of them exited when they met. That was 1 of 100 elastic seeds (81). It now joins as a newcomer. Considered and rejected: having the waiting peers write a config among themselves. That would be a second way to decide an epoch, beside Paxos.

@@ -109,6 +109,11 @@ def _account(recovery: Recovery) -> str:
         f"The disks of {words.named(recovery.lost_disks)} are empty, damaged or copies. What only the originals had is "
         "missing, so the best may be worse than one that was read before."
     )
+    if not recovery.members and recovery.confirmed:
+        return (
+            "No member was in reach, so this peer has taken over. Peers that wait to be let in, or that you start "
+            "later, join with what their folders hold. What those lack is lost, and cannot be counted."
+        )
     if recovery.lost_disks and not given_up:
         return disks + "\nNothing has changed. To go on from here, repeat this with --confirm." * (
             not recovery.confirmed

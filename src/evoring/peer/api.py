@@ -145,9 +145,10 @@ class PeerApi:
         command = Command(revision)
         if (node := self.node).ctx.config.is_started and not _is_a_member(node):
             await self._require_no_member()
+            absent = list(node.ctx.config.everyone)
+            lost = views.Lost(uncounted=absent)  # the others have yet to bring what they hold
             if not confirmed:
-                absent = list(node.ctx.config.everyone)
-                return views.Recovery(absent, [], confirmed, views.Lost(uncounted=absent))
+                return views.Recovery(absent, [], confirmed, lost)
             command.check(node.ctx.config)
             node.joining.stand_in()
             ends = now() + FOUNDING_S
@@ -155,6 +156,8 @@ class PeerApi:
                 if now() > ends:
                     raise Unsure("this peer is taking over an absent member's id; try again")
                 await asyncio.sleep(0.02)
+            done = await self._command(command, Operator.recover, confirmed)
+            return views.Recovery(done.given_up, [], confirmed, lost, done.lost_disks)
         return await self._command(command, Operator.recover, confirmed)
 
     @_in_the_node

@@ -20,6 +20,7 @@ from evoring.peer.waiting import now, until, within
 
 IDENTITY = "identity"
 GRANT = "grant"  # the nonce with which that id was granted
+STANDS_IN = "stands_in"  # that id, if `recover` took it from an absent member
 JOIN_S = 1.0
 RUN_STATE_S = 0.5
 ANSWERS_S = 0.05
@@ -52,9 +53,8 @@ class Lifecycle:
     async def start(self, finished: asyncio.Event) -> None:
         """Nothing is answered before the disk has been read, so an answer of "I hold nothing" is true."""
         node, ctx = self._node, self._ctx
-        if not await self._get_an_id():
+        if not await self._get_an_id() or not await self._load():
             return
-        await self._load()
         ctx.rpc.open(node.detector)
         node.loaded = node.serving = True
         ctx.is_applicant = False
@@ -137,13 +137,11 @@ class Lifecycle:
             saves = node.register.sync(), node.progress_reporter.close(), node.recent.close(), node.claims.save()
             await within(DRAIN_S, asyncio.gather(*saves, node.gossip.save(with_downtimes=True)))
 
-    def gives_way(self) -> bool:
-        """To another process with its id, if it only stood in for that. It then applies as a newcomer."""
+    def give_way(self) -> None:
+        """To another peer with its id. It then applies as a newcomer."""
         ctx = self._ctx
-        if stands_in := self._admitted is not None and self._admitted.stands_in:
-            ctx.log("removed", epoch=ctx.config.epoch)
-            self._go_on_as(Admitted(ANYONE, 0, self._node.register.run_state, ctx.config))
-        return stands_in
+        ctx.log("removed", epoch=ctx.config.epoch)
+        self._go_on_as(Admitted(ANYONE, 0, self._node.register.run_state, ctx.config, taken=(ctx.me,)))
 
     async def _finish_evaluating(self) -> None:
         self._node.breeder.pause()
@@ -175,7 +173,8 @@ class Lifecycle:
         await ctx.has_passed.wait()
         ctx.log("applying", life=ctx.session)
         ctx.rpc.open_only(*APPLICANTS_ANSWER)
-        admitted = self._admitted = await node.joining.apply(has_islands=bool(node.snapshots.manifests))
+        taken = admitted.taken if admitted else ()
+        admitted = self._admitted = await node.joining.apply(bool(node.snapshots.manifests), taken)
         if admitted.is_new and ctx.config.by_id[admitted.id].voter:  # a founder, which has promised nothing
             node.register.trust_the_disk()
         if admitted.id != ctx.me:
@@ -183,12 +182,17 @@ class Lifecycle:
             self._go_on_as(admitted)
         return admitted.id == ctx.me
 
-    async def _load(self) -> None:
+    async def _load(self) -> bool:
+        """False if the id turns out to be another peer's."""
         node, ctx = self._node, self._ctx
+        stood_in = not self._is_newcomer and await until_readable(lambda: ctx.store.get(STANDS_IN, int)) == ctx.me
+        stands_in = stood_in or (self._admitted is not None and self._admitted.stands_in)
         if member := ctx.config.by_id.get(ctx.me):
             seat = node.joining.seat_for_the_row(member)
-            ctx.members.mine = replace(ctx.members.mine, granted=member.nonce, seat=seat)
-        await until_readable(lambda: node.detector.load(self._is_newcomer))
+            ctx.members.mine = replace(ctx.members.mine, granted=member.nonce, seat=seat, stands_in=stands_in)
+        if not await until_readable(lambda: node.detector.load(self._is_newcomer)):
+            self.give_way()
+            return False
         for part in (node.archive, node.index, node.progress, node.claims, node.recent, node.failures):
             await until_readable(part.load)
         ctx.log("boot", life=ctx.session, boot=ctx.members.mine.incarnation, peer=ctx.me)
@@ -199,6 +203,7 @@ class Lifecycle:
             node.register.admit(MemberState.first(ctx.config.by_id[ctx.me], "", "").incarnation)
             ctx.spawn(node.register.sync())
             ctx.spawn(node.gossip.save())
+        return True
 
     async def _belong(self) -> None:
         node, ctx = self._node, self._ctx
@@ -245,6 +250,7 @@ class Lifecycle:
         def write(connection: sqlite3.Connection) -> bool:
             meta.put(connection, IDENTITY, self._ctx.me)
             meta.put(connection, GRANT, self._ctx.members.mine.granted)
+            meta.put(connection, STANDS_IN, self._ctx.me if self._ctx.members.mine.stands_in else ANYONE)
             return True
 
         while not await self._ctx.store.write(write):

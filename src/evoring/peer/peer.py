@@ -142,7 +142,9 @@ class Peer:
         replicator.commit()
         last_try_s = LAST_TRY_S if ctx.store.trouble else SLOW_LAST_TRY_S
         await within(last_try_s, replicator.until(lambda: not replicator.has_unsaved_results))
-        if (duplicate := node.detector.duplicate) is not None and not lifecycle.gives_way():
+        if (duplicate := node.detector.duplicate) is not None and node.detector.is_another_peer(duplicate):
+            lifecycle.give_way()
+        elif duplicate is not None:
             message = f"a newer process runs as peer {ctx.me} at {duplicate.address}, so this one exits"
             raise Replaced(message, duplicate.address)
 

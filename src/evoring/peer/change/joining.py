@@ -75,6 +75,7 @@ class Admitted:
     rows: Sequence[MemberState] = ()
     is_new: bool = False  # it was granted to this very process
     stands_in: bool = False
+    taken: tuple[int, ...] = ()  # ids that it has had to leave to other peers
 
 
 def id_of(applicant: Applicant, config: Config) -> int | None:
@@ -120,9 +121,10 @@ class Joining:
         ctx.rpc.serve(Apply, self._on_apply)
         ctx.rpc.serve(Welcome, lambda welcome, _: self._on_welcome(welcome))
 
-    async def apply(self, has_islands: bool = False) -> Admitted:
+    async def apply(self, has_islands: bool = False, taken: Sequence[int] = ()) -> Admitted:
         """Until this process has an id in a started ring, which may be the one that it came with."""
         ctx, began, self._is_applying = self._ctx, now(), True
+        self._taken.update(taken)
         me = self._me = replace(self._me, has_islands=has_islands, granted=ctx.members.mine.granted)
         self.founding.view = Election(me, me)
         while (id := await self._free_id()) is None:

@@ -177,10 +177,14 @@ class Operator:
         given, and the change is an ordinary one. Like an empty disk, that can lose what only the absent knew. If they
         are in fact alive the ring has forked, and is one again once the sides meet. It also accepts that most of the
         disks which are here are lost.
+
+        If nobody here has caught up since its start, the disks may be of any age, and epochs are skipped (`config`).
+        Members that ran until the loss skip none, so that a majority which was only cut off can keep its changes.
         """
         ctx, register = self._ctx, self._register
         works = await register.read_with_writeback(caught_up=True)
-        present = (await register.quorum_round(thorough=True, retry=True)).answered
+        replies = await register.quorum_round(thorough=True, retry=True)
+        present, is_recent = replies.answered, register.caught_up or bool(replies.answer.voters(caught_up=True))
         if works and ctx.config.is_larger_side(present):
             return views.Recovery([], list(ctx.config.everyone), confirmed)
         config, absent = ctx.config, list(ctx.config.everyone - present)
@@ -190,7 +194,8 @@ class Operator:
         lost = await self._losses.without(present, config)
         if confirmed:
             command.check(ctx.config)
-            await self._reconfigurer.change(lambda committed: self._only(present, config, committed), present)
+            skips = config.skips + bool((absent or lost_disks) and not is_recent)
+            await self._reconfigurer.change(lambda agreed: self._only(present, config, skips, agreed), present)
             ctx.log("recovered", given_up=absent, epoch=ctx.config.epoch)
         return views.Recovery(absent, list(config.everyone & present), confirmed, lost, lost_disks)
 
@@ -205,9 +210,9 @@ class Operator:
 
         await self._reconfigurer.change(revised)
 
-    def _only(self, present: PeerSet, planned: Config, committed: Committed) -> Config:
+    def _only(self, present: PeerSet, planned: Config, skips: int, committed: Committed) -> Config:
         """All that remain have just synced the run state, so all can vote. Somebody must stay."""
-        config = committed.config
+        config = replace(committed.config, skips=max(skips, committed.config.skips))
         if not (absent := list(config.everyone - present)):
             return config
         if config.everyone - planned.everyone:

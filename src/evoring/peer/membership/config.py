@@ -1,6 +1,9 @@
 """The one value that the peers agree on: who is a member, which keys each holds, and how the search runs.
 
 A config never changes. Each names the one before it, and is derived from it by one of the methods here.
+
+Of two configs the one of the later epoch wins. A `recover` from disks of unknown age cannot know how many epochs
+they have missed, so it skips more than that: a newer disk that turns up later joins the ring, and undoes nothing.
 """
 
 import bisect
@@ -25,6 +28,7 @@ KEYS = 1 << 64
 ANCESTORS_KEPT = 32
 COMMANDS_KEPT = 256
 WITNESSES = 4
+EPOCHS_SKIPPED = 100_000  # by such a `recover`
 RETIRED_LISTED = limits.PEERS  # at least
 RETIRED_PACKED_AT_ONCE = 1024
 FIELDS_OF_FORMAT_2 = 16
@@ -80,6 +84,7 @@ class Config(msgspec.Struct, array_like=True, frozen=True, dict=True):
     command_ids: tuple[int, ...] = ()  # of the latest
     finished_after_s: float = 0.0  # the running time at the latest finish; see `termination.clock`
     retired_earlier: bytes = b""  # at most a bit for each id, as a long run may retire hundreds of thousands
+    skips: int = 0  # of epochs, so far
 
     @classmethod
     def unstarted(cls, roster: int) -> "Config":
@@ -102,6 +107,11 @@ class Config(msgspec.Struct, array_like=True, frozen=True, dict=True):
     @property
     def is_started(self) -> bool:
         return self.epoch > 0
+
+    @property
+    def depth(self) -> int:
+        """How many configs lead to this one, itself included."""
+        return self.epoch - self.skips * EPOCHS_SKIPPED
 
     @functools.cached_property
     def version(self) -> Version:
@@ -160,13 +170,14 @@ class Config(msgspec.Struct, array_like=True, frozen=True, dict=True):
 
     def descends_from(self, other: "Config") -> bool | None:
         """Or is that very one. None if it is too far back to tell."""
-        line, back = (self.version[1], *reversed(self.ancestors)), self.epoch - other.epoch
+        line, back = (self.version[1], *reversed(self.ancestors)), self.depth - other.depth
         return None if back >= len(line) else back >= 0 and line[back] == other.version[1]
 
     def succeeding(self, before: "Config") -> "Config":
         """This one, made from `before` by the methods below, as the config of the next epoch."""
         ancestors = (*before.ancestors, before.version[1])[-ANCESTORS_KEPT:]
-        return replace(self, epoch=before.epoch + 1, ancestors=ancestors, previous_voters=peerset.pack(before.voters))
+        epoch = before.depth + 1 + self.skips * EPOCHS_SKIPPED
+        return replace(self, epoch=epoch, ancestors=ancestors, previous_voters=peerset.pack(before.voters))
 
     def joined(self, newcomers: Iterable[tuple[int | None, int, int]]) -> "Config":
         """Each is a wanted id, a seat and a nonce. It takes half of the widest segment, so little else moves."""

@@ -9,12 +9,15 @@ A crowded peer checks few others at a time, and gives each more pings.
 
 A process that finds its id alive elsewhere refuses to start, unless the other's disk has never taken a write and its
 own has. Then, or if it could not see the other, both run until they meet. The one with the lower incarnation then
-stops, and hands over what it holds (`peer/courier.py`).
+stops, and hands over what it holds (`peer/courier.py`). If either only stands in for the id, they are two peers, and
+the one that would stop joins as a newcomer.
 """
 
 import asyncio
 import itertools
 from collections.abc import Sequence
+
+from msgspec.structs import replace
 
 from evoring.peer.context import Context
 from evoring.peer.membership import peerset
@@ -81,15 +84,23 @@ class FailureDetector:
         ctx.rpc.serve(WhereAmI, self._on_where_am_i)
         ctx.rpc.serve(PingFor, lambda request, _: self._reaches(request.row, 1, request.must_store))
 
-    async def load(self, is_newcomer: bool) -> None:
+    async def load(self, is_newcomer: bool) -> bool:
+        """False if another peer has this id."""
         self._incarnation_on_disk = await self._gossip.load()
-        if not is_newcomer and (address := await self._incumbent()):
-            raise Replaced(f"another process runs as peer {self._ctx.me} at {address}, and must exit first", address)
+        if not is_newcomer and (twin := await self._incumbent()):
+            if self.is_another_peer(twin):
+                return False
+            message = f"another process runs as peer {self._ctx.me} at {twin.address}, and must exit first"
+            raise Replaced(message, twin.address)
         self._renumber(-1 if is_newcomer else self._incarnation_on_disk)
         await self._gossip.save()
+        return True
 
-    async def _incumbent(self) -> str | None:
-        """The address of a live process with this id."""
+    def is_another_peer(self, twin: MemberState) -> bool:
+        return twin.stands_in or self._members.mine.stands_in
+
+    async def _incumbent(self) -> MemberState | None:
+        """The row of a live process with this id."""
         rpc, members = self._ctx.rpc, self._members
         rpc.open_only(WhereAmI)
         known = list(dict.fromkeys([*self._seeds, *(row.address for row in members.table() if row.up)]))
@@ -99,7 +110,7 @@ class FailureDetector:
                 other = await rpc.call(ANYONE, WhereAmI(), PING_S, 2, row.address)
                 is_twin = other and (other.mine.peer, other.mine.granted) == (row.peer, members.mine.granted)
                 counts = other and other.mine.incarnation and (other.can_store or self._ctx.store.is_blank)
-                return row.address if is_twin and counts else None
+                return replace(other.mine, address=row.address) if other and is_twin and counts else None
         return None
 
     def _on_where_am_i(self, request: WhereAmI, sender: int) -> Pong:

@@ -49,6 +49,7 @@ class MemberState(msgspec.Struct, array_like=True, frozen=True, gc=False):
     wish: Wish = Wish.NONE
     down_s: float = 0.0  # since it was declared down
     seat: int = 0  # the low bits of the seat that it runs at, if it joined at another
+    stands_in: bool = False  # `recover` gave it the id of an absent member, which may yet return
 
     @classmethod
     def first(cls, member: Member, address: str, host: str) -> "MemberState":

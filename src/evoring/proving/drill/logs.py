@@ -126,7 +126,7 @@ def unwritten_decisions(whole: history.History) -> list[history.Event]:
 
     def is_explained(decision: history.Event) -> bool:
         config = decided_in(decision)
-        before = first.get((config.epoch - 1, config.ancestors[-1]))
+        before = next((event for version, event in first.items() if version[1] == config.ancestors[-1]), None)
         return _has_lost_lines(whole, before.time if before else -math.inf, decision.time)
 
     return list(filter(is_explained, missing))

@@ -1,0 +1,72 @@
+"""A disk that turns up after a `recover` joins the ring, and undoes nothing."""
+
+import asyncio
+
+import pytest
+
+from evoring.proving.faults import Configure, Drain, Join, Kill, Leave, Recover
+from tests.peer.test_founding import play
+from tests.peer.test_no_member_left import MEMBERS, after_a_change_of_all_members
+from tests.peer.watched import calm, events
+
+SIZE = "archive.size"
+KEPT = [(200, 2)] * 2  # both have the size that was set after the `recover`, and both vote
+
+
+def context(machine):
+    return machine.processes[0].peer.node.ctx
+
+
+def settings_after_a_late_disk(*faults, must_pass=True):
+    """Place 0 misses some epochs, and recovers at 50 s. Place 1 has seen them, and turns up at 70 s."""
+
+    async def script(_, machines):
+        await asyncio.sleep(95)
+        return [(config.settings.get(SIZE), len(config.voters)) for config in (context(m).config for m in machines[:2])]
+
+    missed = [Configure(at_s=22 + step, to={SIZE: 100 + step}) for step in range(8)]
+    faults = *missed, Recover(at_s=50, victims=(0,)), Configure(at_s=60, to={SIZE: 200}), *faults
+    return play(calm(3, spare=3, warm_up=0, duration_s=100, faults=faults), script, must_pass)[1]
+
+
+def test_a_former_member_with_a_later_epoch():
+    before = Join(at_s=2, victims=MEMBERS), Drain(at_s=14, victims=(0,)), Drain(at_s=32, victims=(1,))
+    after = Join(at_s=44, victims=(0,), disk="intact"), Join(at_s=70, victims=(1,), disk="intact")
+    assert settings_after_a_late_disk(*before, Leave(at_s=42, victims=(2, *MEMBERS)), *after) == KEPT
+
+
+@pytest.mark.parametrize("disk", ["intact", "old"])
+def test_a_member_with_a_later_epoch(disk):
+    first, second = Kill(at_s=14, for_s=30, victims=(0,), disk=disk, old_by_s=4), Kill(at_s=40, for_s=30, victims=(1,))
+    assert settings_after_a_late_disk(first, second, Leave(at_s=40, victims=(2,))) == KEPT
+
+
+@pytest.mark.parametrize("restarts", [False, True])
+def test_the_member_whose_id_was_taken_joins_as_a_new_one(restarts):
+    async def script(_, machines):
+        await asyncio.sleep(27)
+        places = {context(machines[place]).me: place for place in MEMBERS}
+        await asyncio.sleep(35)
+        back = machines[places[context(machines[0]).me]]
+        back.launch([machines[0].address], "intact")
+        await asyncio.sleep(25)
+        assert back.processes
+        assert sorted(context(back).config.voters) == sorted(context(each).me for each in (machines[0], back))
+        await back.request("best", None)
+
+    gone = Kill(at_s=30, for_s=200, victims=MEMBERS)
+    faults = gone, Join(at_s=32, victims=(0,), disk="intact"), Recover(at_s=40, victims=(0,))
+    restart = [Kill(at_s=52, for_s=1, victims=(0,))] * restarts
+    run, _ = play(after_a_change_of_all_members(*faults, *restart), script)
+    assert not events(run, "replaced")
+
+
+def test_a_former_member_does_not_call_lost_what_others_have_yet_to_bring():
+    async def script(_, machines):
+        await asyncio.sleep(40)
+        return await machines[0].request("recover", True)
+
+    faults = Leave(at_s=30, victims=MEMBERS), Join(at_s=32, victims=(0, 1, 2), disk="intact")
+    _, recovery = play(after_a_change_of_all_members(*faults), script, must_pass=False)  # the record lacks this call
+    assert (recovery.lost.leaders, recovery.lost.acknowledged) == (0, 0)
+    assert recovery.lost.uncounted == list(MEMBERS)
