@@ -4,22 +4,42 @@
 
 **How it showed** A function wrote input.txt and ran a simulator on it. With three workers, 7 of 9 calls of `minimize` returned with 21 to 31 of 100 scores wrong. The other two were refused with the advice `noisy=True`.
 
-**Cause** All evaluators share one working folder, and only one repeat at the start looked for a difference. Problem classes have the same evaluators.
+**Cause** All evaluators share one working folder, and only one repeat at the start looks for a difference. Problem classes have the same evaluators.
 
-**Fix** `host/evaluator/scratch.py`. An evaluation claims each file that it writes in place, without waiting. If another evaluation wanted the same claim, and the file was then read, by Python or by a program, the
-outcome is dropped and the evaluation is made again. From then on evaluations take turns at that file, for as long as they use it so. The wait is no part of the timeout. The same holds for a file that a program writes and the evaluation reads.
-That a program has read a file shows in its command or in the file's access time. A claim is an abstract socket, which leaves nothing behind and ends with its process.
+**Fix** None: the bug is open. A fix was made and taken out again. The docs and every refusal that advises `noisy` now name this cause first, with a temporary folder as the remedy.
 
-**Test** `tests/optimize/test_scratch_files.py`, which also has eight uses of files that must cost no evaluation.
+**Test** `tests/known_issues/test_shared_scratch_file.py` shows the bug. `tests/optimize/test_guarded_scratch_files.py` has a right function that the fix hung.
 
-**Cost** Such a function runs on one core at a time, and each evaluator makes one or two evaluations twice. A cache that two evaluations fill at once costs each a repeat. Every evaluation passes one more audit hook, and opens a socket for each file that it writes in place. Neither was timed.
+## Tried and failed
 
-**Tried and failed** The first version only repeated, under a turn. An evaluator that had not yet met a clash held its claim through a long evaluation, while the other used up its 20 tries; so that one now waits for the claim too.
-Rejected without a trial: refusing, since a false alarm would then stop a right function, where now it only costs time; a lock at every write, which would serialize the first evaluations of all that write a log or fill a cache;
-and a working folder for each evaluator, which breaks relative paths to data and outputs.
+**Taking turns.** An audit hook had each evaluation claim the files that it wrote in place, by an abstract socket. If two wanted one claim and the file was then read, the outcome was dropped and the evaluation made again.
+From then on evaluations waited for their turn inside `open()`. That mended the first case. A model that tested the fix then found that it broke right programs:
 
-## What is left
+| A right function that | With turns | Without |
+|---|---|---|
+| guards its file with a `multiprocessing.Lock`, twice an evaluation | Not ended after 120 s: one waits for its turn while it holds the lock. A lock folder does the same | 9 s |
+| fills a cache with the same bytes, in 7 s of a timeout of 10 s | 3 of 6 evaluations time out, as the repeat shares the timeout | None does |
+| reads its own line of a file to which a program appends | 71 s, one evaluation at a time | 12 s |
+| holds its own lock once, briefly | 73 s | 14 s |
 
-The name of a program's output is known only when Python reads it. So an evaluator's first evaluation may read another's output unnoticed. Repeating every first evaluation would narrow that, and cost each evaluator of a right
-training script a whole training. Also unseen: files that only native code, programs or forks touch; a scratch file that is renamed into place or read before it is written; one that a program finds by itself on a volume without access times;
-and evaluators of other machines or network namespaces in a shared folder. Reports that a disturbed evaluation has made stay in the rungs.
+The sleeps in these functions make up their times. An evaluation whose threads each had a file hung past its timeout. Scores also stayed wrong if the function called `trial()`, whose lock passed for the user's own; if it removed the file before writing it; if native code or the same handle read it;
+and after an evaluation that failed before it read its program's output. The timeout and the appended file could have been mended. The deadlock could not, since the hook cannot see most kinds of lock.
+The fix was undone because it hung programs that had done all that the docs ask, and protected only some of those that had not.
+
+**Only detecting a clash,** without waiting: the file no longer holds what this evaluation wrote, and was not just appended to. This was tried outside the product, with an audit hook, 3 processes and 100 evaluations of each function.
+The file was compared at each read and each start of a program, or also at the end of the evaluation.
+
+| The function | Wrong scores | At reads: missed | Also at the end: missed | Also at the end: false alarms |
+|---|---|---|---|---|
+| writes, and a program reads | 63 | 63 | 0 | 25 |
+| writes, works, and reads | 83 | 83 | 82 | 0 |
+| reads what its program wrote | 98 | 98 | 98 | 0 |
+| writes and runs the program under a lock, and is right | 0 | 0 | 0 | 95 |
+
+Python has no audit event for a write, a close or the end of a program. So what an evaluation wrote is learned only at its next event, which may be too late, and at its end a right function looks like a wrong one.
+
+**Rejected without a trial.** A lock at every write would serialize all that write a log or fill a cache. A working folder for each evaluator breaks relative paths to data and outputs.
+
+## What is left to try
+
+Refuse on scores, which cannot accuse a right function: once two evaluators have written one file, repeat more results than the one at the start. That costs right functions those repeats, and does nothing for a noisy run.

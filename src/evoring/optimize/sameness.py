@@ -10,7 +10,7 @@ import random
 from collections.abc import Callable, Container, Iterable, Sequence
 from contextlib import suppress
 
-from evoring.host.evaluator.check import AFFORDABLE_S
+from evoring.host.evaluator.check import AFFORDABLE_S, VARYING_ADVICE
 from evoring.host.evaluator.problem import is_close
 from evoring.host.folder import TRIALS
 from evoring.launch.folder import RingFolder
@@ -141,7 +141,7 @@ def _exact_difference(again: Evaluator, samples: list[Sample], tolerance: float)
             return f"it now finds a structure infeasible that scored {fitness:.6g}"
         if not is_close(fitness, draws[0], tolerance):
             if not all(is_close(draws[0], each, tolerance) for each in _draws(again, [(structure, fitness)], 2)[0]):
-                raise InvalidInput("the function scores one structure differently each time; pass `noisy=True`")
+                raise InvalidInput(f"the function scores one structure differently each time. {VARYING_ADVICE}")
             return f"it now gives {draws[0]:.6g} where it gave {fitness:.6g}"
     return None
 

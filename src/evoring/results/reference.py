@@ -11,7 +11,7 @@ from itertools import chain
 
 from msgspec.structs import replace
 
-from evoring.host.evaluator.check import TRIES
+from evoring.host.evaluator.check import TRIES, VARYING_ADVICE
 from evoring.host.evaluator.contents import State, digest, file_digest, read, state_of
 from evoring.host.evaluator.hashing import Digests
 from evoring.host.evaluator.inputs import LATE_FILES, portable_name
@@ -168,6 +168,5 @@ async def _repeats(settings: ProblemSettings, result: Evaluated) -> bool:
     if scores[0] == scores[1]:  # the first was a fluke
         return False
     raise InvalidInput(
-        f"one structure scored {record.fitness!r}, then {scores[0]!r} and {scores[1]!r}. If the fitness is meant to "
-        "vary, set `noisy = true` under [problem]; if it only rounds differently, raise `tolerance` there"
+        f"one structure scored {record.fitness!r}, then {scores[0]!r} and {scores[1]!r}. {VARYING_ADVICE}"
     )

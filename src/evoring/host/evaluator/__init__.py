@@ -7,8 +7,7 @@ against the run's fitness function, with `samples` and `memory`, and `repeats` p
 
 In the worker: `worker` is the job loop and `channel` its input and output. `problem` calls the user's code, wrapped by
 `seeding` if the run starts from an export, while `inputs`, `listings` and `watched` note what it reads.
-`trial` is `evoring.trial()`, with `checkpoints`, `provenance` and `rungs`. `scratch` keeps evaluations
-that share a file apart.
+`trial` is `evoring.trial()`, with `checkpoints`, `provenance` and `rungs`.
 
 `devices` gives each worker its GPUs. Both sides share `protocol`, `arena` and `spool`.
 """

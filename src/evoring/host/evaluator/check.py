@@ -51,10 +51,11 @@ PATIENCE_S = 2.0
 FOUNDERS_PATIENCE_S = 30.0  # for a machine with the run's hashes to turn up
 LAST_WORDS_S = 2.0  # for the ring to hear why
 DIFFERS = "the peer's fitness function differs from the run's"
-ADVICE = (
-    "Restore the problem's code and data, or mend this machine. If the fitness is meant to vary, "
+VARYING_ADVICE = (
+    "If evaluations write a file of the same name, give each a temporary folder. If the fitness is meant to vary, "
     "set `noisy = true` under [problem]; if it only rounds differently, raise `tolerance` there"
 )
+ADVICE = f"Restore the problem's code and data, or mend this machine. {VARYING_ADVICE}"
 
 
 class Standing(enum.IntEnum):

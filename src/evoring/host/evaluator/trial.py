@@ -167,7 +167,7 @@ class Trials:
         global _worker
         _worker = self
         self.settings, self.shared = settings, protocol.trial_fields(words)
-        self.provenance, self.was_signalled = Provenance(inputs, self.show_life), False
+        self.provenance, self.was_signalled = Provenance(inputs, self._show_life), False
         self._pid = os.getpid()
         self._false_alarm_at = -math.inf  # the last signal that no notice followed
         self._loading_programs = _ended_programs()
@@ -192,13 +192,7 @@ class Trials:
     def fail(self, error: BaseException, keep: bool) -> BaseException:
         return self._close(error, keep) or error
 
-    def begin_anew(self) -> None:
-        """The evaluation is made again, without its checkpoints. Raises if the machine has notice."""
-        error = self._close(RuntimeError(), keep=False) if self.current or self.was_signalled else None
-        if isinstance(error, Interrupted):
-            raise error
-
-    def show_life(self) -> None:
+    def _show_life(self) -> None:
         self.shared.reports += 1
 
     def _close(self, error: BaseException | None, keep: bool) -> BaseException | None:
@@ -222,7 +216,7 @@ class Trials:
         began = time.monotonic()
         notice_s = max(wait_s, min(NOTICE_S, NOTICE_SHARE * (began - self._false_alarm_at)))
         while not self.shared.deadline and time.monotonic() < began + (notice_s if self.was_signalled else wait_s):
-            self.show_life()  # this wait is no part of the timeout
+            self._show_life()  # this wait is no part of the timeout
             time.sleep(PROGRAM_S / 10)
         if self.was_signalled:
             self._false_alarm_at = time.monotonic()

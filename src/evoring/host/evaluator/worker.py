@@ -1,14 +1,11 @@
 """The worker process: a loop that takes jobs from the queue, and never waits for the peer while there are any."""
 
 import gc
-import math
 import os
 import signal
 import sys
 import threading
 import time
-from collections.abc import Sequence
-from functools import partial
 from typing import NoReturn, TypeVar
 
 from evoring.host.evaluator import problem, protocol
@@ -26,7 +23,6 @@ from evoring.host.evaluator.protocol import (
     RUNNING_JOB,
     URGENT,
 )
-from evoring.host.evaluator.scratch import Scratch
 from evoring.host.evaluator.spool import Spooler
 from evoring.host.evaluator.trial import Interrupted, Trials, note_signal
 from evoring.model.candidate import Infeasible, Origin, Problem, Pruned
@@ -75,7 +71,6 @@ class Worker:
         self._blame = Blame()
         self._has_started, inputs.on_output = False, self._tell_output
         self._trials = Trials(settings, channel.words, inputs)
-        self._scratch = Scratch(self._trials.show_life)
         start = self._answer_until(protocol.Start)
         self._has_started = True
         self._taker, self._spool, self._workers = Taker(channel, start), Spooler(start.stem), start.workers
@@ -166,7 +161,7 @@ class Worker:
             inputs: Fingerprints = ()
             try:
                 origin = Origin(peer, self._inputs.begin(is_repeat=tries > 1), self._inputs.code)
-                record = self._score(id, structure, parents, origin, bar)
+                record = problem.evaluate(self._problem, id, structure, parents, origin, self._sign, bar)
                 inputs = self._inputs.fingerprints()
                 if trials.current or trials.was_signalled:
                     trials.finish(keep=inputs == self._passed_inputs)
@@ -204,10 +199,6 @@ class Worker:
             channel.ring()
         return reply.seconds
 
-    def _score(self, id: bytes, structure: bytes, parents: Sequence[Parent], origin: Origin, bar: float) -> Record:
-        evaluate = partial(problem.evaluate, self._problem, id, structure, parents, origin, self._sign, bar)
-        return self._scratch.undisturbed(evaluate, self._trials.begin_anew)
-
     def _await_verdict(self, result: protocol.Scored) -> Record | None:
         if result.inputs == self._passed_inputs:  # a later entry for the same job replaces this one
             start = protocol.append_frame(frame := bytearray(), result)
@@ -234,7 +225,7 @@ class Worker:
             origin = Origin(
                 body.origin.peer if body.origin else 0, self._inputs.begin(is_repeat=True), self._inputs.code
             )
-            found = self._score(claimed.id, body.structure, [*map(Parent, parents)], origin, -math.inf)
+            found = problem.evaluate(self._problem, claimed.id, body.structure, [*map(Parent, parents)], origin)
             inputs = self._inputs.fingerprints()
             self._trials.finish(keep=False)
             agrees = problem.reproduces(self._problem, claimed, found, self._tolerance, scale)
