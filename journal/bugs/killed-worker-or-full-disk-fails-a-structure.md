@@ -26,4 +26,18 @@ A structure never fails while the worker cannot write 1 MB itself. After 5 minut
 
 **Tried and failed.** The wait was tried without a limit. `minimize` had not returned after 170 s, which is [a bug that had been fixed](minimize-hangs-on-a-disk-error-of-the-function.md). A volume looks the same whether it will have room in a minute or never, so any limit fails some structure that a longer wait would have saved. Like all failed structures, it is counted, reported, and tried again before the space counts as run out.
 
-A quota that is used up does not show as a full volume, and nor does a file that Python has not opened. Those still fail at the third try. A write of the worker's own would show the first, but the check of fitness would take it for an output in the user's folder.
+A quota that is used up does not show as a full volume, and nor does a file that Python has not opened and that is closed again. Those still fail at the third try. A write of the worker's own would show the first, but the check of fitness would take it for an output in the user's folder.
+
+## Outages that got no wait
+
+**How it showed.** A model that tested that fix filled a volume for 30 s, and 27 or 28 structures failed. The evaluation worked in a temporary folder, or appended to a file that it kept open, or the volume had been full a minute before.
+
+**Cause.** A folder that was gone passed for one with room. Only this evaluation's opens were noted. The next wait could begin only after 10 minutes.
+
+**Fix.** The nearest folder that exists is asked, and so are those of the files that the worker has open for writing. A result that finds room on the volume, 30 s or more after its last error, ends the outage.
+
+**Test.** `tests/host/test_full_volume.py`.
+
+**Cost.** One more call for each result. While a disk on which the worker has any file open is full, other disk errors get the wait too.
+
+Outages under 30 s apart still share a minute. Without that gap, every structure that fills the volume by itself would get a wait. A volume that has 1 MB free once the evaluation has cleaned up does not show as full.

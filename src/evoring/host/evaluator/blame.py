@@ -9,9 +9,10 @@ Any other volume may stay full for good while the ring is sound. So one that is 
 import errno
 import math
 import os
+import stat
 import tempfile
 import time
-from collections.abc import Iterable
+from collections.abc import Iterable, Iterator
 from contextlib import suppress
 from pathlib import Path
 
@@ -25,6 +26,7 @@ TRIES = 3
 PATIENCE_S = 300.0
 VOLUME_WAIT_S = 60.0
 VOLUME_WAIT_EVERY_S = 600.0
+OUTAGES_APART_S = 30.0  # or each structure that fills the volume by itself would get a wait
 PROBE_BYTES = 1024 * 1024
 REMEMBERED = 10_000
 _CAUSES = 10
@@ -33,7 +35,13 @@ _CAUSES = 10
 class Blame:
     def __init__(self) -> None:
         self._faults: dict[bytes, tuple[int, float]] = {}  # by id: how many, and when the first was
-        self._volume_wait_began = -math.inf
+        self._volume_wait_began = self._last_full = -math.inf
+        self._full: list[Path] = []
+
+    def note_result(self) -> None:
+        """Once the volume has room again, its next outage gets a wait of its own."""
+        if self._full and time.monotonic() > self._last_full + OUTAGES_APART_S and not any(map(_is_full, self._full)):
+            self._full, self._volume_wait_began = [], -math.inf
 
     def may_keep_checkpoints(self, id: bytes, error: BaseException) -> bool:
         _, since = self._faults.get(id, (0, time.monotonic()))
@@ -53,9 +61,11 @@ class Blame:
 
     def _waits_for(self, folders: Iterable[str], since: float) -> bool:
         """All structures share one wait."""
-        if not any(map(_is_full, folders)):
+        if not (full := list(filter(_is_full, (*map(_nearest_folder, folders), *_open_for_writing())))):
             return False
-        if (now := time.monotonic()) > self._volume_wait_began + VOLUME_WAIT_EVERY_S:
+        now = time.monotonic()
+        self._full, self._last_full = full, now
+        if now > self._volume_wait_began + VOLUME_WAIT_EVERY_S:
             self._volume_wait_began = now
         return now < min(since, self._volume_wait_began) + VOLUME_WAIT_S
 
@@ -71,10 +81,24 @@ def is_a_disk_fault(error: BaseException | None) -> bool:
     return False
 
 
-def _is_full(folder: str) -> bool:
+def _nearest_folder(name: str) -> Path:
+    """A temporary one is gone by now."""
+    path = Path(name).absolute()
+    return next(filter(os.path.isdir, (path, *path.parents)))
+
+
+def _open_for_writing() -> Iterator[Path]:
+    """The folders of such files, which an earlier evaluation may have opened."""
+    for link in Path("/proc/self/fd").iterdir():
+        with suppress(OSError):
+            if link.lstat().st_mode & stat.S_IWUSR and link.is_file():
+                yield link.readlink().parent
+
+
+def _is_full(folder: Path) -> bool:
     """Without a write of its own, since the folder is the user's."""
     with suppress(OSError):
-        volume = os.statvfs(folder)
+        volume = os.statvfs(str(folder))
         return bool(volume.f_blocks) and volume.f_bavail * volume.f_frsize < PROBE_BYTES
     return False
 
@@ -82,9 +106,8 @@ def _is_full(folder: str) -> bool:
 def _disk_fails() -> bool:
     """That of the checkpoints, or that of temporary files."""
     for name in filter(None, (os.environ.get(TRIALS), os.environ.get("TMPDIR", "/tmp"))):
-        path = Path(name).absolute()
         try:
-            with tempfile.TemporaryFile(dir=next(filter(Path.is_dir, (path, *path.parents)))) as file:
+            with tempfile.TemporaryFile(dir=_nearest_folder(name)) as file:
                 file.write(bytes(PROBE_BYTES))
         except OSError as error:
             if error.errno in DISK_FAULTS:

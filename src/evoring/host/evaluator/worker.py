@@ -177,6 +177,7 @@ class Worker:
             if channel.is_fork:
                 os._exit(1)
             if reply is None:
+                self._blame.note_result()
                 seconds, score = time.monotonic() - began, record.fitness * self._sign
                 kept: Record | None = record
                 if inputs != self._passed_inputs or score > self._taker.figures[LIMIT]:
