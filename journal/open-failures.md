@@ -47,6 +47,10 @@ Every failure here is traced and mended. Each seed passes on its commit with onl
 | `daa0d7a` | 0 of 885 | 5 of 1,185 |
 | `3887891` | 0 of 1,464 | 0 of 2,135 |
 | `f698134`, with a stricter checker | 0 of 632 | 0 of 811 |
+| `4d32dd1` | 0 of 1,029 | 0 of 1,489 |
+| `b024041` | 1 of 656 | 0 of 907 |
+| `86eb0fc` | 1 of 486 | 1 of 654 |
+| `8c0ce84` | 0 of 355 | 1 of 504 |
 
 | Seeds | Cause |
 |---|---|
@@ -54,6 +58,10 @@ Every failure here is traced and mended. Each seed passes on its commit with onl
 | 84003032 | [A newcomer got a second id](bugs/repaired-machine-cannot-join-after-its-id-moved.md) |
 | 80002246 | [A `top` just after the finish called no rank exact](bugs/top-just-after-the-finish-is-not-exact.md) |
 | 84001063 | [A removed peer advised `recover` during its check](bugs/removed-peer-advises-recover-during-its-check.md) |
+| 107000382 | [A newcomer that stood in called a list exact](bugs/stand-in-calls-a-list-exact-after-every-disk-is-lost.md) |
+| 102000334, 104000460 | The checker did not [count retired voters among the lost disks](bugs/best-falls-without-recover-when-a-lost-disk-is-retired.md) |
+| 105000558 | The checker wanted a member retired whose id `recover` had given to another machine |
+| 94000014, from a small run on `c7c440a` | Most founders lost power before they heard of the start. The ring rightly waited for `recover`, and the checker took their disks for intact |
 | The other 11 | [The checker or the simulator was wrong](bugs/false-alarms-of-the-simulator.md) |
 
 ## One finished result lost at a kill

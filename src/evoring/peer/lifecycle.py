@@ -7,11 +7,12 @@ import sqlite3
 from msgspec.structs import replace
 
 from evoring.peer.archive.best_copy import keep_the_best
+from evoring.peer.archive.budget import budget_of
 from evoring.peer.change.joining import APPLICANTS_ANSWER, Admitted
 from evoring.peer.membership import peerset
 from evoring.peer.membership.members import MemberState, Wish
 from evoring.peer.node import Node
-from evoring.peer.quorum.run_state import RunState
+from evoring.peer.quorum.run_state import Floor, RunState
 from evoring.peer.rpc.calls import ANYONE
 from evoring.peer.snapshots import witness
 from evoring.peer.storage import meta
@@ -195,6 +196,9 @@ class Lifecycle:
             return False
         for part in (node.archive, node.index, node.progress, node.claims, node.recent, node.failures):
             await until_readable(part.load)
+        if self._admitted and self._admitted.stands_in and not node.index.coverage.is_built:
+            # It cannot know how many leaders there were, so no list is exact until it is full again (P8).
+            node.register.merge(RunState(floor=Floor(leaders=budget_of(ctx).leaders)))
         ctx.log("boot", life=ctx.session, boot=ctx.members.mine.incarnation, peer=ctx.me)
         ctx.members.merge(self._admitted.rows if self._admitted else ())
         if self._is_founder:  # it has promised nothing

@@ -121,6 +121,7 @@ def _overdue(facts: Facts) -> Iterator[Breach]:
                 if (
                     after_s
                     and (end := begin + after_s + ORDER_LATE_S) < back
+                    and facts.ids.place_of(life.id, end) == life.peer  # or `recover` has given its id to another
                     and _could_act(facts, life.id, begin, end)
                 ):
                     message = f"was not retired by an order of {after_s:g} s that could count from {facts.when(begin)}"

@@ -193,11 +193,24 @@ class Facts:
     def started_anew(self) -> list[float]:
         return [mark.time for mark in self.history.all(Mark) if mark.name == "anew"]
 
+    @cached_property
+    def stand_ins(self) -> dict[Process, int]:
+        """Each process to which `recover` gave an absent member's id, with that member's place."""
+        return {
+            process: place
+            for call in self.calls("recover")
+            for process in self.machines.of_peer[call.peer]
+            if process.id is not None and call.begin <= (boot := process.first("boot")) <= call.end
+            if (place := self.ids.place_of(process.id, boot - 0.001)) not in (process.peer, NOWHERE)
+        }
+
     def is_given_up(self, peer: int, since: float, at: float) -> bool:
         """Whether the ring has stopped counting on what this place held. A new start gives up all that are absent."""
         for time in (time for time in self.started_anew if since < time <= at):
             if self.machines.ran_within(peer, -inf, time) and not self.machines.running(peer, time, time):
                 return True
+        if any(place == peer and since < each.first("boot") <= at for each, place in self.stand_ins.items()):
+            return True
         return any(id in self.retired and self.retired[id] <= at for id in self.ids.during(peer, since, at))
 
     def places(self, ids: Iterable[int], time: float, config: Config | None = None) -> list[int]:
@@ -270,7 +283,8 @@ class Facts:
 
     def may_have_forgotten(self, since: float, until: float) -> bool:
         """Whether most voters of some config of the span may have lost their disks in it."""
-        lost = self.disks_lost(since, until)
+        stand_ins = (each.peer for each in self.stand_ins if since < each.first("boot") <= until)
+        lost = list({*self.disks_lost(since, until), *stand_ins})
         return any(self.is_majority(lost, until, [each.voters]) for each in self.epochs.during(since, until))
 
     def segment(self, id: str, time: float) -> int:

@@ -127,7 +127,8 @@ def _losses(facts: Facts) -> Iterator[tuple[int, float, float]]:
                 yield peer, process.end, process.end
         retired = (facts.retired[id] for id in facts.ids.during(peer, -inf, inf) if id in facts.retired)
         absent = (time for time in facts.started_anew if not facts.machines.running(peer, time, time))
-        for time in (*retired, *absent):
+        taken = (each.first("boot") for each, place in facts.stand_ins.items() if place == peer)
+        for time in (*retired, *absent, *taken):
             if ends := [each.end for each in processes if each.begin <= time]:
                 yield peer, min(ends[-1], time), time
 
@@ -160,10 +161,19 @@ def awaits_an_operator(facts: Facts, time: float) -> bool:
     since = max(
         (call.end for call in facts.answered("recover") if call.argument == "True" and call.end <= time), default=-inf
     )
+    founded = min((each.time for each in facts.epochs.decided.values()), default=inf)
     shown = ("empty", "damaged", *["old"] * facts.setup.restores_show)
 
+    def missed_the_start(life: Process) -> bool:
+        """A founder that crashed before it had heard so has an empty disk."""
+        is_founder = life.first("applying") < founded < life.end
+        return is_founder and "boot" not in life.events
+
     def is_lost_then(lives: list[Process]) -> bool:
-        lost = max((each.begin for each in lives[1:] if each.launch.disk in shown and each.begin <= time), default=-inf)
+        blank = (
+            each.begin for before, each in pairwise(lives) if each.launch.disk in shown or missed_the_start(before)
+        )
+        lost = max((begin for begin in blank if begin <= time), default=-inf)
         return since < lost and all(each.first("sure") > time for each in lives if each.begin >= lost)
 
     lost = [peer for peer, lives in enumerate(facts.machines.of_peer) if is_lost_then(lives)]
@@ -184,4 +194,5 @@ def _blank_spans(facts: Facts, peer: int) -> Iterator[tuple[float, float]]:
     for index, (process, successor) in enumerate(pairwise(processes), 1):
         if successor.launch.disk != "intact":
             yield min(process.end, successor.begin), min(each.first("sure") for each in processes[index:])
+    yield from ((each.first("boot"), each.first("sure")) for each in facts.stand_ins if each.peer == peer)
     yield from ((facts.retired[id], inf) for id in facts.ids.during(peer, -inf, inf) if id in facts.retired)
