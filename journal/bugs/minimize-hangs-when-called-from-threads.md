@@ -11,3 +11,15 @@
 **Test** `tests/optimize/test_closed_descriptors.py`.
 
 **Cost** One more listing for each call.
+
+## A fork in the middle of another call's start
+
+**How it showed.** On two overloaded cores, the same script hung again, in its first twelve calls.
+
+**Cause.** One call had forked while three others were inside `Popen`. Its fork server held both ends of their pipes, so their launchers never got a request. It was itself waiting for a lock, by all signs that of a module which another call had been importing.
+
+**Fix.** One lock keeps a call's fork apart from the other calls' `Popen` and late imports.
+
+**Test.** `tests/optimize/test_calls_from_threads.py`.
+
+**Cost.** A call may wait for another's first import. The lock does not cover what the caller's own threads import.

@@ -19,7 +19,7 @@ from evoring.model.checks import convert
 from evoring.model.errors import InvalidInput
 from evoring.model.files import FUNCTION_ISLANDS
 from evoring.model.search import Count, IslandSettings, ProblemSettings, Search, Seconds, StopRules
-from evoring.optimize import shipping
+from evoring.optimize import forking, shipping
 from evoring.optimize.encoding import Encoding
 from evoring.optimize.fingerprint import Fingerprint
 from evoring.optimize.identities import Identities
@@ -173,7 +173,8 @@ def _starts(
         raise InvalidInput("defaults is a dict of values for the parameters that the search in start_from lacked")
     if points is None and not dir:
         return {}
-    from evoring.optimize import starts  # slow to import
+    with forking.NO_FORK:
+        from evoring.optimize import starts  # slow to import
 
     return {
         "points": starts.points_in(encoding, () if points is None else points, search.stop.evaluations),

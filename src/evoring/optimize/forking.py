@@ -12,6 +12,7 @@ import shutil
 import signal
 import socket
 import sys
+import threading
 import time
 import traceback
 import warnings
@@ -31,6 +32,8 @@ from evoring.optimize.inheritance import Inheritance
 from evoring.optimize.task import Task
 
 CRASH_HELD_S = 1.5  # for the caller to stop the ring before the crash counts as a failure
+# Against calls in other threads. A fork would keep an import's lock for ever, or both ends of a launcher's new pipes.
+NO_FORK = threading.RLock()
 _REQUEST_BYTES, _MOST_DESCRIPTORS = 64 * 1024, 16
 
 
@@ -73,7 +76,7 @@ def server(given: Task, threads: int) -> Iterator[Server]:
 
 def _fork() -> int:
     """Python and some libraries warn of the deadlocks that `doubts` finds."""
-    with warnings.catch_warnings(action="ignore"):
+    with NO_FORK, warnings.catch_warnings(action="ignore"):
         return os.fork()
 
 

@@ -79,7 +79,8 @@ class Running:
 
     def _run_shipped(self, doubt: Doubt) -> bool:
         """False, with nothing done, if the fork was not to blame."""
-        from evoring.optimize.sameness import could_draw
+        with forking.NO_FORK:
+            from evoring.optimize.sameness import could_draw
 
         trouble = f"the function {doubt.kind} {_IN_A_FORK}"
         with tempfile.TemporaryFile() as file:
@@ -105,7 +106,8 @@ class Running:
         return self._plain_call(Encoding(self._task.space).value(doubt.structure))
 
     def _plain_call(self, value: object) -> float | None:
-        from evoring.optimize.problem import result_of
+        with forking.NO_FORK:
+            from evoring.optimize.problem import result_of
 
         with suppress(Exception):
             fitness = float(result_of(self._task.function(value)).fitness)
@@ -131,7 +133,8 @@ class Running:
             launcher.stdin.write(msgspec.json.encode(request) + b"\n")
             launcher.stdin.flush()
 
-            import evoring.optimize.outcome  # noqa: F401  (now, while the ring starts)
+            with forking.NO_FORK:
+                import evoring.optimize.outcome  # noqa: F401  (now, while the ring starts)
 
             for report in _reports(launcher, watch):
                 match report:
@@ -155,14 +158,15 @@ class Running:
 @contextmanager
 def _launcher(environment: Mapping[str, str], descriptor: int) -> Iterator["subprocess.Popen[bytes]"]:
     """It has a session of its own, so Ctrl-C reaches it only through us. Leaving waits until the peers have saved."""
-    process = subprocess.Popen(
-        [sys.executable, "-P", "-m", "evoring.optimize.launcher"],
-        stdin=subprocess.PIPE,
-        stdout=subprocess.PIPE,
-        pass_fds=[descriptor],
-        start_new_session=True,
-        env={**os.environ, **environment},
-    )
+    with forking.NO_FORK:
+        process = subprocess.Popen(
+            [sys.executable, "-P", "-m", "evoring.optimize.launcher"],
+            stdin=subprocess.PIPE,
+            stdout=subprocess.PIPE,
+            pass_fds=[descriptor],
+            start_new_session=True,
+            env={**os.environ, **environment},
+        )
     with process:
         try:
             yield process
