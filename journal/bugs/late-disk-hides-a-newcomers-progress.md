@@ -6,8 +6,8 @@
 
 **Cause.** Both histories had given out id 6. The late disk brought the dead one's progress row, whose incarnation was higher, so no row of the living peer replaced it.
 
-**Fix.** A row has a 16-bit mark of the grant of its id. One that the config's grant contradicts loses to any other.
+**Fix.** None yet.
 
-**Test.** `tests/peer/test_late_disks.py`.
+**Test.** `tests/known_issues/test_late_disks.py`.
 
-**Cost.** About 3 bytes in each progress row. Two grants have the same mark once in 65,521.
+**Tried and failed.** 9e54c08 gave each row a 16-bit mark of the grant of its id, and let one that the config contradicts lose. The test and the script passed. But the scenario `mass-rejoin` then evaluated over 1% of its structures twice, so the change was undone. That scenario has no fork, so probably the 3 more bytes in each row shifted its timing onto a weakness that is there anyway. It was not traced. Before the change, seeds 0 to 6 passed.

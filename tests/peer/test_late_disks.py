@@ -70,17 +70,3 @@ def test_a_former_member_does_not_call_lost_what_others_have_yet_to_bring():
     _, recovery = play(after_a_change_of_all_members(*faults), script, must_pass=False)  # the record lacks this call
     assert (recovery.lost.leaders, recovery.lost.acknowledged) == (0, 0)
     assert recovery.lost.uncounted == list(MEMBERS)
-
-
-def test_a_late_disk_does_not_hide_the_work_of_a_newcomer_whose_id_it_knew_as_another_peers():
-    async def script(_, machines):
-        await asyncio.sleep(95)
-        newcomer = context(machines[4])
-        assert newcomer.me == 3
-        for machine in machines[:2]:
-            assert machine.processes[0].peer.node.progress.rows[3].session == newcomer.session
-
-    before = Kill(at_s=10, for_s=34, victims=(0,)), Join(at_s=14, victims=(3,)), Kill(at_s=22, for_s=1, victims=(3,))
-    loss = Leave(at_s=40, victims=(2, 3)), Kill(at_s=40, for_s=30, victims=(1,))
-    after = Recover(at_s=50, victims=(0,)), Join(at_s=58, victims=(4,))
-    play(calm(3, spare=2, warm_up=0, duration_s=100, faults=(*before, *loss, *after)), script)

@@ -74,7 +74,6 @@ class Row(Message, frozen=True, gc=False):
     reach: Reach | None = None
     lacks: int = 0  # see `watchdog`
     missing_files: int = 0  # of the history
-    grant: int = 0  # see `grant_mark`
 
     @property
     def totals(self) -> Totals:
@@ -107,11 +106,6 @@ class ProgressSnapshot(Message, frozen=True):
     former: dict[int, Account] = msgspec.field(default_factory=dict)  # of former members, beyond the config's credit
     sharing: int = 0
     counts_from_s: float = 0.0  # `elapsed_s` does; see `clock`
-
-
-def grant_mark(nonce: int) -> int:
-    """Tells apart the peers to which the two sides of a fork gave one id. Short, as every row has one. 0: unknown."""
-    return nonce and nonce % 65521 + 1
 
 
 def former_total(config: Config, known: Mapping[int, Account]) -> Totals:
@@ -216,9 +210,7 @@ class ProgressTable:
         rows, self.builds = self.rows, self.builds | snapshot.builds
         for row in snapshot.rows:
             known = rows.get(row.peer)
-            if known is not None and row.grant != known.grant and self._is_anothers(known) != self._is_anothers(row):
-                rows[row.peer] = known if self._is_anothers(row) else row
-            elif (
+            if (
                 known is None
                 or row.incarnation > known.incarnation
                 or (row.incarnation == known.incarnation and row.tick > known.tick)
@@ -250,10 +242,6 @@ class ProgressTable:
         if snapshot.counts_from_s != self.clock.counts_from_s:
             self._drop_later_samples()
         self._on_merged()
-
-    def _is_anothers(self, row: Row) -> bool:
-        member = self._ctx.config.by_id.get(row.peer)
-        return member is not None and row.grant not in (0, grant_mark(member.nonce))
 
     def note_failure(self, error: str) -> None:
         self._merge_causes((Cause(error[:HEADLINE_CHARACTERS], self._ctx.me, self._ctx.wall_clock()),))

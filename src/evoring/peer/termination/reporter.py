@@ -19,7 +19,7 @@ from evoring.peer.search.known import KnownIds
 from evoring.peer.search.state import State
 from evoring.peer.snapshots.replicator import Replicator
 from evoring.peer.termination.finish import Termination
-from evoring.peer.termination.progress import OUTCOMES, SAMPLE_EVERY_S, ProgressTable, Row, grant_mark
+from evoring.peer.termination.progress import OUTCOMES, SAMPLE_EVERY_S, ProgressTable, Row
 from evoring.peer.termination.throughput import RateMeter
 from evoring.peer.termination.token import TokenRing
 from evoring.peer.termination.watchdog import Watchdog
@@ -114,7 +114,6 @@ class ProgressReporter:
         return Row(
             peer=ctx.me,
             incarnation=ctx.members.mine.incarnation,
-            grant=grant_mark(ctx.members.mine.granted),
             tick=next(self._ticks),
             session=ctx.session,
             step=saved.version.step if saved else 0,
