@@ -17,7 +17,7 @@
 ## Large leaders
 
 The second finder showed it again with the default `archive.size`: 16 results of 500 KB a second, on an uplink of 100 Mbit/s, finished 37 and 57 s after `stop`. The backlog that is always allowed was 1,000 results whatever they weighed.
-It is now also at most 10 MB. The test is in `tests/peer/test_narrow_uplinks.py`.
+It is now also at most 5 MB. In the simulated test the finish then takes 21 s; with 10 MB it took 26 s, and 30.5 s once deltas were given more time. The test is in `tests/peer/test_narrow_uplinks.py`.
 
 ## With 100,000 leaders
 

@@ -10,7 +10,7 @@ from evoring.peer.archive import repair
 from evoring.peer.archive.outbox import Outbox
 from evoring.peer.archive.rescue import Rescue
 from evoring.peer.membership.placement import ring_order
-from evoring.proving.faults import Join, Leave, Partition, Stop
+from evoring.proving.faults import Join, Leave, Partition, SlowDisk, Stop
 from evoring.proving.history import Evaluation
 from evoring.proving.workload import Shape
 from tests.peer.test_configure import follow
@@ -108,3 +108,27 @@ def test_a_peer_that_waits_for_its_copies_goes_on_soon_after_it_is_cut_off():
     run = watch(replace(scenario, settle_s=1), must_pass=False)
     ends = [each.end for each in run.history.all(Evaluation) if each.peer == 0 and 9 < each.end < 26]
     assert any(end < 19 for end in ends if end > 13)
+
+
+HEAVY = Shape(cost_s=0.2, fill_cost_s=0.2, weights_bytes=150_000, enter_share=1, trend=50, rediscover_share=0)
+
+
+def with_slow_disks(victims, sync_s):
+    slow = SlowDisk(at_s=5, for_s=50, victims=victims, sync_s=sync_s)
+    islands = IslandSettings(count=1, population=40, founders=40)
+    return calm(4, islands, ArchiveSettings(size=1), workload=HEAVY, warm_up=0, duration_s=56, faults=(slow,))
+
+
+def test_a_peer_goes_on_though_its_holders_disks_are_slow():
+    run = watch(replace(with_slow_disks((1, 2, 3), 1.6), settle_s=1), must_pass=False)
+    assert sum(each.peer == 0 and 30 < each.end < 55 for each in run.history.all(Evaluation)) > 25
+
+
+def test_copies_of_islands_advance_though_every_disk_is_slow():
+    async def script(ask, machines):
+        await asyncio.sleep(50)
+        nodes = evolving(machines)
+        copies = [each.head.stamp.time for id in nodes.keys() - {0} for each in nodes[id].snapshots.of(0)]
+        return nodes[0].ctx.wall_clock() - max(copies)
+
+    assert play(replace(with_slow_disks((0, 1, 2, 3), 2.5), settle_s=1), script, must_pass=False)[1] < 15

@@ -50,6 +50,7 @@ UNSAVED_S = 10.0
 OUTRUN_S = 1.5
 OUTRUN_BYTES = 1_000_000
 MOVING_S = 15.0
+IN_VAIN_S = 30.0  # a copy that is as late is not waiting for the link
 
 
 class _Taken(NamedTuple):
@@ -83,7 +84,7 @@ class Replicator:
         self._take_from = take_from
         self._committed: _Taken | None = None
         self._tried: _Taken | None = None  # the last version whose commit has ended, one way or the other
-        self._batches = self._saved_batches = 0
+        self._batches = self._saved_batches = self._copied_batches = 0
         self._saved_at = float("-inf")  # when the newest saved version was last the present one
         self._saved = asyncio.Event()
         self._committing: asyncio.Future[bool] | None = None
@@ -97,7 +98,7 @@ class Replicator:
         self._wait_s = 0.0
         self._copied_at = float("-inf")  # when the newest confirmed copy was taken
         self._moved_at = float("-inf")  # when a holder last showed that it had received something
-        self._has_sent_much = False  # since a copy was last confirmed in good time
+        self._has_sent_much = False  # since a copy was last confirmed in good time, or with every result
         self._pulled_from: dict[int, list[bytes]] = ctx.members.by_peer()  # by holder: the first ref that it asked for
         self._keeps_holders_until = float("-inf")
         ctx.members.listeners.append(self._on_change)
@@ -118,7 +119,9 @@ class Replicator:
 
     @property
     def is_outrun(self) -> bool:
-        """Whether results come faster than the link carries their copies."""
+        """Whether results come faster than the link carries their copies. Migrants come whatever this peer does."""
+        if self._copied_batches == self._batches or now() - self._copied_at > IN_VAIN_S:
+            return False
         is_moving = now() - self._moved_at < MOVING_S and any(map(self._ctx.members.is_alive, self._confirmed))
         return self._has_sent_much and self._is_late and is_moving
 
@@ -291,13 +294,16 @@ class Replicator:
     async def _send(self, holder: int, taken: _Taken) -> None:
         rpc, snapshot, began = self._ctx.rpc, taken.snapshot, now()
         stored: Stored | None = Stored.SEND_WHOLE
+        patience_s = self._ctx.store.patience_s
         if holder not in self._confirmed:
             await self._take_from(holder, None)
         elif holder not in self._overdue:
             delta = _delta(self._confirmed[holder].manifest, snapshot)
             if (size := sum(len(record.body) for record in delta.records)) <= DELTA_BYTES:
                 self._has_sent_much |= size > OUTRUN_BYTES
-                call = rpc.call(holder, delta, transfer_timeout_s(size) / 3, tries=1 if size else 3)
+                is_hasty = not size or self._ctx.health.loss_s  # where packets are lost, a pull gets further
+                timeout_s = transfer_timeout_s(size) / (3 if is_hasty else 1) + patience_s
+                call = rpc.call(holder, delta, timeout_s, tries=1 if size else 3)
                 if not (await asyncio.wait([call], timeout=REPLY_S + self._ctx.health.slack_s))[0]:
                     self._ctx.rpc.doubt(holder)
                 stored = await call
@@ -307,7 +313,9 @@ class Replicator:
             size = sum(len(record.body) for record in snapshot.records.values())
             self._has_sent_much |= size > OUTRUN_BYTES
             whole = Whole(self._ctx.me, snapshot.manifest)
-            stored = await rpc.call(holder, whole, transfer_timeout_s(size // 20) / WHOLE_TRIES, WHOLE_TRIES)
+            stored = await rpc.call(
+                holder, whole, transfer_timeout_s(size // 20) / WHOLE_TRIES + patience_s, WHOLE_TRIES
+            )
         if stored == Stored.YES:
             self._confirmed[holder] = _Confirmed(snapshot.manifest, taken.time, began, taken.batches)
             self._note_saved(taken)
@@ -321,7 +329,8 @@ class Replicator:
 
     def _note_copied(self, taken: _Taken) -> None:
         self._copied_at, self._moved_at = max(self._copied_at, taken.time), now()
-        self._has_sent_much &= self._is_late
+        self._copied_batches = max(self._copied_batches, taken.batches)
+        self._has_sent_much &= self._is_late and self._copied_batches < self._batches
 
 
 def needs_a_stand_in(ctx: Context, holder: int, stored: Stored | None) -> bool:
