@@ -55,6 +55,7 @@ One file for each bug, worst kind first. [An earlier list](../bugs.md) has those
 - [After a wave of joins, a peer's islands had no current copy](joins-leave-the-islands-without-a-current-copy.md)
 - [A killed worker, or a disk that stayed full, failed a good structure](killed-worker-or-full-disk-fails-a-structure.md)
 - [Peers left on the word of a copy that could not be read](last-heir-confirms-a-damaged-copy.md)
+- [A further backup stopped a ring that `recover` had brought back](late-backup-stops-a-recovered-ring.md)
 - [A launcher exited 0 though its peers could not save](launcher-hides-unsaved-results.md)
 - [Peers that left a fork took the import of copies with them](leavers-take-the-import-of-copies-with-them.md)
 - [Machines that lost their disks one at a time lost old history, under "none is missing"](machines-replaced-one-at-a-time-lose-the-history.md)
@@ -76,6 +77,9 @@ One file for each bug, worst kind first. [An earlier list](../bugs.md) has those
 - [A peer said `resumed` without its last results](resumed-without-its-last-results.md)
 - [One second of a full disk deleted the checkpoints of the evaluations that it interrupted](short-full-disk-deletes-checkpoints.md)
 - [A short outage emptied the fork of a noisy problem](short-outage-empties-a-fork.md)
+- [Disks that were all slow were given spare copies of whole segments](slow-disks-are-given-spare-copies.md)
+- [On slow disks the copies of islands stopped advancing](slow-disks-leave-the-copies-of-islands-behind.md)
+- [On slow disks, repair is too slow and acknowledged entries are lost](slow-disks-repair-too-slowly.md)
 - [A ring that had just grown denied an entry, or acknowledged one with two copies](small-ring-denies-or-undercopies-an-entry.md)
 - [Copying the same data again wiped the checkpoints](staging-the-same-data-wipes-checkpoints.md)
 - [A submit replaced a better result for good while its maker was down](submit-during-a-restart-replaces-a-result.md)
@@ -130,6 +134,7 @@ One file for each bug, worst kind first. [An earlier list](../bugs.md) has those
 - [A fork kept old scores wherever it could not see a change](fork-keeps-old-scores-without-evidence.md)
 - [A fork mixed old and new scores, though a sample had scored differently](fork-mixes-scores-though-a-sample-differed.md)
 - [A fork of a fork brings back the first run's scores](fork-of-a-fork-revives-old-scores.md)
+- [A fork's search spent the budget that its import needed](fork-search-spends-the-budget-of-its-import.md)
 - [A fork after adding a log was tested on flights that it had trained on](fork-tests-on-trained-flights.md)
 - [A client that a fork inherited returned another candidate's weights](forked-client-gets-another-candidates-weights.md)
 - [What a former member made on an old disk was not counted](former-members-work-on-an-old-disk-is-not-counted.md)
@@ -148,6 +153,7 @@ One file for each bug, worst kind first. [An earlier list](../bugs.md) has those
 - [A target near 6,400,000 lost its digits](large-target-loses-its-digits.md)
 - [A large typical loss let other code pass the check](large-typical-loss-hides-a-wrong-machine.md)
 - [A large typical loss kept minimize from refusing a noisy function](large-typical-loss-hides-noise.md)
+- [A late disk hid the progress of a newcomer](late-disk-hides-a-newcomers-progress.md)
 - [A leaver took the last index of the leaders with it, and ranks were then called exact without some](leaver-takes-the-index-with-it.md)
 - [`lineages` left out submitted candidates](lineages-leave-out-submits.md)
 - [Marks, units and copies of other shapes were still misread in silence](logs-still-misread-in-silence.md)
@@ -203,6 +209,7 @@ One file for each bug, worst kind first. [An earlier list](../bugs.md) has those
 - [The stall rule ended an improving run when a partition healed](stall-rule-fires-at-the-heal.md)
 - [The stall rule ended an improving run while one peer of three was down](stall-rule-fires-with-one-of-three-down.md)
 - [A stall that had passed was reported as lost work](stall-that-has-passed-is-reported-as-lost-work.md)
+- [A newcomer that stood in called a list exact, after every disk was lost](stand-in-calls-a-list-exact-after-every-disk-is-lost.md)
 - [A finished search ignored start_from and points](start-from-ignored-by-a-finished-folder.md)
 - [`start_from` and `load` gave the scores of a search whose data had changed](start-from-keeps-the-scores-of-a-mixed-search.md)
 - [With `defaults`, `start_from` kept old scores after any edit](start-from-with-defaults-keeps-scores-of-edited-code.md)
@@ -220,6 +227,7 @@ One file for each bug, worst kind first. [An earlier list](../bugs.md) has those
 - [A `top` just after the finish called no rank exact](top-just-after-the-finish-is-not-exact.md)
 - [minimize returned an old answer for a training function whose data had changed](training-search-stale-after-data-is-added.md)
 - [`evoring.trial()` in a kept helper process gave every structure the first one's checkpoints](trial-in-a-kept-process-pool-resumes-another-structure.md)
+- [Two eras of the ring's clock got one number, so a peer that woke called an old list exact](two-eras-get-one-number.md)
 - [A log's own row of units was ignored](units-row-is-ignored.md)
 - [A channel that was text in one log was blanked without a word](unreadable-channel-in-one-log-unmentioned.md)
 - [After an upgrade from 0.2.0, `top` called ranks exact at which that release had dropped results](upgraded-run-calls-ranks-exact-that-the-first-release-dropped.md)
@@ -268,6 +276,7 @@ One file for each bug, worst kind first. [An earlier list](../bugs.md) has those
 - [A log of an earlier run kept a slow, noisy run from starting](log-of-an-earlier-run-keeps-a-noisy-run-from-starting.md)
 - [One lost datagram could use up a peer's notice](lost-reply-to-a-pull-of-tiny-entries.md)
 - [A wave of notices cost the ring its majority](mass-leave-on-exit-loses-the-majority.md)
+- [The member whose id `recover` took could not return](member-whose-id-recover-took-cannot-return.md)
 - [`minimize` failed on what works in a plain call](minimize-fails-where-a-plain-call-works.md)
 - [A structure that raised ENOSPC was made again for ever](minimize-hangs-on-a-disk-error-of-the-function.md)
 - [`minimize` hangs if another thread closes a connection as it starts](minimize-hangs-when-called-from-threads.md)
@@ -275,6 +284,7 @@ One file for each bug, worst kind first. [An earlier list](../bugs.md) has those
 - [With only TCP cut, the smaller side had no token until the heal](no-token-where-only-tcp-is-cut.md)
 - [With notice, nobody could leave while one of three members that stay was down](nobody-can-leave-while-one-of-three-stayers-is-down.md)
 - [The fork of a noisy search tried failed results for ever, and was called healthy](noisy-fork-tries-failed-results-for-ever.md)
+- [A noisy `minimize` took the function's own files for data that came or went](noisy-function-that-moves-its-work-folder-is-refused.md)
 - [A TLS server name that was not ASCII printed a traceback](odd-server-name-prints-a-traceback.md)
 - [One full disk in a ring of three blocked the finish](one-full-disk-of-three-never-finishes.md)
 - [One submit with a 128-bit `founder` made `export` crash](one-large-founder-blocks-export.md)

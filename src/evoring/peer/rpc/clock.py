@@ -10,6 +10,8 @@ stamp of an earlier era is of unknown age.
 
 from collections.abc import Callable
 
+ERAS_A_RESTART = 16
+
 
 class RingClock:
     def __init__(self, monotonic: Callable[[], float]) -> None:
@@ -26,5 +28,8 @@ class RingClock:
         self._offset_s = max(self._offset_s, time - self._monotonic())
 
     def begin_era(self, epoch: int, restarts: int) -> None:
-        """A sleeper's era may not have been heard, so this goes by counts that the disks keep and that only grow."""
-        self.era = max(self.era + 1, (epoch << 32) + restarts)
+        """A sleeper's era may not have been heard, so this goes by counts that the disks keep and that only grow.
+
+        Each peer may add one, so the next majority's restarts must count for more than that.
+        """
+        self.era = max(self.era + 1, (epoch << 32) + ERAS_A_RESTART * restarts)

@@ -48,7 +48,7 @@ class Health:
     def slack_s(self) -> float:
         since = now() - SAMPLE_LASTS_S
         recent_s = [took_s for when, took_s in self._round_trips.values() if when > since]
-        return min(SLACK_PER_DELAY * max(statistics.median_low(recent_s or [0.0]), self._lags_s[-1]), MAX_SLACK_S)
+        return min(SLACK_PER_DELAY * max(statistics.median_low(recent_s or [0.0]), self._lags_s[-1], 0.0), MAX_SLACK_S)
 
     @property
     def prompt_s(self) -> float:
