@@ -35,7 +35,7 @@ Two things were tried last, and have only this campaign behind them: a pause whe
 
 ## Campaigns since
 
-Every failure here is traced and mended. Each seed passes on its commit with only its own fix added.
+All but the [open seeds](#open-seeds) are traced and mended. Each passes on its commit with only its own fix added.
 
 | Commit | Failed, with a fixed roster | With `--elastic` |
 |---|---|---|
@@ -51,6 +51,8 @@ Every failure here is traced and mended. Each seed passes on its commit with onl
 | `b024041` | 1 of 656 | 0 of 907 |
 | `86eb0fc` | 1 of 486 | 1 of 654 |
 | `8c0ce84` | 0 of 355 | 1 of 504 |
+| `fcc94b0` | 0 of 302 | 1 of 370 |
+| `0ade37d` | 0 of 918 | 1 of 1,333 |
 
 | Seeds | Cause |
 |---|---|
@@ -58,11 +60,21 @@ Every failure here is traced and mended. Each seed passes on its commit with onl
 | 84003032 | [A newcomer got a second id](bugs/repaired-machine-cannot-join-after-its-id-moved.md) |
 | 80002246 | [A `top` just after the finish called no rank exact](bugs/top-just-after-the-finish-is-not-exact.md) |
 | 84001063 | [A removed peer advised `recover` during its check](bugs/removed-peer-advises-recover-during-its-check.md) |
+| 113000250 | [A write crashed its coordinator when a holder had left](bugs/write-crashes-when-its-first-holder-has-left.md) |
 | 107000382 | [A newcomer that stood in called a list exact](bugs/stand-in-calls-a-list-exact-after-every-disk-is-lost.md) |
 | 102000334, 104000460 | The checker did not [count retired voters among the lost disks](bugs/best-falls-without-recover-when-a-lost-disk-is-retired.md) |
-| 105000558 | The checker wanted a member retired whose id `recover` had given to another machine |
+| 105000558, 109000110 | The checker wanted a member retired whose id `recover` had given to another machine |
 | 94000014, from a small run on `c7c440a` | Most founders lost power before they heard of the start. The ring rightly waited for `recover`, and the checker took their disks for intact |
 | The other 11 | [The checker or the simulator was wrong](bugs/false-alarms-of-the-simulator.md) |
+
+## Open seeds
+
+Both need `--elastic`, and fail on `fe6ec43`. Only their timelines were read.
+
+| Seed | What |
+|---|---|
+| 111001159 | The audit finds entries on two disks. Two processes run at one place, as members 0 and 5, and the audit may read only one of their disks |
+| 113000150 | After every disk was gone and a newcomer stood in, a full list of 20 new results is called exact. The guarantee allows that. The checker probably still counts on a hand-over from before the loss |
 
 ## One finished result lost at a kill
 

@@ -8,6 +8,6 @@
 
 **Fix.** A delta with candidates gets its full 5 s, unless packets are being lost, and every call also gets the time that this peer's own disk needs.
 
-**Test.** The finder's script, on real peers: the state was then 0.8 s old with syncs of 1.5 s, and 6.6 and 14.7 s old with 3 s. `test_copies_of_islands_advance_though_every_disk_is_slow` guards it in the simulator, but passed before the fix too.
+**Test.** The finder's script, on real peers: the state was then 0.8 s old with syncs of 1.5 s, and 6.6 and 14.7 s old with 3 s. `test_copies_of_islands_advance_on_slow_disks` tries the same in the simulator, but passes without the fix too. So no test in the repository shows this bug yet.
 
 **Cost.** Where only streams are dropped, the first delta waits 3 s longer before its holder pulls.

@@ -1,7 +1,9 @@
-"""The open scenario of journal/open-failures.md. Any change to a peer shifts its timing, so it may pass."""
+"""The open scenarios of journal/open-failures.md. Any change to a peer shifts their timing, so they may pass."""
 
+import pytest
 from msgspec.structs import replace
 
+from evoring.proving.elastic import generate_elastic
 from evoring.proving.generate import generate
 from evoring.proving.sim import simulate
 from tests.known_issues.verdict import demand, known
@@ -12,5 +14,13 @@ def test_a_ring_whose_start_fills_its_one_core_has_exact_ranks_after_10_seconds(
     scenario = generate(42512890)
     ring, clients = replace(scenario.ring, evaluators=64), replace(scenario.clients, per_second=4, top=1.0)
     run = simulate(replace(scenario, ring=ring, clients=clients, faults=(), duration_s=12, settle_s=1))
+    assert not run.errors, run.errors[0]
+    demand(run.passed, run.failure)
+
+
+@known("not traced; probably the checker's error", strict=False)
+@pytest.mark.parametrize("seed", [111001159, 113000150])
+def test_an_elastic_scenario_passes(seed):
+    run = simulate(generate_elastic(seed))
     assert not run.errors, run.errors[0]
     demand(run.passed, run.failure)

@@ -124,11 +124,12 @@ def test_a_peer_goes_on_though_its_holders_disks_are_slow():
     assert sum(each.peer == 0 and 30 < each.end < 55 for each in run.history.all(Evaluation)) > 25
 
 
-def test_copies_of_islands_advance_though_every_disk_is_slow():
+@pytest.mark.parametrize(("victims", "sync_s"), [((0, 1, 2, 3), 2.5), ((1, 2, 3), 1.6)])
+def test_copies_of_islands_advance_on_slow_disks(victims, sync_s):
     async def script(ask, machines):
         await asyncio.sleep(50)
         nodes = evolving(machines)
         copies = [each.head.stamp.time for id in nodes.keys() - {0} for each in nodes[id].snapshots.of(0)]
         return nodes[0].ctx.wall_clock() - max(copies)
 
-    assert play(replace(with_slow_disks((0, 1, 2, 3), 2.5), settle_s=1), script, must_pass=False)[1] < 15
+    assert play(replace(with_slow_disks(victims, sync_s), settle_s=1), script, must_pass=False)[1] < 15

@@ -561,6 +561,16 @@ def giving_a_wiped_peer_a_new_id(patch):
     patch(Joining, "__init__", lambda joining, ctx, *parts: init(joining, ctx, *parts[:-2], str(ctx.session), ""))
 
 
+@bug("members", "wiped-newcomers", "skipped to epoch")
+def skipping_epochs_at_every_change(patch):
+    succeeding = Config.succeeding
+
+    def skipping(config, before):
+        return succeeding(replace(config, skips=before.skips + before.is_started), before)
+
+    patch(Config, "succeeding", skipping)
+
+
 @bug("rules", "competing-changes", "was acknowledged")
 def patching_the_rules_of_the_run_file(patch):
     patched = Operator._patched

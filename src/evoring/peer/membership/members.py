@@ -220,9 +220,8 @@ class Members:
         """The next peers on other hosts, if two or more that are willing share one, and not all who were asked do."""
         hosts = {self._host(peer) for peer in willing if peer in self.rows}
         if len(willing) > len(hosts) == 1 and any(self._host(peer) not in hosts for peer in asked if peer in self.rows):
-            yield from (
-                p for p in self.staying(self.positions[asked[0]]) if self._host(p) not in hosts and p not in asked
-            )
+            first = next((self.positions[peer] for peer in asked if peer in self.positions), 0)  # some may have left
+            yield from (peer for peer in self.staying(first) if self._host(peer) not in hosts and peer not in asked)
 
     def next_alive(self) -> int:
         """The first live peer after this one, which is this one if it is alone."""

@@ -116,12 +116,13 @@ def _overdue(facts: Facts) -> Iterator[Breach]:
             if life.id is None or life.end == inf or facts.machines.has_twin(life):
                 continue
             back = min(following.begin if following else inf, facts.retired.get(life.id, inf), facts.ended)
+            taken = (each for each, place in facts.stand_ins.items() if (place, each.id) == (life.peer, life.id))
+            back = min([back, *(each.first("boot") for each in taken if each.first("boot") > life.begin)])
             for begin in [life.end, *(time + BOOT_S for time in facts.changes if life.end < time + BOOT_S < back)]:
                 after_s = _order_s(facts, facts.epochs.at(begin))
                 if (
                     after_s
                     and (end := begin + after_s + ORDER_LATE_S) < back
-                    and facts.ids.place_of(life.id, end) == life.peer  # or `recover` has given its id to another
                     and _could_act(facts, life.id, begin, end)
                 ):
                     message = f"was not retired by an order of {after_s:g} s that could count from {facts.when(begin)}"

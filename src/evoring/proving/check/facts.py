@@ -199,6 +199,7 @@ class Facts:
         return {
             process: place
             for call in self.calls("recover")
+            if call.argument == "True"
             for process in self.machines.of_peer[call.peer]
             if process.id is not None and call.begin <= (boot := process.first("boot")) <= call.end
             if (place := self.ids.place_of(process.id, boot - 0.001)) not in (process.peer, NOWHERE)
