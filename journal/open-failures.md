@@ -50,9 +50,10 @@ All but the [open seeds](#open-seeds) are traced and mended. Each passes on its 
 | `4d32dd1` | 0 of 1,029 | 0 of 1,489 |
 | `b024041` | 1 of 656 | 0 of 907 |
 | `86eb0fc` | 1 of 486 | 1 of 654 |
-| `8c0ce84` | 0 of 355 | 1 of 504 |
-| `fcc94b0` | 0 of 302 | 1 of 370 |
-| `0ade37d` | 0 of 918 | 1 of 1,333 |
+| `8c0ce84` | 0 of 356 | 1 of 505 |
+| `fcc94b0` | 0 of 303 | 1 of 370 |
+| `0ade37d` | 0 of 918 | 1 of 1,335 |
+| `fe6ec43` | 0 of 475 | 2 of 718 |
 
 | Seeds | Cause |
 |---|---|

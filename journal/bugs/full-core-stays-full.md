@@ -45,7 +45,9 @@ Both scenarios still fail when other jobs load the machine, even on a core of th
 | `crowded-reads` | 1 of 6 passed. Four also broke progress | 0 of 3 passed: 10, 194 and 131 lists had too few exact ranks. One also replaced the token |
 | `crowded-rejoin` | 1 of 3 passed | 0 of 2 passed: 93 and 20 of 734 reads were refused, and 15 and 1 peers were idle |
 
-In the last run of `crowded-reads`, lists had one exact rank for 8 s while reads were quick. A new best was submitted about every second, and half of all results took over 0.9 s to get their copies. Probably each poll met an entry
+One more run of each, on `c7c440a` and on cores that nothing else used, failed too: 86 lists had too few exact ranks, and 43 of 765 reads were refused. `4d32dd1` had failed both on an idle machine.
+
+In the last run of `crowded-reads` in that table, lists had one exact rank for 8 s while reads were quick. A new best was submitted about every second, and half of all results took over 0.9 s to get their copies. Probably each poll met an entry
 that had settled on only one of its holders. That was not traced.
 
 In `crowded-rejoin`, 16 launches need 14 s of the core, which took them 32 s, and catching up took 9 to 24 s more. The scenario allows 45 s. A peer's launch takes 0.67 s, against 0.42 s for `ec17ae2`.
