@@ -47,6 +47,7 @@ def _decided_by_few(facts: Facts, epoch: Epoch) -> Iterator[Breach]:
     if is_start and not any(call.begin <= time + facts.skew_s for call in facts.calls("start")):
         yield facts.breach(time, decider, "started the run though nobody had asked for that")
     is_asked = any(call.argument == "True" and call.begin <= time + facts.skew_s for call in facts.calls("recover"))
+    is_asked = is_asked or any(each.peer == decider for each in facts.events("recovered"))  # by an unrecorded client
     if config.skips != facts.epochs.before(config).skips and not is_asked:
         yield facts.breach(time, decider, f"skipped to epoch {config.epoch} though nobody had asked for a `recover`")
     if config.epoch == 1 or is_forced(facts, epoch):
