@@ -16,6 +16,11 @@ def pytest_addoption(parser):
     parser.addoption("--only-skips", metavar="REGEX", help="fail every test that skips for another reason")
 
 
+def pytest_xdist_auto_num_workers():
+    """By itself it counts the machine's cores, even if a job may use only two."""
+    return len(os.sched_getaffinity(0))
+
+
 @pytest.hookimpl(wrapper=True)
 def pytest_runtest_makereport(item):
     report, expected = (yield), item.config.getoption("--only-skips")
