@@ -27,10 +27,13 @@ META_TYPES = {
     "known/": bytes,
     "leaders": list[tuple[float, bytes]],
     "ledger": ProgressSnapshot,
+    "mark": str,
     "members": list[MemberState],
     "owner": Owner,
+    "recent/": tuple[int, list[bytes]],
     "register": RunState,
     "slots/": bytes,
+    "stands_in": int,
 }
 
 

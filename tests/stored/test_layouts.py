@@ -17,7 +17,6 @@ RENAMED = {
     "Presence": "MemberState", "term": "rules_version", "period": "continuation",
     "Sheet": "ProgressSnapshot", "boot": "incarnation", "horizon": "watermark", "life": "session", "lineage": "vector",
     "Course": "IslandStats", "courses": "island_stats", "carried": "transferred", "outsiders": "other_refs",
-    "fixes": "counts_from_s",
 }  # fmt: skip
 MIGRATED_AWAY = {("ProgressSnapshot", "bar_sample"), ("Row", "fill_percent")}  # each by a migration with a test
 NO_LONGER_READ = set()  # keys in `meta`, and structs that only they held

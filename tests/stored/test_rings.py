@@ -7,10 +7,12 @@ from contextlib import closing
 
 import pytest
 
+from evoring.host import mark
 from evoring.model.errors import Conflict
 from evoring.model.export import read_candidate, read_manifest
 from evoring.model.files import load_run
 from evoring.model.search import RUN_FORMAT
+from evoring.peer.storage import meta
 from evoring.results.collect import from_disks
 from tests.ring.harness import contents, events, until
 from tests.stored.write import answers, await_rest, data_folders, serving
@@ -25,6 +27,8 @@ def test_the_ring_resumes_with_everything_that_was_stored_and_goes_on(folder, tm
     then = json.loads((folder / "answers.json").read_bytes())
     archived = archived_in(shutil.copytree(folder, tmp_path / "copy"))
     assert len(archived) > 20
+    for name in data_folders():
+        mark_as_the_original(folder / name)
     with serving(folder, data_folders()) as (_, clients):
         await_rest(clients)
         reports = [until(lambda each=each: each.this_peer().restart, "the restart report") for each in clients]
@@ -38,6 +42,22 @@ def test_the_ring_resumes_with_everything_that_was_stored_and_goes_on(folder, tm
         (folder / "go").touch()
         until(lambda: clients[3].best().fitness < then["top"][0][1], "a better result")
     assert [events(folder / name / "events.jsonl", "disk_error") for name in data_folders()] == [[]] * 4
+
+
+def test_a_backup_of_the_ring_has_everything_that_was_stored_after_recover(sample, tmp_path):
+    """Since format 3 a folder can tell that it is a copy, as the sample's are."""
+    folder = sample(3)
+    then = json.loads((folder / "answers.json").read_bytes())
+    archived = archived_in(shutil.copytree(folder, tmp_path / "copy"))
+    with serving(folder, data_folders()) as (_, clients):
+        until(lambda: all(each.status().up == len(clients) for each in clients), "every peer to see all")
+        until(lambda: clients[0].recover(confirm=True), "recover")
+        await_rest(clients)
+        until(lambda: [each.id for each in clients[0].top(12).candidates] == [row[0] for row in then["top"]], "top")
+        now = until(lambda: answers(clients), "the answers")
+        kept = ("ids", "evaluations", "total", "members", "stop_rules", "settings", "best", "top", "history")
+        assert {key: now[key] for key in kept} == {key: then[key] for key in kept}
+        assert {each.id for each in clients[0].archive() if each.archived} >= archived
 
 
 def test_its_disks_give_the_same_leaders_and_stay_as_they_are(folder):
@@ -60,6 +80,14 @@ def test_its_ticket_keeps_the_run_from_beginning_again_on_empty_disks(sample):
     folder = sample(3)
     with serving(folder, ["empty-0", "empty-1", "empty-2"]) as (_, clients), pytest.raises(Conflict, match="before"):
         until(lambda: clients[0].start() or True, "an answer")
+
+
+def mark_as_the_original(data):
+    """An upgrade finds the very folders that the last release wrote. Format 2 has no mark to tell them by."""
+    with closing(sqlite3.connect(data / mark.DATABASE)) as connection, connection:
+        if meta.get(connection, meta.MARK, str):
+            mark.prepare(data)
+            meta.put(connection, meta.MARK, mark.mark_of(data))
 
 
 def archived_in(folder):
