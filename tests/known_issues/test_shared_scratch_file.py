@@ -1,4 +1,4 @@
-"""Evaluations pass data through a file of one name."""
+"""Noisy evaluations pass data through a file of one name."""
 
 import os
 import time
@@ -28,10 +28,10 @@ def loss(point):
     return float(text)
 
 
-@known("all evaluators share one working folder")
+@known("no noisy score shows a clash")
 @pytest.mark.filterwarnings("ignore:no leader of this noisy search")
 def test_no_structure_gets_the_score_of_another():
-    options = {"noisy": True, "reevaluations": 0}  # or the check at the start may see it, by luck
+    options = {"noisy": True, "reevaluations": 0}
     found = evoring.minimize(loss, {"x": Float(1, 2)}, evaluations=8, workers=2, progress=False, **options)
     scores = [(each.structure["x"], each.fitness) for each in found.top]
     demand(all(x == fitness for x, fitness in scores), scores)

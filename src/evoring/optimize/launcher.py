@@ -19,6 +19,7 @@ from msgspec.structs import replace
 
 from evoring.client import Client, dashboard_link
 from evoring.host.evaluator.check import ADVICE
+from evoring.host.evaluator.clashes import CLASH, IF_NOISY, REMEDY
 from evoring.host.evaluator.probe import check_identity
 from evoring.host.folder import EVENTS
 from evoring.launch import resume
@@ -146,11 +147,11 @@ def _search(folder: RingFolder, run: Run, request: Request) -> None:
     # Someone is waiting, so it has no patience with peers that refuse.
     plan = Plan(folder, run.run_id, folder.remaining(run), evaluators=share, patience_s=0.0, is_local=True)
     supervisor = Supervisor(plan, _note_of_peers, _ignore)
-    with _showing_failures(folder, peers), supervisor.running():
+    with _showing_failures(folder, peers) as raise_a_clash, supervisor.running():
         ring = LocalRing(folder, run, supervisor, _note)
         while True:
             try:
-                ring.follow(stop, _Follower(folder, request).show, _ignore)
+                ring.follow(stop, _Follower(folder, request).show, raise_a_clash)
                 return
             except NoRoom:
                 _double_the_room(ring, run)
@@ -272,9 +273,12 @@ def _ignore(_text: str) -> None:
 def _refuse_other_data(folder: RingFolder, request: Request) -> None:
     """Peers see a change of data by a score that does not repeat, and no noisy one does."""
     if request.search.problem.noisy and (changed := sameness.changed_data(folder, request)):
-        reason = outcome.mixed_by(changed)
-        write_private(folder.path / outcome.MIXTURE, reason.encode(errors="replace"), overwrite=True)
+        _mark_as_mixed(folder, reason := outcome.mixed_by(changed))
         raise EvoringError(f"{reason}{_VERSION_ADVICE}")
+
+
+def _mark_as_mixed(folder: RingFolder, reason: str) -> None:
+    write_private(folder.path / outcome.MIXTURE, reason.encode(errors="replace"), overwrite=True)
 
 
 class _Follower:
@@ -302,25 +306,34 @@ class _Event(msgspec.Struct):
 
 
 @contextmanager
-def _showing_failures(folder: RingFolder, peers: list[int]) -> Iterator[None]:
+def _showing_failures(folder: RingFolder, peers: list[int]) -> Iterator[Callable[[str], None]]:
     """The first failed evaluation of each cause is reported as soon as a peer logs it.
 
     Raises if a peer has failed its check, since the search may finish before that peer exits.
+    After a clash no score can be trusted, so the folder is marked. What it gives raises that without more tries.
     """
     logs = [_EventTail(folder.data(peer) / EVENTS) for peer in peers]
-    causes, findings = set[str](), list[str | None]()
+    causes, findings = set[str](), list[str]()
 
     def show() -> None:
         events = [each for log in logs for each in log.read()]
-        findings.extend(each.message for each in events if each.event == "fitness_differs")
+        findings.extend(str(each.message) for each in events if each.event == "fitness_differs")
         for event in (each for each in events if each.event == "evaluation_failed"):
             cause = cause_of(str(event.error))
             if cause not in causes and len(causes) < CAUSES_SHOWN:
                 causes.add(cause)
                 _note(f"an evaluation failed; others like it are only counted.\n{_users_part(event)}")
 
-    with _watching(show):
-        yield
+    def raise_a_clash(_text: str = "") -> None:
+        if clash := next((each[each.index(CLASH) :] for each in findings if CLASH in each), None):
+            _mark_as_mixed(folder, clash)
+            raise InvalidInput(f"{clash}. {REMEDY}, or pass `workers=1`. {IF_NOISY}") from None
+
+    try:
+        with _watching(show):
+            yield raise_a_clash
+    finally:
+        raise_a_clash()
     if findings:
         raise InvalidInput(f"{findings[0]}. {ADVICE}")
 

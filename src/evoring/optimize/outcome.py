@@ -30,7 +30,7 @@ if TYPE_CHECKING:
     import pandas
 
 RANKING, FUNCTION = "reevaluated.json", "function.json"
-MIXTURE = "mixed"  # in a folder whose data changed during a noisy search
+MIXTURE = "mixed"  # in a folder whose data changed during a noisy search, or whose evaluations clashed
 PLAIN_COLUMNS = [name for name in COLUMNS if name not in ("structure", "metrics")]
 Scored = TypeVar("Scored", Candidate, Reevaluated)
 

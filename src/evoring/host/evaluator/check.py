@@ -11,6 +11,7 @@ It tests workers, and needs no other peer's opinion:
 - The best never falls (P4), so a *wild* record, as when a loss drops to 0, is handed over only after that and a repeat.
   It is spooled at once, and the peer is told, as no list is exact without it.
   If the process ends meanwhile, the next takes it up once it has reproduced the reference.
+- Some results of evaluations that share a file are handed over only after a repeat; see `clashes`.
 
 An evaluation that fails shows no difference, and is tried again later. A run file without a reference leaves its part
 to the first results, which a newcomer fetches from the ring. These evaluations count towards nothing.
@@ -25,6 +26,7 @@ from typing import NoReturn, Protocol
 
 import msgspec
 
+from evoring.host.evaluator import clashes
 from evoring.host.evaluator.hashing import Digests, advice_for, announce, hash_for, known_files, which_files, with_news
 from evoring.host.evaluator.inputs import LATE_FILES, Fingerprints, changed, is_torn, last_states
 from evoring.host.evaluator.margins import Margins
@@ -118,6 +120,8 @@ class Check:
         self._refused = asyncio.Event()
         self._is_doubted = self._passes.standing != Standing.PASSED
         self._margins = Margins()
+        self._clashes = clashes.Clashes(was_refused=self._began_as == Standing.REFUSED)
+        self._is_first_start = not self._passes.hashes
         self._deviation = 0.0  # of the last repeat that agreed
         self._own = Samples()  # of this process, so that no processor's rounding is in their repeats
         self._latest: list[Sample] = []  # a noisy problem has no other to show that it evaluates
@@ -195,6 +199,22 @@ class Check:
             self._stand(Standing.PASSED)
             self._confirmed += 1
         return found[-1].record if found and not found[-1].agrees else record
+
+    async def has_clashed(self, worker: Subject, sample: Sample, files: Sequence[str], seconds: float) -> bool:
+        """For a result whose evaluation has shared these files. If so, the job must be done again."""
+        if not self._clashes.is_due(seconds, seconds < AFFORDABLE_S or self._is_first_start):
+            return False
+        again = await worker.repeat(sample, self._scale)  # without the turn, as others must run meanwhile
+        if isinstance(again, Failed) or again.agrees or is_torn(again.inputs) or not self.trusts(again.inputs):
+            return False
+        scores = sample[0].fitness, again.record.fitness
+        if is_close(*scores, clashes.LEEWAY * self._problem.tolerance, self._scale):
+            return False
+        if self._clashes.note_miss():
+            async with self._turn:
+                self._keep(msgspec.structs.replace(self._samples, best=[]))
+                await self._refuse(clashes.finding(files, *scores), clashes.ADVICE)
+        return True
 
     def note(self, result: Evaluated, parents: Sample, is_resumable: bool = False) -> bool:
         """For every result that is handed over. Whether it is time for `recheck`."""

@@ -142,10 +142,14 @@ class Scored(Message, frozen=True):
 
 
 class Doubted(Message, frozen=True):
-    """An outcome whose inputs are new to its worker, or whose score is over the limit. No job runs until `Resume`."""
+    """An outcome with inputs that are new to its worker, a score over the limit, or a shared file.
+
+    No job runs until `Resume`.
+    """
 
     result: Scored | None  # None: the evaluation raised
     inputs: tuple[bytes, ...]
+    shared: tuple[str, ...] = ()  # see `scratch`
 
 
 class Hashed(Message, frozen=True):

@@ -223,7 +223,8 @@ class Slot:
                     self._check.note_files({reply.name: protocol.OUTPUT})
             elif isinstance(reply, protocol.Doubted):
                 if self._replacing is None:
-                    self._spawn(self._confirm(reply.result) if reply.result else self._judge(reply.inputs))
+                    result = reply.result
+                    self._spawn(self._confirm(result, reply.shared) if result else self._judge(reply.inputs))
             elif isinstance(reply, protocol.Hashed) or reply.job == protocol.CHECK_JOB:
                 self._last_seen_job = protocol.NO_JOB
                 if self._asked:
@@ -259,10 +260,13 @@ class Slot:
         self._process.lend(self._queue.readers)
         self._send(protocol.Start(os.fsencode(self._stem), self._queue.board, self._pool.workers))
 
-    async def _confirm(self, result: protocol.Scored) -> None:
+    async def _confirm(self, result: protocol.Scored, shared: tuple[str, ...]) -> None:
         record: Record | None = result.record
         if self._check and (job := self._queue.job(result.job)):
             record = await self._check.confirm(self, (result.record, *job.parents), result.inputs)
+            if record and shared:
+                has_clashed = await self._check.has_clashed(self, (record, *job.parents), shared, result.seconds)
+                record = None if has_clashed else record
         self._send(protocol.Resume(record))
 
     async def _judge(self, inputs: tuple[bytes, ...]) -> None:

@@ -173,11 +173,16 @@ class Trials:
         self._loading_programs = _ended_programs()
         self.subject: tuple[bytes, bytes | None, str] | None = None  # id, structure and the suffix of its folder
         self.current: Trial | None = None
+        self.has_resumed = False  # the last evaluation, from checkpoints
         self._begun, self._begun_by_worker = 0, memoryview(mmap.mmap(-1, 8)).cast("q")  # a fork shares the second
 
     def begin(self, id: bytes, structure: bytes | None, suffix: str = "") -> None:
-        self.subject = id, structure, suffix
+        self.subject, self.has_resumed = (id, structure, suffix), False
         self._begun = self._begun_by_worker[0] = self._begun + 1
+
+    def vet(self, checkpoints: Checkpoints) -> None:
+        self.provenance.follow(checkpoints)
+        self.has_resumed = any(checkpoints.files.iterdir())
 
     @property
     def is_left_over(self) -> bool:
@@ -255,6 +260,6 @@ def trial() -> Trial:
         )
     if _worker.current is None:
         id, structure, suffix = _worker.subject
-        subject = Subject(id.hex() + suffix, structure, _worker.provenance.follow)
+        subject = Subject(id.hex() + suffix, structure, _worker.vet)
         _worker.current = Trial(_worker.settings, _worker.shared, subject)
     return _worker.current

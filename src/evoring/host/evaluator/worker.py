@@ -23,6 +23,7 @@ from evoring.host.evaluator.protocol import (
     RUNNING_JOB,
     URGENT,
 )
+from evoring.host.evaluator.scratch import Scratch
 from evoring.host.evaluator.spool import Spooler
 from evoring.host.evaluator.trial import Interrupted, Trials, note_signal
 from evoring.model.candidate import Infeasible, Origin, Problem, Pruned
@@ -71,6 +72,7 @@ class Worker:
         self._blame = Blame()
         self._has_started, inputs.on_output = False, self._tell_output
         self._trials = Trials(settings, channel.words, inputs)
+        self._scratch = None if settings.noisy else Scratch()  # no noisy score shows a clash
         start = self._answer_until(protocol.Start)
         self._has_started = True
         self._taker, self._spool, self._workers = Taker(channel, start), Spooler(start.stem), start.workers
@@ -158,6 +160,8 @@ class Worker:
             began, tries = time.monotonic(), tries + 1
             channel.words[RUNNING_JOB] = job
             trials.begin(id, structure if may_prune else None)
+            if self._scratch:
+                self._scratch.begin()
             inputs: Fingerprints = ()
             try:
                 origin = Origin(peer, self._inputs.begin(is_repeat=tries > 1), self._inputs.code)
@@ -176,12 +180,15 @@ class Worker:
             channel.words[RUNNING_JOB] = NO_JOB
             if channel.is_fork:
                 os._exit(1)
+            shared = self._scratch.shared() if self._scratch else ()
             if reply is None:
                 self._blame.note_result()
                 seconds, score = time.monotonic() - began, record.fitness * self._sign
                 kept: Record | None = record
-                if inputs != self._passed_inputs or score > self._taker.figures[LIMIT]:
-                    kept = self._await_verdict(protocol.Scored(job, record, seconds, inputs, None, self._previous))
+                shared = shared if shared and self._can_be_repeated(score < bar) else ()
+                if shared or inputs != self._passed_inputs or score > self._taker.figures[LIMIT]:
+                    result = protocol.Scored(job, record, seconds, inputs, None, self._previous)
+                    kept = self._await_verdict(result, shared)
                 if kept is not None:
                     is_loser = kept.checksum == record.checksum and score < bar
                     reply = protocol.Scored(job, kept, seconds, (), None, self._previous, is_loser)
@@ -200,11 +207,15 @@ class Worker:
             channel.ring()
         return reply.seconds
 
-    def _await_verdict(self, result: protocol.Scored) -> Record | None:
+    def _can_be_repeated(self, lacks_weights: bool) -> bool:
+        """The last result. A repeat has no checkpoints, and `rescore` needs weights to excuse a difference."""
+        return not (self._trials.has_resumed or (lacks_weights and hasattr(self._problem, "rescore")))
+
+    def _await_verdict(self, result: protocol.Scored, shared: tuple[str, ...]) -> Record | None:
         if result.inputs == self._passed_inputs:  # a later entry for the same job replaces this one
             start = protocol.append_frame(frame := bytearray(), result)
             self._spool.append(memoryview(frame)[start:])
-        self._channel.tell(protocol.Doubted(result, result.inputs))
+        self._channel.tell(protocol.Doubted(result, result.inputs, shared))
         if record := self._answer_until(protocol.Resume).record:
             self._passed_inputs = result.inputs
         return record
