@@ -95,12 +95,14 @@ def test_an_evaluation_that_resumes_from_checkpoints_need_not_give_the_score_of_
     assert sum(each.fitness == each.structure + 0.5 for each in found.top) > 8
 
 
-def dues(policy, count, seconds=1.0, is_affordable=True):
+def dues(policy, count, seconds=2.0, is_affordable=True):
     return [at for at in range(1, count + 1) if policy.is_due(seconds, is_affordable)]
 
 
 def test_the_first_results_are_repeated_and_then_one_in_a_hundred():
     assert dues(clashes.Clashes(False), 200) == [*range(1, 9), 100, 200]
+    assert dues(clashes.Clashes(False), 100, 0.5) == [*range(1, 21), 100]
+    assert dues(clashes.Clashes(False), 100, 0.001) == [*range(1, 65), 100]
     assert dues(clashes.Clashes(False), 100, 60) == [1, 2, 3, 100]
     assert dues(clashes.Clashes(False), 100, 3600, is_affordable=False) == [100]
     assert dues(clashes.Clashes(was_refused=True), 99, 3600, is_affordable=False) == [*range(1, 65)]

@@ -11,6 +11,7 @@ from evoring.model.search import SLOW_REFERENCE_S
 
 FIRST = 8
 FIRST_IF_SLOW = 3
+FIRST_IF_QUICK, QUICK_S = 64, 10.0  # as many as take that long together
 LATER_SHARE = 0.01
 AFTER_A_MISS = 64
 LEEWAY = 10  # times the tolerance; a smaller difference is left to the other checks
@@ -35,7 +36,8 @@ class Clashes:
             return True
         self._has_missed = False
         first = FIRST if seconds < SLOW_REFERENCE_S else FIRST_IF_SLOW * is_affordable
-        return self._results <= first or self._results % round(1 / LATER_SHARE) == 0
+        is_quick = self._results <= FIRST_IF_QUICK and self._results * seconds <= QUICK_S
+        return is_quick or self._results <= first or self._results % round(1 / LATER_SHARE) == 0
 
     def note_miss(self) -> bool:
         """Whether it is the second."""
