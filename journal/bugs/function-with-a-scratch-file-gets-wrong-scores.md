@@ -6,9 +6,26 @@
 
 **Cause** All evaluators share one working folder, and only one repeat at the start looks for a difference. Problem classes have the same evaluators.
 
-**Fix** None: the bug is open. A fix was made and taken out again. The docs and every refusal that advises `noisy` now name this cause first, with a temporary folder as the remedy.
+**Fix** Files decide what to repeat, and only scores decide whether to stop. An audit hook notes the files through which an evaluation may pass data, and an abstract socket tells a worker that another uses the same one (`host/evaluator/scratch.py`).
+The peer then has some of those results repeated before it takes them (`clashes.py`). A score that differs is kept out. A second within 64 results stops the peer, with the file's name and the remedy.
+`minimize` raises at once, and the folder is neither resumed nor loaded. No evaluation waits for another, and a repeat has a timeout of its own. An evaluation that resumed from checkpoints is not compared.
 
-**Test** `tests/known_issues/test_shared_scratch_file.py` shows the bug. `tests/optimize/test_guarded_scratch_files.py` has a right function that the fix hung.
+These calls had 3 workers and 100 evaluations, which slept:
+
+| The function | Before | After |
+|---|---|---|
+| writes, and its program reads 20 ms later | 4 of 4 returned, with 20 to 27 wrong scores | 9 of 9 were refused, one of them by the older check |
+| writes, and its program reads at once | 4 of 4 returned, with 6 to 8 wrong scores | 9 of 9 were refused. With only 8 repeats, 1 of 6 returned 3 wrong scores |
+| is right: holds a `multiprocessing.Lock` twice, or an `flock` | 12 s, 8 s | 16 s, 11 s |
+| is right: reads a log to which its program appends; renames a cache into place; sends its program's output to one file | 8 s, 7 s, 8 s | 12 s, 10 s, 10 s |
+| is right: fills a cache once; uses SQLite, a temporary folder, or a file for each slot; only writes a file | 4 to 9 s | 5 to 9 s, with at most 2 more repeats |
+
+Ten other wrong functions were refused in one call each. They included all that the turns below had missed.
+
+**Test** `tests/optimize/test_clashing_scratch_files.py`, `tests/host/test_scratch.py`. `tests/optimize/test_guarded_scratch_files.py` has a right function that the turns hung.
+
+**Cost** Where evaluations share a file, each peer repeats its first 8 results at every start, and then 1 in 100. The first are up to 64 if they take 10 s together, and 3 if each takes 10 s.
+If each takes over 10 minutes, they are repeated only at the first start. Each such result also waits for an answer from the peer. Other runs that are not noisy pay for one more audit hook.
 
 ## Tried and failed
 
@@ -40,6 +57,11 @@ Python has no audit event for a write, a close or the end of a program. So what 
 
 **Rejected without a trial.** A lock at every write would serialize all that write a log or fill a cache. A working folder for each evaluator breaks relative paths to data and outputs.
 
-## What is left to try
+## What is left
 
-Refuse on scores, which cannot accuse a right function: once two evaluators have written one file, repeat more results than the one at the start. That costs right functions those repeats, and does nothing for a noisy run.
+`tests/known_issues/test_shared_scratch_file.py` shows the first case.
+
+- **A noisy run.** No score can show a clash, and by the table above the files cannot tell a wrong function from one that holds a lock.
+- **Rare clashes,** if fewer than two fall among the repeats. Results that were taken before a refusal also stay in a ring's archive.
+- **Workers on different machines,** or in different network namespaces, with one shared folder: no socket joins them.
+- **A file that only a program knows of,** which Python never opens and no command names.
