@@ -5,6 +5,7 @@ import asyncio
 import pytest
 
 from evoring.model.errors import Unsure
+from evoring.model.search import ArchiveSettings
 from evoring.proving.faults import Drain, Join, Leave, Recover
 from tests.peer.test_founding import play
 from tests.peer.watched import calm, events
@@ -46,3 +47,16 @@ def test_no_id_is_taken_while_a_member_answers():
 
     gone = Leave(at_s=30, victims=(3, 4)), Join(at_s=32, victims=FORMER, disk="intact")
     play(after_a_change_of_all_members(*gone), script)
+
+
+def test_a_newcomer_that_stands_in_lists_all_that_it_has_though_no_rank_is_exact():
+    async def script(_, machines):
+        await asyncio.sleep(65)
+        return await machines[3].request("top", 10)
+
+    faults = Leave(at_s=8, victims=(0, 1)), Join(at_s=10, victims=(3,)), Leave(at_s=30, victims=(2,))
+    scenario = calm(
+        3, archive=ArchiveSettings(size=1000), spare=1, duration_s=70, faults=(*faults, Recover(at_s=40, victims=(3,)))
+    )
+    _, top = play(scenario, script)
+    assert (len(top.candidates), top.exact_to) == (10, 0)

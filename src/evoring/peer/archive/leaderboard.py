@@ -57,9 +57,9 @@ class Leaderboard:
             is_worth_waiting = self._register.finished or not ctx.members.suspects
             if is_worth_waiting and not self._is_fresh(self._polls.outcome, EXACT_FOR_S, asked, epoch):
                 await asyncio.wait([refresh], timeout=None if self._register.finished else REFRESH_WAIT_S)
-        outcome, ranking, floor = self._polls.outcome, self._index.ranking, self._register.run_state.floor
-        if len(ranking) < floor.leaders:  # the floor has come before the leaders that raised it
-            ranking = self._polls.ranking
+        outcome, indexed, floor = self._polls.outcome, self._index.ranking, self._register.run_state.floor
+        # The floor may have come before the leaders that raised it.
+        ranking = self._polls.ranking if len(indexed) < floor.leaders else indexed
         unsure = outcome.unsure if self._is_fresh(outcome, EXACT_FOR_S, asked, epoch) else HIGHEST
         try:
             best = await self._best.best()
@@ -69,7 +69,7 @@ class Leaderboard:
             best, unsure = self._register.run_state.best, HIGHEST
         if unsure < HIGHEST and not self._is_fresh(outcome, EXACT_FOR_S, asked, epoch):
             return await self.top(count, partial)  # time has passed that this peer did not see
-        labels = ranking[: -count - 2 : -1]
+        labels = [*{*ranking[-count - 1 :], *indexed[-count - 1 :]}]
         if floor.leaders and count > len(ranking):
             with contextlib.suppress(Unsure):
                 labels += await self._listing.archived_below(floor.rank, count)
