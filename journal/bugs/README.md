@@ -62,6 +62,7 @@ One file for each bug, worst kind first. [An earlier list](../bugs.md) has those
 - [`minimize` started over in silence if the function named a tensor or `scipy.stats.norm`](minimize-starts-over-for-a-tensor-or-a-distribution.md)
 - [In a finished ring, peers with notice gave up leaving after 1.5 s, and exited 0](notice-in-a-finished-ring-exits-0-without-leaving.md)
 - [A peer read an old folder again after another had said that it may go](old-folder-read-again-after-imported.md)
+- [Results that turned up after 16 restarts were dropped](old-version-passes-for-merged.md)
 - [With one disk full, entries had all three copies on one machine](one-full-disk-puts-all-copies-on-one-machine.md)
 - [One history file that was cut short stopped all copying of the history](one-torn-history-file-stops-all-copying.md)
 - [A short outage fails, for good, the results that a fork is scoring again](outage-fails-results-that-a-fork-scores-again.md)
@@ -225,6 +226,7 @@ One file for each bug, worst kind first. [An earlier list](../bugs.md) has those
 - [After neighbours crashed, exact ranks lacked a leader that had all its copies](top-claims-exact-after-neighbours-crash.md)
 - [`top` called a list exact that lacked leaders](top-claims-exact-after-retire.md)
 - [A `top` just after the finish called no rank exact](top-just-after-the-finish-is-not-exact.md)
+- [`top` listed one result after a `recover` at a newcomer](top-lists-one-result-after-a-recover.md)
 - [minimize returned an old answer for a training function whose data had changed](training-search-stale-after-data-is-added.md)
 - [`evoring.trial()` in a kept helper process gave every structure the first one's checkpoints](trial-in-a-kept-process-pool-resumes-another-structure.md)
 - [Two eras of the ring's clock got one number, so a peer that woke called an old list exact](two-eras-get-one-number.md)

@@ -131,11 +131,19 @@ def test_a_long_line_of_lives_stays_short_and_keeps_its_count():
     lineage = after_restarts(5 * SESSIONS_KEPT)
     assert len(lineage.earlier) == SESSIONS_KEPT
     assert lineage.evaluations == 5 * (5 * SESSIONS_KEPT + 1)
-    assert all(lineage.includes(life(number)) for number in range(1, 5 * SESSIONS_KEPT + 2))
-    for restarts in range(
-        4 * SESSIONS_KEPT, 5 * SESSIONS_KEPT
-    ):  # older states, which still list lives beyond the horizon
+    assert all(lineage.is_past(life(number)) for number in range(1, 5 * SESSIONS_KEPT + 2))
+    for restarts in range(4 * SESSIONS_KEPT, 5 * SESSIONS_KEPT):  # these still list sessions beyond the watermark
         assert lineage.merge(after_restarts(restarts)) == lineage
+
+
+def test_a_version_from_beyond_the_watermark_is_covered_only_once_it_is_merged_and_is_not_counted_again():
+    vector = counted = after_restarts(5 * SESSIONS_KEPT)
+    for old in map(after_restarts, range(3 * SESSIONS_KEPT)):
+        assert not vector.includes(old.current)
+        vector = vector.merge(old)
+        assert vector.includes(old.current) and VersionVector(life(999)).merge(vector).includes(old.current)
+        assert (vector.earlier, vector.evaluations) == (counted.earlier, counted.evaluations)
+    assert len(vector.late) == SESSIONS_KEPT
 
 
 SLOTS = 70  # two strides and a part of one

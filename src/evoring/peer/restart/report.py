@@ -116,7 +116,7 @@ class Reporter:
     def note_merged(self, stamp: Stamp, source: Literal["disk", "copy"], holder: int) -> None:
         self._merged.append(stamp)
         known = self._newest.stamp if self._newest else None
-        if known is None or stamp.time > known.time or stamp.is_ahead_of(known):
+        if known is None or stamp.is_ahead_of(known) or (stamp.time > known.time and not known.is_ahead_of(stamp)):
             self._newest = Merged(stamp, source, holder)
 
     def report_first_start(self, disk_was_damaged: bool) -> None:
@@ -148,7 +148,7 @@ class Reporter:
     def _missing(self) -> list[Session]:
         """The sessions that did work which the state lacks, unless an earlier start has said so."""
         sessions = (each.version for each in self._evidence.heard if each.version.evaluations)
-        lacking = (session for session in sessions if not self._state.vector.includes(session))
+        lacking = (session for session in sessions if not self._state.vector.is_past(session))
         return [session for session in lacking if not any(stamp.accounts_for(session) for stamp in self._merged)]
 
     def _record_losses(self, outcome: Outcome) -> None:

@@ -27,7 +27,7 @@ class Tallies:
         """The new total. The vector is that from before the merge."""
         merged, theirs = total, other.stamp.vector
         for each in (*theirs.earlier, theirs.current):
-            if not vector.includes(each):
+            if not vector.is_past(each):
                 known = self._earlier.get(each.session, NONE)
                 self._earlier[each.session] = part = _most(known, other.tallies.get(each.session, NONE))
                 merged = _plus(merged, _minus(part, known))

@@ -7,9 +7,9 @@ are a fork. A version vector, cut to the last few sessions, tells which.
 That partial order is the only one among versions. Incarnation numbers and clocks do not rank sessions, since a backup
 can bring back any incarnation number and a clock can be set.
 
-Earlier sessions lie beyond a *watermark*, and count as covered. A session that starts alone from an old disk takes a
-low incarnation id although it is recent. So a session is beyond the watermark only if both its incarnation number and
-its time say so. A clock that is ahead can at worst make a version be merged twice.
+Earlier sessions lie beyond a *watermark*. They may or may not be covered, so a version of one is merged when it turns
+up, but its work is not counted again. A session that starts alone from an old disk takes a low incarnation id although
+it is recent. So a session is beyond the watermark only if both its incarnation number and its time say so.
 """
 
 from typing import NamedTuple
@@ -53,27 +53,40 @@ class VersionVector(Message, frozen=True):
     current: Session
     earlier: tuple[Session, ...] = ()  # oldest first
     watermark: Watermark = Watermark()
+    late: tuple[Session, ...] = ()  # the last few that were merged from beyond the watermark
 
     @property
     def evaluations(self) -> int:
         return self.watermark.evaluations + sum(session.evaluations for session in (*self.earlier, self.current))
 
     def includes(self, other: Session) -> bool:
-        for session in (self.current, *self.earlier):
-            if session.session == other.session:
-                return session.step >= other.step and session.evaluations >= other.evaluations
-        return self.watermark.hides(other)
+        """Whether this state surely holds that work."""
+        return any(
+            each.session == other.session and each.step >= other.step and each.evaluations >= other.evaluations
+            for each in (self.current, *self.earlier, *self.late)
+        )
+
+    def is_past(self, other: Session) -> bool:
+        """Whether it holds that work, or the session is too old to tell."""
+        return self.includes(other) or self._has_forgotten(other)
+
+    def _has_forgotten(self, other: Session) -> bool:
+        is_named = any(each.session == other.session for each in (self.current, *self.earlier))
+        return not is_named and self.watermark.hides(other)
 
     def merge(self, other: "VersionVector") -> "VersionVector":
-        """Keep the current session, and descend from `other` too, whose own must not lie beyond the watermark."""
+        """Keep the current session, and descend from `other` too."""
         watermark = max(self.watermark, other.watermark)
         by_step = sorted((*self.earlier, *other.earlier, other.current), key=lambda session: session.step)
         latest = {session.session: session for session in by_step if session.session != self.current.session}
+        counted = None if self._has_forgotten(other.current) else other.current
         sessions = sorted(latest.values(), key=lambda session: (session.began, session.incarnation))
-        sessions = [session for session in sessions if not watermark.hides(session) or session is other.current]
+        sessions = [session for session in sessions if not watermark.hides(session) or session is counted]
         for session in sessions[:-SESSIONS_KEPT]:
             watermark = watermark.moved_past(session)
-        return VersionVector(self.current, tuple(sessions[-SESSIONS_KEPT:]), watermark)
+        merged = VersionVector(self.current, tuple(sessions[-SESSIONS_KEPT:]), watermark)
+        late = [*other.late, *self.late] + [other.current] * (not merged.includes(other.current))
+        return msgspec.structs.replace(merged, late=tuple(dict.fromkeys(reversed(late)))[:SESSIONS_KEPT][::-1])
 
 
 class Waiting(Message, frozen=True):
@@ -123,11 +136,11 @@ class Stamp(Message, frozen=True):
 
     def is_ahead_of(self, other: "Stamp") -> bool:
         version = other.vector.current
-        return self.vector.current != version and self.vector.includes(version)
+        return self.vector.current != version and self.vector.is_past(version)
 
     def accounts_for(self, session: Session) -> bool:
         """Whether that session's work is in this state, or is known to be lost."""
-        return not session.evaluations or self.vector.includes(session) or self.reported.hides(session)
+        return not session.evaluations or self.vector.is_past(session) or self.reported.hides(session)
 
 
 class Head(Message, frozen=True):

@@ -28,11 +28,11 @@ def is_covered_by(vector: VersionVector, me: int, noted: bytes | None) -> bool:
         return noted is None
     peer, work, _ = msgspec.msgpack.decode(noted, type=Note)
     results = msgspec.structs.replace(work, step=0)  # a version without new results adds nothing
-    return peer != me or not work.evaluations or vector.includes(results)
+    return peer != me or not work.evaluations or vector.is_past(results)
 
 
 def shows_a_rollback(on_disk: Iterable[Manifest], me: int, noted: bytes | None) -> bool:
     if not noted:
         return False
     peer, work, is_here = msgspec.msgpack.decode(noted, type=Note)
-    return peer == me and is_here and not any(each.head.stamp.vector.includes(work) for each in on_disk)
+    return peer == me and is_here and not any(each.head.stamp.vector.is_past(work) for each in on_disk)

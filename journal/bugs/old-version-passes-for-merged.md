@@ -1,0 +1,17 @@
+# Results that turned up after 16 restarts were dropped
+
+**Found by** a model that tested the core.
+
+**How it showed.** A peer was cut off, found leaders, and died. Its id went on from another disk, and was restarted 17 times. Then the old machine came back with its disk. None of its results reached `top`, whose ranks were called exact,
+and the disk's copy was deleted. After 3 restarts they were all merged. A holder that returned with the only copy lost it in the same way.
+
+**Cause.** A version vector names the last 16 sessions, and took every older one for covered. The vector only knew that it could no longer tell.
+
+**Fix.** `includes` is true only of a session that the vector names. A version from beyond the watermark is merged like any fork, and then named in a second short list, `late`, so that it is merged once.
+Only the counts and the report of losses still take such a session for settled (`is_past`), since merging twice does no harm and counting twice does.
+
+**Test.** `tests/peer/test_old_versions.py`, with the old disk and with a holder. `test_a_long_line_of_lives_stays_short_and_keeps_its_count` had demanded the wrong rule, and now asks `is_past`.
+
+**Cost.** A field is appended to the stored vector. A holder's cached copy is fetched once more when it is 16 sessions old. The evaluations of a version that is merged so late are not added to the peer's count.
+
+**Rejected without a trial.** A longer vector only moves the limit, and travels with every change of a state.

@@ -1,0 +1,38 @@
+"""A version of a peer's state is merged when it turns up, however many sessions have come since (P2, P8)."""
+
+import pytest
+from msgspec.structs import replace
+
+from evoring.peer.snapshots.manifest import SESSIONS_KEPT
+from evoring.proving.faults import Kill, Partition
+from tests.peer.watched import calm, evolving, watch
+
+OWNER, HOLDER = 1, 3
+RESTARTS = SESSIONS_KEPT + 2
+BACK_S = 25 + 6 * RESTARTS
+
+
+@pytest.mark.parametrize("only_on", ["its own old disk", "a holder"])
+def test_results_that_turn_up_after_many_restarts_reach_the_leaderboard(only_on):
+    restarts = Kill(at_s=25, for_s=0.5, victims=(OWNER,), repeat=RESTARTS, every_s=6)
+    if only_on == "a holder":
+        cut = Partition(at_s=3, for_s=16, victims=(OWNER, HOLDER))
+        away = Kill(at_s=17, for_s=BACK_S - 17, victims=(HOLDER,))
+    else:
+        cut = Partition(at_s=3, for_s=16, victims=(OWNER,))
+        away = Kill(at_s=BACK_S, for_s=1, victims=(OWNER,), disk="old", old_by_s=BACK_S - 18)
+    faults = cut, Kill(at_s=17, for_s=3, victims=(OWNER,), disk="empty"), restarts, away
+    stranded, listed = set(), []
+
+    def look(stage, machines):
+        nodes = evolving(machines)
+        if len(listed) == 19:  # the warm-up takes 5 s
+            stranded.update(nodes[OWNER].outbox.records)
+        listed.append(sum(nodes[0].index.get(id) is not None for id in stranded) if 0 in nodes else 0)
+
+    scenario = calm(peers=5, duration_s=BACK_S + 25, faults=faults)
+    archive = replace(scenario.search.archive, size=5000)  # every result is a leader
+    workload = replace(scenario.workload, rediscover_share=0.0)
+    watch(replace(scenario, search=replace(scenario.search, archive=archive), workload=workload), look)
+    assert listed[BACK_S - 5] < len(stranded) / 2
+    assert listed[-1] == len(stranded)
