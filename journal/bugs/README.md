@@ -13,6 +13,7 @@ One file for each bug, worst kind first. [An earlier list](../bugs.md) has those
 - [A busy peer outran the copies of its islands](busy-peer-outruns-the-copies-of-its-islands.md)
 - [A timeout that `configure` had changed kept the check from passing](changed-timeout-keeps-the-check-from-passing.md)
 - [Checkpoints that were trained on wrong data were resumed](checkpoints-of-wrong-data-are-resumed.md)
+- [Copies of islands that had fallen behind never caught up](copies-of-islands-never-catch-up.md)
 - [A peer on a full core offered no segment again](crowded-peer-never-hands-over.md)
 - [After Ctrl-C, load lacked a wildly good result](ctrl-c-leaves-out-the-best.md)
 - [A copy of islands that was damaged on its holder's disk was never mended](damaged-copy-of-islands-is-never-mended.md)
@@ -22,6 +23,7 @@ One file for each bug, worst kind first. [An earlier list](../bugs.md) has those
 - [A backup named `peer-0.20270106` became the live folder](dated-backup-becomes-the-live-folder.md)
 - [A database that was deleted under its peer still counted as a copy](deleted-database-goes-unnoticed.md)
 - [A drain threw leaders away, and `try` advised too little disk](drain-drops-leaders.md)
+- [A drain dropped the only copies of the islands of a peer that was down](drain-drops-the-islands-of-a-peer-that-is-down.md)
 - [A leaver gave its history up at a short cut, and said that it had handed everything over](drain-gives-up-history-at-a-short-cut.md)
 - [`drain --until-left` answered before the history was handed over](drain-says-left-before-history-is-handed-over.md)
 - [`drain` said that a retired peer had left, and a retired peer with notice exited as if it had](drain-says-left-for-peers-that-were-retired.md)

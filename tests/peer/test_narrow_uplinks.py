@@ -133,3 +133,32 @@ def test_copies_of_islands_advance_on_slow_disks(victims, sync_s):
         return nodes[0].ctx.wall_clock() - max(copies)
 
     assert play(replace(with_slow_disks(victims, sync_s), settle_s=1), script, must_pass=False)[1] < 15
+
+
+@pytest.mark.parametrize(
+    "scenario",
+    [
+        busy_ring(
+            IslandSettings(count=1, population=50, founders=50),
+            ArchiveSettings(size=1),
+            Partition(at_s=20, for_s=12, victims=(0,)),
+            duration_s=92,
+            mb_s=1.5,
+        ),
+        replace(with_slow_disks((), 0.1), duration_s=92, faults=(SlowDisk(at_s=5, victims=(1, 2, 3), sync_s=3),)),
+    ],
+    ids=["after a cut", "on slow disks"],
+)
+def test_copies_that_have_fallen_far_behind_catch_up_and_the_peer_goes_on(monkeypatch, scenario):
+    monkeypatch.setattr(Outbox, "post", lambda *_, **__: None)
+
+    async def script(ask, machines):
+        await asyncio.sleep(70)
+        made = evolving(machines)[0].state.evaluations
+        await asyncio.sleep(20)
+        nodes = evolving(machines)
+        copies = [each.head.stamp.time for id in nodes.keys() - {0} for each in nodes[id].snapshots.of(0)]
+        return nodes[0].ctx.wall_clock() - max(copies), nodes[0].state.evaluations - made
+
+    age_s, made = play(replace(scenario, settle_s=1), script, must_pass=False)[1]
+    assert age_s < 15 and made > 10

@@ -20,7 +20,7 @@ from evoring.peer.membership import peerset
 from evoring.peer.membership.peerset import PeerSet
 from evoring.peer.rpc.calls import transfer_timeout_s
 from evoring.peer.snapshots.manifest import Manifest, Session, Snapshot
-from evoring.peer.snapshots.replicator import COPIES, Replicator, needs_a_stand_in
+from evoring.peer.snapshots.replicator import COPIES, DELTA_BYTES, Replicator, needs_a_stand_in
 from evoring.peer.snapshots.store import SnapshotStore
 from evoring.peer.snapshots.transfer import (
     PULL_BYTES,
@@ -87,14 +87,24 @@ class SnapshotReplica:
 
     def has_handed_over(self, heirs: PeerSet) -> bool:
         """Whether each copy here is also on enough of the heirs."""
+        members = self._ctx.members
         for owner in self._snapshots.manifests.keys() & self._ctx.config.by_id.keys() - {self._ctx.me}:
-            keeps_its_own = self._ctx.members.is_alive(owner) and self._ctx.members.stays(owner)
+            keeps_its_own = members.is_alive(owner) and members.stays(owner)
             enough = min(COPIES - keeps_its_own, len(heirs - peerset.of([owner])))
-            passed = Counter(version for _, _, version in self._passed_on.get(owner, ()))
-            unmerged = (each.version for each in self._snapshots.of(owner) if (owner, each.version) not in self._merged)
-            if any(passed[version] < enough for version in unmerged):
+            passed = Counter(
+                version
+                for peer, incarnation, version in self._passed_on.get(owner, ())
+                if members.is_alive(peer) and members.stays(peer) and incarnation == members.incarnation_of(peer)
+            )
+            if any(passed[each.version] < enough for each in self._needed(owner)):
                 return False
         return not self.has_orphans and (not self._changing or self._ctx.store.has_just_failed)  # a write may hang
+
+    def _needed(self, owner: int) -> list[Manifest]:
+        """A version that its owner has merged is spare only while that very process is up."""
+        members = self._ctx.members
+        running = members.incarnation_of(owner) if members.is_alive(owner) else -1
+        return [each for each in self._snapshots.of(owner) if self._merged.get((owner, each.version)) != running]
 
     async def run(self) -> None:
         self._ctx.spawn(self._clear_unfinished())
@@ -154,9 +164,9 @@ class SnapshotReplica:
         members = self._ctx.members
         holders = members.with_fallbacks(members.successors(owner), COPIES, {*self._refusing, *members.failing_disks})
         passed = self._passed_on.setdefault(owner, set())
-        for peer, manifest in itertools.product(holders, self._snapshots.of(owner)):
+        for peer, manifest in itertools.product(holders, self._needed(owner)):
             mark = (peer, members.incarnation_of(peer), manifest.version)
-            if peer != self._ctx.me and mark not in passed and (owner, manifest.version) not in self._merged:
+            if peer != self._ctx.me and mark not in passed:
                 stored = await self._ctx.rpc.call(peer, Whole(owner, manifest), transfer_timeout_s(PULL_BYTES))
                 if stored == Stored.YES:
                     passed.add(mark)
@@ -217,14 +227,25 @@ class SnapshotReplica:
         plan = self._snapshots.plan(owner, manifest)
         lacking = plan.lacking.difference(record.ref for record in records)
 
-        async def stage(batch: list[Record]) -> bool:
-            """On a slow link, this peer's own state comes first. What is staged is not fetched again."""
-            return await self._snapshots.stage(owner, batch) and not self._is_restoring()
+        pulled: list[Record] = []
 
-        absent = await pull_records(self._ctx, source, owner, sorted(lacking), stage)
+        async def stage() -> bool:
+            """What is staged is not fetched again."""
+            batch, pulled[:] = list(pulled), ()
+            return not batch or await self._snapshots.stage(owner, batch)
+
+        async def keep(batch: list[Record]) -> bool:
+            """A slow disk cannot sync each batch. On a slow link, this peer's own state comes first."""
+            pulled.extend(batch)
+            has_room = sum(len(record.body) for record in pulled) < DELTA_BYTES
+            return (has_room or await stage()) and not self._is_restoring()
+
+        absent = await pull_records(self._ctx, source, owner, sorted(lacking), keep)
         # Another holder's copy may be damaged and yet be the only one; the owner's is whole, or it has moved on.
         complete = absent is not None and (not absent or (source != owner and not self._snapshots.of(owner)))
-        saved = complete and await self._snapshots.save(plan, records)
+        saved = complete and await self._snapshots.save(plan, records + pulled)
+        if not complete:
+            await stage()
         self._changing.discard(owner)
         if saved:
             self._updated[owner] = now()

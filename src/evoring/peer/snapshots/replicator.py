@@ -50,7 +50,6 @@ UNSAVED_S = 10.0
 OUTRUN_S = 1.5
 OUTRUN_BYTES = 1_000_000
 MOVING_S = 15.0
-IN_VAIN_S = 30.0  # a copy that is as late is not waiting for the link
 
 
 class _Taken(NamedTuple):
@@ -100,6 +99,7 @@ class Replicator:
         self._moved_at = float("-inf")  # when a holder last showed that it had received something
         self._has_sent_much = False  # since a copy was last confirmed in good time, or with every result
         self._pulled_from: dict[int, list[bytes]] = ctx.members.by_peer()  # by holder: the first ref that it asked for
+        self._pulled_at: dict[int, float] = ctx.members.by_peer()  # when that last changed
         self._keeps_holders_until = float("-inf")
         ctx.members.listeners.append(self._on_change)
         ctx.rpc.serve(Holding, self._on_holding)
@@ -120,10 +120,10 @@ class Replicator:
     @property
     def is_outrun(self) -> bool:
         """Whether results come faster than the link carries their copies. Migrants come whatever this peer does."""
-        if self._copied_batches == self._batches or now() - self._copied_at > IN_VAIN_S:
+        if self._copied_batches == self._batches:
             return False
-        is_moving = now() - self._moved_at < MOVING_S and any(map(self._ctx.members.is_alive, self._confirmed))
-        return self._has_sent_much and self._is_late and is_moving
+        has_a_holder = any(map(self._ctx.members.is_alive, (*self._confirmed, *self._sending)))
+        return self._has_sent_much and self._is_late and has_a_holder and now() - self._moved_at < MOVING_S
 
     @property
     def _is_late(self) -> bool:
@@ -159,7 +159,7 @@ class Replicator:
 
     def note_pull(self, holder: int, refs: list[bytes]) -> None:
         if self._pulled_from.get(holder, refs[:1]) != refs[:1]:
-            self._moved_at = now()
+            self._moved_at = self._pulled_at[holder] = now()
         self._pulled_from[holder] = refs[:1]
 
     def records_for(self, holder: int) -> dict[bytes, Record]:
@@ -294,7 +294,6 @@ class Replicator:
     async def _send(self, holder: int, taken: _Taken) -> None:
         rpc, snapshot, began = self._ctx.rpc, taken.snapshot, now()
         stored: Stored | None = Stored.SEND_WHOLE
-        patience_s = self._ctx.store.patience_s
         if holder not in self._confirmed:
             await self._take_from(holder, None)
         elif holder not in self._overdue:
@@ -302,7 +301,7 @@ class Replicator:
             if (size := sum(len(record.body) for record in delta.records)) <= DELTA_BYTES:
                 self._has_sent_much |= size > OUTRUN_BYTES
                 is_hasty = not size or self._ctx.health.loss_s  # where packets are lost, a pull gets further
-                timeout_s = transfer_timeout_s(size) / (3 if is_hasty else 1) + patience_s
+                timeout_s = transfer_timeout_s(size) / (3 if is_hasty else 1) + self._ctx.store.patience_s
                 call = rpc.call(holder, delta, timeout_s, tries=1 if size else 3)
                 if not (await asyncio.wait([call], timeout=REPLY_S + self._ctx.health.slack_s))[0]:
                     self._ctx.rpc.doubt(holder)
@@ -310,12 +309,7 @@ class Replicator:
                 if stored is None and size:
                     self._overdue[holder] = None
         if stored == Stored.SEND_WHOLE:
-            size = sum(len(record.body) for record in snapshot.records.values())
-            self._has_sent_much |= size > OUTRUN_BYTES
-            whole = Whole(self._ctx.me, snapshot.manifest)
-            stored = await rpc.call(
-                holder, whole, transfer_timeout_s(size // 20) / WHOLE_TRIES + patience_s, WHOLE_TRIES
-            )
+            stored = await self._send_whole(holder, snapshot)
         if stored == Stored.YES:
             self._confirmed[holder] = _Confirmed(snapshot.manifest, taken.time, began, taken.batches)
             self._note_saved(taken)
@@ -326,6 +320,19 @@ class Replicator:
         elif needs_a_stand_in(self._ctx, holder, stored):
             self._refusing[holder] = None
         del self._sending[holder]
+
+    async def _send_whole(self, holder: int, snapshot: Snapshot) -> Stored | None:
+        """It stays with this version while the holder pulls it, or a slow copy would chase newer ones for ever."""
+        ctx, size = self._ctx, sum(len(record.body) for record in snapshot.records.values())
+        self._has_sent_much |= size > OUTRUN_BYTES
+        whole, timeout_s = Whole(ctx.me, snapshot.manifest), transfer_timeout_s(size // 20) / WHOLE_TRIES
+        self._pulled_at.pop(holder, None)
+        while True:
+            stored = await ctx.rpc.call(holder, whole, timeout_s + ctx.store.patience_s, WHOLE_TRIES)
+            is_pulling = now() - self._pulled_at.get(holder, float("-inf")) < MOVING_S
+            if stored not in (None, Stored.NOT_YET) or not (is_pulling and ctx.members.is_alive(holder)):
+                return stored
+            await asyncio.sleep(DELTA_S)
 
     def _note_copied(self, taken: _Taken) -> None:
         self._copied_at, self._moved_at = max(self._copied_at, taken.time), now()
