@@ -3,11 +3,12 @@
 import asyncio
 
 import pytest
+from msgspec.structs import replace
 
 from evoring.model.errors import EvoringError
 from evoring.model.search import ArchiveSettings, IslandSettings
 from evoring.peer.membership.placement import ring_order
-from evoring.proving.faults import Kill, Partition
+from evoring.proving.faults import Kill, Leave, Partition
 from evoring.proving.history import Evaluation
 from tests.peer.test_configure import follow
 from tests.peer.watched import calm, events
@@ -102,3 +103,19 @@ def test_a_side_that_was_given_up_by_mistake_brings_its_results_at_the_heal(aske
         )
 
     follow(ring(Partition(at_s=12, for_s=20, victims=SIDE)), script)
+
+
+def test_a_retire_that_meets_another_change_is_not_told_to_recover():
+    async def script(stage, machines):
+        async def retire(turn):
+            await asyncio.sleep(15 + turn * 0.02)
+            try:
+                await machines[turn % 6].request("retire", (6 + turn // 20,))
+            except EvoringError as refusal:
+                return str(refusal)
+
+        return await asyncio.gather(*map(retire, range(60)))
+
+    scenario = calm(9, warm_up=0, duration_s=40, faults=(Leave(at_s=3, victims=(6, 7, 8)),))
+    refusals = follow(replace(scenario, machines=replace(scenario.machines, latency_s=0.02)), script)[1]
+    assert [each for each in refusals if each and "smaller side" in each] == []

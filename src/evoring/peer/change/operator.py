@@ -25,8 +25,9 @@ from evoring.peer.membership.config import Config, Leaving, Phase
 from evoring.peer.membership.failure_detector import FailureDetector
 from evoring.peer.membership.peerset import PeerSet
 from evoring.peer.quorum.reconfigure import Propose, Reconfigurer
-from evoring.peer.quorum.register import BRING_BACK, Committed, Register
+from evoring.peer.quorum.register import BRING_BACK, Committed, Register, Votes
 from evoring.peer.quorum.run_state import RunState
+from evoring.peer.rpc.scatter_gather import Replies
 from evoring.peer.waiting import within
 
 ASK_AGAIN_S = 0.1
@@ -159,7 +160,7 @@ class Operator:
                 f"peer {_listed(up)} is up; only a peer that is down can be retired, and `drain` takes others"
             )
         await register.decide()
-        if not ctx.config.is_larger_side(answered := (await register.quorum_round(thorough=True)).answered):
+        if not ctx.config.is_larger_side(answered := (await self._call_the_roll()).answered):
             count = f"{len(answered)} of {len(ctx.config.members)}"
             raise Unsure(f"this peer reaches {count} members, and a smaller side can retire nobody. {BRING_BACK}")
         if not ctx.members.is_majority(register.required_voters - peerset.of(peers)):
@@ -183,7 +184,7 @@ class Operator:
         """
         ctx, register = self._ctx, self._register
         works = await register.read_with_writeback(caught_up=True)
-        replies = await register.quorum_round(thorough=True, retry=True)
+        replies = await self._call_the_roll()
         present, is_recent = replies.answered, register.caught_up or bool(replies.answer.voters(caught_up=True))
         if works and ctx.config.is_larger_side(present):
             return views.Recovery([], list(ctx.config.everyone), confirmed)
@@ -198,6 +199,14 @@ class Operator:
             await self._reconfigurer.change(lambda agreed: self._only(present, config, skips, agreed), present)
             ctx.log("recovered", given_up=absent, epoch=ctx.config.epoch)
         return views.Recovery(absent, list(config.everyone & present), confirmed, lost, lost_disks)
+
+    async def _call_the_roll(self) -> Replies[Votes]:
+        """A round ends at the first answer with a later config, and then does not show who is in reach."""
+        while True:
+            version = self._ctx.config.version
+            replies = await self._register.quorum_round(thorough=True, retry=True)
+            if self._ctx.config.version == version:
+                return replies
 
     async def _revise(self, command: Command, propose: Propose) -> None:
         """For a change that another can undo. A member that leaves never comes back, so that is none."""

@@ -118,6 +118,8 @@ class RunState(Message, frozen=True):
     def carried_over(self, before: Config, config: Config, settings: ArchiveSettings) -> "RunState":
         """To a later config. The other branch of a fork may have other rules, other results and other peers under an
         id, so only an operator's orders are kept. A verdict that still holds is soon reached again."""
+        if config.everyone and not config.everyone - peerset.unpack(self.retired):  # `recover` has left only them
+            return self.among(NOBODY).carried_over(before, config, settings)
         floor = self.floor.under(settings)  # or else this peer has missed more room, and the ring's floor is lower
         if config.descends_from(before):
             return self if config.settings == before.settings else msgspec.structs.replace(self, floor=floor)

@@ -103,7 +103,8 @@ def _can_finish(facts: Facts, stopped: float, begin: float, end: float) -> bool:
 def _work_after_done(facts: Facts, process: Process) -> Iterator[Breach]:
     """Done is final for as long as the disk that holds it lasts, unless the agreed config wakes the peer.
 
-    It does so when the run is continued, and when the stop rules have changed without the report having been known.
+    It does so when the run is continued, when the stop rules have changed without the report having been known, and
+    when a `recover` has left only members that were retired.
     """
     for earlier in facts.machines.lives_of(process) if process.evaluations else ():
         for done in (event.time for event in earlier.events.get("done", ())):
@@ -111,7 +112,8 @@ def _work_after_done(facts: Facts, process: Process) -> Iterator[Breach]:
             woken = (
                 t
                 for t, c in facts.epochs.followed(process)
-                if c.rules_version > rules_version and not _is_done_in(c, process)
+                if (c.rules_version > rules_version and not _is_done_in(c, process))
+                or _has_only_retired(facts, c, done)
             )
             until = next(woken, inf)
             for late in [each for each in process.evaluations if done < each.begin < until][-1:]:
@@ -120,6 +122,10 @@ def _work_after_done(facts: Facts, process: Process) -> Iterator[Breach]:
                     message = f"evaluated {late.id} after it was done at {facts.when(done)}"
                     yield facts.breach(late.begin, process.peer, message)
                     return
+
+
+def _has_only_retired(facts: Facts, config: Config, time: float) -> bool:
+    return config.is_started and all(facts.retired.get(id, inf) <= time for id in config.by_id)
 
 
 def _may_be_on_no_disk(facts: Facts, peer: int, done: float, time: float) -> bool:
