@@ -113,7 +113,7 @@ def _work_after_done(facts: Facts, process: Process) -> Iterator[Breach]:
                 t
                 for t, c in facts.epochs.followed(process)
                 if (c.rules_version > rules_version and not _is_done_in(c, process))
-                or _has_only_retired(facts, c, done)
+                or (t > done and process.id in c.by_id and _has_only_retired(facts, c, done))
             )
             until = next(woken, inf)
             for late in [each for each in process.evaluations if done < each.begin < until][-1:]:
@@ -125,7 +125,7 @@ def _work_after_done(facts: Facts, process: Process) -> Iterator[Breach]:
 
 
 def _has_only_retired(facts: Facts, config: Config, time: float) -> bool:
-    return config.is_started and all(facts.retired.get(id, inf) <= time for id in config.by_id)
+    return all(facts.retired.get(id, inf) <= time for id in config.by_id)
 
 
 def _may_be_on_no_disk(facts: Facts, peer: int, done: float, time: float) -> bool:
