@@ -49,4 +49,4 @@ The same again, twice, since the first round showed a breach that the second was
 | `best`, 99th percentile, ms | 38, 23, 31 | 26, 39, 19 | 20, 39, 27 | 13, 12, 12 |
 | `get`, 99th percentile, ms | 83, 30, 83 | 257, 15, 279 | 81, 42, 256 | 82, 83, 15 |
 
-No cost shows within either pair. The host was busier during the first. Three of the 12 runs [breached P2's check](open-failures.md#one-finished-result-lost-at-a-kill).
+No cost shows within either pair. The host was busier during the first. Three of the 12 runs [breached P2's check](bugs/kill-finds-a-result-between-its-log-line-and-the-spool.md), which was too strict.

@@ -77,13 +77,6 @@ Both need `--elastic`, and fail on `fe6ec43`. Only their timelines were read.
 | 111001159 | The audit finds entries on two disks. Two processes run at one place, as members 0 and 5, and the audit may read only one of their disks |
 | 113000150 | After every disk was gone and a newcomer stood in, a full list of 20 new results is called exact. The guarantee allows that. The checker probably still counts on a hand-over from before the loss |
 
-## One finished result lost at a kill
-
-Three of 12 [timed drills](cost-of-the-fixes.md#the-fixes-after-those) with burnt evaluations on pinned cores failed the check of P2: two on `4d32dd1` and one on `c32c1ed`. Only one of the messages was kept. A killed peer had `resumed` without one result
-that its fitness function had logged as finished. That is far inside the promised 15 s, but the checker demands that a kill on a working disk loses only what is in flight.
-
-Probably the kill came between the function's return and the write to the spool. That is a guess: 56 kills of 4 such peers on another machine did not show it. So the checker is unchanged, and this is open.
-
 ## A fixed roster
 
 | Commit | Seeds | Failed |

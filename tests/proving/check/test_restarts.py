@@ -34,6 +34,30 @@ def test_a_process_that_ends_on_a_working_disk_loses_no_finished_result(how, kep
     assert restart("intact", "recovered", kept, how=how).outcome("P2") == verdict
 
 
+@pytest.mark.parametrize(
+    ("cost", "how", "slots", "ends", "lost", "verdict"),
+    [
+        ("burnt", "kill", 1, [60.4998], 1, "kept"),
+        ("slept", "kill", 1, [60.501], 1, "kept"),  # an evaluator outlives its peer by a moment
+        ("burnt", "kill", 2, [60.498, 60.499], 2, "kept"),
+        ("burnt", "kill", 1, [60.498, 60.499], 2, "breached"),  # it had gone on to the next
+        ("burnt", "kill", 2, [60.2, 60.499], 2, "breached"),
+        ("burnt", "kill", 1, [60.2], 1, "breached"),
+        ("burnt", "term", 1, [60.4998], 1, "breached"),
+        ("simulated", "kill", 1, [60.4998], 1, "breached"),
+    ],
+)
+def test_a_kill_may_take_only_what_each_real_function_was_about_to_return(cost, how, slots, ends, lost, verdict):
+    story = Story(cost=cost, slots=slots)
+    life = story.work(0, 60, 0)
+    for end in ends:
+        story.evaluate(end, 0, cost_s=0.001)
+    story.kill(60.5, 0, how=how)
+    story.launch(70, 0)
+    story.report(72, 0, "resumed", {life: 60 + len(ends) - lost})
+    assert story.outcome("P2") == verdict
+
+
 def test_a_pause_before_the_crash_does_not_age_the_state():
     story = restart("intact", "resumed", 30)
     story.fault(32, 59, "pause", peers=(0,))

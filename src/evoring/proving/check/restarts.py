@@ -25,6 +25,8 @@ STATE_COPIES = 3
 COPY_S = 10.0
 # In this time a holder that has started reads its copies, and so finds what is damaged.
 SCRUB_S = 10.0
+# From the fitness function's log line until the spool has the result, if the evaluator has to wait for its core.
+RETURN_S = 0.25
 
 
 class Rollback(NamedTuple):
@@ -210,7 +212,16 @@ def _needlessly_lost(facts: Facts, process: Process, report: Event, rollback: Ro
         return None
     since -= facts.conditions.paused_s(peer, since, crashed.end)
     uncounted = sum(each.end > since and each.fitness is None and not each.work_s for each in crashed.evaluations)
-    return "they had finished, on a disk that worked" if rollback.had - rollback.kept > uncounted else None
+    in_flight = uncounted + _still_returning(facts, crashed)
+    return "they had finished, on a disk that worked" if rollback.had - rollback.kept > in_flight else None
+
+
+def _still_returning(facts: Facts, crashed: Process) -> int:
+    """A real function writes its line before it returns, so a SIGKILL may find one logged result in each evaluator."""
+    if facts.setup.cost == "simulated" or not crashed.exit or crashed.exit.how != "kill":
+        return 0
+    ends = (each.end for each in crashed.evaluations[-facts.setup.slots :])
+    return sum(crashed.end - end - facts.conditions.paused_s(crashed.peer, end, crashed.end) < RETURN_S for end in ends)
 
 
 def _fresh_holders(facts: Facts, process: Process, report: Event, crashed: Process, since: float) -> Iterator[int]:
