@@ -33,6 +33,7 @@ The rows are those of [the changelog](../CHANGELOG.md#upgrade-steps). A name is 
 |---|---|---|
 | `deploy/`, and status 3 | `ring/test_notice.py`: `a_launcher_leaves_on_notice`, `the_graces_fit_the_files` | |
 | Room for the history; `noisy`; `islands.founders` | `a_seeded_run_goes_on`, `an_edit_of_the_run_file` | Yes |
+| Hashes for a noisy run | `a_run_that_becomes_noisy`, `a_local_run_that_becomes_noisy` | Yes |
 | The extra `pitch` | `pitch/test_extra.py`; `ring/test_install.py` reads it in the wheel, but installs no library | |
 | Edited stop rules | `an_edit_of_the_stop_rules` | Yes |
 | `start`: its folder; `--anew` | `start_needs_a_folder`; `ring/test_advice.py`: `a_run_whose_disks_are_all_gone` | |

@@ -100,6 +100,8 @@ One file for each bug, worst kind first. [An earlier list](../bugs.md) has those
 - [best.weights was empty after start_from, and for a noisy winner](best-has-no-weights.md)
 - [The check's evaluations were in the fitness function's log, but not in `history` or `top`](checks-are-missing-from-history-and-top.md)
 - [A command whose answer was lost took effect twice, and undid a later one](command-whose-answer-is-lost-is-applied-twice.md)
+- [A noisy run without hashes checked no machine](noisy-run-without-hashes-checks-nothing.md)
+- [`reevaluate` ignored `configure`, and named a poor winner](reevaluate-ignores-configure.md)
 - [A flight in other units, or at another rate, was in training and test at once](converted-copy-lands-in-test.md)
 - [Counts were wrong after a leave, a retirement or a `continue`](counts-wrong-after-leaves-and-continue.md)
 - [A peer that was cut off across a `continue` said that the run had finished](cut-off-peer-says-finished-after-a-continue.md)
@@ -249,6 +251,8 @@ One file for each bug, worst kind first. [An earlier list](../bugs.md) has those
 - [A peer that the token passed by got no share of the budget](bridged-side-starves-of-quota.md)
 - [A budget as large as a finite space hung the run](budget-equal-to-the-space-never-finishes.md)
 - [One `configure` with a 20-digit number killed a majority](configure-with-a-huge-number-kills-every-peer.md)
+- [A machine that drained itself by its `--dir` was told that it had failed](drain-of-own-machine-fails.md)
+- [After `recover` at a former member, its folder was taken for its former id's](stand-in-folder-has-the-wrong-id.md)
 - [`configure archive.disk_mb=1e-20` killed every peer, and again at each restart](configure-with-a-tiny-disk-budget-kills-the-ring-for-good.md)
 - [Results waited for their copies for seconds after an overload had ended](copies-wait-for-an-overload-that-is-over.md)
 - [Newcomers that were cut off as they joined evaluated nothing for up to 16 s](cut-off-newcomers-idle.md)

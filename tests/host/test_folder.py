@@ -5,7 +5,7 @@ from contextlib import closing
 
 import pytest
 
-from evoring.host.folder import DataFolder
+from evoring.host.folder import DataFolder, id_in
 from evoring.model.errors import InvalidInput
 
 HOLDER = """
@@ -16,6 +16,17 @@ subprocess.Popen(["cat"], close_fds=False)
 print(flush=True)
 import time; time.sleep(600)
 """
+
+
+def test_a_folder_is_its_last_ids_though_that_is_not_its_highest(tmp_path):
+    for id in (3, 2, 0, 3, 1, 7):
+        with closing(DataFolder(tmp_path, "run", None)) as folder:
+            folder.claim()
+            folder.note_id(id)
+        with closing(DataFolder(tmp_path, "run", 3)) as folder:  # as its launcher may still name it
+            folder.claim()
+        with closing(DataFolder(tmp_path, "run", None)) as folder:
+            assert id_in(tmp_path) == folder.peer == id
 
 
 def test_nothing_is_made_before_the_claim(tmp_path):

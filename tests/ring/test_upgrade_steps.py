@@ -104,6 +104,36 @@ def test_an_edit_of_the_run_file_under_launch_takes_effect_or_is_refused(tmp_pat
     assert contents(ring.path) == before
 
 
+def test_a_run_that_becomes_noisy_needs_hashes_and_then_refuses_other_code(tmp_path, old, launch):
+    search, run_file = write_search(tmp_path, stop="evaluations = 5000"), tmp_path / "run.toml"
+    evoring("init", search, "--peers", 1, "--out", run_file, env=old)
+    for each in (search, run_file):
+        edit(each, "[problem]", "[problem]\nnoisy = true")
+    peer = ("peer", run_file, "--id", 0, "--data", tmp_path / "d", "--listen", "127.0.0.1:0", "--http", "127.0.0.1:0")
+    assert "`evoring init" in refusal("launch", run_file, *LAUNCH, "--dir", tmp_path / "ring")
+    assert "`evoring init" in refusal(*peer)
+
+    evoring("init", search, "--out", tmp_path / "new.toml")
+    tables = re.findall(r"(?ms)^\[reference.*?(?=^\[|\Z)", (tmp_path / "new.toml").read_text())
+    run_file.write_text("\n".join([run_file.read_text(), *tables]))
+    launcher = launch("launch", run_file, *LAUNCH, dir=tmp_path / "ring")
+    events = tmp_path / "ring" / "peer-0" / "events.jsonl"
+    until(lambda: events.exists() and "fitness_verified" in events.read_text(), "the check")
+    launcher.process.terminate()
+    launcher.process.wait(30)
+    edit(tmp_path / "hill.py", "class Hill", "OFFSET = 1\nclass Hill")
+    assert "It differs in hill.py" in evoring(*peer, code=2).stderr
+
+
+def test_a_local_run_that_becomes_noisy_records_its_hashes(tmp_path, old):
+    search, ring = write_search(tmp_path, stop="evaluations = 14"), tmp_path / "ring"
+    evoring("run", search, "--peers", 1, "--dir", ring, env=old)
+    edit(search, "[problem]", "[problem]\nnoisy = true")
+    assert goes_further(search, ring).reference.hashes
+    edit(tmp_path / "hill.py", "class Hill", "OFFSET = 1\nclass Hill")
+    assert "It differs in hill.py" in evoring("reevaluate", "--dir", ring, code=2).stderr
+
+
 def test_a_full_archive_of_the_last_release_is_not_called_exact_below_its_best(tmp_path, old, launch):
     """As its archive filled, 0.2.0 kept only what came near the best."""
     search, ring = (

@@ -13,6 +13,7 @@ from evoring.launch.folder import RingFolder
 from evoring.model import limits
 from evoring.model.errors import Unsure
 from evoring.model.export import MANIFEST, REEVALUATED, Averaged, Exported
+from evoring.model.search import configured
 from evoring.results.collect import Collected, from_disks, from_ring
 from evoring.results.ending import may_run_without
 from evoring.results.export import destination, weights_needed, write_export
@@ -50,7 +51,7 @@ def export(
     """
     run, out = target.load_run(run_file), destination(out)
     collected = collect(run_file, target, data, max(weights_needed(run, top), field_for(reevaluations)), partial)
-    disks = known_disks(target, data)
+    run, disks = configured(run, collected.settings), known_disks(target, data)
     ranking = reevaluate(run, collected.candidates, reevaluations, None, warn, disks) if reevaluations else []
     manifest = write_export(run, collected, top, out, ranking)
     if json:

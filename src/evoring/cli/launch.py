@@ -17,6 +17,7 @@ from evoring.cli.fork import Old
 from evoring.cli.terminal import say, warn
 from evoring.cli.words import named
 from evoring.fork.folders import remember
+from evoring.host.evaluator.hashing import require_hashes
 from evoring.host.resources import allowed_cores
 from evoring.launch import resume
 from evoring.launch.addresses import address as spell_address
@@ -114,6 +115,7 @@ def launch(
 def _peers_run(run_file: Path) -> Run:
     if not (run := load_run(run_file)).secret:
         raise InvalidInput(f"{run_file} is a client's file; peers need the run file that has the `secret`")
+    require_hashes(run)
     return run
 
 

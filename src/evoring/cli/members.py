@@ -8,10 +8,12 @@ from typing import Annotated
 from cyclopts import Parameter
 
 from evoring.cli import words
-from evoring.cli.target import ANY, USUAL_WAIT_S, Json, RunFile, Target, with_operand
+from evoring.cli.target import ANY, USUAL_WAIT_S, Json, RunFile, Target, WithOthers, with_operand
 from evoring.cli.terminal import print_json, say, warn
 from evoring.client import Client
+from evoring.host.folder import id_in
 from evoring.host.network.addresses import parse_address
+from evoring.launch.folder import RingFolder
 from evoring.launch.share import parse_ids, spell_ids
 from evoring.model import limits
 from evoring.model.errors import InvalidInput, NotFound, Unsure
@@ -19,6 +21,7 @@ from evoring.model.views import Member, Recovery, Status
 
 LOOK_S = 1.0
 RECOVER_WAIT_S = 60.0
+OTHERS = 4  # members that are asked once those that were named have left
 KEEP = "Keep their folders: a peer that is started on one joins anew, and brings what it has"
 
 Hosts = Annotated[
@@ -59,6 +62,9 @@ def drain(
     until_left
         Return only when they have left, and their machines can be switched off.
     """
+    if left := _left_already(run_file, peer, host, target):
+        print_json({"left" if until_left else "leaving": left}) if json else say(f"Left: {spell_ids(left)}.")
+        return
     run_file, ids = _chosen(run_file, peer, host, target)
 
     def drain_those_up(client: Client) -> tuple[list[int], Status]:
@@ -70,6 +76,8 @@ def drain(
     members = (
         target.insist(run_file, lambda client: client.ring(member=True).members, USUAL_WAIT_S) if until_left else []
     )
+    if others := [each.http for each in members if each.up and each.http and each.id not in ids]:
+        target = WithOthers(target.at, target.dir, target.wait, tuple(others[:: len(others) // OTHERS + 1]))
     asked, (ids, status) = ids, target.insist(run_file, drain_those_up, USUAL_WAIT_S)
     if until_left:
         _await_leaving(run_file, target, ids)
@@ -170,6 +178,22 @@ def _chosen(
     return run_file, sorted({id for host in hosts for id in _on_host(members, host)})
 
 
+def _left_already(run_file: str | None, peer: str | None, hosts: tuple[str, ...], target: Target) -> list[int]:
+    """The chosen ids, if they are of a --dir whose peers have all left. It then leads to nobody who could say so."""
+    if not target.dir or target.at or (hosts and (run_file or peer)):
+        return []
+    known = (folder := RingFolder(target.dir)).all_whereabouts()
+    if not known or not all(where.left for where in known.values()):
+        return []
+    names = {peer: (where.machine, parse_address(where.listen).host) for peer, where in known.items()}
+    own = {id: names[peer] for peer in known if (id := id_in(folder.data(peer))) is not None}
+    if not hosts:
+        ids = _chosen(run_file, peer, hosts, target)[1]
+        return ids if own.keys() >= set(ids) else []
+    on = [{id for id in own if host in own[id]} for host in hosts]
+    return sorted({id for each in on for id in each}) if all(on) else []
+
+
 def _on_host(members: list[Member], host: str) -> list[int]:
     names = {host}
     if not any(each.host == host for each in members):
@@ -177,7 +201,10 @@ def _on_host(members: list[Member], host: str) -> list[int]:
             names.update(str(found[4][0]) for found in socket.getaddrinfo(host, None))
     ids = [m.id for m in members if m.host in names or (m.address and parse_address(m.address).host in names)]
     if not ids:
-        raise InvalidInput(f"no member is on the host {host!r}; `evoring status --peers` lists their hosts")
+        raise InvalidInput(
+            f"no member is on the host {host!r}: its peers are out already, or it has another name. "
+            "`evoring status --peers` lists the members' hosts"
+        )
     return ids
 
 

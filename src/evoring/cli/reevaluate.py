@@ -8,6 +8,7 @@ from evoring.cli import words
 from evoring.cli.export import Disks, collect, known_disks
 from evoring.cli.target import ANY, Json, RunFile, Target
 from evoring.cli.terminal import print_json, say, warn
+from evoring.model.search import configured
 from evoring.results import reevaluate as reevaluation
 
 Positive = Parameter(validator=validators.Number(gte=1))
@@ -31,8 +32,8 @@ def reevaluate(
     workers
         How many run at once. Default: as many as fill the cores.
     """
-    run = target.load_run(run_file)
     collected = collect(run_file, target, data, with_weights=1)
+    run = configured(target.load_run(run_file), collected.settings)
     ranking = reevaluation.reevaluate(run, collected.candidates, evaluations, workers, warn, known_disks(target, data))
     print_json({"reevaluated": ranking}) if json else say(words.reevaluated(ranking))
     for note in collected.notes:

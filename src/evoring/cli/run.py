@@ -6,6 +6,7 @@ from pathlib import Path
 from typing import Annotated
 
 from cyclopts import Parameter, validators
+from msgspec.structs import replace
 
 from evoring.cli import fork, words
 from evoring.cli.board import Board
@@ -14,6 +15,7 @@ from evoring.cli.reading import repeat_assumptions
 from evoring.cli.terminal import say, warn
 from evoring.client import Client, dashboard_link
 from evoring.fork.folders import remember, remembered
+from evoring.host.evaluator.hashing import lacks_hashes
 from evoring.host.footprint import describe
 from evoring.launch import resume
 from evoring.launch.folder import RingFolder
@@ -82,6 +84,8 @@ def run(
     with folder.claim(plan.peers):
         if search and resume.apply_edits(folder, the_run, search) and folder.any_running():
             warn(resume.STILL_RUNNING)
+        if not isinstance(search, Run):  # whose own [reference] counts
+            _record_hashes(folder)
         if resuming:
             repeat_assumptions(folder.load_run().problem)
         has_same_rules = not search or not (told := resume.told(folder)) or told.stop == search.stop
@@ -103,6 +107,14 @@ def go_on(folder: RingFolder, changes: Mapping[str, float | None], evaluators: i
     with folder.claim(plan.peers):
         say(f"Continuing the ring of {len(plan.peers)} in {folder.path}. Ctrl-C pauses it.")
         return _see_through(plan, the_run, None, keep_serving=False, changes=changes).stop
+
+
+def _record_hashes(folder: RingFolder) -> None:
+    """A run that has become noisy may have none. All its peers are here, so this machine's are the run's."""
+    if lacks_hashes(run := folder.load_run()):
+        from evoring.results.reference import with_reference
+
+        write_run(replace(run, reference=with_reference(run).reference), folder.run_file, update=True)
 
 
 def _plan(folder: RingFolder, run: Run, evaluators: int) -> Plan:

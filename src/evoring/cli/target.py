@@ -123,6 +123,24 @@ class Target:
 ANY = Target()
 
 
+@dataclass(frozen=True)
+class WithOthers(Target):
+    """For a command that outlasts the peers that it was pointed at."""
+
+    others: tuple[str, ...] = ()
+
+    def addresses(self) -> list[str]:
+        try:
+            return list(dict.fromkeys([*super().addresses(), *self.others]))
+        except Unsure:
+            if not self.others:
+                raise
+            return list(self.others)
+
+    def stopped_folder(self) -> RingFolder | None:
+        return None if self.others else super().stopped_folder()
+
+
 @contextmanager
 def offering_partial(ring: "Client | FinishedRing") -> Iterator[None]:
     """Around a read that has `--partial`, whose refusal then says so if it would help."""

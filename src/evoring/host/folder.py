@@ -4,6 +4,7 @@ The lock is a flock on the folder itself, so it ends with the process and leaves
 stands in the name of an empty file. Such a file appears atomically, needs no data block on a full disk, and has no
 content that damage could turn into somebody else's. A folder has one for each id that its peer has had, and one for
 `new` if it began without. The name also has the format, so once this release has used a folder, earlier ones refuse it.
+The last id is the highest, except that a recovery may give a lower one. Further empty files then name the former ids.
 """
 
 import contextlib
@@ -83,6 +84,9 @@ class DataFolder:
         self.ids |= {peer}
         with contextlib.suppress(OSError):
             self._label(peer).touch(0o600)
+            _former(self.path, peer).unlink(missing_ok=True)
+            for higher in (each for each in self.ids if each > peer):
+                _former(self.path, higher).touch(0o600)
             sync(self.path)
 
     def close(self) -> None:
@@ -115,9 +119,10 @@ class DataFolder:
                 self._check(label)
                 self.is_fresh = False
             if ids := _ids(labels):
-                self.peer = ids[-1] if self.peer is None else self.peer
+                last = _last(self.path, ids)
+                self.peer = last if self.peer is None else self.peer
                 if self.peer not in ids:
-                    raise InvalidInput(f"the data folder {self.path} belongs to peer {ids[-1]}, not peer {self.peer}")
+                    raise InvalidInput(f"the data folder {self.path} belongs to peer {last}, not peer {self.peer}")
                 self.ids = self.ids.union(ids)
         except BlockingIOError:
             self.close()
@@ -151,8 +156,16 @@ def _check_format(path: Path, label: re.Match[str]) -> None:
 def id_in(path: Path) -> int | None:
     """The last id of the peer whose folder this is."""
     with contextlib.suppress(OSError):
-        return max(_ids(_labels(path)), default=None)
+        return _last(path, ids) if (ids := _ids(_labels(path))) else None
     return None
+
+
+def _last(path: Path, ids: list[int]) -> int:
+    return max(ids, key=lambda each: (not _former(path, each).exists(), each))
+
+
+def _former(path: Path, peer: int) -> Path:
+    return path / f"former-id-{peer}"
 
 
 def run_in(path: Path) -> str | None:

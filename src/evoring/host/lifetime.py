@@ -150,7 +150,7 @@ class Lifetime:
 
     def _log_and_label(self, event: str, /, **fields: object) -> None:
         folder = self._setup.folder
-        if event == "boot" and fields["peer"] != folder.peer:  # on a thread, as the disk may hang
+        if event == "boot" and folder.ids != {fields["peer"]}:  # on a thread, as the disk may hang
             threading.Thread(target=folder.note_id, args=(fields["peer"],), daemon=True).start()
         self._log(event, **fields)
 

@@ -8,6 +8,7 @@ from socket import socket
 
 from evoring.host.evaluator import devices, protocol
 from evoring.host.evaluator.child import WorkerProcess
+from evoring.host.evaluator.hashing import require_hashes
 from evoring.host.folder import LAUNCHER_LOCK, TRIALS, DataFolder
 from evoring.host.network.sockets import Endpoint, listen_on, open_endpoint
 from evoring.host.relay import Relay
@@ -90,6 +91,7 @@ def _trials_folder(run: Run, data: Path) -> Path:
 def _check(run: Run, options: PeerOptions) -> None:
     if not run.secret:
         raise InvalidInput("this run file has no secret, so it is a client's copy; a peer needs the whole run file")
+    require_hashes(run)
     if options.id is not None and not 0 <= options.id < limits.IDS:
         raise InvalidInput(f"--id must be 0 to {limits.IDS - 1}, not {options.id}")
     if not 1 <= options.evaluators <= EVALUATORS:

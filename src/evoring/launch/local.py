@@ -147,7 +147,7 @@ class LocalRing:
 
 def _id_of(folder: RingFolder, peer: int) -> int:
     """One that came back after it was retired has another."""
-    return id_in(folder.data(peer)) or peer
+    return peer if (id := id_in(folder.data(peer))) is None else id
 
 
 def _has_finished(peer: Client) -> bool:

@@ -1,5 +1,6 @@
 """The settings of a search and of a run, as the TOML files hold them."""
 
+from collections.abc import Mapping
 from typing import Annotated, Any, Literal
 
 import msgspec
@@ -184,7 +185,7 @@ CONFIGURABLE = (
 )
 
 
-def configured(run: Run, settings: dict[str, Any]) -> Run:
+def configured(run: Run, settings: Mapping[str, Any]) -> Run:
     """With settings replaced, each by its dotted name. Raises msgspec.ValidationError.
 
     Format 2 may hold values beyond today's bounds, which count as the nearest valid ones.

@@ -17,6 +17,7 @@ from evoring.model.candidate import Candidate, Metrics, Structure
 from evoring.model.errors import Conflict, EvoringError, InvalidInput, NotFound
 from evoring.model.export import Reevaluated
 from evoring.model.files import write_private
+from evoring.model.search import configured
 from evoring.optimize.encoding import Encoding, space_of
 from evoring.optimize.inputs import MIXED, Read, Seen, gathered
 from evoring.optimize.ranks import completed
@@ -180,6 +181,7 @@ def stored(folder: RingFolder, whole: bool = False) -> SearchResult:
         raise Conflict(f"the search in {dir} is running; `evoring top --dir {dir}` asks its peers")
     disks = folder.all_data()
     collected = from_disks(run, disks, top=1)
+    run = configured(run, collected.settings)
     ranked, notes, *_ = with_held_records(completed(collected, run, folder), run, disks) if whole else collected
     for note in notes:
         warnings.warn(note, stacklevel=2)

@@ -11,7 +11,8 @@ import time
 from collections.abc import Callable, Iterable, Iterator, Mapping, Sequence
 from contextlib import closing, contextmanager, suppress
 from pathlib import Path
-from typing import Literal, NamedTuple
+from types import MappingProxyType
+from typing import Any, Literal, NamedTuple
 
 from msgspec.structs import replace
 
@@ -55,6 +56,7 @@ class Collected(NamedTuple):
     exact_to: int  # this many are the true best (P8)
     with_weights: int  # the first so many
     lineages: Sequence[Candidate] = ()  # the best of each of the leading ones, with weights; only for pitch
+    settings: Mapping[str, Any] = MappingProxyType({})  # those that `configure` has changed
 
 
 def from_ring(client: Client, top: int, report: Callable[[str], None], partial: bool = False) -> Collected:
@@ -82,7 +84,7 @@ def from_ring(client: Client, top: int, report: Callable[[str], None], partial: 
         )
     if is_importing:
         notes, exact_to = [NOT_IMPORTED, *notes], 0
-    return Collected(best + rest, notes, min(exact_to, read_to), len(best), lineages)
+    return Collected(best + rest, notes, min(exact_to, read_to), len(best), lineages, client.status().settings)
 
 
 def _is_importing(client: Client) -> bool:
@@ -165,7 +167,8 @@ def from_disks(run: Run, folders: Sequence[Path], top: int) -> Collected:
     found |= {id: each.candidate() for id, each in _best(best, top, run).items()}
     ranked = _ranked(list(found.values()), run)
     lineages = [each.candidate() for each in lineages_of_disks(run, databases, LINEAGES if run.problem.is_pitch else 0)]
-    return Collected(ranked, list(dict.fromkeys(notes)), exact_to, min(top, len(ranked)), lineages)
+    settings = _agreed(run, databases)[1].settings
+    return Collected(ranked, list(dict.fromkeys(notes)), exact_to, min(top, len(ranked)), lineages, settings)
 
 
 def _spare_copies(database: Path, wanted: Mapping[bytes, float], sign: float) -> Iterator[Record]:

@@ -16,7 +16,7 @@ from msgspec.structs import replace
 from evoring.host.evaluator.check import Passes, Repeat, Subject
 from evoring.host.evaluator.child import WorkerProcess
 from evoring.host.evaluator.devices import environment_of, within_gpus
-from evoring.host.evaluator.hashing import advice_for, hash_for, which_files
+from evoring.host.evaluator.hashing import advice_for, hash_for, require_hashes, which_files
 from evoring.host.evaluator.memory import recall
 from evoring.host.evaluator.pool import WorkerPool
 from evoring.host.evaluator.probe import check_identity
@@ -51,6 +51,7 @@ def reevaluate(
     measuring = int(budget * MEASURING_SHARE) if budget * MEASURING_SHARE >= 2 else 0
     leaders = leaders[: min(run.archive.size, field_for(budget - measuring))]
     _check(leaders)
+    require_hashes(run)
     sign, errors = run.problem.sign, list[str]()
     workers = min(workers or max(1, allowed_cores() // run.problem.threads), budget)
     with evaluators(run, workers, leaders[0], disks) as evaluate:

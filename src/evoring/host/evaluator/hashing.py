@@ -9,12 +9,28 @@ from msgspec.structs import replace
 
 from evoring.host.evaluator.contents import digest
 from evoring.host.evaluator.protocol import OUTPUT, Hash, Hashed
-from evoring.model.search import Reference
+from evoring.model.errors import InvalidInput
+from evoring.model.search import Reference, Run
 
 NAMED = 5
 
 Digests = dict[str, str]  # by a file's name
 Ask = Callable[[Hash], Awaitable[Hashed]]
+
+
+def lacks_hashes(run: Run) -> bool:
+    """Nothing else tells a noisy run's machines apart. `minimize` compares its function by itself."""
+    return run.problem.noisy and not run.reference.hashes and not run.problem.factory.startswith("evoring.optimize.")
+
+
+def require_hashes(run: Run) -> None:
+    if lacks_hashes(run):
+        raise InvalidInput(
+            "the run is noisy and its run file has no `hashes` under [reference], so other code or data would go "
+            "unnoticed. Where they are right, run `evoring init SEARCH.toml --out NEW.toml` with `noisy = true` in the "
+            "search file. Then copy the tables of NEW.toml that begin with `[reference` into every machine's run file, "
+            "in place of any that it has"
+        )
 
 
 def known_files(reference: Reference, noted: Digests) -> Digests:

@@ -1,0 +1,15 @@
+# A machine that drained itself by its `--dir` was told that it had failed
+
+**Found by** a model that tested the operator's tools.
+
+**How it showed.** `drain --dir DIR --until-left` exited 1 after the peer had left, and so did every repeat.
+
+**Cause.** It asked only the peers that it was pointed at, which were those that left.
+
+**Fix.** It also asks some members that stay. If all peers of DIR have left, a repeat is answered from the launcher's record of that.
+
+**Test.** `test_a_machine_drains_itself_by_its_own_folder` in `tests/ring/test_tools_after_changes.py`.
+
+**Cost.** None.
+
+**Tried and failed.** At another machine, a repeat of `drain --host` or `retire --host` is still refused, and changes nothing. The ring forgets the hosts of former members, so the repeat looks like a misspelt name. Exit 0 for that would let a script switch off a machine that holds copies. The refusal names both causes.
