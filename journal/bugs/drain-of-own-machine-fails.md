@@ -6,7 +6,7 @@
 
 **Cause.** It asked only the peers that it was pointed at, which were those that left.
 
-**Fix.** It also asks some members that stay. If all peers of DIR have left, a repeat is answered from the launcher's record of that.
+**Fix.** It also asks some members that stay, and first waits up to 15 s to learn their addresses: without that wait, the test failed twice in 32 runs. If all peers of DIR have left, a repeat is answered from the launcher's record of that.
 
 **Test.** `test_a_machine_drains_itself_by_its_own_folder` in `tests/ring/test_tools_after_changes.py`.
 

@@ -4,7 +4,7 @@ from types import SimpleNamespace
 
 import pytest
 
-from evoring.cli.members import _await_leaving, drain
+from evoring.cli.members import _await_leaving, _members_with_addresses, drain
 from evoring.model.errors import Unsure
 
 
@@ -14,6 +14,15 @@ def test_a_peer_that_was_retired_in_mid_drain_has_not_left():
     _await_leaving(None, target, [3])
     with pytest.raises(Unsure, match=r"peer 4\. Keep their folders"):
         _await_leaving(None, target, [3, 4])
+
+
+def test_it_waits_to_learn_the_address_of_a_member_that_stays():
+    looks = [
+        [SimpleNamespace(id=0, up=True, http=http), SimpleNamespace(id=3, up=True, http="b:1")]
+        for http in (None, "a:1")
+    ]
+    target = SimpleNamespace(insist=lambda *_: looks.pop(0))
+    assert _members_with_addresses(None, target, [3])[0].http == "a:1"
 
 
 def test_a_peer_that_was_retired_before_is_not_said_to_be_leaving():

@@ -110,6 +110,7 @@ def answering(monkeypatch, away, is_gone=False):
     page = SimpleNamespace(candidates=[each for each in ENTRIES if each not in away], unreachable=3, next=None)
     monkeypatch.setattr(Client, "full_pages", lambda client, partial: [page])
     monkeypatch.setattr(Client, "top", top)
+    monkeypatch.setattr(Client, "status", lambda client: SimpleNamespace(settings={}))
     monkeypatch.setattr(Client, "get", get)
     monkeypatch.setattr(Client, "weights", lambda client, id: get(client, id).weights)
     return waited

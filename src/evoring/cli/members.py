@@ -73,9 +73,7 @@ def drain(
         client.drain(*(up := [each for each in ids if each not in status.down] or ids))
         return up, status
 
-    members = (
-        target.insist(run_file, lambda client: client.ring(member=True).members, USUAL_WAIT_S) if until_left else []
-    )
+    members = _members_with_addresses(run_file, target, ids) if until_left else []
     if others := [each.http for each in members if each.up and each.http and each.id not in ids]:
         target = WithOthers(target.at, target.dir, target.wait, tuple(others[:: len(others) // OTHERS + 1]))
     asked, (ids, status) = ids, target.insist(run_file, drain_those_up, USUAL_WAIT_S)
@@ -176,6 +174,17 @@ def _chosen(
     with target.connect(run_file) as client:
         members = client.ring(member=True).members
     return run_file, sorted({id for host in hosts for id in _on_host(members, host)})
+
+
+def _members_with_addresses(run_file: str | None, target: Target, ids: list[int]) -> list[Member]:
+    """A peer that has just joined takes a moment to learn where those that stay serve clients."""
+    deadline = time.monotonic() + USUAL_WAIT_S
+    while True:
+        members = target.insist(run_file, lambda client: client.ring(member=True).members, USUAL_WAIT_S)
+        staying = [each for each in members if each.up and each.id not in ids]
+        if not staying or any(each.http for each in staying) or time.monotonic() > deadline:
+            return members
+        time.sleep(LOOK_S / 4)
 
 
 def _left_already(run_file: str | None, peer: str | None, hosts: tuple[str, ...], target: Target) -> list[int]:
