@@ -243,6 +243,7 @@ One file for each bug, worst kind first. [An earlier list](../bugs.md) has those
 - [After 1,000 files, a function's own cache passes for data](writes-go-unnoted-after-many-files.md)
 - [Machines with another fitness function confirmed each other](wrong-fitness-wave-verifies-itself.md)
 - [0 and -1 for no data were read as values](zero-for-no-data-is-a-value.md)
+- [The upgrade misjudged whether a fork's import had ended](upgrade-misjudges-a-forks-import.md)
 
 ## Hangs, crashes and needless refusals
 
@@ -352,6 +353,7 @@ One file for each bug, worst kind first. [An earlier list](../bugs.md) has those
 - [The history's small files, and notes about them, piled up](small-files-of-the-history-pile-up.md)
 - [`start_from` dropped every score if an option that is a function moved](start-from-drops-scores-when-an-option-is-put-first.md)
 - [A submitted structure was evaluated again when it came up as a child](submitted-structure-is-evaluated-again-as-a-child.md)
+- [A machine that had left a fork imported its old folder again at each return](returning-machine-imports-again.md)
 
 ## Tests
 

@@ -10,4 +10,6 @@
 
 **Test.** `tests/ring/test_half_imported_forks.py`.
 
-**Cost.** The export of a fork asks for the status once. A machine that stopped before the import ended is refused even if the rest ended it. It must rejoin the old run once, or be launched without `--from` and have its folder given up. A peer's folder with no launcher's run file beside it is not checked.
+**Cost.** The export of a fork asks for the status once. A machine that stopped before the import ended is refused even if the rest ended it. It must rejoin the old run once, or be launched without `--from` and have its folder given up.
+
+At first only a launcher's run file told that the old run was a fork, so a peer's folder without one was not checked. `fork` now writes that into the new run file.

@@ -10,7 +10,7 @@
 
 **Test.** `tests/peer/test_fork_budget.py`.
 
-**Cost.** Under a budget, a fork's search and its submits begin only once every peer has opened a folder. With a budget that is small for its import, they wait until that has ended.
+**Cost.** Under a budget, a fork's search and its submits begin only once every peer has opened a folder. With a budget that is small for its import, they wait until that has ended. So they also wait while the import does, say for room, which a model that tested the operator's tools reported. That stays, as the search would spend what the import needs, and `status` names the wait.
 
 **Tried and failed.** Rejected by reasoning:
 
@@ -23,4 +23,4 @@ The search does not wait for a folder or a peer that is late, and may have spent
 The reservation is also too small if a peer's later folders are much larger than its first.
 
 The import alone may need more than the budget. It did in 6 of those 24 forks, with 20 to 39 evaluations. A small fork also scores most results three or four times: 46 to 71 evaluations for 20 to 26 results, in four simulated forks of four peers.
-Each holder of an entry begins with its own segment so that the others find it done, but it has over 32 results under way, which in a small run is all of them. No fix for that was tried.
+Each holder of an entry begins with its own segment so that the others find it done, but it has over 32 results under way, which in a small run is all of them. A result that now fails or is infeasible is kept nowhere, so each holder tries it in a run of any size: 3 to 6 times, as that model found. No fix for either was tried.

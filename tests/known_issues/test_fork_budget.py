@@ -18,3 +18,9 @@ def test_a_fork_keeps_its_budget_though_its_folders_are_late(monkeypatch):
     monkeypatch.setattr(_Importer, "_look", late)
     made = len(evaluations_of_a_fork(13, duration_s=35))
     demand(made == 13, made)
+
+
+@known("each holder of an old entry scores it, unless another's result is already there")
+def test_a_small_fork_scores_each_old_result_once():
+    ids = [each.id for each in evaluations_of_a_fork(1, fitness="declared")]
+    demand(len(ids) == len(set(ids)), f"{len(ids)} evaluations of {len(set(ids))} results")

@@ -1,20 +1,16 @@
 """What a fork cannot tell from the old run's files."""
 
-import shutil
-
-from evoring.fork import folders
-from evoring.model.errors import InvalidInput
 from evoring.model.files import load_run
 from evoring.peer.quorum.folder_versions import FolderVersions, Version
 from evoring.peer.snapshots.manifest import Stamp
 from evoring.proving.faults import FullDisk
 from evoring.proving.sim.disk import Medium
+from evoring.results.collect import NOT_IMPORTED, from_disks
 from tests.known_issues.verdict import demand, known
 from tests.peer.test_abandoned_folders import awaited, play, restart, stop
-from tests.ring.harness import events, evoring, until
-from tests.ring.test_forks import write_search
 from tests.ring.test_forks_after_an_edit_nearby import old_run, put
 from tests.ring.test_forks_keep_no_wrong_score import rescores
+from tests.ring.test_half_imported_forks import upgraded_after_a_drain
 
 
 @known("no string of the problem shows how the file's name ends")
@@ -23,28 +19,6 @@ def test_an_edit_of_data_whose_name_has_no_ending_has_everything_scored_again(tm
     old = old_run(tmp_path, 'f"set_{k}"')
     put(data, "2")
     demand(rescores(old, "changed.toml"), "old scores are kept")
-
-
-@known("only the run file says whether the old run was a fork")
-def test_a_half_imported_folder_is_refused_without_its_run_file(tmp_path, launch):
-    search, old = write_search(tmp_path / "project", 20), tmp_path / "old"
-    evoring("run", search, "--peers", 2, "--dir", old)
-    shutil.rmtree(old / "peer-1")
-    fork = launch("run", search, "--from", old, dir=tmp_path / "new")
-    until(lambda: events(fork.folder.data(0) / "events.jsonl", "import_read"), "the first folder")
-    evoring("stop", "--dir", fork.folder.path)
-    fork.wait()
-    evoring("fork", fork.folder.run_file, "--out", run_file := tmp_path / "third.toml")
-
-    def is_refused(folder):
-        try:
-            folders.check(load_run(run_file), folder, tmp_path / "third")
-        except InvalidInput as error:
-            return "has not imported all" in str(error)
-        return False
-
-    assert is_refused(fork.folder.data(0))
-    demand(is_refused(shutil.copytree(fork.folder.data(0), tmp_path / "bare" / "peer")), "it is accepted")
 
 
 @known("a start on a copy counts as the latest move, though no other peer saw it")
@@ -78,3 +52,10 @@ def test_no_other_folder_is_owed_of_a_peer_of_format_2_that_restarted_on_a_full_
     assert awaited(images, 0) == []
     monkeypatch.setattr(Stamp, "moved_in", None)  # as format 2 stores it
     demand(awaited(images, 0) == [], "the fork waits for `fork.without`")
+
+
+@known("only the folder of the peer that left says that it had ended its import")
+def test_an_upgraded_fork_is_whole_without_the_folder_of_a_peer_that_left(tmp_path, release, launch, monkeypatch):
+    ring = upgraded_after_a_drain(tmp_path, release, launch, monkeypatch)
+    notes = from_disks(load_run(ring.run_file), [ring.data(id) for id in range(3)], 1).notes
+    demand(NOT_IMPORTED not in notes, notes)

@@ -7,6 +7,7 @@ import tomllib
 from contextlib import closing
 
 import pytest
+from msgspec.structs import replace
 
 from evoring import Result
 from evoring.fork.results import OldResults
@@ -15,7 +16,7 @@ from evoring.model.search import ArchiveSettings, IslandSettings, StopRules
 from evoring.peer.ports import Failed
 from evoring.peer.search.breeder import Breeder
 from evoring.peer.storage import blobs
-from evoring.proving.faults import Drain, Kill, Leave, Retire, Stop
+from evoring.proving.faults import Drain, Kill, Leave, Retire, Stop, Terminate
 from evoring.proving.history import Event
 from evoring.proving.scenario import ForkSettings
 from evoring.proving.sim.disk import Medium
@@ -190,3 +191,12 @@ def test_a_blob_that_is_on_no_island_never_stands_in_for_a_member():
             assert records and [after.read(item.id) for item in after.items] == records
 
     follow(fork(1, 1, duration_s=5), script)
+
+
+def test_a_machine_that_has_left_and_returns_does_not_import_again():
+    leave = Terminate(at_s=25, for_s=25, victims=(0,), leave_within_s=14)
+    scenario = fork(4, 4, leave, fitness="declared", duration_s=75)
+    run = watch(replace(scenario, search=replace(scenario.search, stop=StopRules())))
+    (left,), (_, back) = events(run, "left"), events(run, "joined", 0)
+    assert left.time < back.time and all(each.time < left.time for each in events(run, "importing"))
+    assert events(run, "imported", 0)[-1].time > back.time

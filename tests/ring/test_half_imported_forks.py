@@ -2,6 +2,12 @@
 
 import shutil
 
+import pytest
+
+from evoring.fork import folders
+from evoring.launch.folder import RingFolder
+from evoring.model.errors import InvalidInput
+from evoring.model.files import load_run
 from evoring.results.collect import NOT_IMPORTED, from_disks, from_ring
 from tests.ring.harness import events, evoring, refusal, until
 from tests.ring.test_forks import write_search
@@ -30,3 +36,59 @@ def test_its_export_is_incomplete_and_it_is_not_forked_until_the_import_has_ende
     stored = from_disks(run, fork.folder.all_data(), 1)
     assert not stored.notes and stored.exact_to
     evoring("fork", fork.folder.run_file, "--from", new, "--out", tmp_path / "third.toml")
+
+
+def test_its_folder_is_refused_with_no_run_file_beside_it(tmp_path, launch):
+    search, old = write_search(tmp_path / "project", 20), tmp_path / "old"
+    evoring("run", search, "--peers", 2, "--dir", old)
+    shutil.rmtree(old / "peer-1")
+    fork = launch("run", search, "--from", old, dir=tmp_path / "new")
+    until(lambda: events(fork.folder.data(0) / "events.jsonl", "import_read"), "the first folder")
+    evoring("stop", "--dir", fork.folder.path)
+    fork.wait()
+    evoring("fork", fork.folder.run_file, "--out", third := tmp_path / "third.toml")
+    bare = shutil.copytree(fork.folder.data(0), tmp_path / "bare" / "peer")
+    with pytest.raises(InvalidInput, match="has not imported all"):
+        folders.check(load_run(third), bare, tmp_path / "third")
+
+    evoring("fork", old / "run.toml", "--out", other := tmp_path / "other.toml")
+    folders.check(load_run(other), shutil.copytree(old / "peer-0", tmp_path / "whole" / "peer"), tmp_path / "third")
+
+
+def test_so_is_one_that_the_last_release_left_half_done(tmp_path, release, launch, monkeypatch):
+    search, old, new = write_search(tmp_path / "project", 40), tmp_path / "old", tmp_path / "new"
+    evoring("run", search, "--peers", 1, "--dir", old, env=release("ec17ae2"))
+    write_search(tmp_path / "project", slope=2, rescore_s=3)
+    with monkeypatch.context() as patch:
+        patch.setenv("PYTHONPATH", release("ec17ae2")["PYTHONPATH"])
+        fork = launch("run", search, "--from", old, "--peers", 1, "--evaluators", 1, dir=new)
+    until((tmp_path / "project" / "rescored").read_text, "the first result")
+    fork.process.terminate()
+    fork.process.wait()
+    assert NOT_IMPORTED in from_disks(load_run(fork.folder.run_file), fork.folder.all_data(), 1).notes
+    assert "has not imported all" in refusal("run", search, "--from", new, "--dir", tmp_path / "third")
+
+    (tmp_path / "project" / "rescore_s").write_text("0")
+    evoring("run", search, "--from", old, "--dir", whole := tmp_path / "whole", env=release("ec17ae2"))
+    assert NOT_IMPORTED not in from_disks(load_run(whole / "run.toml"), RingFolder(whole).all_data(), 1).notes
+
+
+def upgraded_after_a_drain(tmp_path, release, launch, monkeypatch):
+    """A fork that the last release had imported wholly. Peer 3 has left it."""
+    search, old, new = write_search(tmp_path / "project", 40), tmp_path / "old", tmp_path / "new"
+    evoring("run", search, "--peers", 4, "--dir", old, env=release("ec17ae2"))
+    write_search(tmp_path / "project", 1_000_000)
+    with monkeypatch.context() as patch:
+        patch.setenv("PYTHONPATH", release("ec17ae2")["PYTHONPATH"])
+        fork = launch("run", search, "--from", old, "--peers", 4, "--evaluators", 1, dir=new)
+        until(lambda: all(events(fork.folder.data(id) / "events.jsonl", "imported") for id in range(4)), "the import")
+        evoring("drain", 3, "--until-left", "--dir", new)
+        evoring("stop", "--dir", new)
+        fork.process.wait()
+    evoring("run", search, "--dir", new)
+    return fork.folder
+
+
+def test_a_whole_fork_of_the_last_release_stays_whole_though_a_peer_has_left(tmp_path, release, launch, monkeypatch):
+    ring = upgraded_after_a_drain(tmp_path, release, launch, monkeypatch)
+    assert NOT_IMPORTED not in from_disks(load_run(ring.run_file), ring.all_data(), 1).notes

@@ -129,7 +129,7 @@ def _forked(old: Run, search: Search, peers: int | None) -> Run:
     fork = Fork(
         old.run_id, old.peers, old.islands.population, old.problem.sign, rescore, format_at_init=old.format_at_init
     )
-    return replace(run, fork=fork)
+    return replace(run, fork=replace(fork, earlier_run_id=old.fork.run_id, earlier_without=old.fork.without))
 
 
 def _is_known_to_score_alike(run: Run, old: Run) -> bool:

@@ -6,11 +6,13 @@ from collections.abc import Iterator
 from contextlib import contextmanager, suppress
 from pathlib import Path
 
+from msgspec.structs import replace
+
 from evoring.host.folder import DATABASE, id_in, run_in
 from evoring.launch.folder import RingFolder
 from evoring.model.errors import InvalidInput
-from evoring.model.files import load_run_as_written, write_private
-from evoring.model.search import Run
+from evoring.model.files import write_private
+from evoring.model.search import Fork, Run
 
 REMEMBERED = "from"
 
@@ -33,8 +35,14 @@ def check(run: Run, old: Path, new: Path) -> None:
             raise InvalidInput(f"{folder} belongs to run {found}, but this run is a fork of {run.fork.run_id}")
         with at_rest(folder):
             pass
-    if (launchers := RingFolder(folders[0].parent)).run_file.exists():
-        refuse_half_an_import(load_run_as_written(launchers.run_file), old)
+    refuse_half_an_import(_before(run), old)
+
+
+def _before(run: Run) -> Run:
+    """The old run, as far as is needed to read its folders. Its own file may be on another machine, or gone."""
+    fork = run.fork
+    earlier = Fork(fork.earlier_run_id, without=fork.earlier_without)
+    return replace(run, run_id=fork.run_id, peers=fork.peers, format_at_init=fork.format_at_init, fork=earlier)
 
 
 def refuse_half_an_import(before: Run, old: Path | None) -> None:

@@ -184,6 +184,10 @@ class _Importer:
         intake, where = self._intake, self._folders[part.folder]
         try:
             async with self._reader.opened(where, part.copy_of) as old:
+                done = 0, old.digest
+                if not intake.is_open and part.folder in intake.read and (part.name, done) in intake.earlier_progress:
+                    intake.progress[part.name] = done
+                    return
                 copies = [(part.folder, owner) for owner in old.copies if part.copy_of is None]
                 version = self._versions[where] = old.versions.get(part.folder, Version())
                 own, newest = ((part.folder, version),), tuple((owner, old.versions[owner]) for owner in old.copies)

@@ -45,6 +45,9 @@ class Intake:
         # By old folder: how many results are left, and a digest of their order. It is saved with the islands, so a
         # restart from any disk or copy goes on from where that state was saved.
         self.progress = node.state.imports
+        # That of the peers whose islands are on this disk, such as this machine's under the id with which it left.
+        heads = (each.head for owner in node.snapshots.manifests for each in node.snapshots.of(owner))
+        self.earlier_progress = {part for head in heads for part in head.imports.items()}
         self._node = node
         self._changed = asyncio.Event()
         self._results_before = self._results()

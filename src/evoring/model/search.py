@@ -132,6 +132,8 @@ class Fork(Section, frozen=True, omit_defaults=True, kw_only=False):
     drop_code: tuple[str, ...] = ()
     format_at_init: int = 1  # the old run's
     without: tuple[Annotated[int, Meta(ge=0, lt=limits.IDS)], ...] = ()  # old peers whose folders have been given up
+    earlier_run_id: str = ""  # these two are the old run's `run_id` and `without`, if that is a fork too
+    earlier_without: tuple[int, ...] = ()
 
 
 class Reference(Section, frozen=True, omit_defaults=True, kw_only=False):

@@ -30,6 +30,7 @@ from evoring.model.views import Cause, Described, Listed, Sample, Top
 from evoring.peer.archive import best_copy
 from evoring.peer.archive.leaderboard import exact_ranks
 from evoring.peer.archive.store import Label, Rank
+from evoring.peer.membership import peerset
 from evoring.peer.membership.config import Config
 from evoring.peer.membership.totals import Account, Totals
 from evoring.peer.quorum import stored
@@ -93,13 +94,27 @@ def _is_importing(client: Client) -> bool:
 
 
 def is_half_imported(run: Run, folders: Sequence[Path]) -> bool:
-    """By these disks. Earlier releases kept no account of an import."""
+    """By these disks."""
     if not run.fork.run_id:
         return False
     databases = _databases(run, folders)
     imports = functools.reduce(Imports.merge, (agreed_on(run, each)[0].imports for each in databases))
     fork = configured(run, _agreed(run, databases)[1].settings).fork
-    return imports.is_open(fork) if run.format_at_init > 1 else bool(imports.owed(fork))
+    if run.format_at_init > 1:
+        return imports.is_open(fork)
+    return bool(imports.merge(_imports_by_islands(databases)).owed(fork))
+
+
+def _imports_by_islands(databases: Sequence[Path]) -> Imports:
+    """Earlier releases kept no account of an import but each peer's own, beside its islands."""
+    parts: list[tuple[str, int]] = []
+    for database in databases:
+        with suppress(*_DAMAGE), untouched(database) as connection:
+            heads = meta.items(connection, "head/", Head).values()
+            parts += [(name, left) for head in heads for name, (left, _) in head.imports.items() if name.isdigit()]
+    seen = peerset.of(int(name) for name, _ in parts)
+    read = peerset.of(int(name) for name, left in parts if not left)
+    return Imports(seen=peerset.pack(seen), read=peerset.pack(read))
 
 
 def _with_weights(

@@ -1,0 +1,18 @@
+# The upgrade misjudged whether a fork's import had ended
+
+**Found by** a model that tested upgrades.
+
+**How it showed.** A fork that `ec17ae2` had only half imported was exported with no note, and was forked again without the rest. One that it had wholly imported was called incomplete after the upgrade, if a peer had been drained.
+
+**Cause.** That release kept an import's progress only beside each peer's islands. `export` and `fork` looked only at the ring's account, which was empty before the upgrade. After it, that account had what the remaining members had read, and owed the folder of the one that had left.
+
+**Fix.** For a run that an earlier release began, the progress beside the islands on all the disks counts too.
+
+**Test.** `tests/ring/test_half_imported_forks.py` has both cases, with the real release.
+
+**Cost.** None.
+
+## What is left
+
+The running ring, and disks without that of the peer which left, have no trace of its import. They still say that the fork is incomplete, which is the safe answer. A ring that is running imports that folder again. `tests/known_issues/test_forks.py` shows it.
+A half-imported fork passes for whole if no peer on the disks had an unfinished folder, as when one was never launched with `--from`: that release did not record which folders there were.
