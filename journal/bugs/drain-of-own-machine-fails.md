@@ -6,10 +6,13 @@
 
 **Cause.** It asked only the peers that it was pointed at, which were those that left.
 
-**Fix.** It also asks some members that stay, and first waits up to 15 s to learn their addresses: without that wait, the test failed twice in 32 runs. If all peers of DIR have left, a repeat is answered from the launcher's record of that.
+**Fix.** It also asks the other members, and first waits up to 15 s to learn their addresses: without that wait, the test failed twice in 32 runs. If all peers of DIR have left, a repeat by id is answered from the launcher's record of that.
 
 **Test.** `test_a_machine_drains_itself_by_its_own_folder` in `tests/ring/test_tools_after_changes.py`.
 
 **Cost.** None.
 
-**Tried and failed.** At another machine, a repeat of `drain --host` or `retire --host` is still refused, and changes nothing. The ring forgets the hosts of former members, so the repeat looks like a misspelt name. Exit 0 for that would let a script switch off a machine that holds copies. The refusal names both causes.
+**Tried and failed.** A model that tested the fix found two faults in it. It asked only four other members, so five of six machines that drained themselves at once still failed.
+It also answered a repeat with `--host` from the folder, and so said "Left" of a host that had members in another folder. Both are taken out.
+
+A repeat of `drain --host` or `retire --host` is still refused, and changes nothing. The ring forgets the hosts of former members, so the repeat looks like a misspelt name. Exit 0 for that would let a script switch off a machine that holds copies. The refusal names both causes.

@@ -13,3 +13,5 @@
 **Cost.** An upgrade step. The hashes are of the code as it is at that step; nothing shows an edit from before it.
 
 **Tried and failed.** Naming one hash to add was rejected: without the list of data files beside it, it would cover the code alone.
+
+A model that tested the fix found that `continue` refused every noisy local run of `ec17ae2`. It now records the hashes too (`test_a_noisy_run_of_the_last_release_is_continued`).

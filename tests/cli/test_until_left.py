@@ -5,6 +5,7 @@ from types import SimpleNamespace
 import pytest
 
 from evoring.cli.members import _await_leaving, _members_with_addresses, drain
+from evoring.cli.target import Target
 from evoring.model.errors import Unsure
 
 
@@ -31,3 +32,18 @@ def test_a_peer_that_was_retired_before_is_not_said_to_be_leaving():
     target = SimpleNamespace(insist=lambda run_file, action, wait_s: action(client), dir=None)
     with pytest.raises(Unsure, match=r"peer 4\. Keep their folders"):
         drain("search.toml", "4", target=target)
+
+
+def test_it_can_ask_every_other_member_as_any_may_be_leaving_too(monkeypatch):
+    ring = [SimpleNamespace(id=id, up=True, http=f"host{id}:1") for id in range(9)]
+    asked = []
+
+    def insist(target, *_):
+        asked.extend(target.addresses())
+        raise Unsure("enough")
+
+    monkeypatch.setattr("evoring.cli.members._members_with_addresses", lambda *_: ring)
+    monkeypatch.setattr(Target, "insist", insist)
+    with pytest.raises(Unsure, match="enough"):
+        drain("run.toml", "0", until_left=True, target=Target(at=("host0:1",)))
+    assert asked == [each.http for each in ring]

@@ -33,8 +33,12 @@ def test_a_machine_drains_itself_by_its_own_folder(tmp_path, launch):
     second = launch("launch", run_file, *LAUNCH, "--ids", 3, "--join", address, dir=(own := tmp_path / "second"))
     evoring("start", "--dir", tmp_path / "first", "--wait", 60)
     until(lambda: (status := second.ask(3, Client.status)) and status.up == 4, "all peers")
-    for chosen in ((3,), (3,), ("--host", "127.0.0.1")):
-        assert ask("drain", "--dir", own, *chosen, "--until-left") == {"left": [3]}
+    for _ in range(2):
+        assert ask("drain", "--dir", own, 3, "--until-left") == {"left": [3]}
         assert second.process.wait(60) == 0
-    assert "all there have left" in evoring("drain", "--dir", own, 2, "--until-left", "--wait", 0, code=1).stderr
+    for members in ((2,), ("--host", "127.0.0.1")):
+        assert (
+            "all there have left"
+            in evoring("drain", "--dir", own, *members, "--until-left", "--wait", 0, code=1).stderr
+        )
     assert "no member" in refusal("drain", "--dir", tmp_path / "first", "--host", "127.0.0.9")

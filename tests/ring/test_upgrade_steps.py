@@ -170,3 +170,10 @@ def test_a_later_format_is_not_read_from_the_disks(tmp_path):
     label.with_name(label.name.replace("v3", "v4")).touch()
     for command in (["best"], ["export", "--out", tmp_path / "export"], ["history", "--out", tmp_path / "all.csv"]):
         assert "has format 4" in refusal(*command, "--dir", ring)
+
+
+def test_a_noisy_run_of_the_last_release_is_continued(tmp_path, release):
+    search, ring = write_search(tmp_path, stop="evaluations = 14", problem="noisy = true"), tmp_path / "ring"
+    evoring("run", search, "--peers", 1, "--dir", ring, env=release("ec17ae2"))
+    evoring("continue", "--dir", ring, "--evaluations", 60)
+    assert evaluations(ring) == 60

@@ -21,7 +21,6 @@ from evoring.model.views import Member, Recovery, Status
 
 LOOK_S = 1.0
 RECOVER_WAIT_S = 60.0
-OTHERS = 4  # members that are asked once those that were named have left
 KEEP = "Keep their folders: a peer that is started on one joins anew, and brings what it has"
 
 Hosts = Annotated[
@@ -75,7 +74,7 @@ def drain(
 
     members = _members_with_addresses(run_file, target, ids) if until_left else []
     if others := [each.http for each in members if each.up and each.http and each.id not in ids]:
-        target = WithOthers(target.at, target.dir, target.wait, tuple(others[:: len(others) // OTHERS + 1]))
+        target = WithOthers(target.at, target.dir, target.wait, tuple(others))  # any may be leaving too
     asked, (ids, status) = ids, target.insist(run_file, drain_those_up, USUAL_WAIT_S)
     if until_left:
         _await_leaving(run_file, target, ids)
@@ -188,19 +187,17 @@ def _members_with_addresses(run_file: str | None, target: Target, ids: list[int]
 
 
 def _left_already(run_file: str | None, peer: str | None, hosts: tuple[str, ...], target: Target) -> list[int]:
-    """The chosen ids, if they are of a --dir whose peers have all left. It then leads to nobody who could say so."""
-    if not target.dir or target.at or (hosts and (run_file or peer)):
+    """The chosen ids, if they are of a --dir whose peers have all left. It then leads to nobody who could say so.
+
+    It cannot answer for a host, which may have members in other folders.
+    """
+    if not target.dir or target.at or hosts:
         return []
     known = (folder := RingFolder(target.dir)).all_whereabouts()
     if not known or not all(where.left for where in known.values()):
         return []
-    names = {peer: (where.machine, parse_address(where.listen).host) for peer, where in known.items()}
-    own = {id: names[peer] for peer in known if (id := id_in(folder.data(peer))) is not None}
-    if not hosts:
-        ids = _chosen(run_file, peer, hosts, target)[1]
-        return ids if own.keys() >= set(ids) else []
-    on = [{id for id in own if host in own[id]} for host in hosts]
-    return sorted({id for each in on for id in each}) if all(on) else []
+    ids = _chosen(run_file, peer, hosts, target)[1]
+    return ids if {id_in(folder.data(each)) for each in known} >= set(ids) else []
 
 
 def _on_host(members: list[Member], host: str) -> list[int]:

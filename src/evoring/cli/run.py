@@ -105,6 +105,7 @@ def go_on(folder: RingFolder, changes: Mapping[str, float | None], evaluators: i
     the_run = folder.load_run()
     plan = _plan(folder, the_run, evaluators)
     with folder.claim(plan.peers):
+        _record_hashes(folder)
         say(f"Continuing the ring of {len(plan.peers)} in {folder.path}. Ctrl-C pauses it.")
         return _see_through(plan, the_run, None, keep_serving=False, changes=changes).stop
 
