@@ -11,7 +11,8 @@ import dataclasses
 
 from evoring.model.record import Record
 from evoring.peer.archive.index import Index
-from evoring.peer.archive.repair import ListSegment, Pull, Repair
+from evoring.peer.archive.pull import Pull, WillPull
+from evoring.peer.archive.repair import ListSegment, Repair
 from evoring.peer.archive.rescue import GetPiece, ListAcknowledged
 from evoring.peer.archive.store import ArchiveStore
 from evoring.peer.archive.writes import Writer
@@ -111,7 +112,7 @@ class Courier:
             await until_readable(part.load)
         owners = sorted({self._id, *self._snapshots.manifests})
         self._states = [(owner, each) for owner in owners for each in self._held(owner)]
-        ctx.rpc.open_only(GetManifest, GetRecords, WeighRecords, ListSegment, Pull, ListAcknowledged, GetPiece)
+        ctx.rpc.open_only(GetManifest, GetRecords, WeighRecords, ListSegment, Pull, WillPull, ListAcknowledged, GetPiece)
         for work in (self._repair.run(), self._history.run(), *(self._deliver(*state) for state in self._states)):
             ctx.spawn(work)
         await self._follow_the_ring()

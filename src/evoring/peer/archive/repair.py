@@ -19,11 +19,9 @@ Spare copies stay, as a cache for the next outage, until space is needed. One is
 import asyncio
 import contextlib
 import functools
-import itertools
 from dataclasses import dataclass
 
-from evoring.model.record import Record
-from evoring.peer.archive.budget import LEAST_CHARGE_BYTES
+from evoring.peer.archive.pull import PULL_BYTES, PULL_TURN_S, Puller
 from evoring.peer.archive.read_back import ReadBack
 from evoring.peer.archive.rescue import Rescue
 from evoring.peer.archive.store import BUCKETS, ArchiveStore, Label, Rank, Segment, bucket_of
@@ -33,7 +31,7 @@ from evoring.peer.membership import peerset
 from evoring.peer.membership.config import Span
 from evoring.peer.membership.peerset import PeerSet
 from evoring.peer.quorum.register import Register
-from evoring.peer.rpc.calls import Request, transfer_timeout_s
+from evoring.peer.rpc.calls import Request
 from evoring.peer.storage.archive import Retention
 from evoring.peer.storage.store import Unreadable
 from evoring.peer.waiting import AutoResetEvent, now
@@ -43,10 +41,6 @@ RETRY_S = 0.5
 NEW_ENTRIES_S = 10.0
 AUDIT_S = 300.0
 RING_START_S = 15.0
-PULL_BYTES = 800_000
-SMALL_PULL_BYTES = 20_000
-PULL_ENTRIES = 32
-PULL_TURN_S = 4.0
 BEHIND_S = 15.0
 LARGE_BYTES = 4 * PULL_BYTES
 PUT_OFF_S = 30.0
@@ -63,19 +57,13 @@ class Offer(Request[int], frozen=True):
     read_back: bool = False
     is_put_off: bool = False  # the receiver is only to note that it is behind
     is_optional: bool = False  # a receiver whose disk is slow declines it
+    patience_s: float = 0.0  # of the sender's disk, whose reads wait for its syncs
 
 
 class ListSegment(Request[list[Label]], frozen=True):
     traffic = "repair"
     segment: Span
     buckets: list[int]
-
-
-class Pull(Request[list[Record]], frozen=True):
-    """Answered with those that the sender has, as far as PULL_BYTES allows."""
-
-    traffic = "repair"
-    ids: list[bytes]
 
 
 CANNOT_STORE = -1
@@ -100,6 +88,7 @@ class Repair:
         self._register = register
         self._writer = writer
         self.rescue = Rescue(ctx, archive)
+        self._puller = Puller(ctx, archive)
         self._read_back = ReadBack(archive)
         self._confirmed: dict[tuple[Span, int], Confirmation] = {}  # by segment and peer
         self._offering: set[tuple[Span, int]] = set()
@@ -115,7 +104,6 @@ class Repair:
         ctx.members.listeners.append(lambda peer: self.hurry.set())
         ctx.rpc.serve(Offer, self._on_offer)
         ctx.rpc.serve(ListSegment, self._on_list)
-        ctx.rpc.serve(Pull, self._on_pull)
 
     def missing_copies(self) -> int:
         missing = 0
@@ -147,6 +135,7 @@ class Repair:
         self._ctx.spawn(self._make_room())
         while True:
             self.rescue.forget_what_was_read()
+            self._puller.read_ahead.forget_the_unused()
             wanted = {(span, peer): None for span in self._archive.segments for peer in self.targets(span)}
             self._confirmed = {key: value for key, value in self._confirmed.items() if key in wanted}
             only_here = filter(self._is_large_and_only_here, self._archive.segments)
@@ -245,11 +234,13 @@ class Repair:
             return False
         best = max(segment.entries.values())[:2]
         read_back = self._needs_reading_back(span, to_drop)
-        offer = Offer(span, list(segment.digests), read_back, self._is_put_off(span), self._is_optional(span, peer))
+        is_put_off, is_optional = self._is_put_off(span), self._is_optional(span, peer)
+        offer = Offer(span, list(segment.digests), read_back, is_put_off, is_optional, self._ctx.store.patience_s)
         confirmation = Confirmation(self._ctx.members.incarnation_of(peer), offer.digests, best, now(), offer.read_back)
         lacking = await self._ctx.rpc.call(peer, offer, PULL_TURN_S / 2, self._ctx.health.tries(4))
         if lacking == 0:
             self._confirmed[span, peer] = confirmation
+            self._puller.read_ahead.end((span, peer))
             self._refusing.get(span, set()).discard(peer)
         elif lacking in (CANNOT_STORE, None) and self._ctx.members.is_alive(peer):
             self._refusing.setdefault(span, set()).add(peer)
@@ -301,20 +292,11 @@ class Repair:
             rescue()
             return None
         await self._archive.follow_retentions(listed)  # or one that is here as a leader could be evicted meanwhile
-        lacking = self._in_order(offer.segment, list(filter(self._is_wanted, listed)))
+        lacking = self._in_order(offer.segment, list(filter(self._puller.is_wanted, listed)))
         turn_ends, lacked = now() + PULL_TURN_S, len(lacking)
-        retentions = {label.id: label.retention for label in lacking}
-        while lacking and now() < turn_ends:
-            arriving = self._archive.arriving
-            if wanted := list(itertools.islice((each for each in lacking if each.id not in arriving), PULL_ENTRIES)):
-                if not (records := await self._pull(wanted, sender)):
-                    rescue()
-                    break
-                if not await self._archive.put(records, retentions):
-                    return CANNOT_STORE
-            else:
-                await asyncio.sleep(0.05)  # the rest is on its way from others
-            lacking = list(filter(self._is_wanted, lacking))
+        if not await self._puller.take_a_turn(offer.segment, lacking, sender, offer.patience_s, rescue):
+            return CANNOT_STORE
+        lacking = list(filter(self._puller.is_wanted, lacking))
         if not lacking and (lower := await self._archive.follow_retentions(listed)):
             return CANNOT_STORE if self._ctx.store.trouble else lower
         self._behind_until[offer.segment] = now() + BEHIND_S * bool(lacking)
@@ -329,24 +311,8 @@ class Repair:
         pinned = sorted((each for each in lacking if each.retention > Retention.LEADER), reverse=not from_the_end)
         return sorted(pinned, key=lambda each: each.retention, reverse=True) + leaders
 
-    async def _pull(self, wanted: list[Label], sender: int) -> list[Record] | None:
-        """A small reply is a datagram. Until a lost one is given up, no other peer is asked for these."""
-        ids, sizes = [each.id for each in wanted], [each.size_bytes for each in wanted]
-        may_be_small = sum(sizes) < SMALL_PULL_BYTES or max(sizes) <= LEAST_CHARGE_BYTES  # a label gives no less
-        tries = min(16, 16 * SMALL_PULL_BYTES // sum(sizes)) if may_be_small else 1
-        with self._archive.expecting(ids):
-            return await self._ctx.rpc.call(
-                sender, Pull(ids), transfer_timeout_s(PULL_BYTES + max(sizes)) / tries, tries
-            )
-
-    def _is_wanted(self, label: Label) -> bool:
-        return self._archive.lacks(label.score, label.id) and not self._archive.is_displaced(label)
-
     def _on_list(self, request: ListSegment, sender: int) -> list[Label] | None:
         if request.segment not in self._ctx.config.spans:
             return None
         segment = self._archive.segments.get(request.segment) or Segment()
         return [label for label in segment.entries.values() if bucket_of(label.id) in request.buckets]
-
-    async def _on_pull(self, request: Pull, sender: int) -> list[Record]:
-        return await self._archive.get(self._archive.first_that_fit(request.ids, PULL_BYTES))

@@ -19,6 +19,7 @@ T = TypeVar("T")
 RETRY_S = 2.0
 READ_RETRY_S = 0.5
 LONGEST_PATIENCE_S = 20.0
+QUICK_S = 0.1  # a transfer can afford to wait so long for each batch
 SLOW_S = 4.0
 
 
@@ -32,6 +33,7 @@ class Store:
         self.damaged = asyncio.Event()  # ends the incarnation, so that the database can be rebuilt
         self.write_s = 0.0  # how long the last write took, beyond its patience
         self.patience_s = 0.0  # what a wait for a write allows beyond the usual. This disk stands for the others'
+        self.behind_bytes = 0  # fetched and not yet synced (`write_behind.py`)
         self._disk = disk
         self._log = log
         self._has_tables = False
