@@ -112,7 +112,9 @@ class Courier:
             await until_readable(part.load)
         owners = sorted({self._id, *self._snapshots.manifests})
         self._states = [(owner, each) for owner in owners for each in self._held(owner)]
-        ctx.rpc.open_only(GetManifest, GetRecords, WeighRecords, ListSegment, Pull, WillPull, ListAcknowledged, GetPiece)
+        ctx.rpc.open_only(
+            GetManifest, GetRecords, WeighRecords, ListSegment, Pull, WillPull, ListAcknowledged, GetPiece
+        )
         for work in (self._repair.run(), self._history.run(), *(self._deliver(*state) for state in self._states)):
             ctx.spawn(work)
         await self._follow_the_ring()

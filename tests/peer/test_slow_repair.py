@@ -1,23 +1,24 @@
-"""Repair pulls one batch, and waits for its sync before it pulls the next."""
+"""Repair keeps its 30 s on disks that take seconds to sync (P1)."""
 
 import asyncio
+
+import pytest
 
 from evoring.model.search import ArchiveSettings
 from evoring.peer.membership.placement import ring_order
 from evoring.proving.faults import Leave, SlowDisk
-from tests.known_issues.verdict import demand, known
 from tests.peer.test_configure import follow
 from tests.peer.test_poor_links import acknowledged
 from tests.peer.test_submits import ISLANDS, QUICK, Inheriting, poor, submit_all
 from tests.peer.watched import calm, evolving
 
 
-@known("repair moves one batch for each sync")
-def test_entries_get_a_third_copy_within_30_s_on_slow_disks():
+@pytest.mark.parametrize(("sync_s", "count", "size"), [(3, 210, 400_000), (4.2, 210, 400_000), (3, 420, 25_000)])
+def test_entries_get_a_third_copy_within_30_s_on_slow_disks(sync_s, count, size):
     dying, *others = ring_order(7)[:3]
 
     async def script(stage, machines):
-        for batch in zip(*[iter(poor(210, size=400_000))] * 7, strict=True):
+        for batch in zip(*[iter(poor(count, size=size))] * 7, strict=True):
             await submit_all(machines, batch)
         held = {id: acknowledged(node) for id, node in evolving(machines).items()}
         shared = held[dying].intersection(*(held[id] for id in others))
@@ -27,7 +28,6 @@ def test_entries_get_a_third_copy_within_30_s_on_slow_disks():
         await asyncio.sleep(30)
         return shared.difference(*(acknowledged(node) for id, node in evolving(machines).items() if id not in others))
 
-    faults = SlowDisk(at_s=28, for_s=35, sync_s=3, victims="everyone"), Leave(at_s=30, victims=(dying,))
+    faults = SlowDisk(at_s=28, for_s=35, sync_s=sync_s, victims="everyone"), Leave(at_s=30, victims=(dying,))
     scenario = calm(7, ISLANDS, ArchiveSettings(size=5), workload=QUICK, warm_up=0, duration_s=64, faults=faults)
-    lacking = follow(scenario, script, Inheriting())[1]
-    demand(not lacking, len(lacking))
+    assert not follow(scenario, script, Inheriting())[1]
