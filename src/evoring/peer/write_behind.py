@@ -8,7 +8,7 @@ from collections.abc import Coroutine
 from typing import Any
 
 from evoring.peer.context import Context
-from evoring.peer.storage.store import QUICK_S
+from evoring.peer.storage.store import QUICK_PATIENCE_S, QUICK_S
 from evoring.peer.waiting import now
 
 MOST_BYTES = 32_000_000  # of all transfers. Beyond that each has one batch under way
@@ -27,7 +27,7 @@ class WriteBehind:
     async def add(self, write: Coroutine[Any, Any, bool], size_bytes: int) -> bool:
         """Ends when there is room for the next batch. False once any write has failed."""
         if not self._unsynced:
-            self._waits_until = now() + QUICK_S
+            self._waits_until = now() + QUICK_S * (self._ctx.store.present_patience_s <= QUICK_PATIENCE_S)
         task = self._ctx.spawn(write)
         task.add_done_callback(self._on_done)
         self._unsynced[task] = size_bytes

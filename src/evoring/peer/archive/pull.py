@@ -15,7 +15,7 @@ from evoring.peer.context import Context
 from evoring.peer.membership.config import Span
 from evoring.peer.read_ahead import WINDOW_BYTES, ReadAhead
 from evoring.peer.rpc.calls import Request, transfer_timeout_s
-from evoring.peer.storage.store import QUICK_S
+from evoring.peer.storage.store import QUICK_PATIENCE_S
 from evoring.peer.waiting import now
 from evoring.peer.write_behind import WriteBehind
 
@@ -61,10 +61,11 @@ class Puller:
         retentions = {label.id: label.retention for label in lacking}
         announced: set[bytes] = set()
         while lacking and (now() < turn_ends or (writes.begun and not writes.ended)):
-            unasked = (each for each in lacking if each.id not in archive.arriving)
-            if wanted := list(itertools.islice(unasked, PULL_ENTRIES)):
-                if patience_s > 2 * QUICK_S and wanted[0].id not in announced:
-                    announced = self._announce(span, [*wanted, *unasked], sender)
+            unasked = [each for each in lacking if each.id not in archive.arriving]
+            upcoming = unasked or lacking  # this sender may be the next to be asked for what another was
+            if patience_s > QUICK_PATIENCE_S and upcoming[0].id not in announced:
+                announced = self._announce(span, upcoming, sender)
+            if wanted := unasked[:PULL_ENTRIES]:
                 if not (records := await self._pull(span, wanted, sender, patience_s)):
                     on_failure()
                     break

@@ -235,7 +235,8 @@ class Repair:
         best = max(segment.entries.values())[:2]
         read_back = self._needs_reading_back(span, to_drop)
         is_put_off, is_optional = self._is_put_off(span), self._is_optional(span, peer)
-        offer = Offer(span, list(segment.digests), read_back, is_put_off, is_optional, self._ctx.store.patience_s)
+        patience_s = self._ctx.store.present_patience_s
+        offer = Offer(span, list(segment.digests), read_back, is_put_off, is_optional, patience_s)
         confirmation = Confirmation(self._ctx.members.incarnation_of(peer), offer.digests, best, now(), offer.read_back)
         lacking = await self._ctx.rpc.call(peer, offer, PULL_TURN_S / 2, self._ctx.health.tries(4))
         if lacking == 0:
