@@ -82,7 +82,7 @@ One file for each bug, worst kind first. [An earlier list](../bugs.md) has those
 - [A short outage emptied the fork of a noisy problem](short-outage-empties-a-fork.md)
 - [Disks that were all slow were given spare copies of whole segments](slow-disks-are-given-spare-copies.md)
 - [On slow disks the copies of islands stopped advancing](slow-disks-leave-the-copies-of-islands-behind.md)
-- [On slow disks, repair is too slow and acknowledged entries are lost](slow-disks-repair-too-slowly.md)
+- [On slow disks, repair was too slow and acknowledged entries were lost](slow-disks-repair-too-slowly.md)
 - [A ring that had just grown denied an entry, or acknowledged one with two copies](small-ring-denies-or-undercopies-an-entry.md)
 - [Copying the same data again wiped the checkpoints](staging-the-same-data-wipes-checkpoints.md)
 - [A submit replaced a better result for good while its maker was down](submit-during-a-restart-replaces-a-result.md)

@@ -13,7 +13,7 @@ from tests.peer.test_submits import ISLANDS, QUICK, Inheriting, poor, submit_all
 from tests.peer.watched import calm, evolving
 
 
-@pytest.mark.parametrize(("sync_s", "count", "size"), [(3, 210, 400_000), (4.2, 210, 400_000), (3, 420, 25_000)])
+@pytest.mark.parametrize(("sync_s", "count", "size"), [(3, 210, 400_000), (6.5, 210, 400_000), (3, 420, 25_000)])
 def test_entries_get_a_third_copy_within_30_s_on_slow_disks(sync_s, count, size):
     dying, *others = ring_order(7)[:3]
 
