@@ -6,7 +6,7 @@
 
 **Cause.** A new holder pulled at most 800 KB or 32 entries, and waited for their sync before it pulled more. The sender's read of each batch waited for a sync too.
 
-**Fix.** The receiver pulls on while it syncs (`write_behind.py`), and nothing counts as a copy before its sync. A sender whose disk is slow is told what will be asked for, and reads that at once (`read_ahead.py`).
+**Fix.** The receiver pulls on while it syncs (`archive/write_behind.py`), and nothing counts as a copy before its sync. A sender whose disk is slow is told what will be asked for, and reads that at once (`archive/read_ahead.py`).
 
 **Tried first.** A draft passed in the simulator, but on real peers with syncs of 4.2 s it lost 25 and 28 of 35 entries, in two runs of three. A disk that had only just become slow still passed for quick. And a second supplier, which had not been told to read ahead, took the transfer over from one that had. Now writes under way count, and every slow supplier is told.
 

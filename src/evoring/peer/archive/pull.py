@@ -10,14 +10,14 @@ from collections.abc import Callable
 
 from evoring.model.record import Record
 from evoring.peer.archive.budget import LEAST_CHARGE_BYTES, charge
+from evoring.peer.archive.read_ahead import WINDOW_BYTES, ReadAhead
 from evoring.peer.archive.store import ArchiveStore, Label
+from evoring.peer.archive.write_behind import WriteBehind
 from evoring.peer.context import Context
 from evoring.peer.membership.config import Span
-from evoring.peer.read_ahead import WINDOW_BYTES, ReadAhead
 from evoring.peer.rpc.calls import Request, transfer_timeout_s
 from evoring.peer.storage.store import QUICK_PATIENCE_S
 from evoring.peer.waiting import now
-from evoring.peer.write_behind import WriteBehind
 
 PULL_BYTES = 800_000
 SMALL_PULL_BYTES = 20_000

@@ -34,7 +34,7 @@ class Store:
         self.damaged = asyncio.Event()  # ends the incarnation, so that the database can be rebuilt
         self.write_s = 0.0  # how long the last write took, beyond its patience
         self.patience_s = 0.0  # what a wait for a write allows beyond the usual. This disk stands for the others'
-        self.behind_bytes = 0  # fetched and not yet synced (`write_behind.py`)
+        self.behind_bytes = 0  # fetched and not yet synced (`archive/write_behind.py`)
         self._disk = disk
         self._log = log
         self._has_tables = False

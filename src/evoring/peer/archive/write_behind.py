@@ -1,4 +1,4 @@
-"""A transfer goes on while its writes wait for a slow disk, so that many batches share one sync (P1, P2).
+"""A transfer goes on while its writes wait for a slow disk, so that many batches share one sync (P1).
 
 A quick disk is waited for after each batch. Nothing counts as stored before `end` has said so.
 """

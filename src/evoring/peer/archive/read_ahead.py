@@ -1,4 +1,4 @@
-"""A read waits for the syncs before it. So a peer with a slow disk reads many batches of a transfer at once (P1, P2).
+"""A read waits for the syncs before it. So a peer with a slow disk reads many batches of a transfer at once (P1).
 
 They are still sent one at a time, when the receiver asks, so the link sets the pace. What is here is never taken as a
 sign of what the disk has: whatever is not here is read as usual.
