@@ -17,7 +17,8 @@ On seven real peers, with a sleep in each sync, the first holders were killed an
 | Syncs | Entries of those holders | Killed first | Links | Lost |
 |---|---|---|---|---|
 | 3 s, before the fix, 35 s apart | 35, each 400 KB | 1 | | 19 |
-| 4.2 s, five runs | 35, each 400 KB | 1 | | 0 |
+| 4.2 s, six runs | 35, each 400 KB | 1 | | 0 |
+| 6 s | 35, each 400 KB | 1 | | 28 |
 | 3 s | 97, each 400 KB | 1 | | 0 |
 | 3 s | 35, each 400 KB | 2 | 20 Mbit/s | 0 |
 | 4.2 s | 71, each 25 KB | 2 | 20% loss | 0 |
@@ -27,7 +28,7 @@ On seven real peers, with a sleep in each sync, the first holders were killed an
 
 ## What is left
 
-A copy still takes a read and a write, and each waits for the syncs before it, up to three in a trace. So syncs that are much slower than these cannot fit in 30 s.
+A copy still takes a read and a write, and each waits for the syncs before it, up to three in a trace. So with syncs of 6 s entries were still lost, in the one run that was made. Reading on a second connection, and syncing the witness on another thread, were not tried. `tests/known_issues/test_slow_repair.py` shows it with syncs of 12 s, as the simulated disk syncs less often.
 
 `Rescue`, and `GetRecords` for another peer's islands, still wait for a sync every few entries.
 

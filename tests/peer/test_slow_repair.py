@@ -13,8 +13,7 @@ from tests.peer.test_submits import ISLANDS, QUICK, Inheriting, poor, submit_all
 from tests.peer.watched import calm, evolving
 
 
-@pytest.mark.parametrize(("sync_s", "count", "size"), [(3, 210, 400_000), (6.5, 210, 400_000), (3, 420, 25_000)])
-def test_entries_get_a_third_copy_within_30_s_on_slow_disks(sync_s, count, size):
+def without_a_new_copy_after_30_s(sync_s, count, size):
     dying, *others = ring_order(7)[:3]
 
     async def script(stage, machines):
@@ -30,4 +29,9 @@ def test_entries_get_a_third_copy_within_30_s_on_slow_disks(sync_s, count, size)
 
     faults = SlowDisk(at_s=28, for_s=35, sync_s=sync_s, victims="everyone"), Leave(at_s=30, victims=(dying,))
     scenario = calm(7, ISLANDS, ArchiveSettings(size=5), workload=QUICK, warm_up=0, duration_s=64, faults=faults)
-    assert not follow(scenario, script, Inheriting())[1]
+    return follow(scenario, script, Inheriting())[1]
+
+
+@pytest.mark.parametrize(("sync_s", "count", "size"), [(3, 210, 400_000), (6.5, 210, 400_000), (3, 420, 25_000)])
+def test_entries_get_a_third_copy_within_30_s_on_slow_disks(sync_s, count, size):
+    assert not without_a_new_copy_after_30_s(sync_s, count, size)
