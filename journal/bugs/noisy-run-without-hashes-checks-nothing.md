@@ -15,3 +15,4 @@
 **Tried and failed.** Naming one hash to add was rejected: without the list of data files beside it, it would cover the code alone.
 
 A model that tested the fix found that `continue` refused every noisy local run of `ec17ae2`. It now records the hashes too (`test_a_noisy_run_of_the_last_release_is_continued`).
+It also found that a fork took such late hashes for those of the old results, and kept scores of data that had been corrected since. A run that an earlier release began is now scored again whatever hashes it has (`test_hashes_that_were_recorded_late_keep_no_old_score`).

@@ -10,6 +10,8 @@
 
 **Test.** `tests/ring/test_half_imported_forks.py` has both cases, with the real release.
 
+**Tried and failed.** At first a copy of another peer's islands could show an unfinished import too. A model that tested the fix found stale copies from the middle of an import, for which five machines of a whole fork were refused. Only a disk's own state can now show that.
+
 **Cost.** None.
 
 ## What is left

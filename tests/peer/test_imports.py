@@ -17,7 +17,7 @@ from evoring.peer.ports import Failed
 from evoring.peer.search.breeder import Breeder
 from evoring.peer.storage import blobs
 from evoring.proving.faults import Drain, Kill, Leave, Retire, Stop, Terminate
-from evoring.proving.history import Event
+from evoring.proving.history import Evaluation, Event
 from evoring.proving.scenario import ForkSettings
 from evoring.proving.sim.disk import Medium
 from evoring.proving.sim.evaluator import Evaluator
@@ -193,10 +193,12 @@ def test_a_blob_that_is_on_no_island_never_stands_in_for_a_member():
     follow(fork(1, 1, duration_s=5), script)
 
 
-def test_a_machine_that_has_left_and_returns_does_not_import_again():
+@pytest.mark.parametrize("away", [(), (3,)])
+def test_a_machine_that_has_left_and_returns_does_not_import_again(monkeypatch, away):
+    hide(monkeypatch, set(itertools.product(range(4), away)))
     leave = Terminate(at_s=25, for_s=25, victims=(0,), leave_within_s=14)
     scenario = fork(4, 4, leave, fitness="declared", duration_s=75)
-    run = watch(replace(scenario, search=replace(scenario.search, stop=StopRules())))
+    run = watch(replace(scenario, search=replace(scenario.search, stop=StopRules())), must_pass=not away)
     (left,), (_, back) = events(run, "left"), events(run, "joined", 0)
     assert left.time < back.time and all(each.time < left.time for each in events(run, "importing"))
-    assert events(run, "imported", 0)[-1].time > back.time
+    assert any(each.peer == 0 and each.begin > back.time for each in run.history.all(Evaluation))

@@ -1,14 +1,20 @@
 """A fork that still owes an old folder does not pass for a whole run."""
 
 import shutil
+import sqlite3
+from contextlib import closing
 
 import pytest
+from msgspec.structs import replace
 
 from evoring.fork import folders
+from evoring.host.folder import DATABASE
 from evoring.launch.folder import RingFolder
 from evoring.model.errors import InvalidInput
 from evoring.model.files import load_run
-from evoring.results.collect import NOT_IMPORTED, from_disks, from_ring
+from evoring.peer.snapshots.manifest import Head
+from evoring.peer.storage import meta
+from evoring.results.collect import NOT_IMPORTED, from_disks, from_ring, is_half_imported
 from tests.ring.harness import events, evoring, refusal, until
 from tests.ring.test_forks import write_search
 
@@ -92,3 +98,14 @@ def upgraded_after_a_drain(tmp_path, release, launch, monkeypatch):
 def test_a_whole_fork_of_the_last_release_stays_whole_though_a_peer_has_left(tmp_path, release, launch, monkeypatch):
     ring = upgraded_after_a_drain(tmp_path, release, launch, monkeypatch)
     assert NOT_IMPORTED not in from_disks(load_run(ring.run_file), ring.all_data(), 1).notes
+
+
+def test_a_stale_copy_from_the_middle_of_an_import_shows_nothing(tmp_path, release):
+    search, old, new = write_search(tmp_path / "project", 20), tmp_path / "old", tmp_path / "new"
+    evoring("run", search, "--peers", 1, "--dir", old, env=release("ec17ae2"))
+    evoring("run", search, "--from", old, "--peers", 1, "--dir", new, env=release("ec17ae2"))
+    ring = RingFolder(new)
+    with closing(sqlite3.connect(ring.data(0) / DATABASE)) as connection, connection:
+        (head,) = meta.items(connection, "head/", Head).values()
+        meta.put(connection, "head/7/1", replace(head, imports={"7": (5, b"")}))
+    assert not is_half_imported(load_run(ring.run_file), ring.all_data())

@@ -7,6 +7,7 @@ import pytest
 
 from evoring.client import Client
 from evoring.launch.folder import RingFolder
+from evoring.model.files import load_run
 from evoring.results.collect import progress_from_disks
 from tests.pitch.support import cells, text
 from tests.ring.harness import ask, contents, evoring, refusal, until, write_search
@@ -177,3 +178,12 @@ def test_a_noisy_run_of_the_last_release_is_continued(tmp_path, release):
     evoring("run", search, "--peers", 1, "--dir", ring, env=release("ec17ae2"))
     evoring("continue", "--dir", ring, "--evaluations", 60)
     assert evaluations(ring) == 60
+
+
+def test_hashes_that_were_recorded_late_keep_no_old_score(tmp_path, release):
+    search, ring = write_search(tmp_path, stop="evaluations = 14", problem="noisy = true"), tmp_path / "ring"
+    evoring("run", search, "--peers", 1, "--dir", ring, env=release("ec17ae2"))
+    edit(tmp_path / "hill.py", "class Hill", "OFFSET = 1\nclass Hill")
+    evoring("run", search, "--dir", ring)
+    evoring("fork", ring / "run.toml", "--out", new := tmp_path / "new.toml")
+    assert load_run(ring / "run.toml").reference.hashes and load_run(new).fork.rescore

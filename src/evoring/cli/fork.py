@@ -133,8 +133,10 @@ def _forked(old: Run, search: Search, peers: int | None) -> Run:
 
 
 def _is_known_to_score_alike(run: Run, old: Run) -> bool:
-    """Earlier releases recorded no hashes. `init` sees only what an evaluation reads in its first seconds, and with a
-    noisy fitness no sample can make up for that."""
+    """Earlier releases recorded no hashes, and any that were added later say nothing of the results before. `init` sees
+    only what an evaluation reads in its first seconds, and with a noisy fitness no sample can make up for that."""
+    if old.format_at_init == 1:
+        return False
     is_unseen = run.problem.noisy and max(run.reference.seconds, old.reference.seconds) >= SLOW_REFERENCE_S
     has_same_hash = bool(run.reference.all_files) and not set(run.reference.hashes).isdisjoint(old.reference.hashes)
     is_alike = has_same_hash and not is_unseen and _fitness_of(run) == _fitness_of(old)

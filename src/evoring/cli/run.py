@@ -115,7 +115,8 @@ def _record_hashes(folder: RingFolder) -> None:
     if lacks_hashes(run := folder.load_run()):
         from evoring.results.reference import with_reference
 
-        write_run(replace(run, reference=with_reference(run).reference), folder.run_file, update=True)
+        reference = replace(with_reference(run).reference, all_files=run.reference.all_files)  # a fork trusts those
+        write_run(replace(run, reference=reference), folder.run_file, update=True)
 
 
 def _plan(folder: RingFolder, run: Run, evaluators: int) -> Plan:

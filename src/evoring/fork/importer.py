@@ -185,7 +185,7 @@ class _Importer:
         try:
             async with self._reader.opened(where, part.copy_of) as old:
                 done = 0, old.digest
-                if not intake.is_open and part.folder in intake.read and (part.name, done) in intake.earlier_progress:
+                if part.folder in intake.read - intake.owed and (part.name, done) in intake.earlier_progress:
                     intake.progress[part.name] = done
                     return
                 copies = [(part.folder, owner) for owner in old.copies if part.copy_of is None]

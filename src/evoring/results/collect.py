@@ -106,15 +106,15 @@ def is_half_imported(run: Run, folders: Sequence[Path]) -> bool:
 
 
 def _imports_by_islands(databases: Sequence[Path]) -> Imports:
-    """Earlier releases kept no account of an import but each peer's own, beside its islands."""
-    parts: list[tuple[str, int]] = []
+    """Earlier releases kept no account of an import but each peer's own, beside its islands. A copy may be stale."""
+    seen, read = set[int](), set[int]()
     for database in databases:
         with suppress(*_DAMAGE), untouched(database) as connection:
-            heads = meta.items(connection, "head/", Head).values()
-            parts += [(name, left) for head in heads for name, (left, _) in head.imports.items() if name.isdigit()]
-    seen = peerset.of(int(name) for name, _ in parts)
-    read = peerset.of(int(name) for name, left in parts if not left)
-    return Imports(seen=peerset.pack(seen), read=peerset.pack(read))
+            for key, head in meta.items(connection, "head/", Head).items():
+                folders = {int(name): left for name, (left, _) in head.imports.items() if name.isdigit()}
+                read.update(folder for folder, left in folders.items() if not left)
+                seen.update(folders if int(key.split("/")[1]) == id_in(database.parent) else ())
+    return Imports(seen=peerset.pack(peerset.of(seen)), read=peerset.pack(peerset.of(read)))
 
 
 def _with_weights(
