@@ -104,3 +104,8 @@ def test_a_refused_best_does_not_pass_for_an_empty_archive():
     refused = replace(HEALTHY, best=None, obstacles=[Obstacle("unheard", "", [9], "")])
     assert "cannot be read now" in words.report(refused, [], "link")
     assert "none can be read yet" in words.report(replace(refused, obstacles=[]), [], "link")
+
+
+def test_a_best_that_is_slow_to_read_does_not_pass_for_an_empty_archive():
+    late = replace(HEALTHY, best=None, since_improvement_s=3.0, evaluations_since_improvement=12)
+    assert "was not read in time" in words.report(late, [], "link")

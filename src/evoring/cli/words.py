@@ -156,7 +156,10 @@ def _best(status: Status) -> str:
     if status.best:
         return f"{status.best.fitness:.6g}  ({status.best.id})"
     refused = status.state != "waiting" and any(each.kind in UNSURE for each in status.obstacles)
-    return "cannot be read now: see below" if refused else "none can be read yet"
+    if refused:
+        return "cannot be read now: see below"
+    has_one = status.since_improvement_s is not None
+    return "was not read in time: `evoring best` waits longer" if has_one else "none can be read yet"
 
 
 def _search(status: Status) -> str:
