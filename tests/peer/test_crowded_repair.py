@@ -1,7 +1,7 @@
 import pytest
 from msgspec.structs import replace
 
-from evoring.peer.archive.writes import Writer
+from evoring.peer.archive.writes import KeepReply, Writer
 from evoring.peer.rpc.health import Health
 from evoring.proving.faults import Drain
 from tests.peer.test_changing_rings import ring
@@ -25,7 +25,7 @@ def test_entries_that_a_fallback_took_reach_their_holders_though_every_core_is_f
                 astray.append(any(nodes[peer].archive.score(id) is None for peer in nodes[0].writer.nearest(id)))
 
     async def keep_unless_deaf(writer, request, sender):
-        return not (is_deaf[0] and writer._ctx.me == 2) and await keep(writer, request, sender)
+        return KeepReply(False) if is_deaf[0] and writer._ctx.me == 2 else await keep(writer, request, sender)
 
     astray, is_deaf, keep = [], [False], Writer._keep
     monkeypatch.setattr(Health, "is_crowded", True)

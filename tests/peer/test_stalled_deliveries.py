@@ -2,10 +2,14 @@
 
 import asyncio
 
+import pytest
+from msgspec.structs import replace
+
+from evoring import Result
 from evoring.model.search import ArchiveSettings
 from evoring.peer.archive.writes import Writer
 from evoring.peer.search import migration
-from evoring.proving.faults import Partition, Stop
+from evoring.proving.faults import Partition, SlowDisk, Stop
 from evoring.proving.history import Evaluation
 from evoring.proving.workload import Shape
 from tests.peer.test_true_reasons import SMALL, Steps
@@ -34,3 +38,29 @@ def test_a_peer_that_is_cut_off_goes_on_whatever_its_backlog(monkeypatch):
     scenario = calm(3, SMALL, ARCHIVE, workload=Shape(cost_s=0.2), faults=(cut,), warm_up=1, duration_s=20)
     run = watch(scenario, problem=Steps(1), must_pass=False)
     assert sum(each.peer == 0 and 15 < each.end < 20 for each in run.history.all(Evaluation)) > 20
+
+
+def test_a_smaller_side_goes_on_though_one_of_its_disks_is_too_slow_to_take_copies(monkeypatch):
+    monkeypatch.setattr(migration, "LEAST_BACKLOG", 10)
+    faults = Partition(at_s=0, for_s=30, victims=(0, 1, 2)), SlowDisk(at_s=0, for_s=30, sync_s=8, victims=(2,))
+    scenario = calm(7, SMALL, ARCHIVE, workload=Shape(cost_s=0.2), faults=faults, warm_up=1, duration_s=30)
+    run = watch(replace(scenario, settle_s=1), problem=Steps(1), must_pass=False)
+    for peer in (0, 1):
+        assert sum(each.peer == peer and 20 < each.end < 30 for each in run.history.all(Evaluation)) > 20
+
+
+class Heavy(Steps):
+    def __init__(self, weights_bytes):
+        super().__init__(1)
+        self.weights_bytes = weights_bytes
+
+    def evaluate(self, structure, parents):
+        return Result(structure[0], weights=bytes(self.weights_bytes))
+
+
+@pytest.mark.parametrize(("weights_bytes", "cost_s"), [(50_000, 0.1), (100, 0.02)])
+def test_a_ring_of_three_with_one_slow_disk_finishes_within_30_seconds_of_a_stop(weights_bytes, cost_s):
+    faults = SlowDisk(at_s=0, for_s=90, sync_s=1, victims=(2,)), Stop(at_s=25)
+    scenario = calm(3, SMALL, ARCHIVE, workload=Shape(cost_s=cost_s), faults=faults, warm_up=1, duration_s=90)
+    run = watch(scenario, problem=Heavy(weights_bytes), must_pass=False)
+    assert events(run, "finished")[0].time - events(run, "stopping")[0].time < 30

@@ -25,7 +25,7 @@ from evoring.peer.quorum.register import Register
 from evoring.peer.quorum.run_state import Best, RunState
 from evoring.peer.rpc.calls import Message, Request, transfer_timeout_s
 from evoring.peer.storage.archive import Retention
-from evoring.peer.waiting import first_successes, within
+from evoring.peer.waiting import first_successes, now, within
 
 SPARE_HOLDERS = 12
 HEDGE_S = 0.5
@@ -34,7 +34,12 @@ HEDGE_BYTES_PER_S = 5e6
 PROMOTE_S = 3.0
 
 
-class Keep(Request[bool], frozen=True):
+class KeepReply(Message, frozen=True):
+    is_kept: bool
+    disk_s: float = 0.0  # how long it waited for the disk, beyond the commit delay
+
+
+class Keep(Request[KeepReply], frozen=True):
     traffic = "archive"
     record: Record
     retention: Retention
@@ -44,6 +49,7 @@ class Keep(Request[bool], frozen=True):
 class Kept(Message, frozen=True):
     holders: list[int]
     is_short: bool = False  # of copies, since every other member has refused it
+    disk_s: float = 0.0  # the longest of the holders'
 
 
 class Coordinate(Request[Kept], frozen=True):
@@ -127,42 +133,44 @@ class Writer:
         record = request.record
         keep = Keep(record, Retention.PINNED if request.submitted else Retention.LEADER, request.commit_delay_s)
 
-        answers: dict[int, bool | None] = {}
+        answers: dict[int, KeepReply | None] = {}
 
         async def keep_on(peer: int) -> int | None:
             call = self._ctx.rpc.call(peer, keep, timeout_s := self._timeout_s(record))
             # A call to itself has no limit, and this peer's disk may have stalled.
             answers[peer] = await (within(timeout_s, asyncio.shield(call)) if peer == self._ctx.me else call)
-            return peer if answers[peer] else None
+            return peer if (answer := answers[peer]) and answer.is_kept else None
 
         copies = self._register.copies
         nearest = list(self.nearest(record.id, SPARE_HOLDERS))
         attempts = (self._ctx.spawn(keep_on(peer)) for peer in nearest)
         holders = await first_successes(attempts, copies, _hedge_s(request), self._slack_s)
+        disk_s = max((answer.disk_s for peer in holders if (answer := answers[peer])), default=0.0)
         if len(holders) < copies:
             have_all_answered = all(answers.get(peer) is not None for peer in self._ctx.config.staying)
-            return Kept(sorted(holders), is_short=True) if have_all_answered else Kept([])
+            return Kept(sorted(holders), is_short=True, disk_s=disk_s) if have_all_answered else Kept([])
         self.offer(record)
         if stand_ins := list(itertools.islice(self._ctx.members.stand_ins(nearest[:copies], holders), FALLBACKS)):
             elsewhere = first_successes((self._ctx.spawn(keep_on(peer)) for peer in stand_ins), 1, _hedge_s(request))
             holders += await within(2 * _hedge_s(request) + self._slack_s(), elsewhere) or ()
         if request.submitted:
             await self.raise_retention([record.id], holders, Retention.ARCHIVED, HEDGE_S)
-        return Kept(sorted(holders))
+        return Kept(sorted(holders), disk_s=disk_s)
 
-    async def _keep(self, request: Keep, sender: int) -> bool:
-        record = request.record
+    async def _keep(self, request: Keep, sender: int) -> KeepReply:
+        record, due = request.record, now() + request.commit_delay_s
         is_new = self._archive.score(record.id) is None
         if not self._ctx.members.stays(self._ctx.me):
-            return False
+            return KeepReply(False)
         if not await self._archive.put([record], {record.id: request.retention}, request.commit_delay_s):
-            return False
+            return KeepReply(False)
         if is_new and self._register.finished and self._index.get(record.id) is None:
             self._ctx.log("late_result", id=record.id.hex())
         if is_new and self._ctx.members.owner_of(record.id) == self._ctx.me:
             for listener in self.listeners:
                 listener(record)
-        return self._ctx.members.stays(self._ctx.me)  # a hand-over does not wait for a write that hangs
+        stays = self._ctx.members.stays(self._ctx.me)  # a hand-over does not wait for a write that hangs
+        return KeepReply(stays, max(0.0, now() - due))
 
     def _timeout_s(self, record: Record) -> float:
         return transfer_timeout_s(len(record.body)) + self._ctx.store.patience_s

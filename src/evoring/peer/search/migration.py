@@ -5,7 +5,7 @@ its open island. That reaches one peer in hundreds, so each also asks random pee
 A peer of a sheltered group does neither: it draws from the open islands of its group.
 
 The finish waits for the outbox, so a peer that finds leaders faster than it delivers them slows down (P5). So does
-one whose deliveries stall, unless it is cut off (P7) or too few disks work.
+one whose deliveries stall, unless too few disks work. A side without a majority never does (P7).
 """
 
 import asyncio
@@ -81,7 +81,9 @@ class Migration:
 
     @property
     def is_behind(self) -> bool:
-        return len(self._unsent) > self._backlog and (self._lately_delivered() > 0 or self._has_holders())
+        if len(self._unsent) <= self._backlog or self._ctx.members.margin < 0:
+            return False
+        return self._lately_delivered() > 0 or self._has_holders()
 
     def send_with_receipt(self, record: Record) -> asyncio.Future[list[int]]:
         """Archive it whatever its rank. Ends, with the holders, when it is acknowledged."""
@@ -153,8 +155,9 @@ class Migration:
         kept = await self._writer.write(record, submitted, others_wait=is_late or len(outbox) > MOST_ENTRIES)
         if kept is None or (submitted and kept.is_short):
             await asyncio.sleep(RETRY_S)
-        # Slow disks must not pass for a full link. This peer's own stands for the holders'.
-        self._window.leave(id, now() - began - 2 * self._ctx.store.write_s)
+        # Slow disks must not pass for a full link. This peer's own stands for those that did not answer.
+        disk_s = kept.disk_s if kept else 0.0
+        self._window.leave(id, now() - began - max(2 * self._ctx.store.write_s, disk_s), disk_s)
         outbox.posted.set()
         if kept is None:
             return

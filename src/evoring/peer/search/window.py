@@ -3,11 +3,16 @@
 An entry that is slow to be acknowledged goes to ever more fallback replicas. If the cause is a full link, that makes it
 fuller, until nothing is acknowledged in time any more. So the window grows while entries are quick, and halves when one
 is not.
+
+Entries that wait for a slow sync load no link, and share that sync. So more small ones may be on their way then.
 """
 
 FIRST_BYTES = 200_000
 LEAST_BYTES = 50_000
 MOST_ENTRIES = 32
+USUAL_DISK_S = 0.5
+MOST_WIDENING = 4
+WIDENED_BYTES = 2_000_000
 QUICK_S = 1.5
 QUICK_BYTES_PER_S = 5e6
 
@@ -15,21 +20,27 @@ QUICK_BYTES_PER_S = 5e6
 class Window:
     def __init__(self) -> None:
         self._limit_bytes: float = FIRST_BYTES
+        self._limit_entries: float = MOST_ENTRIES
         self._sizes: dict[bytes, int] = {}  # by id
 
     def __contains__(self, id: bytes) -> bool:
         return id in self._sizes
 
     def has_room(self, size_bytes: int) -> bool:
-        fits = len(self._sizes) < MOST_ENTRIES and sum(self._sizes.values()) + size_bytes <= self._limit_bytes
+        fits = len(self._sizes) < self._limit_entries and sum(self._sizes.values()) + size_bytes <= self._limit_bytes
         return fits or not self._sizes
 
     def enter(self, id: bytes, size_bytes: int) -> None:
         self._sizes[id] = size_bytes
 
-    def leave(self, id: bytes, took_s: float) -> None:
+    def leave(self, id: bytes, took_s: float, disk_s: float) -> None:
+        """`took_s` leaves out the wait for the holders' disks, which is `disk_s`."""
         size_bytes = self._sizes.pop(id)
         if took_s < QUICK_S + size_bytes / QUICK_BYTES_PER_S:
-            self._limit_bytes = max(self._limit_bytes, min(self._limit_bytes + size_bytes, MOST_ENTRIES * size_bytes))
+            widened = MOST_ENTRIES * min(disk_s / USUAL_DISK_S, MOST_WIDENING)
+            self._limit_entries = max(MOST_ENTRIES, min(widened, WIDENED_BYTES / max(size_bytes, 1)))
+            most_bytes = self._limit_entries * size_bytes
+            self._limit_bytes = max(self._limit_bytes, min(self._limit_bytes + size_bytes, most_bytes))
         else:
+            self._limit_entries = MOST_ENTRIES
             self._limit_bytes = max(self._limit_bytes / 2, LEAST_BYTES)
