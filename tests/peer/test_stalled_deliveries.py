@@ -58,9 +58,17 @@ class Heavy(Steps):
         return Result(structure[0], weights=bytes(self.weights_bytes))
 
 
+def finish_with_one_slow_disk_s(sync_s, weights_bytes=50_000, cost_s=0.1):
+    faults = SlowDisk(at_s=0, for_s=120, sync_s=sync_s, victims=(2,)), Stop(at_s=25)
+    scenario = calm(3, SMALL, ARCHIVE, workload=Shape(cost_s=cost_s), faults=faults, warm_up=1, duration_s=120)
+    run = watch(scenario, problem=Heavy(weights_bytes), must_pass=False)
+    return events(run, "finished")[0].time - events(run, "stopping")[0].time
+
+
 @pytest.mark.parametrize(("weights_bytes", "cost_s"), [(50_000, 0.1), (100, 0.02)])
 def test_a_ring_of_three_with_one_slow_disk_finishes_within_30_seconds_of_a_stop(weights_bytes, cost_s):
-    faults = SlowDisk(at_s=0, for_s=90, sync_s=1, victims=(2,)), Stop(at_s=25)
-    scenario = calm(3, SMALL, ARCHIVE, workload=Shape(cost_s=cost_s), faults=faults, warm_up=1, duration_s=90)
-    run = watch(scenario, problem=Heavy(weights_bytes), must_pass=False)
-    assert events(run, "finished")[0].time - events(run, "stopping")[0].time < 30
+    assert finish_with_one_slow_disk_s(1, weights_bytes, cost_s) < 30
+
+
+def test_writes_do_not_keep_timing_out_on_a_holder_whose_disk_is_slower_than_the_writers():
+    assert finish_with_one_slow_disk_s(3) < 75

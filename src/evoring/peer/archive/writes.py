@@ -25,6 +25,7 @@ from evoring.peer.quorum.register import Register
 from evoring.peer.quorum.run_state import Best, RunState
 from evoring.peer.rpc.calls import Message, Request, transfer_timeout_s
 from evoring.peer.storage.archive import Retention
+from evoring.peer.storage.store import LONGEST_PATIENCE_S
 from evoring.peer.waiting import first_successes, now, within
 
 SPARE_HOLDERS = 12
@@ -76,6 +77,7 @@ class Writer:
         self._archive = archive
         self._index = index
         self._register = register
+        self._patience_s = 0.0  # for holders whose disks are slower than this peer's
         ctx.rpc.serve(Keep, self._keep)
         ctx.rpc.serve(Coordinate, self._coordinate)
         ctx.rpc.serve(Promote, lambda request, _: archive.promote(request.ids, request.retention))
@@ -100,6 +102,7 @@ class Writer:
         coordinators = [self._ctx.me] if owner in (self._ctx.me, *self._ctx.members.suspects) else [owner, self._ctx.me]
         attempts = (self._ctx.spawn(through(peer)) for peer in coordinators)
         for kept in await first_successes(attempts, 1, 1.5 * _hedge_s(request), lambda: 1.5 * self._slack_s()):
+            self._note_disks(kept.disk_s)
             self.offer(record)
             return kept
         return None
@@ -146,6 +149,7 @@ class Writer:
         attempts = (self._ctx.spawn(keep_on(peer)) for peer in nearest)
         holders = await first_successes(attempts, copies, _hedge_s(request), self._slack_s)
         disk_s = max((answer.disk_s for peer in holders if (answer := answers[peer])), default=0.0)
+        self._note_disks(disk_s)
         if len(holders) < copies:
             have_all_answered = all(answers.get(peer) is not None for peer in self._ctx.config.staying)
             return Kept(sorted(holders), is_short=True, disk_s=disk_s) if have_all_answered else Kept([])
@@ -172,8 +176,12 @@ class Writer:
         stays = self._ctx.members.stays(self._ctx.me)  # a hand-over does not wait for a write that hangs
         return KeepReply(stays, max(0.0, now() - due))
 
+    def _note_disks(self, disk_s: float) -> None:
+        if disk_s:  # a write that failed tells nothing
+            self._patience_s = min(max(2 * disk_s, 0.9 * self._patience_s), LONGEST_PATIENCE_S)
+
     def _timeout_s(self, record: Record) -> float:
-        return transfer_timeout_s(len(record.body)) + self._ctx.store.patience_s
+        return transfer_timeout_s(len(record.body)) + max(self._ctx.store.patience_s, self._patience_s)
 
     def _slack_s(self) -> float:
         """A hedge makes a spare copy, which a peer that is only as slow as all the others does not call for."""
