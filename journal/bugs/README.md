@@ -330,6 +330,9 @@ One file for each bug, worst kind first. [An earlier list](../bugs.md) has those
 - [A submit waited for ever on a connection that a firewall forgot](submit-waits-for-ever-on-a-dropped-connection.md)
 - [Other submits' reservations gave a final 507](submits-that-fail-make-a-good-one-get-507.md)
 - [A launcher's own copies counted as lost disks](takeover-of-most-folders-stops-reads-and-the-finish.md)
+- [One slow disk idled the other peers of a smaller side](one-slow-disk-idles-a-smaller-side.md)
+- [One slow disk in a ring of three held up the finish for minutes](one-slow-disk-of-three-holds-up-the-finish.md)
+- [On slow disks `status` read as if there were no best](status-calls-a-slow-best-missing.md)
 - [A peer that could not send over TCP trapped the token](token-trapped-at-one-peer.md)
 - [Readers of `top` swamped one peer](top-readers-swamp-one-peer.md)
 - [Two threads that imported at once crashed a starting peer](two-threads-that-import-crash-a-starting-peer.md)

@@ -35,7 +35,7 @@ It is now also at most 5 MB. In the simulated test the finish then takes 21 s; w
 
 **Cause.** A peer that had delivered nothing for 5 s did not slow down, since it might be cut off (P7). The backlog that it then built shrank only by one for every two delivered.
 
-**Fix.** It slows down unless it sees too few peers with working disks for an entry's copies. That alone left the simulated finish at 33 s, since the 1,000 results that were always allowed take that long at 32 a second. 500 are now allowed.
+**Fix.** It slows down unless it sees too few peers with working disks for an entry's copies, or [no majority](one-slow-disk-idles-a-smaller-side.md). That alone left the simulated finish at 33 s, since the 1,000 results that were always allowed take that long at 32 a second. 500 are now allowed.
 
 **Test.** `tests/peer/test_stalled_deliveries.py`. The real run has not been repeated.
 
@@ -44,4 +44,4 @@ It is now also at most 5 MB. In the simulated test the finish then takes 21 s; w
 ## What is left
 
 A peer that is cut off must go on evaluating (P7), and may drop no result that could rank (P8). One whose holders' disks fail goes on too. Such a backlog is bounded only by `archive.size`, and the finish waits until it is delivered:
-44 s in the simulator, after a cut of 45 s and with syncs of 3 s. `tests/known_issues/test_backlog.py` shows it.
+43 s in the simulator, after a cut of 45 s and with syncs of 3 s. `tests/known_issues/test_backlog.py` shows it.
