@@ -54,6 +54,7 @@ All but the [open seeds](#open-seeds) are traced and mended. Each passes on its 
 | `fcc94b0` | 0 of 303 | 1 of 370 |
 | `0ade37d` | 0 of 918 | 1 of 1,335 |
 | `fe6ec43` | 0 of 475 | 2 of 718 |
+| `7334a86` | 1 of 8,178 | 18 of 11,698 |
 
 | Seeds | Cause |
 |---|---|
@@ -66,16 +67,19 @@ All but the [open seeds](#open-seeds) are traced and mended. Each passes on its 
 | 102000334, 104000460 | The checker did not [count retired voters among the lost disks](bugs/best-falls-without-recover-when-a-lost-disk-is-retired.md) |
 | 105000558, 109000110 | The checker wanted a member retired whose id `recover` had given to another machine |
 | 94000014, from a small run on `c7c440a` | Most founders lost power before they heard of the start. The ring rightly waited for `recover`, and the checker took their disks for intact |
+| 131003910 | [A grant whose answer was lost made a structure count as done](bugs/unheard-grant-makes-a-structure-count-as-done.md) |
+| 131010426 | [A damaged column type made a peer's copies unreadable](bugs/damaged-column-type-goes-unnoticed.md) |
+| 111001159, 113000150, and 11 on `7334a86` | [The checker or the audit was wrong](bugs/false-alarms-after-lost-disks.md) |
 | The other 11 | [The checker or the simulator was wrong](bugs/false-alarms-of-the-simulator.md) |
 
 ## Open seeds
 
-Both need `--elastic`, and fail on `fe6ec43`. Only their timelines were read.
+Both fail on `7334a86`. No fix was tried.
 
 | Seed | What |
 |---|---|
-| 111001159 | The audit finds entries on two disks. Two processes run at one place, as members 0 and 5, and the audit may read only one of their disks |
-| 113000150 | After every disk was gone and a newcomer stood in, a full list of 20 new results is called exact. The guarantee allows that. The checker probably still counts on a hand-over from before the loss |
+| 131009879, with `--elastic` | Two retired peers stay members of a finished ring for 55 s. The token's holder removes them only when no change has been tried for 2 s, and operators kept repeating a `continue` that was refused. They were removed 3 s after that ended |
+| 130001357 | 31 of 35 peers share a machine, so a peer on another holds 8 segments, the most that is allowed. Those had 120 entries, and the checker allows 118. Why the segments were so uneven, from 1 to 25 entries, is not traced |
 
 ## A fixed roster
 

@@ -92,6 +92,7 @@ One file for each bug, worst kind first. [An earlier list](../bugs.md) has those
 - [With 2 copies, some segments were on one machine although it had only four fifths of the peers](two-copies-on-one-machine.md)
 - [A peer with many evaluators lost finished work on an intact disk](wide-peers-lose-finished-work.md)
 - [A wiped peer behind a poor link said `lost`, with all its holders up](wiped-peer-on-a-poor-link-says-lost.md)
+- [A damaged column type made a peer's copies unreadable](damaged-column-type-goes-unnoticed.md)
 
 ## Wrong answers
 
@@ -244,6 +245,7 @@ One file for each bug, worst kind first. [An earlier list](../bugs.md) has those
 - [Machines with another fitness function confirmed each other](wrong-fitness-wave-verifies-itself.md)
 - [0 and -1 for no data were read as values](zero-for-no-data-is-a-value.md)
 - [The upgrade misjudged whether a fork's import had ended](upgrade-misjudges-a-forks-import.md)
+- [A grant whose answer was lost made a structure count as done](unheard-grant-makes-a-structure-count-as-done.md)
 
 ## Hangs, crashes and needless refusals
 
@@ -361,6 +363,7 @@ One file for each bug, worst kind first. [An earlier list](../bugs.md) has those
 ## Tests
 
 - [The checker took hours to judge a large ring that had shrunk](checker-takes-hours-on-a-large-ring.md)
+- [Thirteen simulated scenarios failed through faults of the checker and the audit](false-alarms-after-lost-disks.md)
 - [Eleven simulated scenarios failed through faults of the checker and the simulated operator](false-alarms-of-the-simulator.md)
 - [The checker demanded a result whose function had not yet returned](kill-finds-a-result-between-its-log-line-and-the-spool.md)
 - [The checker raised a false alarm when a kill took a decision from a peer's log](kill-takes-a-decision-from-the-drills-log.md)

@@ -18,9 +18,9 @@ def test_a_ring_whose_start_fills_its_one_core_has_exact_ranks_after_10_seconds(
     demand(run.passed, run.failure)
 
 
-@known("not traced; probably the checker's error", strict=False)
-@pytest.mark.parametrize("seed", [111001159, 113000150])
-def test_an_elastic_scenario_passes(seed):
-    run = simulate(generate_elastic(seed))
+@known("refused changes put off a removal; one of the few peers on other machines holds too much", strict=False)
+@pytest.mark.parametrize(("make", "seed"), [(generate_elastic, 131009879), (generate, 130001357)])
+def test_a_random_scenario_passes(make, seed):
+    run = simulate(make(seed))
     assert not run.errors, run.errors[0]
     demand(run.passed, run.failure)

@@ -9,7 +9,7 @@ from evoring.model.errors import Conflict, EvoringError, Unsure
 from evoring.peer.quorum import stored
 from evoring.peer.storage import meta
 from evoring.proving.faults import BadNetwork, Kill, Partition
-from evoring.proving.history import Call
+from evoring.proving.history import Call, call
 from tests.peer.watched import calm, events, watch
 
 
@@ -24,10 +24,14 @@ def play(scenario, script, must_pass=True):
 
     def look(stage, machines):
         async def ask(peer, operation, *arguments):
+            begin = stage.now()
             try:
-                return await machines[peer].request(operation, arguments)
+                answer = await machines[peer].request(operation, arguments)
             except EvoringError as refusal:
-                return refusal
+                answer = refusal
+            if (operation, arguments) == ("recover", (True,)):  # the checker allows what follows only if it sees this
+                stage.history.add(call(begin, stage.now(), peer, operation, "True", answer))
+            return answer
 
         if not tasks:
             tasks.append(stage.loop.create_task(script(ask, machines)))

@@ -66,18 +66,23 @@ class Claimant:
             more = ANSWERS_PER_TIMEOUT if is_late else ANSWERS_PER_REFUSAL
             self._answers_due = min(self._answers_due + more, ANSWERS_PER_LOSS)
         if verdict is None or verdict == Verdict.ASK_ANOTHER:
-            self._ctx.spawn(self._insist(claim, owner if is_late else None))
+            self._ctx.spawn(self._insist(claim, owner if is_late else None, {owner} if verdict is None else set()))
         else:
             self._on_verdict(claim.id, verdict)
 
-    async def _insist(self, claim: Claim, silent: int | None) -> None:
+    async def _insist(self, claim: Claim, silent: int | None, unheard: set[int]) -> None:
+        """An unheard peer may have granted it, and would take a dropped child for done. So it gives way to no grant."""
         began = now()
         while True:
             for peer in replicas(self._ctx, self._ctx.members.position_of(claim.id)):
                 verdict = await self._ctx.rpc.call(peer, claim, CLAIM_S)
                 if verdict is not None and peer == silent:
                     self._answers_due = ANSWERS_PER_LOSS
-                if verdict is not None and verdict != Verdict.ASK_ANOTHER:
+                if verdict is None:
+                    unheard.add(peer)
+                elif verdict == Verdict.IN_PROGRESS and unheard - {peer}:
+                    return self._on_verdict(claim.id, Verdict.GRANTED)
+                elif verdict != Verdict.ASK_ANOTHER:
                     return self._on_verdict(claim.id, verdict)
             if now() - began > (2 * CLAIM_S if self._is_idle() else CLAIM_WAIT_S):
                 return self._on_verdict(claim.id, Verdict.GRANTED)

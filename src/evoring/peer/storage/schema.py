@@ -35,9 +35,12 @@ def version_of(connection: sqlite3.Connection) -> int:
 
 def verify(connection: sqlite3.Connection) -> bool:
     """Finds damage to SQLite's own structure, which can hide a row from one query and show it to another."""
-    for table, columns in _TABLES.items():  # a damaged name passes SQLite's check, and fails only a later read
-        names = (column.split()[0] for column in columns.partition(", UNIQUE")[0].split(","))
-        connection.execute(f"SELECT {', '.join(names)} FROM {table} LIMIT 0")
+    for table, columns in _TABLES.items():  # SQLite's check passes a column whose name or type is damaged
+        types = dict(column.split()[:2] for column in columns.partition(", UNIQUE")[0].split(","))
+        connection.execute(f"SELECT {', '.join(types)} FROM {table} LIMIT 0")
+        for _, name, found, *_ in connection.execute(f"PRAGMA main.table_info({table})").fetchall():
+            if found != types.get(name, found):
+                raise sqlite3.DatabaseError(f"the type of {table}.{name} is damaged")
     (verdict,) = connection.execute("PRAGMA integrity_check(1)").fetchone()
     if verdict != "ok":
         raise sqlite3.DatabaseError(verdict)

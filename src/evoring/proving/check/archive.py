@@ -10,6 +10,7 @@ from collections.abc import Iterator
 from itertools import islice, takewhile, tee
 from typing import NamedTuple
 
+from evoring.proving.check.conditions import CANNOT_SAVE
 from evoring.proving.check.facts import SETTLE_S, Facts
 from evoring.proving.check.lineage import are_apart
 from evoring.proving.check.machines import Process
@@ -137,7 +138,8 @@ def _unexcused(
         return Breach(end, (asked, first.peer), message)
     for copy in sure_copies(facts, owed, begin):
         if (left := handed_over(facts, copy, end)) is not None:
-            if is_whole and not may_have_lost_all_copies(facts, end, since=leaving_since(facts, left)):
+            may_be_gone = may_have_lost_all_copies(facts, end, since=leaving_since(facts, left))
+            if is_whole and not may_be_gone and not _has_lost_its_heirs(facts, left, end):
                 message = f"{first.id} was on peer {copy.peer}, which left the ring at {facts.when(left.first('left'))}"
                 return Breach(end, (asked, copy.peer), f"{message}; peer {asked} {what}")
             continue
@@ -160,6 +162,15 @@ def handed_over(facts: Facts, copy: Copy, until: float) -> Process | None:
     """The process that left the ring while it had the copy, and so had others confirm theirs."""
     left = (each for each in facts.machines.of_peer[copy.peer] if copy.last < each.first("left") <= until)
     return next((each for each in left if facts.machines.disk_keeps(*copy, each.first("left"))), None)
+
+
+def _has_lost_its_heirs(facts: Facts, leaver: Process, until: float) -> bool:
+    """One with notice goes though the disks of some that stay are full, and warns of it. The others' were then lost."""
+    since, left = leaving_since(facts, leaver), leaver.first("left")
+    staying = facts.places(facts.epochs.at(left).staying, left)
+    kept = set(staying).difference(facts.disks_lost(since, until))
+    were_full = all(facts.conditions.suffers(peer, since + WINDOW_S, left, *CANNOT_SAVE) for peer in kept)
+    return "few_copies" in leaver.events and len(kept) < len(staying) and were_full
 
 
 def leaving_since(facts: Facts, process: Process) -> float:

@@ -321,7 +321,11 @@ class _Truth:
             return False
         givers = filter(None, (handed_over(facts, copy, begin) for copy in sure_copies(facts, copied, call.begin)))
         sinces = ((leaving_since(facts, each), facts.copies_due(each.first("left"))) for each in givers)
-        return any(len(facts.disks_lost(since, end)) < min(kept, facts.copies_due(end)) for since, kept in sinces)
+        return any(
+            len(facts.disks_lost(since, end)) < min(kept, facts.copies_due(end))
+            and not may_have_lost_all_copies(facts, end, since)  # the ring may have kept fewer in between
+            for since, kept in sinces
+        )
 
     def _is_any_in_reach(self, peers: Iterable[int], call: Call, begin: float, end: float) -> bool:
         up = (peer for peer in peers if self._facts.serving(peer, begin, end))

@@ -13,7 +13,7 @@ from evoring.proving.check.lineage import ancestors, is_forced, unexcused_breaks
 from evoring.proving.check.machines import Process
 from evoring.proving.check.quorum import can_read, first_loss, may_have_lost_all_copies
 from evoring.proving.check.verdict import Breach, Verdict, verdict
-from evoring.proving.history import Notice
+from evoring.proving.history import OK, Notice
 
 FEWEST_MEMBERS = 3
 
@@ -46,9 +46,7 @@ def _decided_by_few(facts: Facts, epoch: Epoch) -> Iterator[Breach]:
     is_start = config.is_started and not facts.epochs.before(config).is_started
     if is_start and not any(call.begin <= time + facts.skew_s for call in facts.calls("start")):
         yield facts.breach(time, decider, "started the run though nobody had asked for that")
-    is_asked = any(call.argument == "True" and call.begin <= time + facts.skew_s for call in facts.calls("recover"))
-    is_asked = is_asked or any(each.peer == decider for each in facts.events("recovered"))  # by an unrecorded client
-    if config.skips != facts.epochs.before(config).skips and not is_asked:
+    if config.skips != facts.epochs.before(config).skips and not _is_recovering(facts, time):
         yield facts.breach(time, decider, f"skipped to epoch {config.epoch} though nobody had asked for a `recover`")
     if config.epoch == 1 or is_forced(facts, epoch):
         return
@@ -56,6 +54,12 @@ def _decided_by_few(facts: Facts, epoch: Epoch) -> Iterator[Breach]:
     if not facts.is_majority(heard, time, [voters]):
         message = f"decided epoch {config.epoch} with only peers {heard} in reach; the voters were {list(voters)}"
         yield facts.breach(time, decider, message)
+
+
+def _is_recovering(facts: Facts, time: float) -> bool:
+    """A `recover` that was cut short may be completed at any later time."""
+    asked = (call for call in facts.calls("recover") if call.argument == "True" and call.begin <= time + facts.skew_s)
+    return any(call.status != OK or time <= call.end + facts.skew_s for call in asked)
 
 
 def _given_up_by_few(facts: Facts) -> Iterator[Breach]:
@@ -184,7 +188,7 @@ def _lost_by_leaving(facts: Facts, audit: float) -> Iterator[Breach]:
     if facts.finished_at < audit:
         staying = (facts.serving(peer, audit, audit) for peer in range(facts.peers))
         counted = [*leavers, *filter(None, staying)]
-        made = sum(facts.kept[life] for process in counted for life in facts.machines.lives_of(process))
+        made = sum(map(facts.kept.__getitem__, {life for each in counted for life in facts.machines.lives_of(each)}))
         made -= sum(_abandoned(facts, process) for process in leavers)
         for call in [call for call in facts.answered("status") if call.begin >= audit and call.evaluations < made][:1]:
             yield facts.breach(call.end, call.peer, f"counts {call.evaluations} evaluations; at least {made} were kept")

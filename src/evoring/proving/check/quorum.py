@@ -164,15 +164,14 @@ def awaits_an_operator(facts: Facts, time: float) -> bool:
     founded = min((each.time for each in facts.epochs.decided.values()), default=inf)
     shown = ("empty", "damaged", *["old"] * facts.setup.restores_show)
 
-    def missed_the_start(life: Process) -> bool:
-        """A founder that crashed before it had heard so has an empty disk."""
-        is_founder = life.first("applying") < founded < life.end
-        return is_founder and "boot" not in life.events
+    def missed_the_start(before: Process, life: Process) -> bool:
+        """A founder has an empty disk if it crashed, or its backup was made, before it had heard of the start."""
+        if life.launch.disk == "old" and (life.launch.copied_at or -inf) < founded < life.begin:
+            return True
+        return before.first("applying") < founded < life.begin and "boot" not in before.events
 
     def is_lost_then(lives: list[Process]) -> bool:
-        blank = (
-            each.begin for before, each in pairwise(lives) if each.launch.disk in shown or missed_the_start(before)
-        )
+        blank = (new.begin for old, new in pairwise(lives) if new.launch.disk in shown or missed_the_start(old, new))
         lost = max((begin for begin in blank if begin <= time), default=-inf)
         return since < lost and all(each.first("sure") > time for each in lives if each.begin >= lost)
 

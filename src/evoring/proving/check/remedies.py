@@ -10,7 +10,7 @@ from evoring.proving.check.lineage import ancestors, broken_from
 from evoring.proving.check.progress import failed_processes, service
 from evoring.proving.check.quorum import can_vote, is_sure
 from evoring.proving.check.verdict import Breach, Verdict, verdict
-from evoring.proving.history import Mark
+from evoring.proving.history import Call, Mark
 
 
 def check_remedies(facts: Facts) -> Verdict:
@@ -57,12 +57,22 @@ def _needless_recoveries(facts: Facts) -> Iterator[Breach]:
         for peer, id in places.items():
             process = facts.serving(peer, call.begin - SETTLE_S, call.begin)
             is_up = process and process.id == id and process.begin < since and call.end < process.end
+            if process in facts.stand_ins and _can_ask_no_member(facts, call, since):
+                continue  # an earlier `recover` gave it that id, at an address that nobody can have told this peer
             if is_up and facts.conditions.clear(call.peer, peer, since, call.end):
                 yield facts.breach(call.end, call.peer, f"gave up {id} in a `recover`, who was up and in reach")
         everyone = [facts.epochs.at(call.begin).everyone]
         is_working = is_sure(facts, since, near) and facts.is_majority(near, call.begin, everyone)
         if is_working and facts.is_steady(since, call.begin) and call.begin <= broken_from(facts):
             yield facts.breach(call.end, call.peer, f"gave up {list(call.down)} in a `recover`, though the ring worked")
+
+
+def _can_ask_no_member(facts: Facts, call: Call, since: float) -> bool:
+    """It had not been let in, and none of its join addresses had."""
+    asked = facts.machines.running(call.peer, call.begin, call.end)
+    if asked is None or asked.first("boot") < since or not asked.launch.join:
+        return False
+    return not any(facts.serving(peer, since, call.end) for peer in asked.launch.join)
 
 
 def _false_alarms(facts: Facts) -> Iterator[Breach]:

@@ -73,6 +73,11 @@ class Machine:
             self._spawn(twin, "empty", None)
             twin.loop.pauses = 0  # it runs elsewhere, and may start because the first is frozen
 
+    def disks(self) -> list[Medium]:
+        """A twin's counts if it is another member, as it can be if both began on empty disks."""
+        ids = [each.peer.node.ctx.me if each.peer and each.peer.node.serving else None for each in self.processes]
+        return [self.medium, self.processes[1].medium] if len(set(ids) - {None}) > 1 else [self.medium]
+
     def _spawn(self, process: Process, disk: history.DiskState, copied_at: float | None) -> None:
         process.loop.pauses = self.pauses
         self.processes.append(process)

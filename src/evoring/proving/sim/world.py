@@ -203,7 +203,8 @@ class _World:
         # The checker can tell only the workload's weights.
         await self._clients.audit_archive(live, AUDIT_WEIGHTS if stage.problem is None else 0)
         for peer in live:
-            stage.history.add(read_holdings(self._machines[peer].medium.connection, stage.now(), peer))
+            for medium in self._machines[peer].disks():
+                stage.history.add(read_holdings(medium.connection, stage.now(), peer))
 
     async def _await_late_results(self) -> None:
         """A peer that had not heard of the finish may have begun an evaluation, whose result would change the audit."""

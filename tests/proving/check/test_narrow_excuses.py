@@ -1,0 +1,87 @@
+"""False alarms of random scenarios, each beside the nearest case that is still a breach."""
+
+import pytest
+from msgspec.structs import replace
+
+from evoring.peer.membership.config import Leaving
+from evoring.proving import history as h
+from evoring.proving.check.facts import Facts
+from evoring.proving.check.quorum import awaits_an_operator
+from tests.proving.check.story import Story, key
+from tests.proving.check.test_excuses import decide
+
+
+def leave(story, time, *peers):
+    members = [replace(m, leaving=Leaving.DRAINED) if m.id in peers else m for m in story.config.members]
+    leaving = decide(story, time - 2, story.config.with_members(members).succeeding(story.config), *range(story.peers))
+    decide(story, time - 1, leaving.without(set(peers)).succeeding(leaving), *range(story.peers))
+    for peer in peers:
+        story.event(time, peer, "left")
+        story.kill(time + 0.1, peer, how="exited")
+
+
+@pytest.mark.parametrize(("counted", "is_short"), [(10, False), (9, True)])
+def test_the_work_of_a_peer_that_logs_left_in_two_lives_counts_once(counted, is_short):
+    story = Story()
+    story.work(0, 10, 6)
+    leave(story, 20, 6)
+    story.launch(21, 6)
+    story.event(22, 6, "left")
+    story.kill(23, 6, how="exited")
+    story.event(40, 0, "finished", declared=True)
+    story.audit(50, [], at=0)
+    story.call(51, 0, "status", evaluations=counted)
+    assert ("were kept" in story.evidence("members")) == is_short
+
+
+@pytest.mark.parametrize(("is_full", "is_lost"), [(True, True), (True, False), (False, True)])
+def test_a_leavers_entry_may_go_only_if_one_heir_was_full_and_the_other_is_lost(is_full, is_lost):
+    story = Story(5)
+    story.archive(10, key(1), (2, 3, 4))
+    if is_full:
+        story.fault(15, 25, "full_disk", peers=(0,))
+    for peer in (2, 3, 4):
+        story.event(19, peer, "few_copies", holders=1)
+    leave(story, 20, 2, 3, 4)
+    if is_lost:
+        story.wipe(22, 1)
+    story.audit(60, [], at=0)
+    assert (story.outcome("P1") == "breached") != (is_full and is_lost)
+
+
+@pytest.mark.parametrize(("copied_at", "waits"), [(-0.5, True), (5, False)])
+def test_a_snapshot_from_before_the_founding_is_an_empty_disk(copied_at, waits):
+    story = Story(restores_show=False)
+    story.kill(10, 0, 1, 2, 3)
+    for peer in range(4):
+        story.launch(11, peer, "old", copied_at)
+    assert awaits_an_operator(Facts(story.history), 50) == waits
+
+
+@pytest.mark.parametrize(
+    ("asked", "skipped_at", "is_breach"), [(True, 20.5, False), (True, 40, True), (False, 20.5, True)]
+)
+def test_only_a_recover_that_is_under_way_may_skip_epochs(asked, skipped_at, is_breach):
+    story = Story()
+    story.call(20, 0, "recover", argument=str(asked), took_s=1)
+    story.event(skipped_at, 0, "recovered")
+    following = story.config.succeeding(story.config)
+    decide(story, skipped_at, replace(following, skips=1), *range(7))
+    assert ("nobody had asked for a `recover`" in story.evidence("members")) == is_breach
+
+
+@pytest.mark.parametrize(("join", "is_breach"), [((0, 1), False), ((0, 3), True)])
+def test_an_applicant_may_give_up_a_stand_in_only_if_no_join_address_leads_to_it(join, is_breach):
+    story = Story(3)
+    story.history.all(h.Setup)[0] = replace(story.history.all(h.Setup)[0], peers=5, roster=3)
+    story.kill(10, 0, 1, 2)
+    for place in (3, 4):
+        story.pid[place] = 100 + place
+        story.add(h.Launch(11, place, story.pid[place], "empty", join=join))
+        story.event(11.5, place, "applying", life=1000 + place)
+    story.call(20, 3, "recover", argument="True", took_s=5, down=(1, 2))
+    story.event(22, 3, "boot", life=1003, boot=200, peer=0)
+    decide(story, 24, story.config.without({1, 2}).succeeding(story.config), 3)
+    story.call(45, 4, "recover", argument="True", took_s=5, down=(0, 2))
+    story.event(47, 4, "boot", life=1004, boot=200, peer=1)
+    assert ("who was up and in reach" in story.evidence("remedies")) == is_breach
