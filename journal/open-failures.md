@@ -69,17 +69,18 @@ All but the [open seeds](#open-seeds) are traced and mended. Each passes on its 
 | 94000014, from a small run on `c7c440a` | Most founders lost power before they heard of the start. The ring rightly waited for `recover`, and the checker took their disks for intact |
 | 131003910 | [A grant whose answer was lost made a structure count as done](bugs/unheard-grant-makes-a-structure-count-as-done.md) |
 | 131010426 | [A damaged column type made a peer's copies unreadable](bugs/damaged-column-type-goes-unnoticed.md) |
-| 111001159, 113000150, and 11 on `7334a86` | [The checker or the audit was wrong](bugs/false-alarms-after-lost-disks.md) |
+| 111001159, 113000150, 11 on `7334a86` and 4 on `0493294` | [The checker or the audit was wrong](bugs/false-alarms-after-lost-disks.md) |
 | The other 11 | [The checker or the simulator was wrong](bugs/false-alarms-of-the-simulator.md) |
 
 ## Open seeds
 
-Both fail on `7334a86`. No fix was tried.
+The first two fail on `7334a86`, and the last on `0493294`. No fix was tried.
 
 | Seed | What |
 |---|---|
 | 131009879, with `--elastic` | Two retired peers stay members of a finished ring for 55 s. The token's holder removes them only when no change has been tried for 2 s, and operators kept repeating a `continue` that was refused. They were removed 3 s after that ended |
 | 130001357 | 31 of 35 peers share a machine, so a peer on another holds 8 segments, the most that is allowed. Those had 120 entries, and the checker allows 118. Why the segments were so uneven, from 1 to 25 entries, is not traced |
+| 133001346, with `--elastic` | The standing order retires a peer that is up. It had started on a rebuilt disk while its join addresses were down, and reached nobody until it was started again with another. Every peer had moved to a new address, which probably left it none of the others. The checker does not see that. Only the timeline was read |
 
 ## A fixed roster
 

@@ -18,8 +18,10 @@ def test_a_ring_whose_start_fills_its_one_core_has_exact_ranks_after_10_seconds(
     demand(run.passed, run.failure)
 
 
-@known("refused changes put off a removal; one of the few peers on other machines holds too much", strict=False)
-@pytest.mark.parametrize(("make", "seed"), [(generate_elastic, 131009879), (generate, 130001357)])
+@known("a late removal, an uneven share, and a stranded peer that is retired", strict=False)
+@pytest.mark.parametrize(
+    ("make", "seed"), [(generate_elastic, 131009879), (generate, 130001357), (generate_elastic, 133001346)]
+)
 def test_a_random_scenario_passes(make, seed):
     run = simulate(make(seed))
     assert not run.errors, run.errors[0]

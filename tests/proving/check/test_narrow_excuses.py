@@ -4,7 +4,9 @@ import pytest
 from msgspec.structs import replace
 
 from evoring.peer.membership.config import Leaving
+from evoring.peer.termination.finish import EXHAUSTED
 from evoring.proving import history as h
+from evoring.proving.check.extent import early_exhaustion
 from evoring.proving.check.facts import Facts
 from evoring.proving.check.quorum import awaits_an_operator
 from tests.proving.check.story import Story, key
@@ -85,3 +87,13 @@ def test_an_applicant_may_give_up_a_stand_in_only_if_no_join_address_leads_to_it
     story.call(45, 4, "recover", argument="True", took_s=5, down=(0, 2))
     story.event(47, 4, "boot", life=1004, boot=200, peer=1)
     assert ("who was up and in reach" in story.evidence("remedies")) == is_breach
+
+
+@pytest.mark.parametrize(("reason", "breaches"), [(EXHAUSTED, 1), ("an operator asked for the stop", 0)])
+def test_a_ring_of_retired_members_has_run_out_only_if_they_say_so(reason, breaches):
+    story = Story(1, space=2)
+    story.evaluate(5, 0)
+    story.retire(6, 0)
+    story.event(9, 0, "stopping", reason=reason)
+    story.event(10, 0, "finished", declared=True)
+    assert len(list(early_exhaustion(Facts(story.history)))) == breaches

@@ -74,7 +74,8 @@ def early_exhaustion(facts: Facts) -> Iterator[Breach]:
         reasons = {
             event.peer: event.fields["reason"] for event in facts.events("stopping") if since < event.time < time
         }
-        if any(reasons.get(peer) != EXHAUSTED for peer in facts.members(time)):
+        members = facts.members(time) or facts.places(facts.epochs.at(time).everyone, time)  # all may be retired
+        if any(reasons.get(peer) != EXHAUSTED for peer in members):
             continue
         everything = (each for process in facts.machines.processes for each in process.evaluations)
         counted = everything if facts.disks_lost(facts.began, facts.ended) else kept_evaluations(facts.kept)

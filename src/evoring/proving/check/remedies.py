@@ -68,9 +68,12 @@ def _needless_recoveries(facts: Facts) -> Iterator[Breach]:
 
 
 def _can_ask_no_member(facts: Facts, call: Call, since: float) -> bool:
-    """It had not been let in, and none of its join addresses had."""
+    """It was an applicant, or a stand-in whose `recover` was not complete, and no join address was a member."""
     asked = facts.machines.running(call.peer, call.begin, call.end)
-    if asked is None or asked.first("boot") < since or not asked.launch.join:
+    if asked is None or not asked.launch.join:
+        return False
+    has_recovered = any(each.peer == call.peer and each.end < since for each in facts.answered("recover") if each.down)
+    if asked.first("boot") < since and (has_recovered or asked not in facts.stand_ins):
         return False
     return not any(facts.serving(peer, since, call.end) for peer in asked.launch.join)
 
