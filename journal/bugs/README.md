@@ -341,6 +341,7 @@ One file for each bug, worst kind first. [An earlier list](../bugs.md) has those
 - [A copy of a retired peer's islands on a dead disk held up the finish for ever](unreadable-copy-of-a-former-peer-blocks-the-finish.md)
 - [`status --watch --at` never ended if it missed the finish](watch-from-another-machine-never-ends.md)
 - [A write crashed its coordinator if the first holder had left meanwhile](write-crashes-when-its-first-holder-has-left.md)
+- [The 17th peer to join from one machine and folder got a member's id](seventeenth-peer-of-a-folder-gets-a-members-id.md)
 
 ## Wasted time and room
 

@@ -24,6 +24,8 @@ Simulated, four peers each made five results a second. The table gives the age o
 
 In the third case the three copies take the link 120 s by themselves.
 
-**Test.** `test_copies_that_have_fallen_far_behind_catch_up_and_the_peer_goes_on`. The finder's script was not kept.
+**Test.** `test_copies_that_have_fallen_far_behind_catch_up_and_the_peer_goes_on`. The finder's script was not kept. Another model wrote new ones for real peers with slept evaluations, at 12 Mbit/s. After cuts of 12 s and 32 s the recovered state was 79 s and 97 s old before the fix, and 10.7 s and 3.6 s after it (one run each). With holders that sync in 3 s it was 18 s and 31 s old before, and 0.5 to 14.5 s in six runs after.
 
 **Cost.** After a cut, a peer breeds nothing until its link has carried one copy. A holder keeps up to 8 MB for each owner in memory, and fetches that again if it crashes.
+
+**What is left.** Until that first copy has crossed the link, the holders have only the state from before the cut. A peer that lost its disk 25 s after the heal recovered a state 44 s old, and said so. No fix is possible, as the link sets that time. The wait has not been tried on a smaller side of a partition.

@@ -9,6 +9,6 @@ A leaver also counted the copies that it had made on peers which had died or res
 
 **Fix.** A version is spare only while the very process that merged it is up. A copy counts as handed over only while the process that confirmed it is up, and stays.
 
-**Test.** `tests/peer/test_spare_copies.py`. The finder's script was not kept, so the fix was checked in the simulator.
+**Test.** `tests/peer/test_spare_copies.py`. The finder's script was not kept. Another model wrote a new one for real peers: the owner said `lost` before the fix, and `recovered` after it.
 
 **Cost.** When a peer goes down, each former stand-in sends one manifest to each holder. One that has a later version fetches nothing.

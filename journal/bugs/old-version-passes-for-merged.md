@@ -14,4 +14,6 @@ Only the counts and the report of losses still take such a session for settled (
 
 **Cost.** A field is appended to the stored vector. A holder's cached copy is fetched once more when it is 16 sessions old. The evaluations of a version that is merged so late are not added to the peer's count.
 
+**A bug that the fix brought out.** A model that tested the core saw a peer that had `resumed` report a loss, when an old holder returned to a ring that had grown. The late merge weighed the start's answers again, against the new voters. A proof now stands (`test_an_old_copy_that_turns_up_in_a_ring_that_has_grown_is_no_loss`).
+
 **Rejected without a trial.** A longer vector only moves the limit, and travels with every change of a state.

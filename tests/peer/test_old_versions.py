@@ -3,9 +3,10 @@
 import pytest
 from msgspec.structs import replace
 
+from evoring.peer.membership.placement import ring_order
 from evoring.peer.snapshots.manifest import SESSIONS_KEPT
-from evoring.proving.faults import Kill, Partition
-from tests.peer.watched import calm, evolving, watch
+from evoring.proving.faults import Join, Kill, Partition
+from tests.peer.watched import calm, events, evolving, watch
 
 OWNER, HOLDER = 1, 3
 RESTARTS = SESSIONS_KEPT + 2
@@ -36,3 +37,15 @@ def test_results_that_turn_up_after_many_restarts_reach_the_leaderboard(only_on)
     watch(replace(scenario, search=replace(scenario.search, archive=archive), workload=workload), look)
     assert listed[BACK_S - 5] < len(stranded) / 2
     assert listed[-1] == len(stranded)
+
+
+def test_an_old_copy_that_turns_up_in_a_ring_that_has_grown_is_no_loss():
+    owner, holder, *_ = ring_order(5)
+    faults = (
+        Kill(at_s=8, for_s=BACK_S + 22, victims=(holder,)),
+        Kill(at_s=25, for_s=0.5, victims=(owner,), repeat=RESTARTS, every_s=6),
+        Join(at_s=BACK_S + 5, victims=(5, 6, 7, 8)),
+    )
+    run = watch(calm(peers=5, spare=4, duration_s=BACK_S + 50, faults=faults))
+    last = events(run, "restart", owner)[-1].fields
+    assert (last["outcome"], "merged in" in last["message"]) == ("resumed", True)

@@ -16,6 +16,7 @@ from dataclasses import dataclass
 
 from msgspec.structs import replace
 
+from evoring.model import limits
 from evoring.model.errors import Unsure
 from evoring.peer.archive.rescue import Rescue
 from evoring.peer.change.coordinator import Coordinator
@@ -34,7 +35,7 @@ from evoring.peer.waiting import AutoResetEvent, now, until, within
 
 SEEDS_AT_ONCE = 3
 ROWS_PASSED_ON = 4
-SEATS = 16  # of one machine and folder: each id that moves away takes one with it
+SEATS = limits.PEERS + 1  # of one machine and folder: each member that moves away takes one with it
 GRANT_S = 3.0
 FIRST_ROUND_S = 0.05
 
@@ -198,7 +199,7 @@ class Joining:
         own = {each.id: seat for seat, each in by_seat.items() if self._was_here(each, rows.get(each.id))}
         if ids := own.keys() - self._taken:
             return replace(me, seat=own[max(ids)])
-        return replace(me, seat=next((seat for seat in _seats_from(me.seat) if seat not in by_seat), me.seat))
+        return replace(me, seat=next(seat for seat in _seats_from(me.seat) if seat not in by_seat))
 
     def _was_here(self, member: Member, row: MemberState | None) -> bool:
         me, host = self._me, row.host if row else ""  # one that was never heard from has none

@@ -165,6 +165,10 @@ class Reporter:
             state.record_descent(undone=missing)
         self.lost_evaluations = lost
 
+    def _was_resumed_from(self, stamp: Stamp) -> bool:
+        """That proof stands, though those who gave it may no longer be a majority."""
+        return self.latest is not None and (self.latest.outcome, self.latest.state_time) == ("resumed", stamp.time)
+
     def _judge(self) -> tuple[Outcome, str]:
         evidence, newest = self._evidence, self._newest
         times = [heard.time for heard in evidence.heard]
@@ -191,7 +195,7 @@ class Reporter:
             )
         elif evidence.may_be_rolled_back:
             origin = "This peer's folder is a copy, or was damaged before, and may be behind. Its islands come from it"
-        elif not evidence.proves_current(newest.stamp):
+        elif not (self._was_resumed_from(newest.stamp) or evidence.proves_current(newest.stamp)):
             origin = "Too few peers answer to confirm that this peer's disk is current. Its islands come from that disk"
         else:
             return "resumed", f"Resumed from this peer's own disk, as of {when}.{merged}"
