@@ -17,6 +17,6 @@ A second edit inside code that `defaults` excuses is outside the promise, as doc
 | Case | Result | Why it stays |
 |---|---|---|
 | A data file is added where the function writes files with its suffix, or while a program runs whose evaluation then reads it; or every evaluator is replaced before it reads the file | Old and new scores mix | An output looks the same, and listings are each evaluator's own |
-| A file is removed during the only evaluation that has read it, which has named it to a program or is the third of its evaluator to lose one; or it was copied in with its old date during the call | Likewise | The function's own removal looks the same |
+| A file is removed during the only evaluation that has read it, which has named it to a program; or it was copied in with its old date during the call | Likewise | The function's own removal looks the same |
 | A file is changed and restored within an evaluation, after it was touched under two earlier ones of that evaluator | That score is kept | Repeating without end would stop a search whose data is rewritten with the same content all the time |
-| A program deletes a file that is older than the call, which earlier evaluations have read and left in place. Or a program makes a file in a listed folder, and the call compares its data when only other evaluations have read such a file | The call raises, unless it has a `version` | The user's own removal or addition looks the same |
+| A program that was not given its name deletes a file that is older than the call, which the function has read. Or a program makes a file in a listed folder, and the call compares its data when only other evaluations have read such a file | The call raises, unless it has a `version` | The user's own removal or addition looks the same |

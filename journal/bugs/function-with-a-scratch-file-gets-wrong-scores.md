@@ -27,6 +27,8 @@ Ten other wrong functions were refused in one call each. They included all that 
 **Cost** Where evaluations share a file, each peer repeats its first 8 results at every start, and then 1 in 100. The first are up to 64 if they take 10 s together, and 3 if each takes 10 s.
 If each takes over 10 minutes, they are repeated only at the first start. Each such result also waits for an answer from the peer. Other runs that are not noisy pay for one more audit hook.
 
+At first a file was passed over if its folder was gone when the evaluation ended. A model that tested the fix got 16 of 31 scores wrong with a function that removes its work folder each time. Such files now count too.
+
 ## Tried and failed
 
 **Taking turns.** An audit hook had each evaluation claim the files that it wrote in place, by an abstract socket. If two wanted one claim and the file was then read, the outcome was dropped and the evaluation made again.

@@ -113,3 +113,17 @@ def test_both_learn_of_it_once_two_workers_have_passed_data_through_a_file(use):
 @pytest.mark.parametrize("use", [a_log, a_temporary_folder, a_database, old_data, a_name_that_cannot_be])
 def test_other_files_are_not_told(use):
     assert told(use) == [()] * 4
+
+
+def test_a_file_is_shared_though_its_folder_is_removed():
+    def in_a_work_folder():
+        Path("work").mkdir()
+        Path("work", FILE).write_text("1")
+        shell("cat work/file > /dev/null; rm -r work")
+
+    shared = []
+    for scratch in (Scratch(), Scratch()):
+        scratch.begin()
+        in_a_work_folder()
+        shared.append(scratch.shared())
+    assert shared == [(), ("'work/file'",)]

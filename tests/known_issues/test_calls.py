@@ -85,13 +85,13 @@ def test_data_that_is_added_beside_outputs_is_seen():
 
 
 @known("the user's own removal looks the same")
-def test_a_script_may_remove_a_file_that_earlier_evaluations_have_read():
+def test_a_script_may_use_up_a_file():
     def use():
-        if (old := Path("old")).exists():
-            old.read_text()
+        if (once := Path("once")).exists():
+            subprocess.run(["sh", "clean.sh", once.read_text()], check=True)
 
-    shell("echo 1 > old; echo 'rm old' > clean.sh; touch -d yesterday old")
-    demand(not says_changed(files.search, {10: "sh clean.sh"}, use), "it raised")
+    shell("echo 1 > once; echo 'rm once' > clean.sh; touch -d yesterday once")
+    demand(not says_changed(files.search, {}, use), "it raised")
 
 
 @known("an evaluation is made again only twice for a file", strict=False)

@@ -14,6 +14,7 @@ from evoring.model.errors import InvalidInput
 from evoring.model.files import load_run
 from evoring.peer.snapshots.manifest import Head
 from evoring.peer.storage import meta
+from evoring.peer.termination import progress
 from evoring.results.collect import NOT_IMPORTED, from_disks, from_ring, is_half_imported
 from tests.ring.harness import events, evoring, refusal, until
 from tests.ring.test_forks import write_search
@@ -100,7 +101,8 @@ def test_a_whole_fork_of_the_last_release_stays_whole_though_a_peer_has_left(tmp
     assert NOT_IMPORTED not in from_disks(load_run(ring.run_file), ring.all_data(), 1).notes
 
 
-def test_a_stale_copy_from_the_middle_of_an_import_shows_nothing(tmp_path, release):
+@pytest.mark.parametrize(("age_s", "shows"), [(60, False), (0, True)])
+def test_a_copy_from_the_middle_of_an_import_counts_unless_it_is_stale(tmp_path, release, age_s, shows):
     search, old, new = write_search(tmp_path / "project", 20), tmp_path / "old", tmp_path / "new"
     evoring("run", search, "--peers", 1, "--dir", old, env=release("ec17ae2"))
     evoring("run", search, "--from", old, "--peers", 1, "--dir", new, env=release("ec17ae2"))
@@ -108,4 +110,16 @@ def test_a_stale_copy_from_the_middle_of_an_import_shows_nothing(tmp_path, relea
     with closing(sqlite3.connect(ring.data(0) / DATABASE)) as connection, connection:
         (head,) = meta.items(connection, "head/", Head).values()
         meta.put(connection, "head/7/1", replace(head, imports={"7": (5, b"")}))
-    assert not is_half_imported(load_run(ring.run_file), ring.all_data())
+        table = meta.get(connection, progress.KEY, progress.ProgressSnapshot)
+        row = replace(table.rows[0], peer=7, time=int(head.stamp.time) + age_s)
+        meta.put(connection, progress.KEY, replace(table, rows=[*table.rows, row]))
+    assert is_half_imported(load_run(ring.run_file), ring.all_data()) == shows
+
+
+def test_an_upgraded_fork_owes_the_folder_that_the_last_release_did_without(tmp_path, release):
+    search, old, new = write_search(tmp_path / "project", 20), tmp_path / "old", tmp_path / "new"
+    evoring("run", search, "--peers", 2, "--dir", old, env=release("ec17ae2"))
+    shutil.rmtree(old / "peer-1")
+    evoring("run", search, "--from", old, "--peers", 1, "--dir", new, env=release("ec17ae2"))
+    evoring("run", search, "--dir", new)
+    assert is_half_imported(load_run(new / "run.toml"), RingFolder(new).all_data())

@@ -69,6 +69,7 @@ class _Importer:
         intake = self._intake
         if intake.is_open or not self._parts(done=True) or self._unfinished():
             await self._look()
+        await self._learn_the_old_members()
         while True:
             intake.set_importing(True)
             await self._report()
@@ -95,6 +96,13 @@ class _Importer:
         self._seen |= peerset.of(self._folders)
         self._intake.note(Imports(seen=peerset.pack(self._seen)))
         self._look_at, self._look_every_s = now() + self._look_every_s, min(2 * self._look_every_s, LOOK_AGAIN_S[1])
+
+    async def _learn_the_old_members(self) -> None:
+        """An earlier release did not note them. A peer that it had let finish would open no folder to find out."""
+        if self._folders and self._parts(done=True) and not self._intake.knows_the_old_members:
+            with suppress(*MAY_PASS):
+                async with self._reader.opened(self._folders[min(self._folders)], None) as old:
+                    self._intake.note(Imports(old.members))
 
     async def _report(self) -> None:
         """A folder counts as read once what it gave is saved. The ring may also have forgotten that it was."""

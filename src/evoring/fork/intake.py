@@ -84,6 +84,10 @@ class Intake:
         return self._node.register.owes_imports
 
     @property
+    def knows_the_old_members(self) -> bool:
+        return bool(self._node.register.run_state.imports.members[1])
+
+    @property
     def owed(self) -> PeerSet:
         return self._node.register.run_state.imports.owed(self._node.ctx.run.fork)
 

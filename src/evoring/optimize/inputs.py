@@ -7,8 +7,7 @@ No noisy score shows that a file was wrong for a while. So there an evaluator al
 *version* of a listed file, as it opens it, and the files that have come or gone in a folder that it lists.
 
 A listed file *may go* if it came during the call, as a copy that keeps its date does; or while the only evaluation that
-has read it lets a program have it. In a noisy search any file may go until a score rests on it. An evaluation under
-which it goes is made again, unless that keeps happening, as it does if the function's own script uses files up.
+has read it lets a program have it.
 
 Python source counts without its comments and layout.
 """
@@ -17,7 +16,6 @@ import ast
 import errno
 import hashlib
 import importlib.util
-import json
 import os
 import stat
 import sys
@@ -40,14 +38,12 @@ from evoring.host.evaluator.inputs import (
     opens_for_update,
     portable_name,
 )
-from evoring.host.evaluator.protocol import TRIALS
 from evoring.host.evaluator.watched import HARMLESS_AFTER
 from evoring.optimize.fingerprint import is_installed
 from evoring.optimize.listings import Listings, kind_of
 
 MOST_FILES = 1000
 _LIST = "inputs.jsonl"
-_EARLIER = "earlier.json"  # the files on which scores of earlier calls rest
 _HINTS = {"os.scandir": 0, "os.listdir": 0, "sqlite3.connect": 0, "os.system": 0, "subprocess.Popen": 1}  # the argument
 _PROGRAMS = "os.system", "subprocess.Popen"
 _REMOVALS = {"os.remove": 1, "os.rename": 2}  # the argument that is the descriptor of its folder
@@ -179,27 +175,16 @@ class Recorder:
         self._listed: set[tuple[str, bool]] = set()
         self._fresh: dict[str, Seen] = {}  # older than the call, and listed by this evaluation
         self._handed: dict[str, Seen] = {}  # those of them that it has named to a program
-        self._earlier = _earlier_files(scratch) if lists_versions else None
-        self._losses = 0  # evaluations under which a file has gone
         # Warnings read these, and the fingerprint covers them.
         self._sources = {vars(each).get("__file__") for each in list(sys.modules.values()) if type(each) is type(sys)}
         sys.addaudithook(self._audit)
 
     def vouch(self) -> None:
-        unused = {path: seen for path, seen in self._fresh.items() if self._is_unused(path)}
-        for path, seen in (unused | self._handed).items():
-            if _seen(path):
-                _append(self._list, path, seen)
-        gone = [path for path in unused if not (_seen(path) or (path, True) in self._listed)]
-        self._fresh, self._handed, self._losses = {}, {}, self._losses + bool(gone)
+        for path in filter(_seen, self._handed):
+            _append(self._list, path, self._handed[path])
+        self._fresh, self._handed = {}, {}
         if self._versions:
             self._versions.vouch()
-        if gone and self._losses <= HARMLESS_AFTER and TRIALS in os.environ:  # only a peer would make it again
-            raise OSError(errno.ESTALE, "it was removed during the evaluation, which is made again", gone[0])
-
-    def _is_unused(self, path: str) -> bool:
-        """By the earlier calls of a noisy search."""
-        return self._earlier is not None and path not in self._earlier
 
     def _audit(self, event: str, arguments: tuple[object, ...]) -> None:
         if event in _REMOVALS and self.is_on:
@@ -261,7 +246,7 @@ class Recorder:
         if (seen := _seen(path)) and (self._is_older(path) or (writes and (path, False) in self._listed)):
             self._listed.add((path, writes))
             seen = replace(seen, is_relative=is_relative, may_go=os.stat(path).st_ctime_ns >= self._began_ns)
-            _append(self._list, path, None if writes else replace(seen, may_go=seen.may_go or self._is_unused(path)))
+            _append(self._list, path, None if writes else seen)
             if not (writes or seen.may_go):
                 self._fresh[path] = seen
 
@@ -295,18 +280,6 @@ def listed_in(folder: Path, scratch: Path) -> Iterator[None]:
         yield
     finally:
         (scratch / _LIST).unlink()
-
-
-def note_earlier_files(scratch: Path, paths: Iterable[str]) -> None:
-    """For the evaluators that start from now on."""
-    (scratch / _EARLIER).write_text(json.dumps(list(paths)))
-
-
-def _earlier_files(scratch: Path) -> set[str] | None:
-    """None until a folder is opened."""
-    with suppress(FileNotFoundError), open(Unwatched(scratch / _EARLIER)) as file:
-        return set(json.load(file))
-    return None
 
 
 def list_size(folder: Path) -> int:
@@ -348,7 +321,7 @@ def gathered(folder: Path, before: Read) -> Read:
 
 
 def _may_go(entries: Iterable[tuple[str, Seen | None]]) -> Iterator[tuple[str, bool]]:
-    """Of each file. One that is older than the call may only until an evaluation has ended with it in place."""
+    """Of each file. One that is older than the call may only if nothing has followed its handing to a program."""
     said = defaultdict[str, list[bool]](list)
     for path, seen in entries:
         if seen and not seen.sha256 and seen != MIXED:

@@ -111,7 +111,6 @@ def _open_and_search(request: Request) -> None:
         folder = RingFolder(Path(request.dir if number == 1 else f"{request.dir}-{number}"))
         folder.create()
         with folder.claim([0]):
-            _note_earlier_files(folder, request)
             try:
                 run = _resumed(folder, request) if folder.run_file.exists() else _created(folder, request, reason)
             except _Changed as change:
@@ -126,12 +125,6 @@ def _open_and_search(request: Request) -> None:
                 _reevaluate(folder, run, request)
                 _refuse_other_data(folder, request)
             return
-
-
-def _note_earlier_files(folder: RingFolder, request: Request) -> None:
-    sources = [folder, RingFolder(Path(request.earlier.dir))] if request.earlier else [folder]
-    files = (path for each in sources for path in outcome.function_here(each).files)
-    inputs.note_earlier_files(Path(request.scratch), files)
 
 
 def _search(folder: RingFolder, run: Run, request: Request) -> None:

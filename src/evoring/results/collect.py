@@ -44,6 +44,7 @@ from evoring.peer.storage.salvage import salvage
 from evoring.peer.termination import progress
 
 _REPORT_EVERY_S = 5.0
+_COPY_LAG_S = 15.0  # as in P2
 _DAMAGE = (OSError, sqlite3.Error, UnicodeDecodeError)
 NOT_IMPORTED = "incomplete: this fork has yet to import results of the old run, so keep that run's folders"
 LINEAGES = 32  # that an export of pitch may average
@@ -106,14 +107,20 @@ def is_half_imported(run: Run, folders: Sequence[Path]) -> bool:
 
 
 def _imports_by_islands(databases: Sequence[Path]) -> Imports:
-    """Earlier releases kept no account of an import but each peer's own, beside its islands. A copy may be stale."""
+    """Earlier releases kept no account of an import but each peer's own, beside its islands.
+
+    A copy is stale if its owner has been heard from much later.
+    """
     seen, read = set[int](), set[int]()
+    heard = dict(sorted((row.peer, row.time) for table in _progress_tables(databases) for row in table.rows))
     for database in databases:
         with suppress(*_DAMAGE), untouched(database) as connection:
             for key, head in meta.items(connection, "head/", Head).items():
                 folders = {int(name): left for name, (left, _) in head.imports.items() if name.isdigit()}
                 read.update(folder for folder, left in folders.items() if not left)
-                seen.update(folders if int(key.split("/")[1]) == id_in(database.parent) else ())
+                owner = int(key.split("/")[1])
+                if owner == id_in(database.parent) or heard.get(owner, math.inf) < head.stamp.time + _COPY_LAG_S:
+                    seen.update(folders)
     return Imports(seen=peerset.pack(peerset.of(seen)), read=peerset.pack(peerset.of(read)))
 
 

@@ -65,7 +65,8 @@ class _Use:
             return []
         read = {path for path in set(self._in_place) if self._is_new(path, "st_atime_ns")}
         paths = (self._passed | read | set(filter(self._is_new, set(self._named)))) - (self._logs - self._written)
-        return sorted(path for path in paths if os.path.isdir(os.path.dirname(path)))[:MOST_CLAIMS]
+        # A folder that is gone is mostly a temporary one, but may have a fixed name.
+        return sorted(paths, key=lambda path: (not os.path.isdir(os.path.dirname(path)), path))[:MOST_CLAIMS]
 
     def _is_new(self, path: str, clock: str = "st_mtime_ns") -> bool:
         with suppress(OSError, ValueError):
