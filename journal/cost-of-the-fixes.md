@@ -50,3 +50,19 @@ The same again, twice, since the first round showed a breach that the second was
 | `get`, 99th percentile, ms | 83, 30, 83 | 257, 15, 279 | 81, 42, 256 | 82, 83, 15 |
 
 No cost shows within either pair. The host was busier during the first. Three of the 12 runs [breached P2's check](bugs/kill-finds-a-result-between-its-log-line-and-the-spool.md), which was too strict.
+
+## The last fixes
+
+The same again. These fixes read ahead in repair, widen the window on slow disks, merge old versions, and note shared files.
+
+| | `c7c440a` | `3dac19c` |
+|---|---|---|
+| Goodput, % | 93.71, 94.77, 94.40 | 94.04, 94.74, 94.87 |
+| The ring's CPU for each evaluation, ms | 3.29, 2.73, 2.94 | 3.15, 2.75, 2.72 |
+| Sent, KB/s | 790, 873, 838 | 808, 859, 813 |
+| `best`, 99th percentile, ms | 21, 35, 44 | 22, 18, 35 |
+| `get`, 99th percentile, ms | 83, 24, 10 | 83, 82, 368 |
+| `top` called exact under churn, % of about 45 reads | 89, 100, 100 | 96, 100, 70 |
+
+No cost shows in the first four rows. The last two vary too much to tell. A round before this one gave 68, 74 and 79% exact on `7334a86`, and 76, 70 and 100% on `3dac19c`, so this short drill often misses the target of 95%.
+All 12 runs kept every promise.

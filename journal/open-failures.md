@@ -35,7 +35,7 @@ Two things were tried last, and have only this campaign behind them: a pause whe
 
 ## Campaigns since
 
-All but the [open seeds](#open-seeds) are traced and mended. Each passes on its commit with only its own fix added.
+All but the [open seeds](#open-seeds) are traced and mended. Up to `fe6ec43`, each passes on its commit with only its own fix added. Seeds 131003910 and 131010426 were not replayed with theirs.
 
 | Commit | Failed, with a fixed roster | With `--elastic` |
 |---|---|---|
@@ -55,6 +55,7 @@ All but the [open seeds](#open-seeds) are traced and mended. Each passes on its 
 | `0ade37d` | 0 of 918 | 1 of 1,335 |
 | `fe6ec43` | 0 of 475 | 2 of 718 |
 | `7334a86` | 1 of 8,178 | 18 of 11,698 |
+| `0493294` | 0 of 2,778 | 5 of 3,774 |
 
 | Seeds | Cause |
 |---|---|
@@ -68,6 +69,8 @@ All but the [open seeds](#open-seeds) are traced and mended. Each passes on its 
 | 105000558, 109000110 | The checker wanted a member retired whose id `recover` had given to another machine |
 | 94000014, from a small run on `c7c440a` | Most founders lost power before they heard of the start. The ring rightly waited for `recover`, and the checker took their disks for intact |
 | 131003910 | [A grant whose answer was lost made a structure count as done](bugs/unheard-grant-makes-a-structure-count-as-done.md) |
+| 131006297, 131007420, 131009445 | [A retired peer that ran `recover` never finished](bugs/retired-peer-that-recovers-never-finishes.md) |
+| 131005254 | [`retire` advised `recover` during another change](bugs/retire-advises-recover-during-another-change.md) |
 | 131010426 | [A damaged column type made a peer's copies unreadable](bugs/damaged-column-type-goes-unnoticed.md) |
 | 111001159, 113000150, 11 on `7334a86` and 4 on `0493294` | [The checker or the audit was wrong](bugs/false-alarms-after-lost-disks.md) |
 | The other 11 | [The checker or the simulator was wrong](bugs/false-alarms-of-the-simulator.md) |

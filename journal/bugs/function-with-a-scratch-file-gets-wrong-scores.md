@@ -61,9 +61,11 @@ Python has no audit event for a write, a close or the end of a program. So what 
 
 ## What is left
 
-`tests/known_issues/test_shared_scratch_file.py` shows the first case.
+`tests/known_issues/test_shared_scratch_file.py` shows the first case, and the last two, which a model that tested the fix found. No fix for those two was tried.
 
 - **A noisy run.** No score can show a clash, and by the table above the files cannot tell a wrong function from one that holds a lock.
 - **Rare clashes,** if fewer than two fall among the repeats. Results that were taken before a refusal also stay in a ring's archive.
 - **Workers on different machines,** or in different network namespaces, with one shared folder: no socket joins them.
 - **A file that only a program knows of,** which Python never opens and no command names.
+- **A refusal by the older check** does not mark the folder, so `load` gave up to 58 wrong scores of 60 after the call had raised. A short `evoring run` can also finish, and exit 0, while its refused peers are being tried again.
+- **Ctrl-C during a repeat.** The result is then only in the spool. `load` had 1 of 3 finished evaluations; a resume brought the others back, but without their rows in the history. This is new with the fix, which stays, as wrong scores are worse.

@@ -10,7 +10,7 @@ from tests.known_issues.verdict import demand, known
 from tests.peer.test_abandoned_folders import awaited, play, restart, stop
 from tests.ring.test_forks_after_an_edit_nearby import old_run, put
 from tests.ring.test_forks_keep_no_wrong_score import rescores
-from tests.ring.test_half_imported_forks import upgraded_after_a_drain
+from tests.ring.test_half_imported_forks import fork_of_the_last_release_without_a_folder, upgraded_after_a_drain
 
 
 @known("no string of the problem shows how the file's name ends")
@@ -59,3 +59,10 @@ def test_an_upgraded_fork_is_whole_without_the_folder_of_a_peer_that_left(tmp_pa
     ring = upgraded_after_a_drain(tmp_path, release, launch, monkeypatch)
     notes = from_disks(load_run(ring.run_file), [ring.data(id) for id in range(3)], 1).notes
     demand(NOT_IMPORTED not in notes, notes)
+
+
+@known("the last release did not record which old folders there were")
+def test_the_disks_show_that_a_fork_of_the_last_release_lacks_an_old_folder(tmp_path, release):
+    ring = fork_of_the_last_release_without_a_folder(tmp_path, release)
+    notes = from_disks(load_run(ring.run_file), ring.all_data(), 1).notes
+    demand(NOT_IMPORTED in notes, notes)

@@ -1,7 +1,11 @@
-"""Noisy evaluations pass data through a file of one name."""
+"""Evaluations pass data through a file of one name."""
 
 import os
+import signal
+import subprocess
+import sys
 import time
+from contextlib import suppress
 from pathlib import Path
 
 import pytest
@@ -9,6 +13,7 @@ import pytest
 import evoring
 from evoring import Float
 from tests.known_issues.verdict import demand, known
+from tests.ring.harness import until
 
 
 def loss(point):
@@ -35,3 +40,46 @@ def test_no_structure_gets_the_score_of_another():
     found = evoring.minimize(loss, {"x": Float(1, 2)}, evaluations=8, workers=2, progress=False, **options)
     scores = [(each.structure["x"], each.fitness) for each in found.top]
     demand(all(x == fitness for x, fitness in scores), scores)
+
+
+@known("only the refusal that names a shared file marks the folder", strict=False)
+def test_a_search_that_the_older_check_refused_for_a_clash_loads_no_wrong_score():
+    Path("simulate.sh").write_text("echo $1 > $$.tmp; mv $$.tmp input.txt; sleep 0.2; cat input.txt")
+
+    def simulated(x):
+        return float(subprocess.check_output(["sh", "simulate.sh", repr(x)]))
+
+    with suppress(evoring.EvoringError):
+        evoring.minimize(simulated, Float(0, 100), evaluations=60, workers=4, progress=False, dir="search")
+    with suppress(evoring.EvoringError):
+        scores = [(each.structure, each.fitness) for each in evoring.load("search").top]
+        demand(all(x == fitness for x, fitness in scores), scores)
+
+
+GUARDED = """
+import fcntl, os, signal, time, evoring
+from pathlib import Path
+
+def loss(x):
+    with open("lock", "a") as lock:
+        fcntl.flock(lock, fcntl.LOCK_EX)
+        Path("input.txt").write_text(repr(x))
+        x = float(Path("input.txt").read_text())
+    time.sleep(4)
+    os.makedirs(f"{'repeated' if 'EVORING_CHECK' in os.environ else 'ended'}/{x}", exist_ok=True)
+    return x
+
+signal.signal(signal.SIGINT, signal.default_int_handler)
+evoring.minimize(loss, evoring.Float(0, 100), evaluations=7, workers=3, dir="search", version="1")
+"""
+
+
+@known("a result that waits for its repeat is only in the spool", strict=False)
+def test_ctrl_c_saves_the_results_that_are_being_repeated():
+    Path("go.py").write_text(GUARDED)
+    with subprocess.Popen([sys.executable, "go.py"]) as caller:
+        until(lambda: len(list(Path().glob("ended/*"))) >= 3, "three results")
+        time.sleep(1)
+        caller.send_signal(signal.SIGINT)
+    saved = evoring.load("search").evaluations
+    demand(saved >= 3, saved)

@@ -116,10 +116,15 @@ def test_a_copy_from_the_middle_of_an_import_counts_unless_it_is_stale(tmp_path,
     assert is_half_imported(load_run(ring.run_file), ring.all_data()) == shows
 
 
-def test_an_upgraded_fork_owes_the_folder_that_the_last_release_did_without(tmp_path, release):
+def fork_of_the_last_release_without_a_folder(tmp_path, release):
     search, old, new = write_search(tmp_path / "project", 20), tmp_path / "old", tmp_path / "new"
     evoring("run", search, "--peers", 2, "--dir", old, env=release("ec17ae2"))
     shutil.rmtree(old / "peer-1")
     evoring("run", search, "--from", old, "--peers", 1, "--dir", new, env=release("ec17ae2"))
-    evoring("run", search, "--dir", new)
-    assert is_half_imported(load_run(new / "run.toml"), RingFolder(new).all_data())
+    return RingFolder(new)
+
+
+def test_an_upgraded_fork_owes_the_folder_that_the_last_release_did_without(tmp_path, release):
+    ring = fork_of_the_last_release_without_a_folder(tmp_path, release)
+    evoring("run", "--dir", ring.path)
+    assert is_half_imported(load_run(ring.run_file), ring.all_data())
