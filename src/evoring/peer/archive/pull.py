@@ -6,6 +6,7 @@ ahead, and a receiver with one pulls on while it syncs.
 
 import asyncio
 import itertools
+from collections import Counter
 from collections.abc import Callable
 
 from evoring.model.record import Record
@@ -23,6 +24,7 @@ PULL_BYTES = 800_000
 SMALL_PULL_BYTES = 20_000
 PULL_ENTRIES = 32
 PULL_TURN_S = 4.0
+OVERDUE_S = 5.0  # then another sender is asked for the same entries
 
 
 class Pull(Request[list[Record]], frozen=True):
@@ -44,6 +46,7 @@ class Puller:
         self.read_ahead = ReadAhead(ctx)  # by segment and receiver
         self._ctx = ctx
         self._archive = archive
+        self._under_way: list[tuple[int, float, list[bytes]]] = []  # each pull's sender, start and ids
         ctx.rpc.serve(Pull, self._on_pull)
         ctx.rpc.serve(WillPull, self._on_will_pull)
 
@@ -61,7 +64,7 @@ class Puller:
         retentions = {label.id: label.retention for label in lacking}
         announced: set[bytes] = set()
         while lacking and (now() < turn_ends or (writes.begun and not writes.ended)):
-            unasked = [each for each in lacking if each.id not in archive.arriving]
+            unasked = self._unasked(lacking, sender)
             upcoming = unasked or lacking  # this sender may be the next to be asked for what another was
             if patience_s > QUICK_PATIENCE_S and upcoming[0].id not in announced:
                 announced = self._announce(span, upcoming, sender)
@@ -79,6 +82,12 @@ class Puller:
             lacking = list(filter(self.is_wanted, lacking))
         return await writes.end()
 
+    def _unasked(self, lacking: list[Label], sender: int) -> list[Label]:
+        """A holder whose disk hangs goes on offering its entries, and must not keep them from a holder that works."""
+        late = (ids for peer, began, ids in self._under_way if peer != sender and now() - began > OVERDUE_S)
+        overdue = Counter(itertools.chain.from_iterable(late))
+        return [each for each in lacking if self._archive.arriving[each.id] <= overdue[each.id]]
+
     def _announce(self, span: Span, labels: list[Label], sender: int) -> set[bytes]:
         starts = itertools.accumulate((each.size_bytes for each in labels), initial=0)
         ids = [each.id for each, start in zip(labels, starts, strict=False) if start < WINDOW_BYTES]
@@ -86,13 +95,17 @@ class Puller:
         return set(ids)
 
     async def _pull(self, span: Span, wanted: list[Label], sender: int, patience_s: float) -> list[Record] | None:
-        """A small reply is a datagram. Until a lost one is given up, no other peer is asked for these."""
+        """A small reply is a datagram. Until a lost one is given up or overdue, no other peer is asked for these."""
         ids, sizes = [each.id for each in wanted], [each.size_bytes for each in wanted]
         may_be_small = sum(sizes) < SMALL_PULL_BYTES or max(sizes) <= LEAST_CHARGE_BYTES  # a label gives no less
         tries = min(16, 16 * SMALL_PULL_BYTES // sum(sizes)) if may_be_small else 1
         timeout_s = transfer_timeout_s(PULL_BYTES + max(sizes)) + patience_s
-        with self._archive.expecting(ids):
-            return await self._ctx.rpc.call(sender, Pull(span, ids), timeout_s / tries, tries)
+        self._under_way.append(pull := (sender, now(), ids))
+        try:
+            with self._archive.expecting(ids):
+                return await self._ctx.rpc.call(sender, Pull(span, ids), timeout_s / tries, tries)
+        finally:
+            self._under_way.remove(pull)
 
     def _on_will_pull(self, request: WillPull, sender: int) -> None:
         async def read(ids: list[bytes], room_bytes: int) -> dict[bytes, Record]:
