@@ -56,6 +56,8 @@ All but the [open seeds](#open-seeds) are traced and mended. Up to `fe6ec43`, ea
 | `fe6ec43` | 0 of 475 | 2 of 718 |
 | `7334a86` | 1 of 8,178 | 18 of 11,698 |
 | `0493294` | 0 of 2,778 | 5 of 3,774 |
+| `3dac19c` | 0 of 2,196 | 1 of 3,025 |
+| `26adadc` | 0 of 511 | 0 of 695 |
 
 | Seeds | Cause |
 |---|---|
@@ -77,13 +79,14 @@ All but the [open seeds](#open-seeds) are traced and mended. Up to `fe6ec43`, ea
 
 ## Open seeds
 
-The first two fail on `7334a86`, and the last on `0493294`. No fix was tried.
+The first two fail on `7334a86`, the third on `0493294`, and the last on `3dac19c`. No fix was tried.
 
 | Seed | What |
 |---|---|
 | 131009879, with `--elastic` | Two retired peers stay members of a finished ring for 55 s. The token's holder removes them only when no change has been tried for 2 s, and operators kept repeating a `continue` that was refused. They were removed 3 s after that ended |
 | 130001357 | 31 of 35 peers share a machine, so a peer on another holds 8 segments, the most that is allowed. Those had 120 entries, and the checker allows 118. Why the segments were so uneven, from 1 to 25 entries, is not traced |
 | 133001346, with `--elastic` | The standing order retires a peer that is up. It had started on a rebuilt disk while its join addresses were down, and reached nobody until it was started again with another. Every peer had moved to a new address, which probably left it none of the others. The checker does not see that. Only the timeline was read |
+| 135002202, with `--elastic` | A majority decided the finish as a partition began. A peer that had missed that later ran `recover` alone, completed the same decision, and logged it as declared. The checker takes that for a smaller side's finish, and is probably wrong. Only the timeline was read |
 
 ## A fixed roster
 
@@ -170,6 +173,8 @@ a majority may be lost. After a fork that a fault allowed, P5 to P7 are not judg
 | 10,000 reads a second at 64 peers | The busiest peer is near the limit of its loop, and reads wait for seconds while clients open connections to it. [The collapse](many-readers.md) is mended |
 | `python -m blackbox crowded-reads` | **P8:** where other jobs share its one core, too few ranks are exact in the first 15 s. In one run of 20, on a commit before [the fixes](many-readers.md), an exact list lacked one result; that was not traced |
 | `python -m blackbox` on `4acdacd`, on 8 cores that other jobs shared | `readers-at-30-peers`, `readers-at-56-peers`, `crowded-rejoin` and `join-at-the-finish` breached progress or the least `exact_to`. `uneven-split` took 10.6 s for P7's 10, with a launch of 4 s. In `crowded-reads` an exact list lacked a result whose finder took 17 s to start again, which that checker counts as up. None was run again on idle cores |
+| `python -m blackbox` on `26adadc`, at a load of 7 to 9 a core | It was ended after 50 scenarios, of which 23 had breached: mostly too few exact ranks, refusals and missed deadlines. In `finish-under-churn` an exact list lacked a result that was logged 30 ms before its finder was killed; that peer had its state back 1.2 s before the read. In `five-copies` two answers named a holder over 4 s after its end |
+| An outside record on `3dac19c` | One of 12 scenarios breached: in repeated power cuts and stops on a loaded machine, two peers ended by SIGTERM and not with exit 0. They had been launched seconds before, so probably they had not yet set their handler. Their logs were not kept |
 | `status` right after the finish | [The counts can be short](bugs/status-says-finished-before-its-last-counts.md) while a peer's last row is with nobody in reach |
 | `crowded-reads` and `crowded-rejoin` on `ca5bfbb` | [Both still fail](bugs/full-core-stays-full.md#what-is-left) on a machine that other jobs load |
 

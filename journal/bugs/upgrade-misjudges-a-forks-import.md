@@ -11,11 +11,13 @@
 **Test.** `tests/ring/test_half_imported_forks.py` has both cases, with the real release.
 
 **Tried and failed.** At first a copy of another peer's islands could show an unfinished import too. A model that tested the fix found stale copies from the middle of an import, for which five machines of a whole fork were refused. Counting no copy at all was wrong too, as the next such model found: a copy may be the only trace of a peer that died while importing. A copy now counts unless its owner was heard from over 15 s later.
-That model also resumed such a ring and retired the dead peer. It finished with 382 of 484 old results and no warning, as no survivor opened an old folder, and so none learned who the old members were. Each now opens one, once.
+That model also resumed such a ring and retired the dead peer. It finished with 382 of 484 old results and no warning, as no survivor opened an old folder, and so none learned who the old members were. Each now opens its folders, once. At first it opened only one, and a further such model saw a whole fork wait for a peer that had left the old run: the folder of an earlier leaver names the members of its day.
 
 **Cost.** None.
 
 ## What is left
+
+A stale copy still counts if the run ended within 15 s of it. Resuming the run cures that.
 
 The running ring, and disks without that of the peer which left, have no trace of its import. They still say that the fork is incomplete, which is the safe answer. A ring that is running imports that folder again, or waits for it until it is given up. `tests/known_issues/test_forks.py` shows it.
 Until this version has run it with an old folder in reach, a half-imported fork passes for whole if no peer on the disks had an unfinished folder, as when one was never launched with `--from`: that release did not record which folders there were.

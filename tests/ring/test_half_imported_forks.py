@@ -128,3 +128,20 @@ def test_an_upgraded_fork_owes_the_folder_that_the_last_release_did_without(tmp_
     ring = fork_of_the_last_release_without_a_folder(tmp_path, release)
     evoring("run", "--dir", ring.path)
     assert is_half_imported(load_run(ring.run_file), ring.all_data())
+
+
+def test_an_upgraded_fork_owes_no_peer_that_had_left_the_old_run(tmp_path, release, launch, monkeypatch):
+    """The first folder is of a peer that left before that one did."""
+    search, old, new = write_search(tmp_path / "project", 1_000_000), tmp_path / "old", tmp_path / "new"
+    with monkeypatch.context() as patch:
+        patch.setenv("PYTHONPATH", release("ec17ae2")["PYTHONPATH"])
+        first = launch("run", search, "--peers", 5, "--evaluators", 1, dir=old)
+        until(lambda: all(events(first.folder.data(id) / "events.jsonl", "started") for id in range(5)), "the start")
+        for id in (0, 4):
+            evoring("drain", id, "--until-left", "--wait", 60, "--dir", old)
+        evoring("stop", "--dir", old)
+        first.process.wait()
+        shutil.rmtree(old / "peer-4")
+        evoring("run", write_search(tmp_path / "project"), "--from", old, "--peers", 1, "--dir", new)
+    evoring("run", "--dir", new)
+    assert not is_half_imported(load_run(new / "run.toml"), RingFolder(new).all_data())

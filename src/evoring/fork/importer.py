@@ -98,11 +98,17 @@ class _Importer:
         self._look_at, self._look_every_s = now() + self._look_every_s, min(2 * self._look_every_s, LOOK_AGAIN_S[1])
 
     async def _learn_the_old_members(self) -> None:
-        """An earlier release did not note them. A peer that it had let finish would open no folder to find out."""
-        if self._folders and self._parts(done=True) and not self._intake.knows_the_old_members:
-            with suppress(*MAY_PASS):
-                async with self._reader.opened(self._folders[min(self._folders)], None) as old:
-                    self._intake.note(Imports(old.members))
+        """An earlier release did not note them. A peer that it had let finish would open no folder to find out.
+
+        The folder of a peer that had left names the members of its day, so it takes all of them to find the latest.
+        """
+        if self._parts(done=True) and not self._intake.knows_the_old_members:
+            latest = Imports().members
+            for where in self._folders.values():
+                with suppress(*MAY_PASS):
+                    async with self._reader.opened(where, None) as old:
+                        latest = max(latest, old.members)
+            self._intake.note(Imports(latest))
 
     async def _report(self) -> None:
         """A folder counts as read once what it gave is saved. The ring may also have forgotten that it was."""
