@@ -4,6 +4,8 @@ import logging
 import os
 import random
 import signal
+import subprocess
+import sys
 import threading
 from pathlib import Path
 
@@ -101,3 +103,15 @@ def test_the_death_of_the_fork_server_is_an_error():
 
     with pytest.raises(evoring.EvoringError, match="has died"):
         evoring.minimize(loss, Float(0, 1), evaluations=10**6, workers=1)
+
+
+def test_the_caller_makes_no_slow_import_while_its_ring_runs(tmp_path):
+    script = (
+        "import sys, evoring\n"
+        "from evoring.optimize import running\n"
+        "running._launcher = lambda *_: sys.exit(0 if 'evoring.optimize.outcome' in sys.modules else 3)\n"
+        "evoring.minimize(lambda x: x, evoring.Float(0, 1), evaluations=1, workers=1)\n"
+        "sys.exit(4)\n"
+    )
+    (tmp_path / "go.py").write_text(script)
+    assert subprocess.run([sys.executable, "go.py"], cwd=tmp_path, check=False).returncode == 0

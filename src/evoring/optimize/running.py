@@ -127,14 +127,14 @@ class Running:
         descriptor: int,
         watch: Callable[[], None] = lambda: None,
     ) -> Tried | None:
+        with forking.NO_FORK:
+            import evoring.optimize.outcome  # noqa: F401  (slow, and nobody would watch the ring meanwhile)
+
         tried = None
         with _launcher(environment, descriptor) as launcher:
             assert launcher.stdin
             launcher.stdin.write(msgspec.json.encode(request) + b"\n")
             launcher.stdin.flush()
-
-            with forking.NO_FORK:
-                import evoring.optimize.outcome  # noqa: F401  (now, while the ring starts)
 
             for report in _reports(launcher, watch):
                 match report:
