@@ -174,6 +174,7 @@ a majority may be lost. After a fork that a fault allowed, P5 to P7 are not judg
 | `python -m blackbox crowded-reads` | **P8:** where other jobs share its one core, too few ranks are exact in the first 15 s. In one run of 20, on a commit before [the fixes](many-readers.md), an exact list lacked one result; that was not traced |
 | `python -m blackbox` on `4acdacd`, on 8 cores that other jobs shared | `readers-at-30-peers`, `readers-at-56-peers`, `crowded-rejoin` and `join-at-the-finish` breached progress or the least `exact_to`. `uneven-split` took 10.6 s for P7's 10, with a launch of 4 s. In `crowded-reads` an exact list lacked a result whose finder took 17 s to start again, which that checker counts as up. None was run again on idle cores |
 | `python -m blackbox` on `26adadc`, at a load of 7 to 9 a core | It was ended after 50 scenarios, of which 23 had breached: mostly too few exact ranks, refusals and missed deadlines. In `finish-under-churn` an exact list lacked a result that was logged 30 ms before its finder was killed; that peer had its state back 1.2 s before the read. In `five-copies` two answers named a holder over 4 s after its end |
+| `python -m blackbox` on `371a31c` | 116 of 117 pass. In `four-neighbours-retired` a submit was evaluated again after all three of its holders had been killed and retired. The guarantee allows that, and the check does not; it is unchanged |
 | An outside record on `3dac19c` | One of 12 scenarios breached: in repeated power cuts and stops on a loaded machine, two peers ended by SIGTERM and not with exit 0. They had been launched seconds before, so probably they had not yet set their handler. Their logs were not kept |
 | `status` right after the finish | [The counts can be short](bugs/status-says-finished-before-its-last-counts.md) while a peer's last row is with nobody in reach |
 | `crowded-reads` and `crowded-rejoin` on `ca5bfbb` | [Both still fail](bugs/full-core-stays-full.md#what-is-left) on a machine that other jobs load |
