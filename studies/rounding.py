@@ -9,8 +9,8 @@ import sys
 
 import msgspec
 
-from evoring.host.evaluator import problem
-from evoring.host.evaluator.child import ONE_THREAD
+from evoring.evaluate import problem
+from evoring.evaluate.child import ONE_THREAD
 from evoring.model.candidate import Origin
 from evoring.model.record import Record
 from evoring.model.search import ProblemSettings

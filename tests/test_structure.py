@@ -20,16 +20,40 @@ FUNCTION_LINES = 70
 
 # Lowest first. A part may import only those before it.
 PACKAGES = [
-    "model", "peer", "web", "client", "host", "launch", "results", "fork", "pitch", "proving", "cli", "optimize",
+    "model", "system", "peer", "web", "client", "evaluate", "host", "launch", "results", "pitch", "proving",
+    "optimize", "cli",
 ]  # fmt: skip
 PEER_PARTS = [
-    "ports", "waiting", "storage", "membership.peerset", "membership.placement", "membership.totals",
-    "membership.config", "membership.members", "rpc.health", "rpc.clock", "rpc.calls", "context", "history", "rpc",
+    "ports",
+    "waiting",
+    "storage",
+    "membership.peerset",
+    "membership.placement",
+    "membership.totals",
+    "membership.config",
+    "membership.members",
+    "rpc.health",
+    "rpc.clock",
+    "rpc.calls",
+    "context",
+    "copies.history",
+    "rpc",
     "membership",
-    "quorum", "archive", "snapshots", "search", "restart", "termination", "change", "node", "courier", "lifecycle",
+    "quorum",
+    "archive",
+    "saved",
+    "search",
+    "restart",
+    "termination",
+    "change",
+    "node",
+    "copies",
+    "lifecycle",
     "status",
-    "peer", "submits", "api",
-]  # fmt: skip
+    "peer",
+    "submits",
+    "api",
+]
 
 # All that protocol code may use. The running loop is its clock, and the rest of the world comes through its ports.
 PURE_MODULES = {
@@ -140,7 +164,7 @@ def test_each_part_imports_only_lower_ones(parent, order):
     assert upward == []
 
 
-@pytest.mark.parametrize("module", ["evoring.host.evaluator.worker", "evoring.cli.peer"])
+@pytest.mark.parametrize("module", ["evoring.evaluate.worker", "evoring.cli.peer"])
 def test_the_workers_start_before_anything_imports_the_event_loop(module):
     program = f"import sys, {module}; print(*sys.modules)"
     assert "asyncio" not in subprocess.check_output([sys.executable, "-c", program], text=True).split()

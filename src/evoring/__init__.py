@@ -9,7 +9,7 @@ from evoring.optimize.space import Choice, Float, Int, List
 
 if TYPE_CHECKING:
     from evoring.client import Client
-    from evoring.host.evaluator.trial import Trial, trial
+    from evoring.evaluate.trial import Trial, trial
     from evoring.optimize.api import maximize, minimize
     from evoring.optimize.outcome import SearchResult, load
     from evoring.optimize.problem import FunctionProblem
@@ -19,11 +19,11 @@ else:
         "Client": "evoring.client",
         "FunctionProblem": "evoring.optimize.problem",
         "SearchResult": "evoring.optimize.outcome",
-        "Trial": "evoring.host.evaluator.trial",
+        "Trial": "evoring.evaluate.trial",
         "load": "evoring.optimize.outcome",
         "maximize": "evoring.optimize.api",
         "minimize": "evoring.optimize.api",
-        "trial": "evoring.host.evaluator.trial",
+        "trial": "evoring.evaluate.trial",
     }
 
     def __getattr__(name):

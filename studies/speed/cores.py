@@ -44,7 +44,7 @@ def _state_s(state: str, cores: Collection[int]) -> float:
 
 def _role(pid: str) -> str:
     command = _read(f"/proc/{pid}/cmdline").replace("\0", " ")
-    if "evoring.host.evaluator" in command:
+    if "evoring.evaluate" in command:
         return "evaluator"
     if "evoring peer " in command or "faulty_peer" in command:
         return "peer"

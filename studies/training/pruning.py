@@ -18,8 +18,8 @@ from typing import Any
 from unittest import mock
 
 import evoring
-from evoring.host.evaluator import trial
-from evoring.host.evaluator.rungs import Rungs
+from evoring.evaluate import trial
+from evoring.evaluate.rungs import Rungs
 from evoring.model.search import ProblemSettings
 from studies.training.against_optuna import EPOCHS, GRID_SPACE, interpolated
 from studies.training.spaces import suggested

@@ -3,10 +3,10 @@ import json
 from msgspec.structs import replace
 
 from evoring.cli import board, words
-from evoring.cli.terminal import as_json, plain
 from evoring.model.health import health
 from evoring.model.search import StopRules
 from evoring.model.views import Entry, Member, Obstacle, Ranked, Status, TokenSighting
+from evoring.system.terminal import as_json, plain
 
 HEALTHY = Status(
     state="running",

@@ -15,10 +15,10 @@ from pathlib import Path
 import uvloop
 
 from evoring import Result
+from evoring.evaluate import slot
+from evoring.evaluate.child import WorkerProcess
+from evoring.evaluate.pool import WorkerPool
 from evoring.host.disk import ThreadedDisk
-from evoring.host.evaluator import slot
-from evoring.host.evaluator.child import WorkerProcess
-from evoring.host.evaluator.pool import WorkerPool
 from evoring.model.record import seal
 from evoring.model.search import ProblemSettings
 from evoring.peer.ports import Bred, Breed, Evaluate

@@ -9,10 +9,10 @@ from types import SimpleNamespace
 
 import pytest
 
-from evoring.host.evaluator.check import Check, Passes
-from evoring.host.evaluator.child import WorkerProcess
-from evoring.host.evaluator.pool import WorkerPool
-from evoring.host.evaluator.samples import Samples
+from evoring.evaluate.check import Check, Passes
+from evoring.evaluate.child import WorkerProcess
+from evoring.evaluate.pool import WorkerPool
+from evoring.evaluate.samples import Samples
 from evoring.model.search import ProblemSettings, Reference
 from evoring.peer.ports import COMPLAINT, WITHDRAWN, Evaluated, Failed
 from tests.host.support import a_run, on_uvloop, until

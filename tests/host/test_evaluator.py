@@ -10,16 +10,16 @@ import msgspec
 import pytest
 
 from evoring import Result
-from evoring.host.evaluator import pool as pool_module
-from evoring.host.evaluator import slot
-from evoring.host.evaluator.channel import PARENT_CACHE_BYTES
-from evoring.host.evaluator.child import WorkerProcess
-from evoring.host.evaluator.inputs import changed
-from evoring.host.evaluator.jobs import JobQueue
-from evoring.host.evaluator.pool import WorkerPool
-from evoring.host.evaluator.probe import check_identity, problem_identity
-from evoring.host.evaluator.protocol import Hash
-from evoring.host.evaluator.spool import Spool
+from evoring.evaluate import pool as pool_module
+from evoring.evaluate import slot
+from evoring.evaluate.channel import PARENT_CACHE_BYTES
+from evoring.evaluate.child import WorkerProcess
+from evoring.evaluate.inputs import changed
+from evoring.evaluate.jobs import JobQueue
+from evoring.evaluate.pool import WorkerPool
+from evoring.evaluate.probe import check_identity, problem_identity
+from evoring.evaluate.protocol import Hash
+from evoring.evaluate.spool import Spool
 from evoring.model import limits
 from evoring.model.candidate import structure_id
 from evoring.model.errors import InvalidInput

@@ -3,8 +3,8 @@
 import errno
 import os
 
-from evoring.host.evaluator import blame
-from evoring.host.evaluator.protocol import Raised
+from evoring.evaluate import blame
+from evoring.evaluate.protocol import Raised
 from tests.host.support import on_uvloop
 from tests.host.test_evaluator import a_pool, evaluate
 

@@ -12,8 +12,8 @@ from evoring.model.gaps import Count
 from evoring.model.history import DESCENT, History, Store
 from evoring.model.search import IslandSettings
 from evoring.peer.ports import Evaluate, Failed
+from evoring.peer.saved.manifest import SESSIONS_KEPT
 from evoring.peer.search.state import State
-from evoring.peer.snapshots.manifest import SESSIONS_KEPT
 
 
 class Process:

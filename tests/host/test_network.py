@@ -6,7 +6,6 @@ from unittest.mock import Mock
 
 import pytest
 
-from evoring.host.framing import LENGTH
 from evoring.host.network import handshake, streams
 from evoring.host.network.addresses import parse_address
 from evoring.host.network.envelope import Kind, StreamCipher
@@ -18,6 +17,7 @@ from evoring.model import limits
 from evoring.model.errors import InvalidInput
 from evoring.model.search import IslandSettings, ProblemSettings
 from evoring.peer.ports import DATAGRAM_PAYLOAD_BYTES
+from evoring.system.framing import LENGTH
 from tests.host.support import a_run, on_uvloop, until
 
 LARGE = bytes(5000)

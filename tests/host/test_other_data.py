@@ -13,11 +13,11 @@ import pytest
 from msgspec.structs import replace
 
 from evoring.cli.init import new_run
-from evoring.host.evaluator.check import Check, Passes
-from evoring.host.evaluator.child import WorkerProcess
-from evoring.host.evaluator.inputs import is_checkpoint
-from evoring.host.evaluator.pool import WorkerPool
-from evoring.host.evaluator.samples import Samples
+from evoring.evaluate.check import Check, Passes
+from evoring.evaluate.child import WorkerProcess
+from evoring.evaluate.inputs import is_checkpoint
+from evoring.evaluate.pool import WorkerPool
+from evoring.evaluate.samples import Samples
 from evoring.model.files import load_search
 from evoring.peer.ports import Evaluated
 from tests.host.support import on_uvloop

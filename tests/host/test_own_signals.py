@@ -2,9 +2,9 @@
 
 import contextlib
 
-from evoring.host.evaluator.child import WorkerProcess
-from evoring.host.evaluator.pool import WorkerPool
-from evoring.host.evaluator.trial import NOTICE_S
+from evoring.evaluate.child import WorkerProcess
+from evoring.evaluate.pool import WorkerPool
+from evoring.evaluate.trial import NOTICE_S
 from evoring.model.search import ProblemSettings
 from evoring.peer.ports import Evaluated
 from tests.host.test_trial import collect, job, on_uvloop

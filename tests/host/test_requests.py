@@ -6,7 +6,7 @@ import signal
 
 import pytest
 
-from evoring.host.evaluator.protocol import Hash
+from evoring.evaluate.protocol import Hash
 from evoring.model.errors import Unsure
 from evoring.peer.ports import Failed
 from tests.host.support import on_uvloop

@@ -9,7 +9,7 @@ from pathlib import Path
 
 import pytest
 
-from evoring.host.evaluator.scratch import Scratch
+from evoring.evaluate.scratch import Scratch
 
 FILE = Path("file")
 

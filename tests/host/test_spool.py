@@ -4,9 +4,9 @@ import random
 import msgspec
 
 from evoring import Result
-from evoring.host.evaluator import spool
-from evoring.host.evaluator.protocol import Scored
-from evoring.host.evaluator.spool import Spool, SpoolWriter, read_entries
+from evoring.evaluate import spool
+from evoring.evaluate.protocol import Scored
+from evoring.evaluate.spool import Spool, SpoolWriter, read_entries
 from evoring.model.record import seal
 
 

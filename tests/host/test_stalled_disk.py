@@ -17,15 +17,15 @@ from functools import partial
 import pytest
 
 from evoring.client import Client
+from evoring.evaluate import blame, slot, spool
+from evoring.evaluate.child import WorkerProcess
+from evoring.evaluate.protocol import Raised
+from evoring.evaluate.spool import Spool
 from evoring.host import disk as disk_module
-from evoring.host import relay
-from evoring.host.evaluator import blame, slot, spool
-from evoring.host.evaluator.child import WorkerProcess
-from evoring.host.evaluator.protocol import Raised
-from evoring.host.evaluator.spool import Spool
 from evoring.host.history import Backlog, Files
 from evoring.model.errors import Unsure
 from evoring.peer.ports import DiskError, Evaluated
+from evoring.system import relay
 from tests.host.support import on_uvloop, until, wait_for
 from tests.host.test_disk import a_disk, create, put, rows
 from tests.host.test_evaluator import a_pool, evaluate

@@ -8,11 +8,11 @@ import msgspec
 import pytest
 
 import evoring
-from evoring.host.evaluator import checkpoints, devices
-from evoring.host.evaluator.checkpoints import Checkpoints
-from evoring.host.evaluator.child import WorkerProcess
-from evoring.host.evaluator.pool import WorkerPool
-from evoring.host.evaluator.rungs import WINDOW, Rungs
+from evoring.evaluate import checkpoints, devices
+from evoring.evaluate.checkpoints import Checkpoints
+from evoring.evaluate.child import WorkerProcess
+from evoring.evaluate.pool import WorkerPool
+from evoring.evaluate.rungs import WINDOW, Rungs
 from evoring.model.candidate import structure_id
 from evoring.model.errors import InvalidInput
 from evoring.model.search import ProblemSettings

@@ -5,7 +5,6 @@ import random
 import msgspec
 import pytest
 
-from evoring.host.framing import LENGTH, Deframer, FrameTooLong
 from evoring.host.network.addresses import parse_address
 from evoring.host.network.envelope import REPLAY_WINDOW, Kind, Postmaster, ReplayWindow, StreamCipher
 from evoring.host.network.handshake import Handshake
@@ -13,6 +12,7 @@ from evoring.host.network.terms import differences, terms_of
 from evoring.model.errors import InvalidInput
 from evoring.model.search import ProblemSettings, StopRules
 from evoring.peer.ports import DATAGRAM_PAYLOAD_BYTES
+from evoring.system.framing import LENGTH, Deframer, FrameTooLong
 from tests.host.support import a_run
 
 KEY = bytes(32)

@@ -2,7 +2,7 @@
 
 import asyncio
 
-from evoring.fork.importer import _Importer
+from evoring.results.fork.importer import _Importer
 from tests.known_issues.verdict import demand, known
 from tests.peer.test_fork_budget import evaluations_of_a_fork
 

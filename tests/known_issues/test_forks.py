@@ -2,7 +2,7 @@
 
 from evoring.model.files import load_run
 from evoring.peer.quorum.folder_versions import FolderVersions, Version
-from evoring.peer.snapshots.manifest import Stamp
+from evoring.peer.saved.manifest import Stamp
 from evoring.proving.faults import FullDisk
 from evoring.proving.sim.disk import Medium
 from evoring.results.collect import NOT_IMPORTED, from_disks

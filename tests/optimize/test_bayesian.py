@@ -6,8 +6,8 @@ import numpy as np
 import pytest
 
 import evoring
-from evoring.host.evaluator import trial
-from evoring.host.evaluator.rungs import Rungs
+from evoring.evaluate import trial
+from evoring.evaluate.rungs import Rungs
 from evoring.optimize import problem
 from evoring.optimize.encoding import Encoding
 from evoring.optimize.operators import Operators

@@ -11,7 +11,7 @@ import pytest
 
 import evoring
 from evoring import Float
-from evoring.host.evaluator import clashes
+from evoring.evaluate import clashes
 
 pytestmark = pytest.mark.usefixtures("in_own_folder")
 UNSHARED = 12  # the first evaluations, which the other checks repeat

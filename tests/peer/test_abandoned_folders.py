@@ -5,13 +5,13 @@ from contextlib import closing
 
 import pytest
 
-from evoring.fork.results import OldResults
 from evoring.model.search import Fork, IslandSettings
 from evoring.peer.quorum.folder_versions import FolderVersions
-from evoring.peer.snapshots.manifest import Losses, Session, Stamp, VersionVector
-from evoring.peer.snapshots.residence import Residence
+from evoring.peer.saved.manifest import Losses, Session, Stamp, VersionVector
+from evoring.peer.saved.residence import Residence
 from evoring.proving.faults import FullDisk
 from evoring.proving.sim.disk import Medium
+from evoring.results.fork.results import OldResults
 from tests.peer.watched import calm, events, watch
 
 PEERS = 4

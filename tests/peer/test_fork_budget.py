@@ -4,10 +4,10 @@ import asyncio
 
 import pytest
 
-from evoring.fork.importer import _Importer
 from evoring.model.search import ArchiveSettings, IslandSettings, StopRules
 from evoring.proving.history import Evaluation
 from evoring.proving.scenario import ForkSettings
+from evoring.results.fork.importer import _Importer
 from tests.peer.watched import calm, watch
 
 

@@ -6,8 +6,8 @@ import pytest
 from msgspec.structs import replace
 
 from evoring.peer.ports import Failed
+from evoring.peer.saved.manifest import Waiting
 from evoring.peer.search.failures import Failures
-from evoring.peer.snapshots.manifest import Waiting
 from evoring.proving.faults import FullDisk, PowerLoss, StalledDisk, Stop
 from evoring.proving.history import Evaluation
 from evoring.proving.scenario import Load

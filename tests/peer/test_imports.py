@@ -10,7 +10,6 @@ import pytest
 from msgspec.structs import replace
 
 from evoring import Result
-from evoring.fork.results import OldResults
 from evoring.model.record import seal
 from evoring.model.search import ArchiveSettings, IslandSettings, StopRules
 from evoring.peer.ports import Failed
@@ -22,6 +21,7 @@ from evoring.proving.scenario import ForkSettings
 from evoring.proving.sim.disk import Medium
 from evoring.proving.sim.evaluator import Evaluator
 from evoring.proving.sim.old_run import OldFolders
+from evoring.results.fork.results import OldResults
 from tests.peer.test_recover import insist
 from tests.peer.watched import calm, events, evolving, watch
 

@@ -4,12 +4,12 @@ import asyncio
 
 import pytest
 
-from evoring.fork.importer import _Importer
-from evoring.fork.results import OldResults
 from evoring.model.search import Fork
 from evoring.peer.membership import peerset
 from evoring.peer.quorum.imports import Imports
 from evoring.proving.faults import Leave, Retire
+from evoring.results.fork.importer import _Importer
+from evoring.results.fork.results import OldResults
 from tests.peer.test_imports import follow, fork, hide, obstacles
 from tests.peer.test_recover import insist
 from tests.peer.watched import events

@@ -7,7 +7,6 @@ from types import SimpleNamespace
 
 import pytest
 
-from evoring.fork.results import OldResults
 from evoring.model.search import Fork
 from evoring.peer.membership import peerset
 from evoring.peer.quorum.folder_versions import FolderVersions, Version
@@ -16,6 +15,7 @@ from evoring.proving.faults import FullDisk
 from evoring.proving.sim.disk import Medium
 from evoring.proving.sim.old_run import OldFolders
 from evoring.proving.sim.world import _World
+from evoring.results.fork.results import OldResults
 from tests.peer.test_imports import follow, fork, hide, obstacles
 from tests.peer.test_recover import insist
 from tests.peer.watched import events, evolving, watch

@@ -6,9 +6,9 @@ from unittest.mock import AsyncMock, MagicMock
 import pytest
 
 from evoring import Result
-from evoring.fork import intake
 from evoring.model.record import seal
 from evoring.peer.ports import WITHDRAWN, Failed
+from evoring.results.fork import intake
 
 
 @pytest.mark.parametrize(("reserved", "left"), [(True, 2), (False, 3)])

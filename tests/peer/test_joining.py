@@ -5,7 +5,7 @@ from random import Random
 import pytest
 
 from evoring.peer.change.joining import Joining
-from evoring.peer.snapshots.replicator import Replicator
+from evoring.peer.saved.replicator import Replicator
 from evoring.proving.faults import Drain, Join
 from evoring.proving.sim.machine import Machine
 from evoring.proving.sim.stage import Stage

@@ -12,11 +12,11 @@ from evoring.peer.membership import peerset
 from evoring.peer.membership.config import Config
 from evoring.peer.quorum.agreement import Agreement, Proposal
 from evoring.peer.quorum.run_state import Best, Floor, RunState
+from evoring.peer.saved.manifest import EMPTY_SLOT, SESSIONS_KEPT, Head, Manifest, Session, Stamp, VersionVector
+from evoring.peer.saved.store import SavedStateStore
 from evoring.peer.search import known
 from evoring.peer.search.idset import BUCKET_BYTES, MARK_BYTES, IdSet
 from evoring.peer.search.known import KnownIds
-from evoring.peer.snapshots.manifest import EMPTY_SLOT, SESSIONS_KEPT, Head, Manifest, Session, Stamp, VersionVector
-from evoring.peer.snapshots.store import SnapshotStore
 
 untimed = settings(deadline=None)
 small = st.integers(0, 2)  # so that ties are common
@@ -177,7 +177,7 @@ def test_a_delta_rebuilds_the_manifest_and_names_exactly_what_to_fetch_and_to_de
 def test_storing_a_fork_deletes_no_candidate_of_the_version_beside_it(held, fork):
     stamp = Stamp(VersionVector(life(2)), 0.0, ())
     fork = Manifest(msgspec.structs.replace(fork.head, stamp=stamp), fork.slots)
-    vault = SnapshotStore(None)
+    vault = SavedStateStore(None)
     vault.manifests, vault._refs = {0: {held.version.session: held}}, {0: held.refs()}
     plan = vault.plan(0, fork)
     assert (plan.kept, plan.unwanted, plan.lacking) == ([held], set(), fork.refs() - held.refs())

@@ -4,7 +4,7 @@ import pytest
 from msgspec.structs import replace
 
 from evoring.peer.membership.placement import ring_order
-from evoring.peer.snapshots.manifest import SESSIONS_KEPT
+from evoring.peer.saved.manifest import SESSIONS_KEPT
 from evoring.proving.faults import Join, Kill, Partition
 from tests.peer.watched import calm, events, evolving, watch
 

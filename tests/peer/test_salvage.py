@@ -11,8 +11,8 @@ from evoring.model.search import Search
 from evoring.peer.archive.outbox import Outbox
 from evoring.peer.ports import Evaluated, History
 from evoring.peer.quorum.run_state import RunState
+from evoring.peer.saved.manifest import Waiting
 from evoring.peer.search.state import State
-from evoring.peer.snapshots.manifest import Waiting
 
 
 def result(job, previous=0):

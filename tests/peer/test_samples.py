@@ -4,8 +4,8 @@ import asyncio
 
 import pytest
 
-from evoring.fork.reading import Reader
-from evoring.fork.results import OldResults
+from evoring.results.fork.reading import Reader
+from evoring.results.fork.results import OldResults
 from tests.peer.test_imports import follow, fork, hide, obstacles
 from tests.peer.watched import events, watch
 

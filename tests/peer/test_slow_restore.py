@@ -3,7 +3,7 @@
 import asyncio
 
 from evoring.model.search import IslandSettings
-from evoring.peer.snapshots import transfer
+from evoring.peer.saved import transfer
 from evoring.proving.faults import Kill
 from evoring.proving.workload import Shape
 from tests.peer.test_lost_work import outcomes

@@ -6,7 +6,7 @@ import numpy as np
 import pytest
 
 from evoring import Result
-from evoring.host.evaluator.problem import evaluate
+from evoring.evaluate.problem import evaluate
 from evoring.model.candidate import Origin
 from evoring.model.errors import InvalidInput
 from evoring.model.export import read_manifest

@@ -14,8 +14,8 @@ import onnxruntime
 import pytest
 
 from evoring import Candidate, Result
-from evoring.host.evaluator.problem import load
-from evoring.host.evaluator.seeding import Seeded
+from evoring.evaluate.problem import load
+from evoring.evaluate.seeding import Seeded
 from evoring.launch.creation import create_run
 from evoring.model.candidate import canonical, structure_id
 from evoring.model.errors import InvalidInput

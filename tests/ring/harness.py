@@ -18,7 +18,7 @@ from evoring.launch.folder import RingFolder
 from evoring.launch.process import PeerCommand, spawn
 from evoring.model.errors import NotFound, Unsure
 from evoring.model.files import load_run
-from evoring.peer.snapshots.store import read_everything
+from evoring.peer.saved.store import read_everything
 from evoring.results.collect import untouched
 
 PATIENCE_S = 90.0

@@ -3,8 +3,8 @@
 import json
 import urllib.request
 
-from evoring.host.evaluator.culprits import Attempts
-from evoring.host.evaluator.memory import recall
+from evoring.evaluate.culprits import Attempts
+from evoring.evaluate.memory import recall
 from tests.ring.harness import PATIENCE_S, until, write_search
 
 DEADLY = """

@@ -5,9 +5,9 @@ import shutil
 
 import pytest
 
-from evoring.fork import folders
 from evoring.launch.folder import RingFolder
 from evoring.results.ending import has_finished
+from evoring.results.fork import folders
 from tests.ring.harness import ask, evoring
 from tests.ring.test_forks import entries, write_search
 

@@ -2,7 +2,7 @@
 
 import pytest
 
-from evoring.host.evaluator.inputs import LATE_FILES
+from evoring.evaluate.inputs import LATE_FILES
 from evoring.host.folder import LAUNCHER_LOCK
 from evoring.results.nearby import is_any_edited, nearby_files
 from tests.ring.harness import evoring

@@ -7,15 +7,15 @@ from contextlib import closing
 import pytest
 from msgspec.structs import replace
 
-from evoring.fork import folders
 from evoring.host.folder import DATABASE
 from evoring.launch.folder import RingFolder
 from evoring.model.errors import InvalidInput
 from evoring.model.files import load_run
-from evoring.peer.snapshots.manifest import Head
+from evoring.peer.saved.manifest import Head
 from evoring.peer.storage import meta
 from evoring.peer.termination import progress
 from evoring.results.collect import NOT_IMPORTED, from_disks, from_ring, is_half_imported
+from evoring.results.fork import folders
 from tests.ring.harness import events, evoring, refusal, until
 from tests.ring.test_forks import write_search
 

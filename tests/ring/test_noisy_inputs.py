@@ -7,9 +7,9 @@ import pytest
 from msgspec.structs import replace
 
 from evoring.cli.init import new_run
-from evoring.host.evaluator.check import Passes
-from evoring.host.evaluator.memory import recall
-from evoring.host.evaluator.protocol import OUTPUT
+from evoring.evaluate.check import Passes
+from evoring.evaluate.memory import recall
+from evoring.evaluate.protocol import OUTPUT
 from evoring.model.files import load_search, write_run
 from evoring.results import reference
 from tests.ring.harness import evoring, until, write_search

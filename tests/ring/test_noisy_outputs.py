@@ -5,7 +5,7 @@ import os
 import pytest
 
 from evoring.cli.init import new_run
-from evoring.host.evaluator.protocol import OUTPUT
+from evoring.evaluate.protocol import OUTPUT
 from evoring.model.files import load_search
 from evoring.results import reference
 from tests.ring.harness import evoring, write_search

@@ -8,7 +8,7 @@ from evoring.peer.membership.config import Config
 from evoring.peer.membership.members import MemberState
 from evoring.peer.quorum.run_state import RunState
 from evoring.peer.quorum.stored import RunState1
-from evoring.peer.snapshots.manifest import Head, Waiting
+from evoring.peer.saved.manifest import Head, Waiting
 from evoring.peer.storage.leaders import Part
 from evoring.peer.termination.progress import ProgressSnapshot
 

@@ -4,9 +4,9 @@ import shutil
 
 import pytest
 
-from evoring.fork.results import opened
 from evoring.model.errors import InvalidInput
 from evoring.model.files import load_run, write_run
+from evoring.results.fork.results import opened
 from tests.ring.harness import events, evoring, refusal, write_search
 
 

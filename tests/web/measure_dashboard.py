@@ -24,7 +24,7 @@ from evoring.peer.membership.config import Phase
 from evoring.peer.membership.members import MemberState
 from evoring.peer.node import Node
 from evoring.peer.ports import Ports
-from evoring.peer.snapshots.manifest import Losses
+from evoring.peer.saved.manifest import Losses
 from evoring.peer.termination.progress import ProgressSnapshot, Row, Sample
 from tests.ring.harness import Ring, write_search
 from tests.web.browser import chromium, new_page

@@ -6,8 +6,8 @@ import sys
 
 from cyclopts import App, Parameter
 
-from evoring.cli.terminal import warn
 from evoring.model.errors import EvoringError, NotLeft, Unsure
+from evoring.system.terminal import warn
 
 EXIT_TRY_AGAIN = 1
 EXIT_REFUSED = 2  # the same command would fail again; launchers do not restart a peer that exits with it

@@ -10,13 +10,13 @@ import msgspec
 from cyclopts import Parameter
 
 from evoring.cli.target import ANY, Json, Partial, RunFile, Target, offering_partial, with_operand
-from evoring.cli.terminal import print_json, say, warn
 from evoring.cli.words import candidate
 from evoring.model.candidate import Structure
 from evoring.model.errors import InvalidInput
 from evoring.model.files import FILE_BYTES, read_text
 from evoring.model.syncing import sync_written
 from evoring.model.views import Lineages
+from evoring.system.terminal import print_json, say, warn
 
 
 def best(run_file: RunFile = None, /, *, target: Target = ANY, json: Json = False) -> None:

@@ -5,10 +5,10 @@ import time
 from typing import Self
 
 from evoring.cli import words
-from evoring.cli.terminal import plain, say
 from evoring.client import Client, dashboard_link
 from evoring.model.health import pressing
 from evoring.model.views import Status
+from evoring.system.terminal import plain, say
 
 LINE_EVERY_S = 5.0
 

@@ -10,12 +10,12 @@ from cyclopts import Parameter, validators
 
 from evoring.cli import words
 from evoring.cli.target import ANY, USUAL_WAIT_S, Json, RunFile, Target
-from evoring.cli.terminal import print_json, say
 from evoring.client import Client
 from evoring.model.checks import convert
 from evoring.model.errors import InvalidInput, Unsure
 from evoring.model.health import health, pressing
 from evoring.model.search import StopRules
+from evoring.system.terminal import print_json, say
 
 STARTED = {  # by the state before
     "waiting": "The run has started.",

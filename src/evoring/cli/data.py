@@ -8,10 +8,10 @@ from cyclopts import App
 
 from evoring.cli import reading
 from evoring.cli.target import Json
-from evoring.cli.terminal import print_json, say
-from evoring.host.evaluator.child import ONE_THREAD
+from evoring.evaluate.child import ONE_THREAD
 from evoring.model.errors import InvalidInput
 from evoring.model.extras import require_pitch_extra
+from evoring.system.terminal import print_json, say
 
 if TYPE_CHECKING:
     from evoring.pitch.check import Report

@@ -13,7 +13,6 @@ from cyclopts import App, Parameter
 from msgspec.structs import replace
 from rich.console import Console
 
-from evoring.cli.terminal import print_json, say, warn
 from evoring.host.resources import allowed_cores
 from evoring.model.errors import InvalidInput
 from evoring.model.files import load_toml
@@ -27,6 +26,7 @@ from evoring.proving.drill.plan import Plan, read_key
 from evoring.proving.drill.variant import Variant
 from evoring.proving.history import History
 from evoring.proving.scenario import load
+from evoring.system.terminal import print_json, say, warn
 
 T = TypeVar("T")
 Cost = Literal["slept", "burnt"]

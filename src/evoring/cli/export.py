@@ -8,7 +8,6 @@ from cyclopts import Parameter, validators
 
 from evoring.cli import words
 from evoring.cli.target import ANY, Json, Partial, RunFile, Target, offering_partial
-from evoring.cli.terminal import print_json, say, warn
 from evoring.launch.folder import RingFolder
 from evoring.model import limits
 from evoring.model.errors import Unsure
@@ -20,6 +19,7 @@ from evoring.results.export import destination, weights_needed, write_export
 from evoring.results.halving import field_for
 from evoring.results.held import with_held_records
 from evoring.results.reevaluate import reevaluate
+from evoring.system.terminal import print_json, say, warn
 
 Disks = Annotated[
     tuple[Path, ...],

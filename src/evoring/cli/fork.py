@@ -10,16 +10,16 @@ from cyclopts import Parameter
 from msgspec.structs import replace
 
 from evoring.cli.init import new_run
-from evoring.cli.terminal import say
-from evoring.fork import folders
-from evoring.fork.results import PROBES, opened
-from evoring.host.evaluator.seeding import without_seeds
+from evoring.evaluate.seeding import without_seeds
 from evoring.launch.folder import RingFolder
 from evoring.launch.resume import as_written
 from evoring.model.errors import InvalidInput
 from evoring.model.files import is_run_file, load_run, load_search, refuse_existing, write_run
 from evoring.model.search import SLOW_REFERENCE_S, Fork, Run, Search
+from evoring.results.fork import folders
+from evoring.results.fork.results import PROBES, opened
 from evoring.results.nearby import is_any_edited
+from evoring.system.terminal import say
 
 CODE_DIGITS = 12
 

@@ -7,11 +7,11 @@ from pathlib import Path
 from evoring.cli import words
 from evoring.cli.export import Disks, stopped_disks
 from evoring.cli.target import ANY, Json, Partial, RunFile, Target, offering_partial
-from evoring.cli.terminal import as_json, print_json, say, warn
 from evoring.model.errors import Unsure
 from evoring.model.views import Failure
 from evoring.results.collect import members_read
 from evoring.results.history import failures_of_disks, history_of_disks, write_history, writer_for
+from evoring.system.terminal import as_json, print_json, say, warn
 
 PEERS_SHOWN = 5
 STRUCTURE_SHOWN = 2000  # characters

@@ -5,11 +5,11 @@ from pathlib import Path
 from msgspec.structs import replace
 
 from evoring.cli.reading import with_record_of_split
-from evoring.cli.terminal import say
 from evoring.host.footprint import describe
 from evoring.launch.creation import create_run
 from evoring.model.files import load_run, load_search, refuse_existing, write_run
 from evoring.model.search import Run, Search
+from evoring.system.terminal import say
 
 
 def init(search_file: Path, /, *, peers: int | None = None, out: Path = Path("run.toml")) -> None:

@@ -14,10 +14,8 @@ from msgspec.structs import replace
 
 from evoring.cli.exiting import STILL_A_MEMBER, USUAL_EXIT, Exiting, Seconds
 from evoring.cli.fork import Old
-from evoring.cli.terminal import say, warn
 from evoring.cli.words import named
-from evoring.fork.folders import remember
-from evoring.host.evaluator.hashing import require_hashes
+from evoring.evaluate.hashing import require_hashes
 from evoring.host.resources import allowed_cores
 from evoring.launch import resume
 from evoring.launch.addresses import address as spell_address
@@ -31,6 +29,8 @@ from evoring.model.errors import Conflict, EvoringError, InvalidInput, NotLeft
 from evoring.model.files import load_run, load_run_as_written, write_run
 from evoring.model.search import Run
 from evoring.results.ending import Ending
+from evoring.results.fork.folders import remember
+from evoring.system.terminal import say, warn
 
 T = TypeVar("T")
 

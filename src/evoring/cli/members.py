@@ -9,7 +9,6 @@ from cyclopts import Parameter
 
 from evoring.cli import words
 from evoring.cli.target import ANY, USUAL_WAIT_S, Json, RunFile, Target, WithOthers, with_operand
-from evoring.cli.terminal import print_json, say, warn
 from evoring.client import Client
 from evoring.host.folder import id_in
 from evoring.host.network.addresses import parse_address
@@ -18,6 +17,7 @@ from evoring.launch.share import parse_ids, spell_ids
 from evoring.model import limits
 from evoring.model.errors import InvalidInput, NotFound, Unsure
 from evoring.model.views import Member, Recovery, Status
+from evoring.system.terminal import print_json, say, warn
 
 LOOK_S = 1.0
 RECOVER_WAIT_S = 60.0

@@ -7,7 +7,7 @@ import time
 from collections.abc import Callable, Mapping
 from contextlib import suppress
 
-from evoring.cli.terminal import plain
+from evoring.system.terminal import plain
 
 REPEAT_AFTER_S = 600.0
 

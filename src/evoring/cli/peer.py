@@ -9,12 +9,12 @@ from cyclopts import Parameter
 
 from evoring.cli.exiting import STILL_A_MEMBER, USUAL_EXIT, Exiting
 from evoring.cli.narration import Narrator
-from evoring.cli.terminal import warn
 from evoring.host.folder import GIVEN, id_in
 from evoring.host.process import PeerOptions, run_peer
 from evoring.model.errors import EvoringError, NotLeft, Unsure
 from evoring.model.files import load_run
 from evoring.model.search import Run
+from evoring.system.terminal import warn
 
 
 def peer(
@@ -114,11 +114,13 @@ def _run_and_exit(run: Run, options: PeerOptions, old: Path | None, left_status:
 def _run(run: Run, options: PeerOptions, old: Path | None, narrator: Narrator) -> bool:
     if old is None and not run.fork.run_id:
         if (options.data.parent / GIVEN).exists():
-            from evoring.fork import given  # like the next, it imports the whole peer, and would hold up the workers
+            from evoring.results.fork import (
+                given,  # like the next, it imports the whole peer, and would hold up the workers
+            )
 
             if batches := given.read(options.data.parent):
                 return run_peer(run, options, given.taking(batches), narrator)
         return run_peer(run, options, listener=narrator)
-    from evoring.fork.source import importing
+    from evoring.results.fork.source import importing
 
     return run_peer(run, options, importing(run, old, options.data), narrator)

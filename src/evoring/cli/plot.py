@@ -7,13 +7,13 @@ from msgspec.structs import replace
 
 from evoring.cli.export import Disks, stopped_disks
 from evoring.cli.target import ANY, RunFile, Target
-from evoring.cli.terminal import say, warn
-from evoring.host.evaluator.seeding import without_seeds
+from evoring.evaluate.seeding import without_seeds
 from evoring.model.errors import EvoringError, InvalidInput, NotFound
 from evoring.model.extras import require_pitch_extra
 from evoring.model.search import Run
 from evoring.results import figures
 from evoring.results.collect import from_disks, history_from_disks
+from evoring.system.terminal import say, warn
 
 
 def plot(
@@ -54,7 +54,7 @@ def plot(
 
 
 def _pitch_panels(run: Run, weights: bytes, log: Path | None) -> list[figures.Panel]:
-    from evoring.host.evaluator.probe import check_identity
+    from evoring.evaluate.probe import check_identity
     from evoring.pitch import PitchProblem
     from evoring.pitch.forecast import forecast_log, forecast_test_flight
     from evoring.pitch.net.network import Network

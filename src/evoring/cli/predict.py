@@ -7,14 +7,14 @@ from pathlib import Path
 from typing import TYPE_CHECKING, TextIO
 
 from evoring.cli import reading
-from evoring.cli.terminal import plain, warn
-from evoring.host.evaluator.child import ONE_THREAD
+from evoring.evaluate.child import ONE_THREAD
 from evoring.launch.folder import RingFolder
 from evoring.model.errors import InvalidInput
 from evoring.model.export import AVERAGE, MANIFEST, Manifest, read_candidate, read_manifest, read_weights
 from evoring.model.extras import require_pitch_extra
 from evoring.model.syncing import sync_written
 from evoring.results import figures
+from evoring.system.terminal import plain, warn
 
 if TYPE_CHECKING:
     from evoring.pitch.forecast import Forecast

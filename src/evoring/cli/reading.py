@@ -13,11 +13,11 @@ import msgspec
 from cyclopts import Parameter
 from msgspec.structs import replace
 
-from evoring.cli.terminal import warn
-from evoring.host.evaluator.child import cannot_load
+from evoring.evaluate.child import cannot_load
 from evoring.model.errors import EvoringError
 from evoring.model.export import read_manifest
 from evoring.model.search import ProblemSettings, Run
+from evoring.system.terminal import warn
 
 Time = Annotated[str | None, Parameter(help='The column of times; "" takes the rows as evenly spaced.')]
 TimeUnit = Annotated[str | None, Parameter(help="What a numeric clock counts: ns, us, ms, s, min, h or days.")]
@@ -74,7 +74,7 @@ def _has_used_logs(problem: ProblemSettings, identity: dict[str, str]) -> bool:
 def repeat_assumptions(problem: ProblemSettings) -> None:
     """Loading the pitch problem prints them, and what the peers print goes to files."""
     if problem.factory == ProblemSettings().factory and problem.options.get("data"):
-        from evoring.host.evaluator.probe import problem_identity
+        from evoring.evaluate.probe import problem_identity
 
         with suppress(EvoringError):  # the peers will say it
             problem_identity(problem)

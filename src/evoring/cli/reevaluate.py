@@ -7,9 +7,9 @@ from cyclopts import Parameter, validators
 from evoring.cli import words
 from evoring.cli.export import Disks, collect, known_disks
 from evoring.cli.target import ANY, Json, RunFile, Target
-from evoring.cli.terminal import print_json, say, warn
 from evoring.model.search import configured
 from evoring.results import reevaluate as reevaluation
+from evoring.system.terminal import print_json, say, warn
 
 Positive = Parameter(validator=validators.Number(gte=1))
 

@@ -12,10 +12,8 @@ from evoring.cli import fork, words
 from evoring.cli.board import Board
 from evoring.cli.init import new_run
 from evoring.cli.reading import repeat_assumptions
-from evoring.cli.terminal import say, warn
 from evoring.client import Client, dashboard_link
-from evoring.fork.folders import remember, remembered
-from evoring.host.evaluator.hashing import lacks_hashes
+from evoring.evaluate.hashing import lacks_hashes
 from evoring.host.footprint import describe
 from evoring.launch import resume
 from evoring.launch.folder import RingFolder
@@ -28,6 +26,8 @@ from evoring.model.health import health
 from evoring.model.search import ArchiveSettings, IslandSettings, ProblemSettings, Run, Search, StopRules
 from evoring.model.views import Status
 from evoring.results.finished import FinishedRing
+from evoring.results.fork.folders import remember, remembered
+from evoring.system.terminal import say, warn
 
 # About a minute on two cores.
 BUILT_IN = Search(

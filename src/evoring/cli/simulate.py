@@ -13,7 +13,6 @@ from msgspec.structs import replace
 from rich.console import Console
 from rich.progress import MofNCompleteColumn, Progress
 
-from evoring.cli.terminal import print_json, say
 from evoring.host.resources import allowed_cores
 from evoring.launch.share import parse_ids
 from evoring.model import limits
@@ -27,6 +26,7 @@ from evoring.proving.generate import LAB_CHURN, generate
 from evoring.proving.scenario import Scenario, as_toml, load, shipped_names
 from evoring.proving.sim.campaign import Summary, run_all
 from evoring.proving.sim.timeline import MessageLog, timeline
+from evoring.system.terminal import print_json, say
 
 TIMELINE_LINES = 150  # of the first failure in a campaign
 PROGRESS_EVERY_S = 30.0  # when the output is not a terminal

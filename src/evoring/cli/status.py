@@ -13,12 +13,12 @@ import msgspec
 from evoring.cli import words
 from evoring.cli.board import Board, full_report
 from evoring.cli.target import ANY, Json, RunFile, Target
-from evoring.cli.terminal import print_json, say, warn
 from evoring.client import Client
 from evoring.launch.folder import RingFolder
 from evoring.model.errors import EvoringError, Unsure
 from evoring.model.views import Status
 from evoring.results.ending import finish_on
+from evoring.system.terminal import print_json, say, warn
 
 WATCH_EVERY_S = 2.0
 WATCH_PATIENCE_S = 600.0

@@ -12,7 +12,6 @@ from typing import TYPE_CHECKING, Annotated, TypeVar
 
 from cyclopts import Parameter
 
-from evoring.cli.terminal import warn
 from evoring.cli.words import UNSURE
 from evoring.client import Client, new_command_id
 from evoring.launch.folder import RingFolder
@@ -20,6 +19,7 @@ from evoring.model.errors import Deadly, InvalidInput, Unsure
 from evoring.model.files import load_run
 from evoring.model.search import Run
 from evoring.results.ending import has_exited
+from evoring.system.terminal import warn
 
 if TYPE_CHECKING:
     from evoring.results.finished import FinishedRing

@@ -9,7 +9,6 @@ from cyclopts import Parameter, validators
 from msgspec.structs import replace
 
 from evoring.cli.target import Json
-from evoring.cli.terminal import print_json, say
 from evoring.host.footprint import describe
 from evoring.launch.creation import create_run
 from evoring.launch.share import local_peers
@@ -17,6 +16,7 @@ from evoring.model.errors import EvaluationFailed
 from evoring.model.files import load_search
 from evoring.model.search import Run, Search
 from evoring.results.trial import Attempt, Trial, run_trial
+from evoring.system.terminal import print_json, say
 
 
 def trial(

@@ -14,8 +14,8 @@ from evoring.host.resources import allowed_memory
 from evoring.model.errors import InvalidInput
 from evoring.model.search import Run
 from evoring.peer.archive.budget import Budget
-from evoring.peer.snapshots.replica import CACHED_OWNERS
-from evoring.peer.snapshots.replicator import COPIES
+from evoring.peer.saved.replica import CACHED_OWNERS
+from evoring.peer.saved.replicator import COPIES
 
 PEER_BYTES = 45e6  # the interpreter and its libraries
 TABLES_BYTES = 70e6  # known ids, the index of entries and connections' buffers, as they grow

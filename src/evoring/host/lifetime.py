@@ -13,13 +13,12 @@ from collections.abc import Callable, Coroutine
 from random import Random
 from typing import Any
 
-from evoring.host.background import watch_threads
+from evoring.evaluate.check import Check
+from evoring.evaluate.culprits import Attempts, Culprits
+from evoring.evaluate.memory import Memory, recall
+from evoring.evaluate.pool import WorkerPool
+from evoring.evaluate.probe import check_identity
 from evoring.host.disk import ThreadedDisk
-from evoring.host.evaluator.check import Check
-from evoring.host.evaluator.culprits import Attempts, Culprits
-from evoring.host.evaluator.memory import Memory, recall
-from evoring.host.evaluator.pool import WorkerPool
-from evoring.host.evaluator.probe import check_identity
 from evoring.host.events import EventFile, Listener
 from evoring.host.folder import DATABASE, EVENTS, SPOOL, WRONG_PATH
 from evoring.host.history import HISTORY, HistoryLog
@@ -34,11 +33,12 @@ from evoring.host.upkeep import collect_garbage, compact_heap, watch_for_spinnin
 from evoring.model.errors import InvalidInput, Unsure
 from evoring.model.search import Run
 from evoring.peer.api import PeerApi
-from evoring.peer.history import COPIES as HISTORY_COPIES
+from evoring.peer.copies.history import COPIES as HISTORY_COPIES
 from evoring.peer.lifecycle import EVALUATING_SHARE
 from evoring.peer.node import Node
 from evoring.peer.peer import Peer
 from evoring.peer.ports import Ports
+from evoring.system.background import watch_threads
 from evoring.web import late
 from evoring.web.scrapes import Scrapes
 

@@ -6,15 +6,15 @@ from dataclasses import dataclass
 from pathlib import Path
 from socket import socket
 
-from evoring.host.evaluator import devices, protocol
-from evoring.host.evaluator.child import WorkerProcess
-from evoring.host.evaluator.hashing import require_hashes
+from evoring.evaluate import devices, protocol
+from evoring.evaluate.child import WorkerProcess
+from evoring.evaluate.hashing import require_hashes
 from evoring.host.folder import LAUNCHER_LOCK, TRIALS, DataFolder
 from evoring.host.network.sockets import Endpoint, listen_on, open_endpoint
-from evoring.host.relay import Relay
 from evoring.model import limits
 from evoring.model.errors import InvalidInput, Unsure
 from evoring.model.search import Run
+from evoring.system.relay import Relay
 
 EVALUATORS = 1024
 LEAVING_SHARE = 0.7  # of the grace after SIGTERM; the rest is for saving, if the peer could not leave

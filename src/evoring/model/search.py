@@ -137,7 +137,7 @@ class Fork(Section, frozen=True, omit_defaults=True, kw_only=False):
 
 
 class Reference(Section, frozen=True, omit_defaults=True, kw_only=False):
-    """What a machine must reproduce before it takes part; see `host.evaluator.check`."""
+    """What a machine must reproduce before it takes part; see `evaluate.check`."""
 
     hashes: tuple[str, ...] = ()  # of the problem's code and data
     data_files: tuple[str, ...] = ()

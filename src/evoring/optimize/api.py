@@ -12,7 +12,7 @@ from typing import TYPE_CHECKING, Annotated, Any, Literal, TypedDict, Unpack
 
 import msgspec
 
-from evoring.host.evaluator.devices import environment_of, within_gpus
+from evoring.evaluate.devices import environment_of, within_gpus
 from evoring.host.resources import allowed_cores
 from evoring.model.candidate import Result, Structure
 from evoring.model.checks import convert

@@ -1,7 +1,7 @@
 """The fork server: a copy of the calling program as it was at the call, from which every evaluator is forked.
 
 So evaluators see all that the program has set up, and share its memory. The server runs none of the user's code and has
-one thread, so a fork made weeks later is like the first. `host.evaluator.spawn` is its client.
+one thread, so a fork made weeks later is like the first. `evaluate.spawn` is its client.
 """
 
 import gc
@@ -23,8 +23,8 @@ from typing import NamedTuple, NoReturn
 
 import msgspec
 
-from evoring.host.evaluator.child import ONE_THREAD
-from evoring.host.evaluator.spawn import FORK_SERVER, NUMBER
+from evoring.evaluate.child import ONE_THREAD
+from evoring.evaluate.spawn import FORK_SERVER, NUMBER
 from evoring.model.errors import EvoringError
 from evoring.optimize import randomness, task
 from evoring.optimize.doubts import Doubts
@@ -103,7 +103,7 @@ def _prepare(given: Task, inheritance: Inheritance, threads: int, own: list[int]
     gc.enable()
     inheritance.part_from_caller(threads, own)
     os.environ.update(dict.fromkeys(ONE_THREAD, str(threads)))
-    for module in ("evoring.host.evaluator.worker", "evoring.optimize.calling", "numpy.random"):
+    for module in ("evoring.evaluate.worker", "evoring.optimize.calling", "numpy.random"):
         importlib.import_module(module)
     task.inherited = replace(given, flush=inheritance.flush, generators=generators)
 
@@ -167,7 +167,7 @@ class _Server:
             self._selector.register(fork.connection, selectors.EVENT_READ, fork)
 
     def _become_worker(self, environment: dict[str, str], log: int, *descriptors: int) -> NoReturn:
-        from evoring.host.evaluator.worker import serve
+        from evoring.evaluate.worker import serve
 
         os.setpgid(0, 0)
         signal.set_wakeup_fd(-1)

@@ -6,13 +6,13 @@ from pathlib import Path
 
 from msgspec.structs import replace
 
-from evoring.fork import given
-from evoring.fork.given import Batch, Batches, Given
 from evoring.launch.folder import RingFolder
 from evoring.model.candidate import structure_id
 from evoring.model.search import Run
 from evoring.optimize import outcome, sameness
 from evoring.optimize.reports import Earlier, Request
+from evoring.results.fork import given
+from evoring.results.fork.given import Batch, Batches, Given
 from evoring.results.held import weights_of
 
 SHARE_OF_THE_BUDGET = 4  # at most one in so many evaluations goes to earlier leaders

@@ -29,8 +29,8 @@ from typing import Any, NamedTuple
 import msgspec
 from msgspec.structs import replace
 
-from evoring.host.evaluator.contents import Unwatched
-from evoring.host.evaluator.inputs import (
+from evoring.evaluate.contents import Unwatched
+from evoring.evaluate.inputs import (
     FILE_EVENTS,
     FOLDER_EVENTS,
     file_use,
@@ -38,7 +38,7 @@ from evoring.host.evaluator.inputs import (
     opens_for_update,
     portable_name,
 )
-from evoring.host.evaluator.watched import HARMLESS_AFTER
+from evoring.evaluate.watched import HARMLESS_AFTER
 from evoring.optimize.fingerprint import is_installed
 from evoring.optimize.listings import Listings, kind_of
 

@@ -18,9 +18,9 @@ import msgspec
 from msgspec.structs import replace
 
 from evoring.client import Client, dashboard_link
-from evoring.host.evaluator.check import ADVICE
-from evoring.host.evaluator.clashes import CLASH, IF_NOISY, REMEDY
-from evoring.host.evaluator.probe import check_identity
+from evoring.evaluate.check import ADVICE
+from evoring.evaluate.clashes import CLASH, IF_NOISY, REMEDY
+from evoring.evaluate.probe import check_identity
 from evoring.host.folder import EVENTS
 from evoring.launch import resume
 from evoring.launch.creation import create_run

@@ -11,7 +11,7 @@ import time
 from collections.abc import Iterable, Iterator
 from pathlib import PurePath
 
-from evoring.host.evaluator.contents import Unwatched
+from evoring.evaluate.contents import Unwatched
 
 _CLOCK_OF_FILES = 5  # CLOCK_REALTIME_COARSE
 

@@ -9,7 +9,7 @@ from typing import Any
 import numpy as np
 from msgspec.structs import replace
 
-from evoring.host.evaluator import trial
+from evoring.evaluate import trial
 from evoring.model.candidate import Candidate, Result, Structure
 from evoring.model.errors import InvalidInput
 from evoring.optimize.encoding import Encoding

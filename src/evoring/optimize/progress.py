@@ -4,8 +4,8 @@ import shutil
 import sys
 import time
 
-from evoring.cli.terminal import plain
 from evoring.optimize.reports import Progress
+from evoring.system.terminal import plain
 
 LINE_EVERY_S = 5.0
 BAR_WIDTH = 20

@@ -3,12 +3,12 @@
 import heapq
 from collections.abc import Iterator
 
-from evoring.fork import given
 from evoring.launch.folder import RingFolder
 from evoring.model.candidate import Candidate, structure_id
 from evoring.model.history import History
 from evoring.model.search import Run
 from evoring.results.collect import Collected
+from evoring.results.fork import given
 from evoring.results.history import history_of_disks
 
 

@@ -10,8 +10,8 @@ import random
 from collections.abc import Callable, Container, Iterable, Sequence
 from contextlib import suppress
 
-from evoring.host.evaluator.check import AFFORDABLE_S, VARYING_ADVICE
-from evoring.host.evaluator.problem import is_close
+from evoring.evaluate.check import AFFORDABLE_S, VARYING_ADVICE
+from evoring.evaluate.problem import is_close
 from evoring.host.folder import TRIALS
 from evoring.launch.folder import RingFolder
 from evoring.model.candidate import Structure, structure_id

@@ -14,12 +14,13 @@ from evoring.model.candidate import Metrics, Origin, Structure, parse_id, struct
 from evoring.model.checks import check_k
 from evoring.model.errors import Conflict, EvoringError, InvalidInput, NotFound, Unsure
 from evoring.model.search import StopRules
-from evoring.peer import history, status
+from evoring.peer import status
 from evoring.peer.archive.listing import Entry
 from evoring.peer.archive.lookup import Found, Summary
 from evoring.peer.change.command import Command, revision_of
 from evoring.peer.change.founding import USED_UP
 from evoring.peer.change.operator import Operator, RulesPatch
+from evoring.peer.copies import history
 from evoring.peer.node import Node
 from evoring.peer.peer import Peer
 from evoring.peer.search.lineages import LineageBest, best_of_each

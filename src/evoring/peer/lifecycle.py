@@ -14,7 +14,7 @@ from evoring.peer.membership.members import MemberState, Wish
 from evoring.peer.node import Node
 from evoring.peer.quorum.run_state import Floor, RunState
 from evoring.peer.rpc.calls import ANYONE
-from evoring.peer.snapshots import witness
+from evoring.peer.saved import witness
 from evoring.peer.storage import meta
 from evoring.peer.storage.store import until_readable
 from evoring.peer.waiting import now, until, within

@@ -23,7 +23,7 @@ from evoring.peer.change.operator import Operator
 from evoring.peer.change.standing_order import StandingOrder
 from evoring.peer.change.wishes import Wishes
 from evoring.peer.context import Context
-from evoring.peer.history import HistoryCopies
+from evoring.peer.copies.history import HistoryCopies
 from evoring.peer.membership import peerset
 from evoring.peer.membership.failure_detector import FailureDetector
 from evoring.peer.membership.gossip import Gossip
@@ -37,6 +37,10 @@ from evoring.peer.restart.restore import Restart
 from evoring.peer.restart.survey import Surveyor
 from evoring.peer.rpc.heartbeat import Heartbeat
 from evoring.peer.rpc.scatter_gather import ScatterGather
+from evoring.peer.saved.manifest import SavedState
+from evoring.peer.saved.replica import SavedStateReplica
+from evoring.peer.saved.replicator import Replicator
+from evoring.peer.saved.store import SavedStateStore
 from evoring.peer.search.breeder import Breeder
 from evoring.peer.search.claims import Claims
 from evoring.peer.search.earlier import EarlierResults
@@ -46,10 +50,6 @@ from evoring.peer.search.migration import Migration
 from evoring.peer.search.recent import RecentResults
 from evoring.peer.search.state import State
 from evoring.peer.search.tallies import account_in
-from evoring.peer.snapshots.manifest import Snapshot
-from evoring.peer.snapshots.replica import SnapshotReplica
-from evoring.peer.snapshots.replicator import Replicator
-from evoring.peer.snapshots.store import SnapshotStore
 from evoring.peer.termination.finish import Termination
 from evoring.peer.termination.importers import Importers
 from evoring.peer.termination.last_counts import LastCounts
@@ -90,13 +90,13 @@ class Node:
         )
         self.token = TokenRing(ctx, self.progress, self.register, self._on_heartbeat)
 
-        self.snapshots = SnapshotStore(ctx)
+        self.snapshots = SavedStateStore(ctx)
         surveyor = Surveyor(ctx, self.snapshots, scatter, self.progress.heard_of)
         self.restart = Restart(
             ctx, self.snapshots, surveyor, self.detector, self.register, self.recovery, self.state, ports.evaluator
         )
         self.replicator = Replicator(ctx, self.snapshots, self.state.snapshot, self.restart.take_from)
-        self.replica = SnapshotReplica(ctx, self.snapshots, self.replicator, self._adopt, self.restart.is_fetching)
+        self.replica = SavedStateReplica(ctx, self.snapshots, self.replicator, self._adopt, self.restart.is_fetching)
 
         self.claims = Claims(ctx, self.progress.settled_claims)
         self.recent = RecentResults(ctx, self.state, self.replicator)
@@ -215,7 +215,7 @@ class Node:
     def importers(self) -> Importers:
         return Importers(self.ctx, self.register, self.progress, self.state.reach)
 
-    def _adopt(self, owner: int, snapshot: Snapshot) -> None:
+    def _adopt(self, owner: int, snapshot: SavedState) -> None:
         self.progress.note_former([(owner, account_in(snapshot.manifest.head))])
         self.state.adopt(snapshot)
         self.evaluates_until = max(self.evaluates_until, now())

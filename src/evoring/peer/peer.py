@@ -5,7 +5,7 @@ from collections.abc import Sequence
 
 from evoring.model.errors import Unsure
 from evoring.model.search import Run
-from evoring.peer.courier import Courier
+from evoring.peer.copies.courier import Courier
 from evoring.peer.lifecycle import Lifecycle
 from evoring.peer.node import Node
 from evoring.peer.ports import DiskDamaged, DiskError, PeerStopped, Ports, Replaced

@@ -12,7 +12,7 @@ import traceback
 import msgspec
 from msgspec.structs import replace
 
-from evoring.host.evaluator.problem import load
+from evoring.evaluate.problem import load
 from evoring.model.errors import InvalidInput
 from evoring.model.search import ProblemSettings
 from evoring.pitch.data.dataset import SPLITS, Split

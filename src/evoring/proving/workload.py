@@ -25,7 +25,7 @@ from typing import Annotated, Any, Literal
 import msgspec
 from msgspec import Meta
 
-from evoring.host.evaluator.protocol import CHECKING
+from evoring.evaluate.protocol import CHECKING
 from evoring.model import limits
 from evoring.model.candidate import Candidate, Result, Structure, structure_id
 from evoring.model.search import Count, Seconds

@@ -36,8 +36,8 @@ from evoring.peer.membership.totals import Account, Totals
 from evoring.peer.quorum import stored
 from evoring.peer.quorum.imports import Imports
 from evoring.peer.quorum.run_state import Floor, RunState
+from evoring.peer.saved.manifest import Head
 from evoring.peer.search.lineages import LineageBest, best_of_each
-from evoring.peer.snapshots.manifest import Head
 from evoring.peer.storage import archive, blobs, format1, leaders, meta
 from evoring.peer.storage.archive import Retention
 from evoring.peer.storage.salvage import salvage

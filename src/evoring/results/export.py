@@ -14,7 +14,7 @@ from pathlib import Path
 
 import msgspec
 
-from evoring.host.evaluator.child import LOAD_TIMEOUT_S, ONE_THREAD
+from evoring.evaluate.child import LOAD_TIMEOUT_S, ONE_THREAD
 from evoring.model.candidate import Candidate
 from evoring.model.errors import InvalidInput, NotFound
 from evoring.model.export import (

@@ -5,10 +5,10 @@ from collections.abc import Iterable, Iterator, Sequence
 from contextlib import ExitStack, suppress
 from pathlib import Path
 
-from evoring.host.evaluator.check import Passes, Standing
-from evoring.host.evaluator.memory import recall
-from evoring.host.evaluator.protocol import Scored
-from evoring.host.evaluator.spool import Spool
+from evoring.evaluate.check import Passes, Standing
+from evoring.evaluate.memory import recall
+from evoring.evaluate.protocol import Scored
+from evoring.evaluate.spool import Spool
 from evoring.host.folder import DATABASE, SPOOL, id_in
 from evoring.model.record import Record
 from evoring.model.search import Run

@@ -19,9 +19,9 @@ from typing import Any
 import msgspec
 from msgspec.structs import replace
 
-from evoring.host.evaluator.probe import check_identity
-from evoring.host.evaluator.problem import describe, identity_of, load
-from evoring.host.evaluator.seeding import without_seeds
+from evoring.evaluate.probe import check_identity
+from evoring.evaluate.problem import describe, identity_of, load
+from evoring.evaluate.seeding import without_seeds
 from evoring.model.candidate import Candidate, canonical
 from evoring.model.errors import InvalidInput
 from evoring.model.export import AVERAGE, Manifest, read_candidate, read_manifest, write_manifest

@@ -12,10 +12,10 @@ from collections.abc import Container, Iterator, Sequence
 from contextlib import suppress
 from typing import NamedTuple
 
-from evoring.host.evaluator.contents import file_digest, state_of
-from evoring.host.evaluator.hashing import Digests
-from evoring.host.evaluator.inputs import LATE_FILES
-from evoring.host.evaluator.watched import LOGS
+from evoring.evaluate.contents import file_digest, state_of
+from evoring.evaluate.hashing import Digests
+from evoring.evaluate.inputs import LATE_FILES
+from evoring.evaluate.watched import LOGS
 from evoring.host.folder import LAUNCHER_LOCK
 
 WITHIN_S = 2.0

@@ -13,15 +13,15 @@ from pathlib import Path
 import msgspec
 from msgspec.structs import replace
 
-from evoring.host.evaluator.check import Passes, Repeat, Subject
-from evoring.host.evaluator.child import WorkerProcess
-from evoring.host.evaluator.devices import environment_of, within_gpus
-from evoring.host.evaluator.hashing import advice_for, hash_for, require_hashes, which_files
-from evoring.host.evaluator.memory import recall
-from evoring.host.evaluator.pool import WorkerPool
-from evoring.host.evaluator.probe import check_identity
-from evoring.host.evaluator.protocol import OUTPUT, SCRATCH
-from evoring.host.evaluator.seeding import without_seeds
+from evoring.evaluate.check import Passes, Repeat, Subject
+from evoring.evaluate.child import WorkerProcess
+from evoring.evaluate.devices import environment_of, within_gpus
+from evoring.evaluate.hashing import advice_for, hash_for, require_hashes, which_files
+from evoring.evaluate.memory import recall
+from evoring.evaluate.pool import WorkerPool
+from evoring.evaluate.probe import check_identity
+from evoring.evaluate.protocol import OUTPUT, SCRATCH
+from evoring.evaluate.seeding import without_seeds
 from evoring.host.resources import allowed_cores
 from evoring.model.candidate import Candidate, Result, Structure, canonical
 from evoring.model.errors import EvaluationFailed, InvalidInput, NotFound

@@ -11,12 +11,12 @@ from itertools import chain
 
 from msgspec.structs import replace
 
-from evoring.host.evaluator.check import TRIES, VARYING_ADVICE
-from evoring.host.evaluator.contents import State, digest, file_digest, read, state_of
-from evoring.host.evaluator.hashing import Digests
-from evoring.host.evaluator.inputs import LATE_FILES, portable_name
-from evoring.host.evaluator.pool import WorkerPool
-from evoring.host.evaluator.protocol import OUTPUT, Hash, Hashed
+from evoring.evaluate.check import TRIES, VARYING_ADVICE
+from evoring.evaluate.contents import State, digest, file_digest, read, state_of
+from evoring.evaluate.hashing import Digests
+from evoring.evaluate.inputs import LATE_FILES, portable_name
+from evoring.evaluate.pool import WorkerPool
+from evoring.evaluate.protocol import OUTPUT, Hash, Hashed
 from evoring.host.resources import peak_memory
 from evoring.model.errors import InvalidInput
 from evoring.model.search import SLOW_REFERENCE_S, ProblemSettings, Reference, Run

@@ -11,9 +11,9 @@ from random import Random
 
 import msgspec
 
-from evoring.host.evaluator.child import WorkerProcess
-from evoring.host.evaluator.pool import WorkerPool
-from evoring.host.evaluator.protocol import SCRATCH
+from evoring.evaluate.child import WorkerProcess
+from evoring.evaluate.pool import WorkerPool
+from evoring.evaluate.protocol import SCRATCH
 from evoring.host.resources import peak_memory
 from evoring.model.record import Record
 from evoring.model.search import ProblemSettings

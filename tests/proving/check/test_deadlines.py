@@ -4,7 +4,7 @@ import pytest
 
 from evoring.model.search import IslandSettings
 from evoring.peer.membership.placement import ring_order
-from evoring.peer.snapshots.store import SnapshotStore
+from evoring.peer.saved.store import SavedStateStore
 from evoring.proving import history as h
 from evoring.proving.faults import Kill
 from evoring.proving.sim.disk import Medium
@@ -25,7 +25,7 @@ def test_holders_that_never_mend_their_copies_are_caught(is_mended, monkeypatch)
     owner, *holders = ring_order(4)
     monkeypatch.setattr(Medium, "damage", damage)
     if not is_mended:
-        monkeypatch.setattr(SnapshotStore, "scrub", nothing)
+        monkeypatch.setattr(SavedStateStore, "scrub", nothing)
     faults = [Kill(at_s=10 + 3 * n, for_s=1, victims=(each,), disk="damaged") for n, each in enumerate(holders)]
     faults += [Kill(at_s=50, for_s=1, victims=(owner,), disk="empty")]
     islands, slow = IslandSettings(count=1, population=40), Shape(cost_s=2, weights_bytes=100)

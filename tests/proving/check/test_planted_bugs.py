@@ -5,8 +5,8 @@ import asyncio
 import pytest
 from msgspec.structs import asdict, replace
 
-from evoring.host.evaluator import problem
-from evoring.host.evaluator.check import Check, Standing
+from evoring.evaluate import problem
+from evoring.evaluate.check import Check, Standing
 from evoring.model.search import ArchiveSettings, IslandSettings, Search
 from evoring.peer.api import PeerApi
 from evoring.peer.archive import listing, poll
@@ -36,10 +36,10 @@ from evoring.peer.quorum.register import QuorumRound, Register, Votes
 from evoring.peer.quorum.run_state import RunState
 from evoring.peer.restart.report import Reporter
 from evoring.peer.restart.restore import Restart
+from evoring.peer.saved.replica import SavedStateReplica
+from evoring.peer.saved.replicator import Replicator
 from evoring.peer.search.breeder import Breeder
 from evoring.peer.search.state import State
-from evoring.peer.snapshots.replica import SnapshotReplica
-from evoring.peer.snapshots.replicator import Replicator
 from evoring.peer.storage.store import Store, Unreadable
 from evoring.peer.termination.finish import Termination
 from evoring.peer.termination.shares import Shares
@@ -516,7 +516,7 @@ def removing_before_copying(patch):
 @bug("members", "drain-the-holders", "nobody has adopted")
 def dropping_the_islands_of_a_peer_that_leaves(patch):
     patch(
-        SnapshotReplica,
+        SavedStateReplica,
         "_take_over",
         lambda replica, owner: replica._discard(owner, [each.version for each in replica._snapshots.of(owner)]),
     )

@@ -5,8 +5,6 @@ import asyncio
 import pytest
 from msgspec.structs import replace
 
-from evoring.fork import reading
-from evoring.fork.intake import Intake
 from evoring.model.search import StopRules
 from evoring.peer import status
 from evoring.peer.archive.repair import Repair
@@ -22,6 +20,8 @@ from evoring.peer.termination.importers import Importers
 from evoring.peer.termination.stall import Stall
 from evoring.proving.faults import BadNetwork, Drain, Join
 from evoring.proving.scenario import RingSettings, load
+from evoring.results.fork import reading
+from evoring.results.fork.intake import Intake
 from tests.proving.check.planted import Bugs
 
 CALM = load("calm")

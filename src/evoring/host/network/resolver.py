@@ -11,10 +11,10 @@ from collections import deque
 from collections.abc import Callable
 from dataclasses import dataclass, field
 
-from evoring.host.background import spawn
 from evoring.host.network.addresses import parse_address
 from evoring.model import limits
 from evoring.model.errors import InvalidInput
+from evoring.system.background import spawn
 
 REFRESH_S = 30.0
 RETRY_S = 2.0

@@ -19,11 +19,11 @@ from collections import OrderedDict, deque
 from collections.abc import Callable
 from typing import cast
 
-from evoring.host.background import spawn
-from evoring.host.framing import LENGTH, Deframer, FrameTooLong
 from evoring.host.network.envelope import OVERHEAD_BYTES, TAG_BYTES, Kind, Postmaster, StreamCipher
 from evoring.host.network.resolver import Target
 from evoring.model import limits
+from evoring.system.background import spawn
+from evoring.system.framing import LENGTH, Deframer, FrameTooLong
 
 SWEEP_S = 2.0
 STALLED_TIMEOUTS = 2  # in a row, of the kernel's; one will do while it dials, as that takes a second

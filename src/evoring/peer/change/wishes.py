@@ -2,7 +2,7 @@
 
 A peer that is leaving holds no segment and is nobody's successor, so the usual repair moves what it has to peers that
 stay, and it takes nothing new. It wishes to go once they have confirmed all of it. Its successors then adopt its
-islands (`snapshots/replica.py`). It exits when the previous voters are not needed any more.
+islands (`saved/replica.py`). It exits when the previous voters are not needed any more.
 """
 
 import asyncio

@@ -1,7 +1,7 @@
 """How an old peer's folder compares with the copies of its islands in other folders. Part of `imports`.
 
 A folder is *stale* if a copy has more of its peer's work: the disk was full, say. It is *abandoned* if a copy comes
-from a later move of its id (`snapshots/residence.py`), whichever of the two was started last. The folder that it moved
+from a later move of its id (`saved/residence.py`), whichever of the two was started last. The folder that it moved
 to holds entries too, and is owed in its place.
 """
 

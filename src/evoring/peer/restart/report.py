@@ -19,9 +19,9 @@ from evoring.peer.membership import peerset
 from evoring.peer.membership.peerset import NOBODY
 from evoring.peer.restart.survey import Copy, Heard, Surveyed, latest
 from evoring.peer.rpc.calls import ANYONE
+from evoring.peer.saved.manifest import Losses, Session, Stamp, Watermark
+from evoring.peer.saved.replicator import COPIES
 from evoring.peer.search.state import State
-from evoring.peer.snapshots.manifest import Losses, Session, Stamp, Watermark
-from evoring.peer.snapshots.replicator import COPIES
 from evoring.peer.waiting import now
 
 COPY_LAG_S = 5.0

@@ -21,11 +21,11 @@ from evoring.peer.quorum.recovery import Recovery
 from evoring.peer.quorum.register import Register
 from evoring.peer.restart.report import Evidence, Reporter
 from evoring.peer.restart.survey import Surveyor
+from evoring.peer.saved import witness
+from evoring.peer.saved.manifest import Manifest, SavedState, Session
+from evoring.peer.saved.store import SavedStateStore
+from evoring.peer.saved.transfer import GetManifest, pull_records
 from evoring.peer.search.state import State
-from evoring.peer.snapshots import witness
-from evoring.peer.snapshots.manifest import Manifest, Session, Snapshot
-from evoring.peer.snapshots.store import SnapshotStore
-from evoring.peer.snapshots.transfer import GetManifest, pull_records
 from evoring.peer.storage.store import Unreadable, until_readable
 from evoring.peer.waiting import now
 
@@ -45,7 +45,7 @@ class Restart:
     def __init__(
         self,
         ctx: Context,
-        snapshots: SnapshotStore,
+        snapshots: SavedStateStore,
         surveyor: Surveyor,
         detector: FailureDetector,
         register: Register,
@@ -67,7 +67,7 @@ class Restart:
         self._merging = asyncio.Lock()
         self._answered: set[int] = set()  # likely holders
         self._fetched: dict[bytes, Record] = {}  # of a copy that has not arrived whole
-        self._torn: list[Snapshot] = []  # merged without some of their candidates
+        self._torn: list[SavedState] = []  # merged without some of their candidates
 
     async def restore(self, disk_was_damaged: bool) -> None:
         own = self._snapshots.of(self._ctx.me)
@@ -175,23 +175,23 @@ class Restart:
         if surveyed := await self._surveyor.survey(by_myself):
             self.evidence.add(surveyed)
 
-    async def _read_disk(self, manifests: list[Manifest]) -> list[Snapshot]:
+    async def _read_disk(self, manifests: list[Manifest]) -> list[SavedState]:
         self._noted = await self._ctx.store.last_note()
         snapshots = []
         for manifest in manifests:
             records = await until_readable(
                 functools.partial(self._snapshots.read, self._ctx.me, sorted(manifest.refs()))
             )
-            snapshots.append(Snapshot(manifest, {record.ref: record for record in records}))
+            snapshots.append(SavedState(manifest, {record.ref: record for record in records}))
         return snapshots
 
-    async def _merge_disk(self, snapshot: Snapshot) -> None:
+    async def _merge_disk(self, snapshot: SavedState) -> None:
         if snapshot.manifest.refs() - snapshot.records.keys():
             self.evidence.disk_was_damaged = True
             await self._complete(snapshot, list(dict.fromkeys(copy.holder for copy in self.evidence.copies)))
         await self._merge_with_spool(snapshot, "disk", self._ctx.me)
 
-    async def _merge_with_spool(self, snapshot: Snapshot, source: Literal["disk", "copy"], holder: int) -> None:
+    async def _merge_with_spool(self, snapshot: SavedState, source: Literal["disk", "copy"], holder: int) -> None:
         try:
             salvaged = await self._evaluator.salvage()
         except DiskError:
@@ -217,7 +217,7 @@ class Restart:
                 return False  # perhaps a duplicate has replaced it; the next survey shows by what
             if self._ctx.rpc.is_behind:
                 return False  # the islands may be too small for it until the later config has come
-            snapshot, wanted = Snapshot(manifests[0], records), manifests[0].refs() - records.keys()
+            snapshot, wanted = SavedState(manifests[0], records), manifests[0].refs() - records.keys()
             with contextlib.suppress(Unreadable):  # the holder has them too
                 on_disk = await self._snapshots.read(me, sorted(wanted - self._snapshots.lacking(me, wanted)))
                 records.update((record.ref, record) for record in on_disk)
@@ -235,7 +235,7 @@ class Restart:
             self._merge(snapshot, "copy", holder)
         return True
 
-    async def _complete(self, snapshot: Snapshot, holders: list[int]) -> list[int]:
+    async def _complete(self, snapshot: SavedState, holders: list[int]) -> list[int]:
         """Fetch the candidates that the snapshot lacks. Gives the holders that did not break off."""
 
         async def keep(records: list[Record]) -> bool:
@@ -249,7 +249,7 @@ class Restart:
                 answered.append(holder)
         return answered if refs - snapshot.records.keys() else holders
 
-    def _merge(self, snapshot: Snapshot, source: Literal["disk", "copy"], holder: int) -> None:
+    def _merge(self, snapshot: SavedState, source: Literal["disk", "copy"], holder: int) -> None:
         self._state.merge(snapshot)
         self._torn = [
             *(torn for torn in self._torn if not snapshot.manifest.dominates(torn.manifest.version)),

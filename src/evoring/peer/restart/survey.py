@@ -7,8 +7,8 @@ from evoring.peer.membership import peerset
 from evoring.peer.rpc.calls import Message, Request
 from evoring.peer.rpc.hubs import Hub, ask_hub
 from evoring.peer.rpc.scatter_gather import Query, Replies, ScatterGather
-from evoring.peer.snapshots.manifest import Losses, Session, Stamp
-from evoring.peer.snapshots.store import SnapshotStore
+from evoring.peer.saved.manifest import Losses, Session, Stamp
+from evoring.peer.saved.store import SavedStateStore
 from evoring.peer.waiting import Batcher
 
 
@@ -61,7 +61,7 @@ def latest(heard: list[Heard]) -> list[Heard]:
 
 class Surveyor:
     def __init__(
-        self, ctx: Context, snapshots: SnapshotStore, scatter: ScatterGather, heard_of: Callable[[int], list[Heard]]
+        self, ctx: Context, snapshots: SavedStateStore, scatter: ScatterGather, heard_of: Callable[[int], list[Heard]]
     ) -> None:
         self._ctx = ctx
         self._snapshots = snapshots

@@ -26,6 +26,8 @@ from evoring.peer.ports import (
     Job,
     batch_s,
 )
+from evoring.peer.saved.manifest import Waiting
+from evoring.peer.saved.replicator import Replicator
 from evoring.peer.search.claimant import Claimant
 from evoring.peer.search.claims import Claim, Verdict, replicas
 from evoring.peer.search.failures import Failures
@@ -34,8 +36,6 @@ from evoring.peer.search.migration import Migration
 from evoring.peer.search.repeats import Repeats
 from evoring.peer.search.state import Child, State
 from evoring.peer.search.submit_queue import Outcome, SubmitQueue
-from evoring.peer.snapshots.manifest import Waiting
-from evoring.peer.snapshots.replicator import Replicator
 from evoring.peer.waiting import AutoResetEvent, within
 
 AHEAD_BATCHES = 3.5  # a child is bred in one, claimed in the next, and queued in the third

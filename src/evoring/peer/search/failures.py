@@ -14,8 +14,8 @@ from collections.abc import Awaitable, Callable
 
 from evoring.peer.context import Context
 from evoring.peer.ports import COMPLAINT, WITHDRAWN, Evaluate, Failed, PeerStopped
+from evoring.peer.saved.manifest import Waiting
 from evoring.peer.search.retries import Retries, Retry
-from evoring.peer.snapshots.manifest import Waiting
 from evoring.peer.waiting import AutoResetEvent
 
 KEY = "failed"  # of format 2

@@ -24,7 +24,7 @@ from msgspec.structs import replace
 
 from evoring.model.record import Record
 from evoring.model.search import IslandSettings
-from evoring.peer.snapshots.manifest import EMPTY_SLOT, IslandStats
+from evoring.peer.saved.manifest import EMPTY_SLOT, IslandStats
 
 OPEN = 0
 STALL_PER_PARENT = 10  # children

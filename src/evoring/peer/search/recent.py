@@ -12,9 +12,9 @@ from collections import deque
 from collections.abc import Iterable
 
 from evoring.peer.context import Context
+from evoring.peer.saved.replicator import Replicator
 from evoring.peer.search.claims import SYNC_S, Known, replicas
 from evoring.peer.search.state import State
-from evoring.peer.snapshots.replicator import Replicator
 from evoring.peer.storage import meta
 from evoring.peer.waiting import now
 

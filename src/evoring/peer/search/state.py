@@ -16,22 +16,22 @@ from evoring.peer.archive.outbox import Outbox
 from evoring.peer.context import Context
 from evoring.peer.ports import Evaluated, Failed, Spooled
 from evoring.peer.quorum.imports import Reach
-from evoring.peer.search.islands import OPEN, Islands
-from evoring.peer.search.retries import Retries
-from evoring.peer.search.tallies import Tallies, Tally
-from evoring.peer.snapshots.manifest import (
+from evoring.peer.saved.manifest import (
     Head,
     IslandStats,
     Losses,
     Manifest,
+    SavedState,
     Session,
-    Snapshot,
     Stamp,
     VersionVector,
     Waiting,
     Watermark,
 )
-from evoring.peer.snapshots.residence import Residence
+from evoring.peer.saved.residence import Residence
+from evoring.peer.search.islands import OPEN, Islands
+from evoring.peer.search.retries import Retries
+from evoring.peer.search.tallies import Tallies, Tally
 
 JOB_BITS = 16
 MOST_FINISHED = 50_000  # while the disk takes no commit
@@ -106,7 +106,7 @@ class State:
         self.pruned += failure.pruned is not None
         self.failures += not failure.infeasible
 
-    def snapshot(self, holders: tuple[int, ...]) -> Snapshot:
+    def snapshot(self, holders: tuple[int, ...]) -> SavedState:
         self._step += 1
         members = self.islands.records
         outbox = {record.ref: record for record in self.outbox.saved()}
@@ -140,11 +140,11 @@ class State:
             tallies=self._tallies.by_session(self._tally, stamp.vector),
         )
         settled = min([each.number for each in waiting], default=self._next_number + 1)
-        return Snapshot(
+        return SavedState(
             Manifest(head, b"".join(self.islands.slots)), members | other_refs, settled, self.islands.bars()
         )
 
-    def merge(self, snapshot: Snapshot) -> None:
+    def merge(self, snapshot: SavedState) -> None:
         """Take in a version of this peer's state: the one that it resumes from, or a fork."""
         head = snapshot.manifest.head
         self.failures, self.infeasible, self.pruned = self._tallies.merge(self._tally, self._vector, head)
@@ -154,7 +154,7 @@ class State:
         self._next_number = max(self._next_number, head.last_job + self._job_offset)
         self.adopt(snapshot)
 
-    def adopt(self, snapshot: Snapshot) -> None:
+    def adopt(self, snapshot: SavedState) -> None:
         """Take in the members, the results and the waiting children of any peer's state."""
         records = snapshot.records
         self.merge_members(snapshot)
@@ -164,7 +164,7 @@ class State:
                 renumbered = msgspec.structs.replace(waiting, number=self.new_number())
                 self.inherited.append(self.add_child(renumbered, tuple(records[ref] for ref in waiting.parents)))
 
-    def merge_members(self, snapshot: Snapshot) -> None:
+    def merge_members(self, snapshot: SavedState) -> None:
         head, records = snapshot.manifest.head, snapshot.records
         refs, population = snapshot.manifest.members(), head.population or self._ctx.run_file.islands.population
         stats = head.island_stats

@@ -7,7 +7,7 @@ more of each session. Versions of earlier formats have only the totals.
 import functools
 
 from evoring.peer.membership.totals import Account, Part, Totals
-from evoring.peer.snapshots.manifest import Head, VersionVector
+from evoring.peer.saved.manifest import Head, VersionVector
 
 Tally = tuple[int, ...]  # failed, infeasible and pruned evaluations
 NONE: Tally = (0, 0, 0)

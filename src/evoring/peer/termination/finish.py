@@ -23,10 +23,10 @@ from evoring.peer.membership.peerset import NOBODY, PeerSet
 from evoring.peer.quorum.reconfigure import Reconfigurer
 from evoring.peer.quorum.register import Committed, Register
 from evoring.peer.quorum.run_state import RunState
+from evoring.peer.saved.replicator import Replicator
 from evoring.peer.search.breeder import Breeder
 from evoring.peer.search.migration import Migration
 from evoring.peer.search.state import State
-from evoring.peer.snapshots.replicator import Replicator
 from evoring.peer.termination.clock import TICK_S
 from evoring.peer.termination.progress import ProgressTable
 from evoring.peer.termination.shares import Shares

@@ -20,7 +20,7 @@ from evoring.peer.membership.totals import Account, Totals
 from evoring.peer.quorum.imports import Reach
 from evoring.peer.restart.survey import Heard
 from evoring.peer.rpc.calls import Message
-from evoring.peer.snapshots.manifest import Losses, Session
+from evoring.peer.saved.manifest import Losses, Session
 from evoring.peer.termination.clock import RunClock
 from evoring.peer.termination.stall import Improvement, Stall
 from evoring.peer.waiting import now

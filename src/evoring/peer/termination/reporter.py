@@ -11,13 +11,13 @@ from evoring.peer.archive.repair import Repair
 from evoring.peer.archive.room import Room
 from evoring.peer.archive.store import ArchiveStore
 from evoring.peer.context import Context
-from evoring.peer.history import HistoryCopies
+from evoring.peer.copies.history import HistoryCopies
 from evoring.peer.quorum.register import Register
 from evoring.peer.restart.report import Reporter
+from evoring.peer.saved.replicator import Replicator
 from evoring.peer.search.breeder import Breeder
 from evoring.peer.search.known import KnownIds
 from evoring.peer.search.state import State
-from evoring.peer.snapshots.replicator import Replicator
 from evoring.peer.termination.finish import Termination
 from evoring.peer.termination.progress import OUTCOMES, SAMPLE_EVERY_S, ProgressTable, Row
 from evoring.peer.termination.throughput import RateMeter

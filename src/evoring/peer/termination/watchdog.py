@@ -11,10 +11,10 @@ from typing import NamedTuple
 from evoring.model import views
 from evoring.peer.context import Context
 from evoring.peer.quorum.register import Register
+from evoring.peer.saved.replicator import Replicator
 from evoring.peer.search.breeder import Breeder
 from evoring.peer.search.migration import Migration
 from evoring.peer.search.state import State
-from evoring.peer.snapshots.replicator import Replicator
 from evoring.peer.termination.finish import Termination
 from evoring.peer.termination.progress import ProgressTable
 from evoring.peer.termination.token import lap_s

@@ -9,8 +9,8 @@ from itertools import pairwise
 from math import inf
 from typing import NamedTuple
 
-from evoring.peer.snapshots.manifest import SESSIONS_KEPT
-from evoring.peer.snapshots.replicator import LONGEST_WAIT_S
+from evoring.peer.saved.manifest import SESSIONS_KEPT
+from evoring.peer.saved.replicator import LONGEST_WAIT_S
 from evoring.proving.check.conditions import CANNOT_SAVE
 from evoring.proving.check.facts import Facts
 from evoring.proving.check.machines import Process

@@ -8,7 +8,7 @@ in the islands.
 from collections.abc import Iterator
 from math import inf
 
-from evoring.host.evaluator.protocol import BATCH_S
+from evoring.evaluate.protocol import BATCH_S
 from evoring.proving.check.conditions import CANNOT_SAVE, Conditions
 from evoring.proving.check.machines import Machines, Process
 from evoring.proving.history import Evaluation, Event

@@ -8,8 +8,8 @@ from typing import Any
 
 import msgspec
 
-from evoring.host.evaluator import problem as user_code
-from evoring.host.evaluator.protocol import CHECKING
+from evoring.evaluate import problem as user_code
+from evoring.evaluate.protocol import CHECKING
 from evoring.model.candidate import Candidate, Result, Structure, structure_id
 from evoring.model.search import ProblemSettings
 from evoring.proving.history import Evaluation, digest

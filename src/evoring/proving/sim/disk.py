@@ -13,9 +13,9 @@ from dataclasses import dataclass, field
 from random import Random
 from typing import Any, TypeVar
 
+from evoring.evaluate.check import Passes
+from evoring.evaluate.samples import Samples
 from evoring.host.disk import LOOK_S, STALLED_LOOKS
-from evoring.host.evaluator.check import Passes
-from evoring.host.evaluator.samples import Samples
 from evoring.peer.ports import DiskDamaged, DiskError, Spooled
 from evoring.peer.storage.errors import translate
 from evoring.proving.faults import DiskFault, SlowDisk, StalledDisk, UnreadableDisk, disk_error

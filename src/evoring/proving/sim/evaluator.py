@@ -12,12 +12,12 @@ from typing import Any, Protocol, cast
 
 import msgspec
 
-from evoring.host.evaluator import problem as user_code
-from evoring.host.evaluator.check import Check, Repeat
-from evoring.host.evaluator.jobs import BREED_TOGETHER_S
-from evoring.host.evaluator.protocol import BREEDS, EVALUATIONS, LEADER_S, LONGEST_BATCH_S, URGENT, Hash, Hashed
-from evoring.host.evaluator.samples import Sample
-from evoring.host.evaluator.spool import KEEP_S
+from evoring.evaluate import problem as user_code
+from evoring.evaluate.check import Check, Repeat
+from evoring.evaluate.jobs import BREED_TOGETHER_S
+from evoring.evaluate.protocol import BREEDS, EVALUATIONS, LEADER_S, LONGEST_BATCH_S, URGENT, Hash, Hashed
+from evoring.evaluate.samples import Sample
+from evoring.evaluate.spool import KEEP_S
 from evoring.model.candidate import Candidate, Infeasible, Origin, Problem, Result, Structure, structure_id
 from evoring.model.record import SETUP, Record
 from evoring.model.search import SLOW_REFERENCE_S, ProblemSettings, Reference

@@ -7,12 +7,12 @@ from typing import TypeVar
 
 from msgspec.structs import replace
 
-from evoring.fork.results import OldResults
 from evoring.model.search import ArchiveSettings, Fork, IslandSettings, Search
 from evoring.proving.check.leaders import BEHIND_S
 from evoring.proving.history import Evaluation, Event, History, Inherited
 from evoring.proving.scenario import Load, RingSettings, Scenario
 from evoring.proving.sim.disk import Medium
+from evoring.results.fork.results import OldResults
 
 T = TypeVar("T")
 

@@ -8,9 +8,8 @@ from typing import Any, Protocol
 
 import msgspec
 
-from evoring.fork.importer import begin_importing
-from evoring.host.evaluator.check import Check, Passes
-from evoring.host.evaluator.samples import Samples
+from evoring.evaluate.check import Check, Passes
+from evoring.evaluate.samples import Samples
 from evoring.model.errors import EvoringError
 from evoring.peer.api import PeerApi
 from evoring.peer.peer import Peer
@@ -22,6 +21,7 @@ from evoring.proving.sim.evaluator import Checked, Evaluator, FitnessLog, Instal
 from evoring.proving.sim.network import Socket
 from evoring.proving.sim.old_run import OldFolders
 from evoring.proving.sim.stage import Stage
+from evoring.results.fork.importer import begin_importing
 
 _METHODS = {"peer": "this_peer", "stop_rules": "change_stop_rules", "continue": "resume"}
 

@@ -1,0 +1,212 @@
+"""The Evaluator port over worker processes.
+
+Waking the ring process costs more than anything that it then does with one result, since an evaluation leaves the
+caches cold. So it looks for outputs only every `batch_s`, unless a worker rings.
+"""
+
+import asyncio
+import time
+from collections.abc import Callable, Collection, Mapping, Sequence
+from pathlib import Path
+
+from evoring.evaluate.check import Check, Subject
+from evoring.evaluate.child import WorkerProcess
+from evoring.evaluate.culprits import Culprits
+from evoring.evaluate.jobs import JobQueue
+from evoring.evaluate.protocol import LEADER_S, Raised
+from evoring.evaluate.repeats import Repeats
+from evoring.evaluate.slot import Shared, Slot, failure_of
+from evoring.evaluate.spool import Spool
+from evoring.model.record import Record
+from evoring.model.views import InFlight
+from evoring.peer.ports import (
+    COMPLAINT,
+    WITHDRAWN,
+    Bred,
+    Breed,
+    DiskError,
+    Evaluate,
+    Evaluated,
+    Failed,
+    Job,
+    Output,
+    Spooled,
+    batch_s,
+)
+
+EARLY_S = 0.002  # by which a timer may fire before its tick
+LONGEST_LOOK_S = 2.0  # a longer gap means that the machine was paused, which is no fault of the job
+
+
+class WorkerPool:
+    def __init__(
+        self,
+        loaded: Sequence[WorkerProcess],
+        identity: Mapping[str, str],
+        spool_folder: Path,
+        check: Check | None = None,
+        culprits: Culprits | None = None,
+    ) -> None:
+        """Takes over workers whose `wait_until_loaded` has returned."""
+        self.slots = len(loaded)
+        self.timeout_s = loaded[0].settings.timeout_s
+        self._has_evaluated = False
+        self._loop = asyncio.get_running_loop()
+        self._spool = Spool(spool_folder)
+        self._evaluation_s = 0.0
+        self._outputs: list[Output] = []
+        self._has_outputs = asyncio.Event()
+        self._timer: asyncio.TimerHandle | None = None
+        self._soon: asyncio.TimerHandle | None = None
+        self._queue = JobQueue(self.slots)
+        self.ended_trials: list[bytes] = []  # the ids of evaluations that may have left checkpoints
+        self.repeats = Repeats()
+        self.first_random: Record | None = None  # whose structure is given in place of the next random one
+        self._is_hurried = False
+        self._culprits = culprits
+        if culprits:
+            culprits.post, culprits.fail = self._post, self._emit
+        shared = Shared(
+            identity,
+            self.slots,
+            self._queue,
+            self._spool,
+            check,
+            self.repeats,
+            self._emit,
+            self._on_doorbell,
+            self._keep_looking,
+            self._cannot_start,
+            self.ended_trials,
+        )
+        self._slots = [Slot(process, shared) for process in loaded]
+        self.first_worker: Subject = self._slots[0]
+        self.has_passed = check.has_passed if check else asyncio.Event()
+        self._check = check
+        if check:
+            check.pass_on = self._emit
+        self._keep_looking()
+
+    def submit(self, jobs: Sequence[Job]) -> None:
+        if self.first_random and (job := next((j for j in jobs if isinstance(j, Breed) and not j.parents), None)):
+            self._emit(Bred(job.job, self.first_random.id, self.first_random.open().structure))
+            self.first_random, jobs = None, [each for each in jobs if each is not job]
+        self._post([job for job in jobs if not (self._culprits and self._culprits.hold(job))])
+
+    def _post(self, jobs: Sequence[Job]) -> None:
+        self._queue.post(jobs)
+        self._keep_looking()
+
+    async def outputs(self) -> list[Output]:
+        while not self._outputs:
+            self._has_outputs.clear()
+            await self._has_outputs.wait()
+        outputs, self._outputs = self._outputs, []
+        return outputs
+
+    def withdraw(self, jobs: Collection[int] | None = None) -> None:
+        def is_routine(job: Job) -> bool:
+            return not (isinstance(job, Evaluate) and job.urgent)
+
+        is_unwanted: Callable[[Job], bool] = is_routine if jobs is None else lambda job: job.job in jobs
+        held = self._culprits.withdraw(is_unwanted) if self._culprits else []
+        for job in held + self._queue.withdraw(is_unwanted):
+            self._emit(Failed(job.job, WITHDRAWN, "", 0.0))
+
+    def in_flight(self) -> list[InFlight]:
+        """The furthest first."""
+        return sorted(filter(None, map(Slot.in_flight, self._slots)), key=lambda each: -each.step)
+
+    def give_notice(self, deadline: float, is_hurried: bool) -> None:
+        self._is_hurried = is_hurried
+        if self._culprits:
+            self._culprits.excuse()
+        for slot in self._slots:
+            slot.give_notice(deadline, is_hurried)
+
+    @property
+    def is_worth_waiting_for(self) -> bool:
+        """In a hurry, only evaluations that can save are."""
+        return any(slot.has_checkpoints for slot in self._slots) if self._is_hurried else bool(self._queue.pending)
+
+    async def works(self, with_new: bool = False) -> bool:
+        self._loop.call_soon(self._keep_looking)
+        return await max(self._slots, key=lambda slot: slot.is_ready).works(with_new)
+
+    async def salvage(self) -> list[Spooled]:
+        """Available until this process has a result of its own."""
+        if self._check and not await self._check.trusts_spool():
+            self._spool.forget_earlier()
+        try:
+            entries = await asyncio.to_thread(self._spool.salvage)
+        except OSError as error:
+            raise DiskError(str(error)) from None
+        return [
+            (
+                each.previous,
+                failure_of(each)
+                if isinstance(each, Raised)
+                else Evaluated(each.job, each.record, each.seconds, each.is_loser),
+            )
+            for each in entries
+        ]
+
+    def close(self) -> None:
+        for timer in filter(None, (self._timer, self._soon)):
+            timer.cancel()
+        for slot in self._slots:
+            slot.close()
+        self._queue.close()
+        if self._culprits:
+            self._culprits.close()
+
+    def _cannot_start(self, error: str) -> None:
+        """If no worker is left to take them, the jobs come back. Either way the peer learns why."""
+        jobs = [] if any(slot.is_ready for slot in self._slots) else self._queue.withdraw(lambda job: True)
+        for number in [job.job for job in jobs] or [COMPLAINT]:
+            self._emit(Failed(number, error, "", 0.0, began=False))
+
+    def _emit(self, output: Output) -> None:
+        if self._culprits:
+            self._culprits.end(output.job)
+        if self._check and self._check.refusal and output.job != COMPLAINT:
+            return
+        if not self._outputs:
+            self._has_outputs.set()
+        self._outputs.append(output)
+        if isinstance(output, Evaluated):
+            self._evaluation_s = output.seconds
+            if not self._has_evaluated:
+                self._has_evaluated = True
+                self._spool.forget_earlier()
+
+    def _on_doorbell(self) -> None:
+        """One more look follows soon, so that a rush of leaders rings only a few times a second."""
+        if self._soon is None:
+            self._soon = self._loop.call_later(LEADER_S, self._look_soon)
+            self._queue.set_next_look(time.monotonic() + LEADER_S)
+        self._collect_all()
+
+    def _look_soon(self) -> None:
+        self._soon = None
+        self._queue.set_next_look(0.0)
+        self._collect_all()
+
+    def _collect_all(self) -> None:
+        """Not only from the one that rings, so that results are counted in nearly the order in which they were made."""
+        for slot in self._slots:
+            slot.collect_if_any()
+
+    def _keep_looking(self) -> None:
+        if self._timer is None and (self._queue.pending or any(slot.is_busy for slot in self._slots)):
+            wait_s = (tick_s := batch_s(self._evaluation_s)) - (time.time() + EARLY_S) % tick_s + EARLY_S
+            self._timer = self._loop.call_later(wait_s, self._look, self._loop.time())
+
+    def _look(self, last_look: float) -> None:
+        self._timer = None
+        elapsed_s = min(self._loop.time() - last_look, LONGEST_LOOK_S)
+        for slot in self._slots:
+            slot.look(elapsed_s, self.timeout_s)
+        if self._culprits:
+            self._culprits.note_advance({each.id: each.step for each in self.in_flight()})
+        self._keep_looking()

@@ -1,0 +1,245 @@
+"""Calls the user's problem, and trusts nothing that comes back. Only workers load it."""
+
+import importlib
+import importlib.machinery
+import math
+import numbers
+import os
+import reprlib
+import sys
+import traceback
+from collections.abc import Mapping, Sequence
+from decimal import Decimal
+from functools import reduce
+from pathlib import Path
+from random import Random
+from typing import Any, SupportsFloat
+
+import msgspec
+
+from evoring.evaluate.seeding import Seeded
+from evoring.model import limits
+from evoring.model.candidate import Candidate, Metrics, Origin, Problem, Result, structure_id
+from evoring.model.errors import EvoringError, InvalidInput
+from evoring.model.record import Record, seal
+from evoring.model.search import ProblemSettings
+
+ERROR_CHARACTERS = 1000
+TRACEBACK_CHARACTERS = 8000
+NEAR_ZERO = 1e-5  # a smaller fitness is the difference of larger numbers, and has their rounding
+ANY_SCORE = math.inf  # as a scale
+INFEASIBLE_HINT = "if the structure is infeasible, raise evoring.Infeasible"
+_OURS = os.path.dirname(os.path.dirname(os.path.dirname(__file__)))
+_OUR_FOLDERS = (os.path.join(_OURS, "host", ""), os.path.join(_OURS, "model", ""))
+
+
+class Parent:
+    """A cached record. Its weights are decoded once, and the rest for each call, as user code may change it."""
+
+    __slots__ = ("_fitness", "_metrics", "_origin", "_parents", "_structure", "_weights", "id", "lineage")
+
+    def __init__(self, record: Record) -> None:
+        body = record.open()
+        self.id = record.id
+        self.lineage = body.origin.lineage if body.origin else ""
+        self._fitness = record.fitness
+        self._structure = body.structure
+        self._metrics = body.metrics
+        self._origin = body.origin
+        self._parents = tuple(map(bytes.hex, body.parents))
+        self._weights = body.weights
+
+    def candidate(self) -> Candidate:
+        structure = _decode_structure(self._structure)
+        return Candidate(
+            self.id.hex(), structure, self._fitness, self._weights, self._metrics.copy(), self._parents, self._origin
+        )
+
+
+def load(settings: ProblemSettings) -> Problem:
+    module_name, _, attribute = settings.factory.partition(":")
+    if not module_name or not attribute:
+        raise InvalidInput("a factory is written as module:name")
+    if settings.directory:
+        os.chdir(settings.directory)
+    sys.path.insert(0, os.getcwd())
+    _refuse_a_clash(module_name.partition(".")[0])
+    try:
+        module = importlib.import_module(module_name)
+    except ModuleNotFoundError as error:
+        raise InvalidInput(f"{error}; looked in {os.getcwd()} and on PYTHONPATH") from error
+    factory: Any = reduce(getattr, attribute.split("."), module)
+    problem: Problem = factory(**settings.options)
+    if missing := [name for name in ("random", "breed", "evaluate") if not callable(getattr(problem, name, None))]:
+        raise InvalidInput(f"it lacks {', '.join(missing)}; a problem has the methods random, breed and evaluate")
+    if settings.seed_from:
+        return Seeded(problem, Path(settings.seed_from))
+    return problem
+
+
+def _refuse_a_clash(name: str) -> None:
+    """Python would import its own module in place of the user's, or the user's wherever it needs its own."""
+    ours = importlib.machinery.PathFinder.find_spec(name, [os.getcwd()])
+    if ours and ours.origin and (name in sys.stdlib_module_names or name == "msgspec"):
+        raise InvalidInput(f"the name of {ours.origin} clashes with Python's own module {name!r}; rename it")
+
+
+def identity_of(problem: Problem) -> dict[str, str]:
+    identity = getattr(problem, "identity", {})
+    if not isinstance(identity, Mapping) or not all(
+        isinstance(text, str) for pair in identity.items() for text in pair
+    ):
+        raise InvalidInput(f"its identity must be a dict of strings, not {reprlib.repr(identity)}")
+    return {_encodable(key): _encodable(value) for key, value in identity.items()}
+
+
+def breed(problem: Problem, seed: int, parents: Sequence[Parent]) -> tuple[bytes, bytes]:
+    """A new structure's id and JSON."""
+    rng = Random(seed)
+    structure = problem.breed([parent.candidate() for parent in parents], rng) if parents else problem.random(rng)
+    id = structure_id(structure)
+    encoded = _encode_structure(structure)
+    if len(encoded) > 2 * limits.STRUCTURE_BYTES:  # "1.0," takes twice the room of its canonical form
+        raise InvalidInput(f"the structure takes {len(encoded)} bytes; the limit is {limits.STRUCTURE_BYTES}")
+    return id, encoded
+
+
+def evaluate(
+    problem: Problem,
+    id: bytes,
+    structure: bytes,
+    parents: Sequence[Parent],
+    origin: Origin,
+    sign: float = 1.0,
+    bar: float = -math.inf,
+) -> Record:
+    """A result that scores under the bar is sealed without its weights.
+
+    If the first parent has this very id, it is an old run's result, which is scored again in its own place.
+    """
+    candidates, ids = [parent.candidate() for parent in parents], tuple([parent.id for parent in parents])
+    origin = Origin(origin.peer, origin.time, origin.code, parents[0].lineage if parents else id.hex())
+    old = candidates.pop(0) if ids and ids[0] == id else None
+    if old:
+        ids = tuple(map(bytes.fromhex, old.parents))
+    if old and hasattr(problem, "rescore"):
+        result = problem.rescore(old)
+    else:
+        result = problem.evaluate(_decode_structure(structure), candidates)
+    if not isinstance(result, Result):
+        raise InvalidInput(f"evaluate must return an evoring.Result, not {reprlib.repr(result)}")
+    fitness, weights, metrics = result.fitness, result.weights, result.metrics
+    if type(fitness) is not float:
+        fitness = _number(fitness, "the fitness")
+    if not math.isfinite(fitness):
+        raise InvalidInput(f"the fitness must be a finite number, not {fitness}; {INFEASIBLE_HINT}")
+    if type(weights) is not bytes or len(weights) > limits.WEIGHTS_BYTES:
+        weights = _weights(weights)
+    if type(metrics) is not dict or metrics:
+        metrics = _metrics(metrics)
+    return seal(id, structure, ids, Result(fitness, b"" if fitness * sign < bar else weights, metrics), origin)
+
+
+def reproduces(problem: Problem, claimed: Record, found: Record, tolerance: float, scale: float) -> bool:
+    """Whether a second evaluation agrees with the first.
+
+    Training can blow up a difference in rounding. So it is enough that the problem's `rescore`, which does not train,
+    gives each of the two results the fitness that it claims.
+    """
+    rescore = getattr(problem, "rescore", None)
+    return (
+        scale == ANY_SCORE
+        or is_close(claimed.fitness, found.fitness, tolerance, scale)
+        or (
+            rescore is not None
+            and bool(claimed.open().weights) == bool(found.open().weights)  # a sample may have been too large for them
+            and all(is_close(rescore(r.candidate()).fitness, r.fitness, tolerance, scale) for r in (claimed, found))
+        )
+    )
+
+
+def is_close(one: float, other: float, tolerance: float, scale: float = 0.0) -> bool:
+    """A smaller fitness may differ by as much as one of the size `scale`."""
+    return math.isclose(one, other, rel_tol=tolerance, abs_tol=tolerance * max(scale, NEAR_ZERO))
+
+
+def describe(error: BaseException) -> tuple[str, str]:
+    """One line, and a traceback of the user's frames if there are any. Both are bounded."""
+    described = traceback.TracebackException.from_exception(error)
+    described.stack[:] = [frame for frame in described.stack if not frame.filename.startswith(_OUR_FOLDERS)]
+    line = str(described) if isinstance(error, EvoringError) else f"{type(error).__name__}: {described}"
+    line = " ".join(line[:ERROR_CHARACTERS].split()).removesuffix(":")
+    frames = "".join(described.format()) if described.stack else ""
+    return _encodable(line), _encodable(frames[-TRACEBACK_CHARACTERS:])
+
+
+def _number(value: object, name: str) -> float:
+    # numpy registers its scalars as Real; its arrays and booleans are not.
+    if isinstance(value, bool) or not isinstance(value, numbers.Real):
+        raise InvalidInput(f"{name} must be a number, not {reprlib.repr(value)}")
+    if isinstance(value, numbers.Integral) and not _is_exact(int(value)):
+        raise InvalidInput(
+            f"{name} is kept as a float, which would round the integer {reprlib.repr(int(value))}; "
+            "subtract a constant, or return float(...) if its last digits do not matter"
+        )
+    return float(value)
+
+
+def _is_exact(whole: int) -> bool:
+    """Whether a float holds it, or at least is written as it, as 1e30 is."""
+    return whole in (int(float(whole)), Decimal(repr(float(whole))))
+
+
+def _weights(weights: object) -> bytes:
+    if not isinstance(weights, bytes | bytearray | memoryview):
+        raise InvalidInput(f"weights must be bytes, not {type(weights).__name__}; a numpy array has .tobytes()")
+    if (size := memoryview(weights).nbytes) > limits.WEIGHTS_BYTES:
+        raise InvalidInput(f"the weights take {size} bytes; the limit is {limits.WEIGHTS_BYTES}")
+    return bytes(weights)
+
+
+def _metrics(metrics: object) -> Metrics:
+    if not isinstance(metrics, Mapping):
+        raise InvalidInput(f"metrics must be a dict, not {reprlib.repr(metrics)}")
+    checked: Metrics = {}
+    size = 0
+    for name, value in metrics.items():
+        if not isinstance(name, str):
+            raise InvalidInput(f"a metric's name must be a string, not {reprlib.repr(name)}")
+        checked[str(name)] = figure = _metric(name, value)
+        size += len(name.encode()) + (len(figure.encode()) if isinstance(figure, str) else 8)
+        if size > limits.METRICS_BYTES:
+            raise InvalidInput(f"the metrics take more than the limit of {limits.METRICS_BYTES} bytes")
+    return checked
+
+
+def _metric(name: str, value: object) -> float | str | None:
+    if type(value) is float and math.isfinite(value):  # spares the slow test for a protocol
+        return value
+    if isinstance(value, str):
+        return _encodable(value)
+    if getattr(value, "ndim", None) == 0 and hasattr(value, "item"):
+        value = value.item()
+    if isinstance(value, int) and abs(value) > 2**53:  # a float would round it. MessagePack has 64 bits
+        return int(value) if -(2**63) <= value < 2**64 else str(value)
+    if isinstance(value, SupportsFloat) and not getattr(value, "ndim", 0):
+        return float(value) if math.isfinite(value) else None  # JSON has no NaN
+    if value is not None:
+        raise InvalidInput(f"the metric {name!r} must be a number, text or None, not {reprlib.repr(value)}")
+    return None
+
+
+def _encodable(text: str) -> str:
+    return text.encode(errors="backslashreplace").decode()
+
+
+def _plain(value: object) -> object:
+    """Subclasses of the JSON scalars, such as numpy's float64."""
+    for scalar in (float, int, str):
+        if isinstance(value, scalar):
+            return scalar(value)
+    raise InvalidInput(f"a structure is JSON, which has no {type(value).__name__}")
+
+
+_decode_structure = msgspec.json.Decoder().decode
+_encode_structure = msgspec.json.Encoder(enc_hook=_plain).encode

@@ -1,0 +1,199 @@
+"""What a peer and its worker say to each other. Both run the same installation, so this carries no version.
+
+Each worker has a stream socket for frames, another that is its doorbell, and a few words of memory. The ring process
+does not watch the first: outputs gather there until it looks, or until the doorbell rings. Jobs come
+from a queue that all workers share; see `jobs`.
+
+These structs mirror those of `peer.ports`, which a worker does not import because that would load asyncio and SQLite.
+"""
+
+import ctypes
+import mmap
+import struct
+
+import msgspec
+
+from evoring.evaluate.arena import Block
+from evoring.model.candidate import Metrics
+from evoring.model.record import Record
+from evoring.model.search import ProblemSettings
+from evoring.system.framing import LENGTH
+
+BATCH_S = 0.25  # the shortest time between two looks
+LONGEST_BATCH_S = 1.0
+LEADER_S = 0.2  # the longest that a result above the floor waits for a look
+
+# The shared words. Neither side needs a system call to read or write them.
+RUNNING_JOB = 0  # set by the worker: whom to blame for a crash or a timeout
+FRAMES_SENT = 1  # set by the peer: tells the worker, between two jobs, whether there is anything to read
+BREED_NS = 2  # set by the worker: what its last children took, each
+FLUSHES = 3  # set by the worker: tells the peer whether there is anything to read
+TRIAL = 4  # here begin the `TrialFields`
+ORDER = 8  # here begins the ticket that the worker took last
+TICKET = struct.Struct("qqiiq")  # the order's number, the count of evaluations up to it, and its block
+TICKET_AT = 8 * ORDER
+SHARED_BYTES = TICKET_AT + TICKET.size
+NO_JOB = -1
+CHECK_JOB = -2
+CHECKING = "EVORING_CHECK"  # in the environment while an evaluation only repeats an earlier one
+TRIALS = "EVORING_TRIALS"  # in the environment of a peer's workers: the folder of checkpoints and rungs
+OUTPUT = ""  # in place of the digest of a file that the problem writes
+SCRATCH_PREFIX = "evoring-trial-"  # of the temporary folders that others get
+SCRATCH = "EVORING_TRIALS_SCRATCH"  # in their environment: where those go, so that a killed worker leaves none
+
+# The board, which all workers see. A priority's word changes when tickets are written to its pipe.
+URGENT, BREEDS, EVALUATIONS = range(3)
+LIMIT = 3  # see `Doubted`
+NEXT_LOOK = 4  # by the monotonic clock
+BOARD_BYTES = 40
+
+ParentName = tuple[bytes, float, int, Block]  # a record, whose body is in the arena
+BreedOrder = list[tuple[int, str, list[ParentName]]]  # of each job: its seed in hex, as it may not fit 64 bits
+EvaluateOrder = tuple[int, bytes, bytes, list[ParentName], int, float, float]  # the fields of `Evaluate` but one
+
+
+class TrialFields(ctypes.Structure):
+    """The peer sets the first and the last. The rest tell of the evaluation that is running; see `trial`."""
+
+    _fields_ = (
+        ("deadline", ctypes.c_double),  # once there is notice: when it must have ended, by the monotonic clock
+        ("step", ctypes.c_double),
+        ("value", ctypes.c_double),
+        ("reports", ctypes.c_uint32),  # of this worker, in all
+        ("has_advanced", ctypes.c_bool),  # further than it has ever been, to that step and value
+        ("saves", ctypes.c_bool),  # it has asked for its folder
+        ("has_folders", ctypes.c_bool),  # it or an earlier one has made a folder
+        ("is_hurried", ctypes.c_bool),  # it should stop as soon as it has saved
+    )
+
+
+def trial_fields(words: memoryview) -> TrialFields:
+    return TrialFields.from_buffer(words, 8 * TRIAL)
+
+
+def shared_words(descriptor: int) -> memoryview:
+    return memoryview(mmap.mmap(descriptor, SHARED_BYTES)).cast("q")
+
+
+class Message(msgspec.Struct, array_like=True, tag=True, frozen=True, gc=False):
+    pass
+
+
+class Load(Message, frozen=True):
+    """The first frame."""
+
+    settings: ProblemSettings
+
+
+class Start(Message, frozen=True):
+    """The worker has passed its check, and may take jobs. The queue's pipes come through the doorbell."""
+
+    stem: bytes  # of its spool: a path, which need not be valid Unicode
+    board: Block
+    workers: int
+
+
+class Reproduce(Message, frozen=True):
+    """This and the next two are answered ahead of any job."""
+
+    sample: tuple[Record, ...]  # a result, then its parents
+    scale: float
+
+
+class Invent(Message, frozen=True):
+    """A random structure, for a check that has nothing to repeat."""
+
+    seed: int
+
+
+class Hash(Message, frozen=True):
+    data_files: tuple[str, ...] | None  # None: those that the worker has seen in the problem's folder
+    others: tuple[str, ...] | None = None  # whose digests are wanted too; None: all that the worker has seen
+    given: dict[str, str] = {}  # digests to take instead of reading those files
+    as_loaded: bool = False  # a worker that has yet to start ends if it has loaded other states of them
+    unread: tuple[str, ...] = ()  # files that may turn out to be inputs
+
+
+class Resume(Message, frozen=True):
+    record: Record | None  # to hand over as the result; None: the job is done again
+    stands: bool = False  # instead, for an evaluation that raised
+
+
+class Loaded(Message, frozen=True):
+    identity: dict[str, str]
+    inputs: tuple[bytes, ...]
+    rescores: bool
+
+
+class Child(Message, frozen=True):
+    job: int
+    id: bytes
+    structure: bytes
+
+
+class Scored(Message, frozen=True):
+    job: int
+    record: Record
+    seconds: float
+    inputs: tuple[bytes, ...] = ()  # this and the next are for `Doubted` and `Reproduce`
+    agrees: bool | None = None
+    previous: int = 0  # the job of this worker's evaluation before
+    is_loser: bool = False
+
+
+class Doubted(Message, frozen=True):
+    """An outcome with inputs that are new to its worker, a score over the limit, or a shared file.
+
+    No job runs until `Resume`.
+    """
+
+    result: Scored | None  # None: the evaluation raised
+    inputs: tuple[bytes, ...]
+    shared: tuple[str, ...] = ()  # see `scratch`
+
+
+class Hashed(Message, frozen=True):
+    hash: str  # empty if a data file cannot be read
+    data_files: tuple[str, ...]
+    files: dict[str, str] = {}  # digests, by name: of those asked for that exist, and of outputs
+    inputs: tuple[bytes, ...] = ()  # as they are now
+    sources: dict[str, str] = {}  # digests, by name
+    folders: tuple[str, ...] = ()  # that the problem names
+    compared: tuple[bytes, ...] = ()  # how the fingerprints of the `others` begin
+    differing: tuple[str, ...] = ()  # from the run's; the peer fills it in
+
+
+class Wrote(Message, frozen=True):
+    """A file that the run takes for an input. It is told at once, as others may meet the change before the job ends."""
+
+    name: str
+
+
+class Raised(Message, frozen=True):
+    job: int  # NO_JOB if the problem could not be loaded
+    error: str
+    traceback: str
+    seconds: float
+    infeasible: bool = False
+    previous: int = 0
+    pruned: Metrics | None = None
+    is_interrupted: bool = False
+    blames_machine: bool = False  # like the last, no outcome of the structure
+
+
+Request = Load | Start | Reproduce | Invent | Hash | Resume
+Reply = Loaded | Child | Scored | Raised | Doubted | Hashed | Wrote
+
+decode_request = msgspec.msgpack.Decoder[Request](Request).decode
+decode_reply = msgspec.msgpack.Decoder[Reply](Reply).decode
+decode_breed_order = msgspec.msgpack.Decoder(BreedOrder).decode
+decode_evaluate_order = msgspec.msgpack.Decoder(EvaluateOrder).decode
+_encode_into = msgspec.msgpack.Encoder().encode_into
+
+
+def append_frame(buffer: bytearray, message: Request | Reply) -> int:
+    """Encode straight into `buffer`, and say where the message begins."""
+    start = len(buffer) + LENGTH.size
+    _encode_into(message, buffer, start)
+    LENGTH.pack_into(buffer, start - LENGTH.size, len(buffer) - start)
+    return start

@@ -1,0 +1,136 @@
+"""Tells the peer which evaluations have passed data through a file that another worker's do too; see `clashes`.
+
+Data may pass through a file that an evaluation writes and then has read, and through one that is written during the
+evaluation and that it reads or names to a program. A log to which it appends is no such file.
+
+The first worker on a machine to use a file *claims* it, by listening on an abstract socket named after it. Any other
+connects instead, which tells both. Nothing waits.
+"""
+
+import errno
+import os
+import re
+import select
+import socket
+import stat
+import sys
+import time
+from contextlib import suppress
+from typing import Any
+
+from evoring.evaluate.contents import FILE_CLOCK_S, digest
+from evoring.evaluate.inputs import FILE_EVENTS, file_use, is_checkpoint, portable_name
+
+MOST_FILES = 256  # of each kind, in one evaluation
+MOST_CLAIMS = 32
+_COMMANDS = {"subprocess.Popen": 1, "os.system": 0, "os.posix_spawn": 1}  # the argument
+_EVENTS = frozenset((*FILE_EVENTS, *_COMMANDS))
+_WORDS = re.compile(r"""[^\s=<>;|&()'"]+""")
+_SYSTEM = re.compile("/proc/|/sys/|/dev/(?!shm/)")
+
+
+class _Use:
+    """What one evaluation has done with files."""
+
+    def __init__(self) -> None:
+        self._began_ns = time.time_ns() - FILE_CLOCK_S * 1e9
+        self._written: set[str] = set()
+        self._in_place: set[str] = set()  # those of them that were not renamed to their name
+        self._logs: set[str] = set()
+        self._named: set[str] = set()
+        self._passed: set[str] = set()
+
+    def note_file(self, path: str, writes: bool, flags: int | None) -> None:
+        """`flags` is None for a rename."""
+        if not writes:
+            if path in self._written or self._is_new(path):
+                _add(self._passed, path)
+        elif flags is not None and flags & os.O_APPEND:
+            _add(self._logs, path)
+        else:
+            _add(self._written, path)
+            if flags is not None:
+                _add(self._in_place, path)
+
+    def note_program(self, command: Any, folder: Any) -> None:
+        self._passed |= self._written
+        for part in command if isinstance(command, list | tuple) else [command]:
+            for word in _WORDS.findall(os.fsdecode(part))[:MOST_FILES]:
+                if os.path.isfile(path := os.path.abspath(os.path.join(os.fsdecode(folder or ""), word))):
+                    _add(self._named, path)
+
+    def passages(self) -> list[str]:
+        """At the end. Linux notes the first read after each write, which shows those of native code."""
+        if not (self._written or self._passed or self._named):
+            return []
+        read = {path for path in set(self._in_place) if self._is_new(path, "st_atime_ns")}
+        paths = (self._passed | read | set(filter(self._is_new, set(self._named)))) - (self._logs - self._written)
+        # A folder that is gone is mostly a temporary one, but may have a fixed name.
+        return sorted(paths, key=lambda path: (not os.path.isdir(os.path.dirname(path)), path))[:MOST_CLAIMS]
+
+    def _is_new(self, path: str, clock: str = "st_mtime_ns") -> bool:
+        with suppress(OSError, ValueError):
+            status = os.stat(path)
+            return stat.S_ISREG(status.st_mode) and self._began_ns <= getattr(status, clock) <= time.time_ns()
+        return False
+
+
+class Scratch:
+    def __init__(self) -> None:
+        self._use: _Use | None = None
+        self._claims: dict[str, socket.socket | None] = {}  # the latest last; None: another worker has it
+        self._home = os.getcwd()
+        sys.addaudithook(self._audit)
+
+    def begin(self) -> None:
+        self._use = _Use()
+
+    def shared(self) -> tuple[str, ...]:
+        """Ends an evaluation. The names are quoted."""
+        use, self._use = self._use, None
+        if not (paths := use and use.passages()):
+            return ()
+        return tuple(ascii(portable_name(path, self._home)) for path in paths if self._is_shared(path))
+
+    def _is_shared(self, path: str) -> bool:
+        try:
+            self._claims[path] = claim = self._claims.pop(path) if path in self._claims else _claim(path)
+        except (OSError, ValueError):  # as when descriptors have run out
+            return False
+        if len(self._claims) > MOST_CLAIMS and (oldest := self._claims.pop(next(iter(self._claims)))):
+            oldest.close()
+        return claim is None or _has_callers(claim)
+
+    def _audit(self, event: str, arguments: tuple[Any, ...]) -> None:
+        if event in _EVENTS and (use := self._use):
+            with suppress(OSError, ValueError, TypeError):
+                if event in _COMMANDS:
+                    use.note_program(arguments[_COMMANDS[event]], event == "subprocess.Popen" and arguments[2])
+                elif file := file_use(event, arguments):
+                    use.note_file(*file, arguments[2] if event == "open" else None)
+
+
+def _add(paths: set[str], path: str) -> None:
+    if len(paths) < MOST_FILES and not (_SYSTEM.match(path) or is_checkpoint(path) or ".pyc" in path):
+        paths.add(path)
+
+
+def _claim(path: str) -> socket.socket | None:
+    name = f"\0evoring-{os.getuid()}-{digest(os.path.realpath(path), 16).hex()}"
+    claim = socket.socket(socket.AF_UNIX, socket.SOCK_STREAM | socket.SOCK_NONBLOCK)
+    try:
+        claim.bind(name)
+    except OSError as error:
+        with claim:
+            if error.errno != errno.EADDRINUSE:
+                raise
+            claim.connect_ex(name)
+        return None
+    claim.listen()
+    return claim
+
+
+def _has_callers(claim: socket.socket) -> bool:
+    callers = select.poll()
+    callers.register(claim, select.POLLIN)
+    return bool(callers.poll(0))

@@ -1,0 +1,186 @@
+"""Keeps recent results where a SIGKILL of the peer cannot take them.
+
+A result waits a moment for the ring process to pick it up, and another for its commit. The worker therefore first
+writes it to a file, unsynced: the page cache outlives the process. Only the next process on this disk reads that file,
+so a write that fails, on a full disk say, costs only this protection. So does one that hangs: the worker goes on, and
+says by a mark in memory that the spool lacks its latest results.
+
+Each worker overwrites two files in turn, and changes over once the one in use is KEEP_S old. An entry is a header and
+an encoded `Scored` or `Raised`. Entries of an earlier lap may follow those of the current one;
+the lap number tells them apart.
+"""
+
+import contextlib
+import errno
+import hashlib
+import os
+import queue
+import re
+import struct
+import threading
+import time
+from collections.abc import Iterable, Iterator
+from pathlib import Path
+
+import msgspec
+
+from evoring.evaluate.protocol import Raised, Scored, decode_reply
+
+VERSION = 1
+KEEP_S = 5.0
+FILE_BYTES = 32 * 1024 * 1024  # change over early at this size; the last entry may stick out
+STALLED_S = 2.0
+MARKS = Path("/dev/shm")
+_HEADER = struct.Struct(">BIQI")  # version, lap, monotonic nanoseconds, length
+_NAME = re.compile(r"(\d+)-\d+\.[01]", re.ASCII)  # process, worker, file
+
+
+class Spooler:
+    """The worker's end. It waits for each write, on a thread, unless the disk has stalled."""
+
+    def __init__(self, stem: bytes) -> None:
+        self._writer = SpoolWriter(stem)
+        self._mark = _mark_of(Path(os.fsdecode(stem)))
+        self._entries: queue.SimpleQueue[bytes | None] = queue.SimpleQueue()  # None: the mark has been set
+        self._written = threading.Lock()  # released once for each entry
+        self._written.acquire()
+        self._is_stalled = False
+        threading.Thread(target=self._write_all, name="spool", daemon=True).start()
+
+    def append(self, entry: bytes | memoryview) -> None:
+        if self._is_stalled and not self._written.acquire(blocking=False):
+            return
+        self._entries.put(bytes(entry))
+        was_stalled, self._is_stalled = self._is_stalled, not self._written.acquire(timeout=STALLED_S)
+        if self._is_stalled:
+            with contextlib.suppress(OSError):
+                self._mark.touch(0o600, exist_ok=False)
+            self._entries.put(None)
+        elif was_stalled:  # from here on, the entries themselves show the gap
+            _remove([self._mark])
+
+    def _write_all(self) -> None:
+        """It has a timeout only while there is a mark, as `minimize` takes no process with one for deadlocked."""
+        is_marked = False
+        while True:
+            try:
+                entry = self._entries.get(timeout=KEEP_S if is_marked else None)
+            except queue.Empty:  # the disk has worked for long enough to save what the spool lacks
+                _remove([self._mark])
+                is_marked = False
+                continue
+            if entry is None:
+                is_marked = True
+            else:
+                self._writer.append(entry)
+                self._written.release()
+
+
+class SpoolWriter:
+    """One worker's files. Everything here blocks."""
+
+    def __init__(self, stem: bytes) -> None:
+        self._stem = stem
+        self._descriptors: dict[int, int] = {}
+        self._lap = 0
+        self._lap_began_ns = time.monotonic_ns()
+        self._offset = 0
+
+    def append(self, scored: bytes | memoryview) -> None:
+        now_ns = time.monotonic_ns()
+        if self._offset >= FILE_BYTES or (self._offset and now_ns - self._lap_began_ns >= KEEP_S * 1e9):
+            self._lap, self._lap_began_ns, self._offset = self._lap + 1, now_ns, 0
+        header = _HEADER.pack(VERSION, self._lap, now_ns, len(scored))
+        side = self._lap & 1
+        try:
+            if side in self._descriptors and not os.fstat(self._descriptors[side]).st_nlink:  # it has been deleted
+                os.close(self._descriptors.pop(side))
+                self._offset = 0
+            if side not in self._descriptors:
+                self._descriptors[side] = self._create(side)
+            written = os.pwritev(self._descriptors[side], (header, scored), self._offset)
+        except OSError:
+            return
+        if written == len(header) + len(scored):
+            self._offset += written
+
+    def _create(self, side: int) -> int:
+        with contextlib.suppress(FileExistsError):
+            os.mkdir(os.path.dirname(self._stem), 0o700)
+        return os.open(b"%s.%d" % (self._stem, side), os.O_WRONLY | os.O_CREAT | os.O_TRUNC, 0o600)
+
+
+class Spool:
+    """The ring process's end: names the files of its workers, and reads those that the previous process left."""
+
+    def __init__(self, folder: Path) -> None:
+        self._folder = folder.absolute()
+        self._error: OSError | None = None
+        try:
+            paths = list(self._folder.iterdir())
+        except OSError as error:
+            paths, self._error = [], None if isinstance(error, FileNotFoundError) else error
+        named = ((path, _NAME.fullmatch(path.name)) for path in paths)
+        self._earlier = {path: int(match[1]) for path, match in named if match}
+        self._process = max(self._earlier.values(), default=0) + 1
+        self._workers = 0
+        self._marks = list(MARKS.glob(_mark_of(self._folder / "*").name))
+
+    def new_stem(self) -> Path:
+        self._workers += 1
+        return self._folder / f"{self._process}-{self._workers}"
+
+    def salvage(self) -> list[Scored | Raised]:
+        """Raises OSError."""
+        entries: list[tuple[int, Scored | Raised]] = []
+        for path, process in list(self._earlier.items()):
+            if process == self._process - 1:
+                try:
+                    entries += read_entries(path.read_bytes())
+                except OSError as error:
+                    self._error = error
+        if self._marks:
+            raise OSError(errno.EIO, "the disk had stalled")
+        if self._error is not None:
+            raise self._error
+        return [scored for _, scored in sorted(entries, key=lambda entry: entry[0])]
+
+    def forget_earlier(self) -> None:
+        _remove_soon([*self._marks, *self._earlier])
+        self._marks, self._earlier = [], {}
+
+    def forget(self, stem: Path) -> None:
+        _remove_soon([_mark_of(stem), stem.with_suffix(".0"), stem.with_suffix(".1")])
+
+
+def read_entries(content: bytes) -> Iterator[tuple[int, Scored | Raised]]:
+    """The intact results of one file's latest lap, each with the time at which it was written."""
+    offset = 0
+    first_lap = None
+    while offset + _HEADER.size <= len(content):
+        version, lap, written_ns, length = _HEADER.unpack_from(content, offset)
+        if version != VERSION or first_lap not in (None, lap):
+            return
+        first_lap = lap
+        offset += _HEADER.size + length
+        try:
+            entry = decode_reply(content[offset - length : offset])
+        except (msgspec.DecodeError, UnicodeDecodeError, RecursionError):
+            return
+        if isinstance(entry, Raised) or (isinstance(entry, Scored) and entry.record.is_intact()):
+            yield written_ns, entry
+
+
+def _mark_of(stem: Path) -> Path:
+    return MARKS / f"evoring-stalled-{hashlib.sha256(bytes(stem.parent)).hexdigest()[:16]}-{stem.name}"
+
+
+def _remove_soon(paths: list[Path]) -> None:
+    """On a thread, as the disk may hang."""
+    threading.Thread(target=_remove, args=(paths,), daemon=True).start()
+
+
+def _remove(paths: Iterable[Path]) -> None:
+    for path in paths:
+        with contextlib.suppress(OSError):
+            path.unlink()

@@ -1,0 +1,265 @@
+"""`evoring.trial()`: what a long evaluation can learn of its machine, keep, and tell.
+
+Nothing is made until an evaluation asks for it. A worker and its ring process say all this in their shared words, so a
+report costs no message.
+"""
+
+import atexit
+import math
+import mmap
+import os
+import resource
+import shutil
+import tempfile
+import time
+from collections.abc import Callable
+from contextlib import suppress
+from pathlib import Path
+from typing import NamedTuple, SupportsFloat
+
+from evoring.evaluate import protocol
+from evoring.evaluate.checkpoints import Checkpoints
+from evoring.evaluate.devices import SLOT
+from evoring.evaluate.inputs import Inputs
+from evoring.evaluate.protocol import TrialFields
+from evoring.evaluate.provenance import Provenance
+from evoring.evaluate.rungs import Rungs
+from evoring.model.candidate import Pruned
+from evoring.model.errors import InvalidInput
+from evoring.model.search import ProblemSettings
+
+MEASURE_EVERY_S = 10.0
+SIGNAL_S = 0.5  # for the peer to pass on a signal that has already ended a process of the evaluation
+PROGRAM_S = 0.05  # the same, for one without checkpoints, which may be quick and fail often
+NOTICE_S = 5.0  # the same, once the signal has come here too
+NOTICE_SHARE = 0.1  # of an evaluation's time, in place of that, if evaluations signal their own group
+SLOWER_STEP = 1.5  # than the slowest so far
+
+
+class Subject(NamedTuple):
+    name: str  # of its folder
+    structure: bytes | None = None  # None: it is never pruned
+    vet: Callable[[Checkpoints], None] = lambda checkpoints: None  # before they are used
+
+
+class Interrupted(Pruned):
+    """The machine has notice. The evaluation has no outcome, and is run again."""
+
+
+class Trial:
+    """One evaluation. Outside a ring its folder is temporary, and it is never pruned or stopped."""
+
+    def __init__(self, settings: ProblemSettings, shared: TrialFields, subject: Subject) -> None:
+        root = os.environ.get(protocol.TRIALS) if subject.name else None
+        self._root = Path(root) if root else None
+        self._settings, self._shared, self._subject = settings, shared, subject
+        self._rungs = rungs() if subject.name else None
+        self._checkpoints: Checkpoints | None = None
+        self._scratch: Path | None = None
+        self._ending: Exception | None = None
+        self._step, self._value = -math.inf, math.nan  # the highest, in this or an earlier run of the evaluation
+        self._reported_at = self._measured_at = time.monotonic()
+        self._slowest_s = 0.0
+        self._expects_time = False  # it has asked, and had no notice
+
+    @property
+    def slot(self) -> int:
+        """This evaluator's number on its machine, from 0. A restart keeps it."""
+        return int(os.environ.get(SLOT, 0))
+
+    @property
+    def dir(self) -> Path:
+        """A folder for checkpoints, which is still there if this evaluation is cut short and run again."""
+        if self._root is None:
+            if self._scratch is None:
+                self._scratch = Path(tempfile.mkdtemp(prefix=protocol.SCRATCH_PREFIX, dir=os.getenv(protocol.SCRATCH)))
+                atexit.register(shutil.rmtree, self._scratch, ignore_errors=True)
+            return self._scratch
+        self._shared.saves = True
+        return self._open(self._root).files
+
+    @property
+    def stopping(self) -> bool:
+        """Whether the machine has notice. Then finish, or save. An exception leaves the evaluation for later."""
+        self._expects_time = not self._shared.deadline
+        return not self._expects_time
+
+    def report(self, step: SupportsFloat, value: SupportsFloat) -> None:
+        """Say how far it has come, and its fitness so far. Save first, as this raises `Pruned` to end it."""
+        step, value = float(step), float(value)
+        if not math.isfinite(step):
+            raise InvalidInput(f"the step of a report must be a finite number, not {step}")
+        self._shared.reports += 1
+        self._ending = self._ending or self._advance(step, value) or self._too_large() or self._out_of_time()
+        if self._ending:
+            raise self._ending
+
+    def _open(self, root: Path) -> Checkpoints:
+        if self._checkpoints is None:
+            self._shared.has_folders = True
+            root.mkdir(0o700, parents=True, exist_ok=True)
+            self._checkpoints = Checkpoints(root / self._subject.name)
+            self._subject.vet(self._checkpoints)
+            self._step = max(self._step, self._checkpoints.step)
+        return self._checkpoints
+
+    def _advance(self, step: float, value: float) -> Pruned | None:
+        """A step that an earlier run has passed is neither judged again nor taken for progress."""
+        if self._root:
+            with suppress(OSError):
+                self._open(self._root)
+        if step <= self._step:
+            return None
+        before, self._step, self._value = self._step, step, value
+        self._shared.step, self._shared.value, self._shared.has_advanced = step, value, True
+        rungs, (id, structure, _) = self._rungs, self._subject
+        if rungs and structure and rungs.rung_of(step) > rungs.rung_of(before):
+            score = value * self._settings.sign
+            if not (math.isfinite(score) and rungs.passes(id, structure, step, score)):
+                return Pruned(f"pruned at step {step:g}, with {value:.6g}")
+        if self._checkpoints:
+            self._checkpoints.note(step)
+        return None
+
+    def _too_large(self) -> InvalidInput | None:
+        if self._checkpoints and time.monotonic() - self._measured_at > MEASURE_EVERY_S:
+            self._measured_at, limit_mb = time.monotonic(), self._settings.checkpoint_mb
+            if (size_mb := self._checkpoints.size_bytes() / 1e6) > limit_mb:
+                return InvalidInput(f"its checkpoints take {size_mb:,.0f} MB; problem.checkpoint_mb is {limit_mb:g}")
+        return None
+
+    def _out_of_time(self) -> Interrupted | None:
+        """Only one that has checkpoints gains by stopping, and only once it has had the chance to save."""
+        before, self._reported_at = self._reported_at, time.monotonic()
+        self._slowest_s = max(self._slowest_s, self._reported_at - before)
+        is_surprised, self._expects_time = self._expects_time, False
+        if not self._shared.deadline or is_surprised or not self._shared.saves:
+            return None
+        is_late = self._shared.is_hurried or self._reported_at + SLOWER_STEP * self._slowest_s > self._shared.deadline
+        return Interrupted("the machine has notice") if is_late else None
+
+    def _close(self, error: BaseException | None, keep: bool) -> BaseException | None:
+        """What the evaluation has come to. Catching what `report` raises does not make a result of a part."""
+        error = self._ending or error
+        if isinstance(error, Pruned) and math.isfinite(self._step):
+            error.last_report = {"step": self._step, "value": self._value if math.isfinite(self._value) else None}
+        if error is None and self._rungs and self._subject.structure and math.isfinite(self._value):
+            self._rungs.note_end(
+                self._subject.name, self._subject.structure, self._step, self._value * self._settings.sign
+            )
+        if self._checkpoints:
+            is_put_off = isinstance(error, Interrupted)
+            self._checkpoints.note(self._checkpoints.step, has_ended=not is_put_off)
+            self._checkpoints.close(keep or is_put_off)
+        self._shared.saves = self._shared.has_advanced = False
+        if self._scratch:
+            shutil.rmtree(self._scratch, ignore_errors=True)
+        return error
+
+
+class Trials:
+    """A worker's end: it calls `begin` for each evaluation, ends it with `fail` or `finish`, and clears `subject`.
+
+    A result needs no `finish` unless there is a `current` trial, or this process `was_signalled`.
+    """
+
+    def __init__(self, settings: ProblemSettings, words: memoryview, inputs: Inputs) -> None:
+        global _worker
+        _worker = self
+        self.settings, self.shared = settings, protocol.trial_fields(words)
+        self.provenance, self.was_signalled = Provenance(inputs, self._show_life), False
+        self._pid = os.getpid()
+        self._false_alarm_at = -math.inf  # the last signal that no notice followed
+        self._loading_programs = _ended_programs()
+        self.subject: tuple[bytes, bytes | None, str] | None = None  # id, structure and the suffix of its folder
+        self.current: Trial | None = None
+        self.has_resumed = False  # the last evaluation, from checkpoints
+        self._begun, self._begun_by_worker = 0, memoryview(mmap.mmap(-1, 8)).cast("q")  # a fork shares the second
+
+    def begin(self, id: bytes, structure: bytes | None, suffix: str = "") -> None:
+        self.subject, self.has_resumed = (id, structure, suffix), False
+        self._begun = self._begun_by_worker[0] = self._begun + 1
+
+    def vet(self, checkpoints: Checkpoints) -> None:
+        self.provenance.follow(checkpoints)
+        self.has_resumed = any(checkpoints.files.iterdir())
+
+    @property
+    def is_left_over(self) -> bool:
+        """Whether this process is a fork from an earlier evaluation."""
+        return self._begun != self._begun_by_worker[0]
+
+    def finish(self, keep: bool) -> None:
+        """For one that has returned. Raises what it has caught."""
+        if error := self._close(None, keep):
+            raise error
+
+    def fail(self, error: BaseException, keep: bool) -> BaseException:
+        return self._close(error, keep) or error
+
+    def _show_life(self) -> None:
+        self.shared.reports += 1
+
+    def _close(self, error: BaseException | None, keep: bool) -> BaseException | None:
+        current, self.current = self.current, None
+        if os.getpid() != self._pid:
+            return error
+        if not (current and current._ending) and self._was_cut_short(error):
+            error = Interrupted("the machine has notice")
+        return current._close(error, keep) if current else error
+
+    def _was_cut_short(self, error: BaseException | None) -> bool:
+        """Slurm signals every process of a job, so the programs that an evaluation runs die of it.
+
+        Whatever it raises then says nothing of its structure, and nor does a result that it makes of their remains.
+        The notice may be a moment behind the signal, and this process's own signal behind a program's.
+        """
+        runs_programs = _ended_programs() != self._loading_programs
+        if error is None and not (self.was_signalled and runs_programs):
+            return False
+        wait_s = 0.0 if isinstance(error, Pruned) else SIGNAL_S if self.shared.saves else PROGRAM_S * runs_programs
+        began = time.monotonic()
+        notice_s = max(wait_s, min(NOTICE_S, NOTICE_SHARE * (began - self._false_alarm_at)))
+        while not self.shared.deadline and time.monotonic() < began + (notice_s if self.was_signalled else wait_s):
+            self._show_life()  # this wait is no part of the timeout
+            time.sleep(PROGRAM_S / 10)
+        if self.was_signalled:
+            self._false_alarm_at = time.monotonic()
+        self.was_signalled = bool(self.shared.deadline)
+        return bool(self.shared.deadline)
+
+
+_worker: Trials | None = None
+
+
+def note_signal(*_: object) -> None:
+    if _worker:
+        _worker.was_signalled = True
+
+
+def _ended_programs() -> resource.struct_rusage:
+    return resource.getrusage(resource.RUSAGE_CHILDREN)
+
+
+def rungs() -> Rungs | None:
+    """In a worker of a search that prunes."""
+    root = os.environ.get(protocol.TRIALS) if _worker and _worker.settings.prune else None
+    return (
+        Rungs(Path(root, "rungs"), _worker.settings.prune_after, _worker.provenance.stamp) if _worker and root else None
+    )
+
+
+def trial() -> Trial:
+    """The evaluation that is running. In a plain call of your function it is a new one each time."""
+    if _worker is None or _worker.subject is None:
+        return Trial(ProblemSettings(), TrialFields(), Subject(""))
+    if _worker.is_left_over:
+        raise InvalidInput(
+            "evoring.trial() was called in a process that an earlier evaluation started; "
+            "call it in the evaluation itself, and pass on `trial.dir`"
+        )
+    if _worker.current is None:
+        id, structure, suffix = _worker.subject
+        subject = Subject(id.hex() + suffix, structure, _worker.vet)
+        _worker.current = Trial(_worker.settings, _worker.shared, subject)
+    return _worker.current

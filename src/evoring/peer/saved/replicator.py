@@ -1,0 +1,352 @@
+"""Commits this peer's state to its own disk and keeps copies on its successors (P2).
+
+Results are committed at once, but only once a second. Between commits the evaluator's spool has them.
+
+Each second one holder is sent what changed since the version that it last confirmed, and its reply serves as a ping.
+Holders take turns by the wall clock, so that each peer is called every second by one of its predecessors.
+Only committed versions are sent, so an intact disk is never behind a copy, unless the disk is too slow or too full.
+
+A holder that goes down is usually back, with its copy, within a minute or two, and a new copy is the dearest thing that
+a peer sends. So while two holders remain, the third is replaced only after a wait that grows with the state's size.
+There is no wait if both are the very next peers, as three neighbours that die together would then take every copy.
+A holder that a newcomer displaces is kept for a random part of that wait, so a wave of joins is paid for slowly.
+It is then kept current until the new one has its copy.
+
+A version is *saved* once any one disk has synced it. Work that nothing saves would be lost by a crash, and nobody could
+say so afterwards, so the peer evaluates only while saving keeps up. It also breeds nothing while large copies are
+moving and the newest is late. One whose copies do not move at all goes on, since it may be cut off (P7).
+"""
+
+import asyncio
+import itertools
+from collections.abc import Awaitable, Callable
+from typing import NamedTuple
+
+from evoring.model.record import Record
+from evoring.peer.context import Context
+from evoring.peer.membership.peerset import PeerSet
+from evoring.peer.rpc.calls import transfer_timeout_s
+from evoring.peer.saved import witness
+from evoring.peer.saved.manifest import Manifest, SavedState, Session
+from evoring.peer.saved.store import SavedStateStore
+from evoring.peer.saved.transfer import Delta, Holding, Stored, Whole
+from evoring.peer.waiting import AutoResetEvent, now, resolve
+
+COPIES = 3
+LEAST_COPIES = 2
+FAR_PLACES = 3
+WAIT_BYTES_PER_S = 150_000
+LONGEST_WAIT_S = 150.0
+DELTA_S = 1.0
+CURRENT_S = 1.5  # an older commit is made again, even if nothing has changed
+REPLY_S = 0.5
+AFTER_RESULTS_S = 0.002
+COMMIT_EVERY_S = 1.0
+COMMIT_WAIT_S = 0.5
+DELTA_BYTES = 8_000_000  # more than this is pulled in batches
+WHOLE_TRIES = 4  # a holder that is still starting drops what it is sent
+LAGGING_S = 6.0
+UNSAVED_S = 10.0
+OUTRUN_S = 1.5
+OUTRUN_BYTES = 1_000_000
+MOVING_S = 15.0
+
+
+class _Taken(NamedTuple):
+    snapshot: SavedState
+    time: float
+    batches: int  # of results, in this incarnation
+
+
+class _Confirmed(NamedTuple):
+    manifest: Manifest
+    taken_at: float
+    sent_at: float
+    batches: int
+
+
+class Replicator:
+    def __init__(
+        self,
+        ctx: Context,
+        snapshots: SavedStateStore,
+        take_snapshot: Callable[[tuple[int, ...]], SavedState],
+        take_from: Callable[[int, Session | None], Awaitable[bool]],
+    ) -> None:
+        """`take_from(holder, version)` merges what a holder has before its copy is replaced."""
+        self.is_running = False
+        self.hurry = AutoResetEvent()
+        self.settled_claims = 0  # as in the newest version that is safe on another peer
+        self._ctx = ctx
+        self._snapshots = snapshots
+        self._take_snapshot = take_snapshot
+        self._take_from = take_from
+        self._committed: _Taken | None = None
+        self._tried: _Taken | None = None  # the last version whose commit has ended, one way or the other
+        self._batches = self._saved_batches = self._copied_batches = 0
+        self._saved_at = float("-inf")  # when the newest saved version was last the present one
+        self._saved = asyncio.Event()
+        self._committing: asyncio.Future[bool] | None = None
+        self._dirty = AutoResetEvent()
+        self._commit_waiters: list[asyncio.Future[bool]] = []
+        self._confirmed: dict[int, _Confirmed] = {}
+        self._sending: dict[int, tuple[SavedState, asyncio.Task[None]]] = {}
+        self._refusing: dict[int, None] = ctx.members.by_peer()
+        self._overdue: dict[int, None] = ctx.members.by_peer()  # a delta may be on its way, so they pull what they lack
+        self._away: dict[int, float] = {}  # holders that are down, and since when
+        self._wait_s = 0.0
+        self._copied_at = float("-inf")  # when the newest confirmed copy was taken
+        self._moved_at = float("-inf")  # when a holder last showed that it had received something
+        self._has_sent_much = False  # since a copy was last confirmed in good time, or with every result
+        self._pulled_from: dict[int, list[bytes]] = ctx.members.by_peer()  # by holder: the first ref that it asked for
+        self._pulled_at: dict[int, float] = ctx.members.by_peer()  # when that last changed
+        self._keeps_holders_until = float("-inf")
+        ctx.members.listeners.append(self._on_change)
+        ctx.rpc.serve(Holding, self._on_holding)
+
+    @property
+    def committed(self) -> SavedState | None:
+        return self._committed.snapshot if self._committed else None
+
+    @property
+    def has_unsaved_results(self) -> bool:
+        return self._saved_batches < self._batches
+
+    @property
+    def keeps_up(self) -> bool:
+        """Whether more work may be begun."""
+        return now() - self._saved_at < UNSAVED_S
+
+    @property
+    def is_outrun(self) -> bool:
+        """Whether results come faster than the link carries their copies. Migrants come whatever this peer does."""
+        if self._copied_batches == self._batches:
+            return False
+        has_a_holder = any(map(self._ctx.members.is_alive, (*self._confirmed, *self._sending)))
+        return self._has_sent_much and self._is_late and has_a_holder and now() - self._moved_at < MOVING_S
+
+    @property
+    def _is_late(self) -> bool:
+        """The newest copy. Slow disks must not pass for a full link."""
+        return now() - self._copied_at > OUTRUN_S + 2 * self._ctx.store.write_s
+
+    async def until(self, condition: Callable[[], bool]) -> None:
+        """For a condition that a save makes true."""
+        while not condition():
+            self._saved.clear()
+            await self._saved.wait()
+
+    def changed(self) -> None:
+        """Call when there are new results."""
+        self._batches += 1
+        self._dirty.set()
+
+    def commit(self) -> asyncio.Future[bool]:
+        """Ends when the state as it is now is synced here, or could not be."""
+        self._commit_waiters.append(asyncio.get_running_loop().create_future())
+        self._dirty.set()
+        return self._commit_waiters[-1]
+
+    def fresh_copies(self) -> int:
+        return sum(now() - each.sent_at < LAGGING_S for each in self._confirmed.values())
+
+    def has_handed_over(self, until: float, heirs: PeerSet) -> bool:
+        """Whether enough of the heirs have every result, or all that had come by then."""
+        holders = [
+            peer for peer, each in self._confirmed.items() if each.batches == self._batches or each.taken_at > until
+        ]
+        return sum(map(self._ctx.members.stays, holders)) >= min(COPIES, len(heirs))
+
+    def note_pull(self, holder: int, refs: list[bytes]) -> None:
+        if self._pulled_from.get(holder, refs[:1]) != refs[:1]:
+            self._moved_at = self._pulled_at[holder] = now()
+        self._pulled_from[holder] = refs[:1]
+
+    def records_for(self, holder: int) -> dict[bytes, Record]:
+        """The candidates of the version that this holder is being sent."""
+        snapshot = self._sending[holder][0] if holder in self._sending else self.committed
+        return snapshot.records if snapshot else {}
+
+    async def run(self) -> None:
+        self.is_running = True
+        self._ctx.spawn(self._commit_for_ever())
+        is_hurried = True
+        while True:
+            next_round = now() + self._ctx.tick_in(DELTA_S)
+            await self._send_round(None if is_hurried else round(self._ctx.wall_clock() / DELTA_S))
+            is_hurried = await self.hurry.wait(next_round + AFTER_RESULTS_S - now())
+
+    async def flush(self) -> None:
+        """Bring the disk and every holder up to the present. Neither waits for the other to recover."""
+        await asyncio.wait([commit := self.commit()], timeout=DELTA_S)
+        for _ in range(2):  # the first round skips holders that are still busy with an older version
+            await self._send_round()
+            if self._sending:
+                await asyncio.wait([task for _, task in self._sending.values()])
+        await commit
+
+    async def _commit_for_ever(self) -> None:
+        me, due = self._ctx.me, 0.0
+        while True:
+            await self._dirty.wait(3600)
+            while not self._commit_waiters and now() < due - COMMIT_EVERY_S / 20:
+                await self._dirty.wait(due + AFTER_RESULTS_S - now())
+            due = now() + self._ctx.tick_in(COMMIT_EVERY_S, COMMIT_EVERY_S)
+            self._committing = asyncio.get_running_loop().create_future()
+            waiters, self._commit_waiters = [*self._commit_waiters, self._committing], []
+            taken = self._take(self.holders())
+            snapshot = taken.snapshot
+            plan = self._snapshots.plan(me, snapshot.manifest)
+            saved = await self._snapshots.save(plan, [snapshot.records[ref] for ref in sorted(plan.lacking)])
+            self._tried = taken
+            if not saved:
+                self._tell_the_witness()
+            else:
+                self._committed = taken
+                self._note_saved(taken)
+                if self._ctx.members.size == 1:
+                    self.settled_claims = snapshot.settled_claims
+            self._committing = None
+            for waiter in waiters:
+                resolve(waiter, saved)
+            if not saved:
+                await asyncio.sleep(COMMIT_WAIT_S)
+
+    def holders(self) -> list[int]:
+        members = self._ctx.members
+        successors = members.successors(self._ctx.me)
+        if now() < self._keeps_holders_until:
+            kept = [peer for peer in self._confirmed if members.is_alive(peer) and members.stays(peer)]
+            successors = itertools.chain(kept, (peer for peer in successors if peer not in kept))
+        count = max(COPIES - self._awaited(), LEAST_COPIES)
+        holders = members.with_fallbacks(successors, count, self._refusing, self._ctx.me)
+        if all(map(self._is_lagging, holders)) or not any(map(self._is_far, holders)):
+            holders += itertools.islice((peer for peer in successors if peer not in holders), 1)
+        empty = sum(peer not in self._confirmed and peer not in self._refusing for peer in holders)
+        displaced = (p for p in self._confirmed if p not in holders and members.is_alive(p) and members.stays(p))
+        return holders + list(itertools.islice(displaced, empty))
+
+    def _take(self, holders: list[int]) -> _Taken:
+        return _Taken(self._take_snapshot(tuple(holders)), now(), self._batches)
+
+    def _note_saved(self, taken: _Taken) -> None:
+        self._saved_batches = max(self._saved_batches, taken.batches)
+        self._saved_at = max(self._saved_at, taken.time if self.has_unsaved_results else now())
+        self._saved.set()
+        self._tell_the_witness()
+
+    def _tell_the_witness(self) -> None:
+        if tried := self._tried:
+            is_saved = self._saved_at > float("-inf") and self._saved_batches >= tried.batches
+            witness.note(self._ctx, tried.snapshot.manifest.version, is_saved, is_here=tried is self._committed)
+
+    def _awaited(self) -> int:
+        """How many holders are down and may yet return before a new copy would pay."""
+        stays, wait_s = self._ctx.members.stays, self._wait_s
+        self._away = {peer: since for peer, since in self._away.items() if now() - since < wait_s and stays(peer)}
+        return len(self._away) if stays(self._ctx.me) else 0
+
+    def _on_change(self, peer: int) -> None:
+        members = self._ctx.members
+        if members.is_alive(peer) or not members.stays(peer):
+            self._away.pop(peer, None)
+        elif peer in self._confirmed:
+            self._away.setdefault(peer, now())
+            self._wait_s = self._worth_waiting_s()
+        has_moved_since = now() > self._keeps_holders_until + (COPIES + 1) * DELTA_S
+        if has_moved_since and peer not in members.config.voters and peer in self.holders():
+            self._keeps_holders_until = now() + self._ctx.rng.random() * self._worth_waiting_s()
+
+    def _worth_waiting_s(self) -> float:
+        records = self.committed.records.values() if self.committed else ()
+        return min(sum(len(record.body) for record in records) / WAIT_BYTES_PER_S, LONGEST_WAIT_S)
+
+    async def _on_holding(self, request: Holding, holder: int) -> bool:
+        if not await self._take_from(holder, request.version):
+            return False
+        return bool(self.committed and self.committed.manifest.dominates(request.version)) or await self.commit()
+
+    def _is_far(self, peer: int) -> bool:
+        members = self._ctx.members
+        return members.distance(members.positions[self._ctx.me], peer) >= FAR_PLACES
+
+    def _is_lagging(self, peer: int) -> bool:
+        return peer in self._confirmed and now() - self._confirmed[peer].sent_at > LAGGING_S + self._ctx.health.slack_s
+
+    async def _send_round(self, turn: int | None = None) -> None:
+        """Without a turn, to every holder."""
+        # Wait for this tick's results. A state without any is committed all the same, to show that it is current.
+        if self._committing is not None:
+            await asyncio.wait([self._committing], timeout=COMMIT_WAIT_S)
+        elif self._committed is None or now() - self._committed.time > CURRENT_S:
+            await asyncio.wait([self.commit()], timeout=COMMIT_WAIT_S)
+        holders = self.holders()
+        taken = self._committed
+        if taken is None or now() - taken.time > CURRENT_S + COMMIT_WAIT_S:
+            taken = self._take(holders)
+        self._confirmed = {peer: self._confirmed[peer] for peer in holders if peer in self._confirmed}
+        turns = min(max(len(holders), LEAST_COPIES), COPIES)
+        for place, peer in enumerate(holders):
+            is_late = peer not in self._confirmed or now() - self._confirmed[peer].sent_at > (turns + 0.5) * DELTA_S
+            if peer not in self._sending and (turn is None or is_late or (turn - place) % turns == 0):
+                self._sending[peer] = (taken.snapshot, self._ctx.spawn(self._send(peer, taken)))
+
+    async def _send(self, holder: int, taken: _Taken) -> None:
+        rpc, snapshot, began = self._ctx.rpc, taken.snapshot, now()
+        stored: Stored | None = Stored.SEND_WHOLE
+        if holder not in self._confirmed:
+            await self._take_from(holder, None)
+        elif holder not in self._overdue:
+            delta = _delta(self._confirmed[holder].manifest, snapshot)
+            if (size := sum(len(record.body) for record in delta.records)) <= DELTA_BYTES:
+                self._has_sent_much |= size > OUTRUN_BYTES
+                is_hasty = not size or self._ctx.health.loss_s  # where packets are lost, a pull gets further
+                timeout_s = transfer_timeout_s(size) / (3 if is_hasty else 1) + self._ctx.store.patience_s
+                call = rpc.call(holder, delta, timeout_s, tries=1 if size else 3)
+                if not (await asyncio.wait([call], timeout=REPLY_S + self._ctx.health.slack_s))[0]:
+                    self._ctx.rpc.doubt(holder)
+                stored = await call
+                if stored is None and size:
+                    self._overdue[holder] = None
+        if stored == Stored.SEND_WHOLE:
+            stored = await self._send_whole(holder, snapshot)
+        if stored == Stored.YES:
+            self._confirmed[holder] = _Confirmed(snapshot.manifest, taken.time, began, taken.batches)
+            self._note_saved(taken)
+            self._note_copied(taken)
+            self.settled_claims = max(self.settled_claims, snapshot.settled_claims)
+            self._refusing.pop(holder, None)
+            self._overdue.pop(holder, None)
+        elif needs_a_stand_in(self._ctx, holder, stored):
+            self._refusing[holder] = None
+        del self._sending[holder]
+
+    async def _send_whole(self, holder: int, snapshot: SavedState) -> Stored | None:
+        """It stays with this version while the holder pulls it, or a slow copy would chase newer ones for ever."""
+        ctx, size = self._ctx, sum(len(record.body) for record in snapshot.records.values())
+        self._has_sent_much |= size > OUTRUN_BYTES
+        whole, timeout_s = Whole(ctx.me, snapshot.manifest), transfer_timeout_s(size // 20) / WHOLE_TRIES
+        self._pulled_at.pop(holder, None)
+        while True:
+            stored = await ctx.rpc.call(holder, whole, timeout_s + ctx.store.patience_s, WHOLE_TRIES)
+            is_pulling = now() - self._pulled_at.get(holder, float("-inf")) < MOVING_S
+            if stored not in (None, Stored.NOT_YET) or not (is_pulling and ctx.members.is_alive(holder)):
+                return stored
+            await asyncio.sleep(DELTA_S)
+
+    def _note_copied(self, taken: _Taken) -> None:
+        self._copied_at, self._moved_at = max(self._copied_at, taken.time), now()
+        self._copied_batches = max(self._copied_batches, taken.batches)
+        self._has_sent_much &= self._is_late and self._copied_batches < self._batches
+
+
+def needs_a_stand_in(ctx: Context, holder: int, stored: Stored | None) -> bool:
+    """A peer that leaves waits for all its copies, so it also does without a holder that is up and does not answer."""
+    is_silent = stored is None and ctx.members.is_alive(holder)
+    return stored == Stored.CANNOT or (is_silent and not ctx.members.stays(ctx.me))
+
+
+def _delta(base: Manifest, snapshot: SavedState) -> Delta:
+    changes = snapshot.manifest.changes_since(base)
+    records = [snapshot.records[ref] for ref in sorted(changes.gained)]
+    return Delta(snapshot.manifest.head, base.version.step, changes.slots, records)

@@ -1,0 +1,1 @@
+"""Small pieces of plumbing that peers, workers and commands share: tasks, frames, standard error and terminals."""
