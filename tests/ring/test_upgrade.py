@@ -48,7 +48,7 @@ def test_a_run_of_the_last_release_opens_whole_and_then_grows(tmp_path, old, fin
 
     ring.boot(4, env=old)
     assert ring.processes[4].wait(30) == 2
-    assert "speaks wire version 3" in (tmp_path / "peer-4.log").read_text()
+    assert "speaks wire version 4" in (tmp_path / "peer-4.log").read_text()
 
     if finishes:
         evoring("continue", *ring.at)
