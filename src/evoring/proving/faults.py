@@ -17,22 +17,22 @@ Span = Annotated[float, Meta(gt=0, le=1e7)]
 PeerId = Annotated[int, Meta(ge=0, lt=limits.PEERS)]
 PeerCount = Annotated[int, Meta(ge=0, le=limits.PEERS)]
 
-Rule = Literal["random", "neighbours", "consecutive", "host", "token_holder", "best_holders", "everyone"]
+Rule = Literal["random", "neighbours", "consecutive", "host", "site", "token_holder", "best_holders", "everyone"]
 DiskState = Literal["intact", "empty", "old", "damaged", "full"]
 
 
 class Choice(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fields=True, omit_defaults=True):
     """A rule for picking victims.
 
-    `count` or `share` (of the ring) says how many: peers for `random` and `neighbours`, hosts for `host`, and for
-    `token_holder` the holder and then the peers that last passed the token on. `best_holders` without either
-    means all of them. `consecutive` counts up from `first`, and goes on from there each time that the fault repeats.
+    `count` or `share` (of the ring) says how many: peers for `random` and `neighbours`, hosts for `host`, sites for
+    `site`, and for `token_holder` the holder and then the peers that last passed the token on. `best_holders` without
+    either means all of them. `consecutive` counts up from `first`, and goes on from there each time the fault repeats.
     """
 
     choose: Rule
     count: PeerCount | None = None
     share: Share | None = None
-    first: PeerId | None = None  # neighbours, consecutive: where they begin; host: a peer on it
+    first: PeerId | None = None  # neighbours, consecutive: where they begin; host, site: a peer on it
     skip: PeerCount = 0  # neighbours: begin this many places clockwise of `first`
 
 

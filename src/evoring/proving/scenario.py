@@ -9,9 +9,11 @@ place's number as their id. Any other gets its id from the ring, as does one tha
 
 from bisect import bisect
 from difflib import get_close_matches
+from functools import cache
 from importlib import resources
 from itertools import accumulate
 from pathlib import Path
+from random import Random
 from typing import Annotated, Any, Literal
 
 import tomli_w
@@ -37,11 +39,17 @@ class RingSettings(Section, frozen=True):
     started: bool = True  # before time zero; or else by a `start` fault, or once everything heals
     # How many, or the peers on each. Consecutive ids share a host; 0: each peer has its own.
     hosts: PeerCount | tuple[Annotated[int, Meta(ge=1)], ...] = 0
+    sites: Annotated[int, Meta(ge=1)] | tuple[Annotated[int, Meta(ge=1)], ...] = 1  # how many, or the hosts in each
+    shuffle: Annotated[int, Meta(ge=0)] = 0  # a seed that deals the places to the hosts in random order; 0: in blocks
     aged_archive_mb: Annotated[float, Meta(ge=0, le=1e6)] = 0.0  # each disk starts with this much history
 
     def __post_init__(self) -> None:
         if isinstance(self.hosts, tuple) and sum(self.hosts) != self.places:
             raise ValueError(f"the hosts have {sum(self.hosts)} peers in all, but the ring has {self.places}")
+        if isinstance(self.sites, tuple) and sum(self.sites) != self.host_count:
+            raise ValueError(f"the sites have {sum(self.sites)} hosts in all, but the ring has {self.host_count}")
+        if self.site_count > self.host_count:
+            raise ValueError(f"{self.site_count} sites need as many hosts, but the ring has {self.host_count}")
         if max(self.named, self.min_peers) > self.places:
             raise ValueError(f"the roster and min_peers must fit into the ring's {self.places} places")
         if self.aged_archive_mb and self.start_argument is not None:
@@ -59,10 +67,31 @@ class RingSettings(Section, frozen=True):
     def start_argument(self) -> int | None:
         return self.min_peers or (None if self.named == self.peers else self.peers)
 
+    @property
+    def host_count(self) -> int:
+        return len(self.hosts) if isinstance(self.hosts, tuple) else min(self.hosts or self.places, self.places)
+
+    @property
+    def site_count(self) -> int:
+        return len(self.sites) if isinstance(self.sites, tuple) else self.sites
+
     def host_of(self, peer: int) -> int:
-        if isinstance(self.hosts, tuple):
-            return bisect(list(accumulate(self.hosts)), peer)
-        return peer * self.hosts // self.places if 0 < self.hosts < self.places else peer
+        return _group_of(_shuffled(self.places, self.shuffle)[peer] if self.shuffle else peer, self.places, self.hosts)
+
+    def site_of(self, peer: int) -> int:
+        return _group_of(self.host_of(peer), self.host_count, self.sites)
+
+
+def _group_of(item: int, items: int, groups: int | tuple[int, ...]) -> int:
+    """Consecutive items share a group. `groups` is their number, or the size of each."""
+    if isinstance(groups, tuple):
+        return bisect(list(accumulate(groups)), item)
+    return item * groups // items if 0 < groups < items else item
+
+
+@cache
+def _shuffled(places: int, seed: int) -> list[int]:
+    return Random(seed).sample(range(places), places)
 
 
 class Machines(Section, frozen=True):
@@ -70,6 +99,7 @@ class Machines(Section, frozen=True):
 
     latency_s: Time = 0.0005  # one way
     jitter_s: Time = 0.0005
+    site_round_trip_s: Time = 0.0  # added to a round trip between two sites, half each way
     bandwidth_mb_s: Annotated[float, Meta(gt=0, le=1e6)] = 100.0
     sync_s: Time = 0.004
     launch_s: Time = 0.5  # from the launch of a process until the peer in it runs

@@ -165,10 +165,11 @@ def pick(victims: Victims, ring: RingSettings, rng: Random) -> Peers | Choice:
             return _walk(first, choice.skip, 1, ring.places)[: _how_many(choice, ring.places)]
         case "consecutive":
             return tuple(everyone[first:][: _how_many(choice, ring.places)])
-        case "host":
-            hosts = ring.host_of(ring.places - 1) + 1
-            chosen = {(ring.host_of(first) + step) % hosts for step in range(_how_many(choice, hosts))}
-            return tuple(peer for peer in everyone if ring.host_of(peer) in chosen)
+        case "host" | "site":
+            is_host = choice.choose == "host"
+            group_of, groups = (ring.host_of, ring.host_count) if is_host else (ring.site_of, ring.site_count)
+            chosen = {(group_of(first) + step) % groups for step in range(_how_many(choice, groups))}
+            return tuple(peer for peer in everyone if group_of(peer) in chosen)
         case "token_holder" | "best_holders":
             return choice
 

@@ -7,7 +7,7 @@ import pytest
 
 from evoring.peer.ports import WITHDRAWN, Bred, Breed, DiskDamaged, DiskError, Evaluate, Failed
 from evoring.proving.faults import BadNetwork, FullDisk
-from evoring.proving.scenario import Machines
+from evoring.proving.scenario import Machines, RingSettings
 from evoring.proving.sim.disk import Disk, Health, Medium
 from evoring.proving.sim.evaluator import Evaluator
 from evoring.proving.sim.loop import Clock, Stuck
@@ -20,7 +20,7 @@ class World:
         self.clock = Clock()
         self.errors = []
         self.loop = self.new_loop()
-        self.network = Network(self.clock, Machines(bandwidth_mb_s=1), 3, Random(1))
+        self.network = Network(self.clock, Machines(bandwidth_mb_s=1), RingSettings(peers=3), Random(1))
 
     def new_loop(self):
         return self.clock.new_loop(self.errors.append)

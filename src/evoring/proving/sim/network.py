@@ -10,7 +10,7 @@ from random import Random
 
 from evoring.peer.ports import DATAGRAM_PAYLOAD_BYTES
 from evoring.proving.faults import BadNetwork
-from evoring.proving.scenario import Machines
+from evoring.proving.scenario import Machines, RingSettings
 from evoring.proving.sim.cpu import BYTE_S, MESSAGE_S
 from evoring.proving.sim.loop import Clock, Loop
 
@@ -24,20 +24,26 @@ Tap = Callable[[float, int, int | None, bytes, str], None]
 
 
 class Network:
-    def __init__(self, clock: Clock, machines: Machines, peers: int, rng: Random, tap: Tap | None = None) -> None:
+    def __init__(
+        self, clock: Clock, machines: Machines, ring: RingSettings, rng: Random, tap: Tap | None = None
+    ) -> None:
+        peers = ring.places
         self.clock = clock
         self.machines = machines
         self.random = rng.random
         self.tap = tap
         self.sockets: dict[str, Socket] = {}  # the latest at each address, open or not
+        self.sites = [ring.site_of(peer) for peer in range(peers)]
         self.cuts: list[list[frozenset[int]]] = [[] for _ in range(peers)]  # by sender: whom it cannot reach
         self.conditions: list[list[BadNetwork]] = [[] for _ in range(peers)]
 
     def is_cut(self, sender: int, receiver: int) -> bool:
         return any(receiver in cut for cut in self.cuts[sender])
 
-    def latency_s(self) -> float:
-        return self.machines.latency_s + self.machines.jitter_s * self.random()
+    def latency_s(self, sender: int, receiver: int) -> float:
+        machines = self.machines
+        between_sites_s = machines.site_round_trip_s / 2 if self.sites[sender] != self.sites[receiver] else 0.0
+        return machines.latency_s + machines.jitter_s * self.random() + between_sites_s
 
 
 class Socket:
@@ -83,7 +89,7 @@ class Socket:
 
     def _datagram(self, target: "Socket", payload: bytes) -> str:
         network = self._network
-        at = network.clock.now + network.latency_s()
+        at = network.clock.now + network.latency_s(self.peer, target.peer)
         if len(target._loop.held or (target._loop.thread.datagrams if target._loop.thread else ())) > RECEIVE_BUFFER:
             return "buffer full"
         for bad in network.conditions[self.peer]:
@@ -107,10 +113,11 @@ class Socket:
             return "cut"
         if not target.open:
             if target.refuses:
-                network.clock.post(now + 2 * network.latency_s(), self._loop, self._hung_up, target.address)
+                round_trip_s = 2 * network.latency_s(self.peer, target.peer)
+                network.clock.post(now + round_trip_s, self._loop, self._hung_up, target.address)
             return "nobody there"
         self._link_free_at = max(self._link_free_at, now) + len(payload) / (1e6 * network.machines.bandwidth_mb_s)
-        at = self._link_free_at + network.latency_s()
+        at = self._link_free_at + network.latency_s(self.peer, target.peer)
         for bad in network.conditions[self.peer]:
             at += bad.delay_s + bad.jitter_s * network.random()
             backoff_s = RETRANSMIT_S
@@ -136,7 +143,8 @@ class Socket:
         network, now = self._network, self._network.clock.now
         for other, last_used in () if silently else self._dialers.items():
             if other.open and now - last_used < STREAM_IDLE_S and not network.is_cut(self.peer, other.peer):
-                network.clock.post(now + network.latency_s(), other._loop, other._hung_up, self.address)
+                at = now + network.latency_s(self.peer, other.peer)
+                network.clock.post(at, other._loop, other._hung_up, self.address)
         self._dialers = {}
         self._receive = self._hung_up = _ignore
 

@@ -161,6 +161,10 @@ class Process:
             for answer in list(self._waiting):
                 _resolve(answer, ConnectionResetError("the peer closed the connection"))
 
+    def _to_client_s(self) -> float:
+        """A client is in the site of the peer that it asks."""
+        return self._stage.network.latency_s(self._place.id, self._place.id)
+
     async def request(self, operation: history.Operation, argument: Any) -> object:
         """Serve a client, which runs on the stage's loop. As over HTTP, its handler is cancelled if it gives up."""
         if self._api is None:
@@ -172,7 +176,7 @@ class Process:
         handlers: list[asyncio.Task[None]] = []
 
         def send(action: Callable[[], object]) -> None:
-            stage.clock.post(stage.now() + stage.network.latency_s(), self.loop, action)
+            stage.clock.post(stage.now() + self._to_client_s(), self.loop, action)
 
         def serve() -> None:
             handlers.append(self.loop.create_task(self._serve(method, arguments, answer)))
@@ -202,7 +206,7 @@ class Process:
                 self._fail(error)
         if not self.loop.dead:
             stage = self._stage
-            stage.clock.post(stage.now() + stage.network.latency_s(), stage.loop, _resolve, answer, result)
+            stage.clock.post(stage.now() + self._to_client_s(), stage.loop, _resolve, answer, result)
 
 
 def _resolve(answer: asyncio.Future[object], result: object) -> None:

@@ -25,7 +25,7 @@ class Stage:
         self.loop = self.clock.new_loop(lambda error: self.fail("the simulator", error))  # of clients and operator
         self.history = History()
         self.errors: list[str] = []
-        self.network = Network(self.clock, scenario.machines, scenario.ring.places, self.rng("network"), tap)
+        self.network = Network(self.clock, scenario.machines, scenario.ring, self.rng("network"), tap)
         self.pids = 0
         self.places: dict[str, int] = {}  # by address
         cores = scenario.machines.cores
