@@ -150,7 +150,7 @@ class LeaderPoll:
         )
         self._refreshes = Batcher(ctx.spawn, self._refresh, lambda: SPACING_S)
         ctx.rpc.serve(PollLeaders, self._on_poll)
-        ctx.rpc.serve(Outcome, self._on_outcome)
+        scatter.subscribe(Outcome, self._on_outcome)
         ctx.rpc.serve(AskToPoll, lambda request, _: self._polls.join(request.is_ending))
 
     async def poll(self, heartbeat: Heartbeat | None = None) -> None:
@@ -215,7 +215,7 @@ class LeaderPoll:
             began,
             era,
         )
-        ctx.rpc.tell(members.alive(), outcome)
+        self._scatter.broadcast(outcome)
         self._accept(outcome)
         return outcome
 

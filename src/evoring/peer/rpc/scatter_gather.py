@@ -1,15 +1,20 @@
-"""One peer asks all, through a tree two levels deep.
+"""One peer asks or tells all, through a tree two levels deep.
 
 Asking 600 peers directly overflows the asker's receive buffer. So the peers are cut into about sqrt(n) groups, and
 one of each relays the query and combines the answers. A set of replies carries the *set* of those who answered, so an
 answer that comes by two routes counts once. Whoever is still missing is asked again in a new wave, with other
 relays and twice the patience.
+
+A broadcast goes down the same tree, so neither its sender nor a relay sends more than a few times sqrt(n) messages.
+Each relay confirms that it has passed the message on. If it does not, another peer of its group is asked, so a dead or
+slow relay delays its group but does not silence it. The last hop is not confirmed: like any message, a broadcast may be
+lost or arrive twice.
 """
 
 import asyncio
 import functools
 import math
-from collections.abc import Callable
+from collections.abc import Callable, Iterator
 from dataclasses import dataclass
 from typing import Any, Generic, TypeVar
 
@@ -19,8 +24,8 @@ from evoring.model.errors import Unsure
 from evoring.peer.context import Context
 from evoring.peer.membership import peerset
 from evoring.peer.membership.peerset import NOBODY, PeerSet
-from evoring.peer.rpc.calls import Message, Request, raw, reply_decoder, request_decoder
-from evoring.peer.waiting import OVERLOADED, AutoResetEvent, in_turn, now, resolve, within
+from evoring.peer.rpc.calls import Asked, Message, Request, raw, reply_decoder, request_decoder
+from evoring.peer.waiting import OVERLOADED, AutoResetEvent, first_successes, in_turn, now, resolve, within
 
 Answer = TypeVar("Answer")
 
@@ -31,6 +36,9 @@ HASTY_WAVE_S = 0.03
 WAVES_S = (0.15, 0.3, 0.6, 1.5)
 LOOK_EVERY_S = 0.5
 WAVES_FOR_STRAGGLERS = 2  # once a majority has answered
+RELAY_S = 0.2  # with twice the slack, how long a relay has to confirm a broadcast before the next one is asked
+RELAYS_TRIED = 5
+RELAYS_TRIED_IF_CROWDED = 2  # on a full core, a late confirmation seldom means a dead relay
 
 
 class Query(Request[Answer], frozen=True):
@@ -51,6 +59,13 @@ class Relay(Request[Relayed], frozen=True):
     wait_s: float
 
 
+class Broadcast(Request[bool], frozen=True):
+    origin: int
+    kind: str
+    request: msgspec.Raw
+    onward: bytes = b""  # the peers to which the receiver passes it on
+
+
 @dataclass
 class Replies(Generic[Answer]):
     answered: PeerSet
@@ -63,7 +78,49 @@ class ScatterGather:
         self._ctx = ctx
         self._reached = NOBODY  # who answered the latest poll, and so will do as relays
         self._searches = asyncio.Semaphore(SEARCHES)
+        self._subscribers: dict[str, Callable[[Any, int], None]] = {}
         ctx.rpc.serve(Relay, self._relay)
+        ctx.rpc.serve(Broadcast, self._on_broadcast)
+
+    def subscribe(self, kind: type[Asked], handler: Callable[[Asked, int], None]) -> None:
+        """Use this in place of `Rpc.serve` for a request that may be broadcast. The handler gets the first sender."""
+        self._subscribers[kind.__name__] = handler
+        self._ctx.rpc.serve(kind, handler)
+
+    def broadcast(self, request: Request[None]) -> None:
+        """Tells every other live peer, and returns at once."""
+        ctx = self._ctx
+        others = [peer for peer in ctx.members.alive() if peer != ctx.me]
+        assert type(request).__name__ in self._subscribers
+        if len(others) <= DIRECT_PEERS:
+            ctx.rpc.tell(others, request)
+            return
+        encoded = raw(request)
+        for group in _groups(others):
+            message = Broadcast(ctx.me, type(request).__name__, encoded, peerset.pack(peerset.of(group)))
+            ctx.spawn(self._hand_to_a_relay(message, group))
+
+    async def _hand_to_a_relay(self, message: Broadcast, group: list[int]) -> None:
+        rpc, health = self._ctx.rpc, self._ctx.health
+        relays = self._relays(group, RELAYS_TRIED_IF_CROWDED if health.is_crowded else RELAYS_TRIED)
+        calls = (rpc.call(relay, message, WAVES_S[-1]) for relay in relays)
+        await first_successes(calls, 1, RELAY_S, lambda: 2 * health.slack_s)
+
+    def _on_broadcast(self, message: Broadcast, sender: int) -> bool:
+        rpc = self._ctx.rpc
+        if message.onward:
+            rpc.tell(peerset.unpack(message.onward), Broadcast(message.origin, message.kind, message.request))
+        self._subscribers[message.kind](request_decoder(rpc.kinds[message.kind])(message.request), message.origin)
+        return True
+
+    def _relays(self, group: list[int], count: int) -> Iterator[int]:
+        """Draws distinct peers of a group, those first that are not suspected and that answered the latest poll."""
+        untried = list(group)
+        for _ in range(min(count, len(group))):
+            trusted = [peer for peer in untried if peer not in self._ctx.members.suspects] or untried
+            relay = self._ctx.rng.choice([peer for peer in trusted if peer in self._reached] or trusted)
+            untried.remove(relay)
+            yield relay
 
     async def poll(
         self,
@@ -151,7 +208,7 @@ class ScatterGather:
     def _ask(
         self, query: Query[Answer], peers: list[int], wait_s: float, count: Callable[[PeerSet, Answer], None]
     ) -> None:
-        rpc, members = self._ctx.rpc, self._ctx.members
+        rpc = self._ctx.rpc
         timeout_s = wait_s + 2 * WAVES_S[-1]  # an answer to an early wave still counts in a later one
 
         def ask_directly(peer: int) -> None:
@@ -167,13 +224,10 @@ class ScatterGather:
             for peer in peers:
                 ask_directly(peer)
             return
-        encoded, size = raw(query), math.isqrt(len(peers)) + 1
-        for start in range(0, len(peers), size):
-            group = peers[start : start + size]
-            trusted = [peer for peer in group if peer not in members.suspects] or group
-            relay = self._ctx.rng.choice([peer for peer in trusted if peer in self._reached] or trusted)
+        encoded = raw(query)
+        for group in _groups(peers):
             request = Relay(type(query).__name__, encoded, group, wait_s)
-            rpc.ask(relay, request, timeout_s, count_relayed)
+            rpc.ask(next(self._relays(group, 1)), request, timeout_s, count_relayed)
 
     async def _relay(self, request: Relay, sender: int) -> Relayed:
         rpc = self._ctx.rpc
@@ -182,3 +236,8 @@ class ScatterGather:
         await asyncio.wait(calls.values(), timeout=request.wait_s)
         answers = {peer: call.result() for peer, call in calls.items() if call.done() and call.result() is not None}
         return Relayed(peerset.pack(peerset.of(answers)), raw(query.combine(list(answers.values()))))
+
+
+def _groups(peers: list[int]) -> list[list[int]]:
+    count = math.isqrt(len(peers))
+    return [peers[len(peers) * at // count : len(peers) * (at + 1) // count] for at in range(count)]
