@@ -8,6 +8,7 @@ from contextlib import closing, suppress
 from evoring.host.folder import DataFolder
 from evoring.host.owner import owned
 from evoring.model.errors import Unsure
+from evoring.model.files import load_run
 from evoring.peer.ports import PeerStopped
 from evoring.proving.faults import Join, Kill, PowerLoss, StalledDisk
 from evoring.proving.history import Evaluation
@@ -45,7 +46,7 @@ def test_a_restart_says_that_work_which_no_disk_took_is_lost():
     demand(last.fields["outcome"] != "resumed" or lost_s < 3, f"resumed without the last {lost_s:.1f} s")
 
 
-@known("a database of format 1 or 2 names no run")
+@known("a database of format 1 or 2 names no run until it is migrated")
 def test_a_run_of_an_earlier_release_refuses_the_database_of_another(sample):
     """The two samples are of different runs."""
     data = sample(2) / data_folders()[0]
@@ -55,5 +56,5 @@ def test_a_run_of_an_earlier_release_refuses_the_database_of_another(sample):
         shutil.copy(path, data)
     folder, connection = DataFolder(data, "stored", None), sqlite3.connect(data / "peer.db")
     with closing(folder), closing(connection), suppress(PeerStopped):
-        owned(folder).check(connection)
+        owned(folder, load_run(data.parent / "run.toml")).check(connection)
         demand(False, "it is trusted")

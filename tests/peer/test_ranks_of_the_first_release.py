@@ -1,12 +1,17 @@
 """0.2.0 dropped results that beat its bar, and format 2 forgot that bar. Neither leaves a trace on a disk (P8)."""
 
 import asyncio
+import sqlite3
+from contextlib import closing
+from pathlib import Path
 
 import pytest
 
+from evoring.migrate import format1, index
+from evoring.migrate.step import Source
 from evoring.model.search import ArchiveSettings, IslandSettings
 from evoring.peer.search.breeder import Breeder
-from evoring.peer.storage import format1, meta
+from evoring.peer.storage import leaders, meta, schema
 from evoring.proving.faults import PowerLoss
 from evoring.proving.workload import Shape
 from tests.peer.test_configure import follow
@@ -18,7 +23,15 @@ LOW_BAR = [(-1e9, bytes([number]) * 16) for number in range(64)]
 
 @pytest.mark.parametrize(("bar", "size", "sure"), [(LOW_BAR, 300, 256), ([], 300, 150), (LOW_BAR, 100, 100)])
 def test_only_ranks_that_cannot_have_been_dropped_are_exact_until_the_search_passes_them(monkeypatch, bar, size, sure):
-    get, run, is_resting = meta.get, Breeder.run, [True]
+    read, run, is_resting = leaders.read, Breeder.run, [True]
+
+    def migrate_and_read(connection):
+        with closing(sqlite3.connect(":memory:")) as old:
+            schema.create(old)
+            meta.put(old, format1.BAR, bar)
+            index.gather(old, Source(Path(), archive=ArchiveSettings(size=size)))
+            coverage, ranks = read(connection)
+            return coverage.merge(read(old)[0]), ranks
 
     async def run_later(breeder):
         while is_resting:
@@ -31,7 +44,7 @@ def test_only_ranks_that_cannot_have_been_dropped_are_exact_until_the_search_pas
 
         await asyncio.sleep(12)
         seen = [await exact_to()]
-        monkeypatch.setattr(meta, "get", lambda c, key, kind: bar if key == format1.BAR else get(c, key, kind))
+        monkeypatch.setattr(leaders, "read", migrate_and_read)
         monkeypatch.setattr(Breeder, "run", run_later)
         await asyncio.sleep(16)
         seen.append(await exact_to())

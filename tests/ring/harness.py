@@ -13,13 +13,13 @@ from pathlib import Path
 
 from evoring.client import Client
 from evoring.host.folder import DATABASE
+from evoring.host.stopped import untouched
 from evoring.launch.addresses import reserve
 from evoring.launch.folder import RingFolder
 from evoring.launch.process import PeerCommand, spawn
 from evoring.model.errors import NotFound, Unsure
 from evoring.model.files import load_run
 from evoring.peer.saved.store import read_everything
-from evoring.results.collect import untouched
 
 PATIENCE_S = 90.0
 

@@ -11,13 +11,14 @@ from msgspec.structs import replace
 
 from evoring.client import Client
 from evoring.host.folder import DATABASE, DataFolder
+from evoring.host.stopped import untouched
 from evoring.launch.folder import RingFolder
 from evoring.model.candidate import structure_id
 from evoring.model.files import load_run
 from evoring.model.search import Fork
 from evoring.peer.saved.store import read_everything
 from evoring.peer.storage import archive, blobs
-from evoring.results.collect import from_disks, untouched
+from evoring.results.collect import from_disks
 from evoring.results.fork.results import opened
 from tests.ring.harness import Ring, contents, evoring, refusal, until
 

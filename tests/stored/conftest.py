@@ -4,6 +4,8 @@ from pathlib import Path
 
 import pytest
 
+RELEASED = sorted(int(each.name.removeprefix("format-")) for each in Path(__file__).parent.glob("format-*"))
+
 
 @pytest.fixture
 def sample(tmp_path):

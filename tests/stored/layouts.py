@@ -7,25 +7,21 @@ from evoring.model.record import Body, Record
 from evoring.peer.membership.config import Config
 from evoring.peer.membership.members import MemberState
 from evoring.peer.quorum.run_state import RunState
-from evoring.peer.quorum.stored import RunState1
 from evoring.peer.saved.manifest import Head, Waiting
 from evoring.peer.storage.leaders import Part
 from evoring.peer.termination.progress import ProgressSnapshot
 
 META_TYPES = {
     "best": Record,
-    "bar": list[tuple[float, bytes]],
-    "claims": dict[int, bytes],
     "config": Config,
-    "facts": RunState1,
     "failed": dict[bytes, tuple[Waiting, int]],
+    "format": int,
     "grant": int,
     "head/": Head,
     "identity": int,
     "index/": Part,
     "known": tuple[dict[int, int], dict[int, bytes], bool],
     "known/": bytes,
-    "leaders": list[tuple[float, bytes]],
     "ledger": ProgressSnapshot,
     "mark": str,
     "members": list[MemberState],

@@ -8,10 +8,11 @@ import msgspec
 import pytest
 
 from evoring.host.folder import DATABASE
+from evoring.host.stopped import untouched
 from evoring.model.files import load_run
-from evoring.peer.storage import meta, schema
+from evoring.peer.storage import meta
 from evoring.peer.termination import progress
-from evoring.results.collect import from_disks, untouched
+from evoring.results.collect import from_disks
 from tests.ring.harness import PATIENCE_S, events, until
 from tests.stored.write import serving
 
@@ -35,11 +36,9 @@ def test_a_peer_resumes_with_everything_that_was_stored(folder):
 
 def test_the_migrated_ledger_holds_what_it_did(folder):
     with untouched(folder / "data" / DATABASE) as connection:
-        (value,) = connection.execute("SELECT value FROM main.meta WHERE key = 'ledger'").fetchone()
         viewed = meta.get(connection, progress.KEY, progress.ProgressSnapshot)
     with closing(sqlite3.connect(folder / "data" / DATABASE)) as connection:
-        schema.create(connection)
-        assert meta.get(connection, progress.KEY, progress.ProgressSnapshot) == viewed
+        (value,) = connection.execute("SELECT value FROM meta WHERE key = 'ledger'").fetchone()
     names = json.loads((folder / "layouts.json").read_bytes())
     sheet = dict(zip(names["Sheet"], msgspec.msgpack.decode(value), strict=True))
     row = dict(zip(names["Row"], sheet["rows"][0], strict=True))

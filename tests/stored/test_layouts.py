@@ -2,14 +2,14 @@
 
 import json
 import re
-import sqlite3
-from contextlib import closing
 
 import pytest
 
 from evoring.host.folder import DATABASE
-from evoring.model.search import RUN_FORMAT
-from evoring.peer.storage import meta, schema
+from evoring.host.stopped import untouched
+from evoring.model.files import load_run
+from evoring.peer.storage import meta
+from tests.stored.conftest import RELEASED
 from tests.stored.layouts import META_TYPES, layouts
 
 RENAMED = {
@@ -18,7 +18,11 @@ RENAMED = {
     "Sheet": "ProgressSnapshot", "boot": "incarnation", "horizon": "watermark", "life": "session", "lineage": "vector",
     "Course": "IslandStats", "courses": "island_stats", "carried": "transferred", "outsiders": "other_refs",
 }  # fmt: skip
-MIGRATED_AWAY = {("ProgressSnapshot", "bar_sample"), ("Row", "fill_percent")}  # each by a migration with a test
+MIGRATED_AWAY = {
+    ("ProgressSnapshot", "bar_sample"),
+    ("Row", "fill_percent"),
+    ("Coverage", "ancestry"),
+}  # each by a step of the migrator, with a test
 NO_LONGER_READ = set()  # keys in `meta`, and structs that only they held
 STORED_IN_FORMAT_1 = {
     "Best", "Body", "Head", "MemberState", "ProgressSnapshot", "Record", "Row", "Sample", "Session", "Stamp",
@@ -26,21 +30,20 @@ STORED_IN_FORMAT_1 = {
 }  # fmt: skip
 
 
-@pytest.mark.parametrize("format", range(1, RUN_FORMAT + 1))
+@pytest.mark.parametrize("format", RELEASED)
 def test_every_named_value_still_decodes(sample, format):
     """A peer takes a value that it cannot verify for an absent one, and would not complain."""
     databases = list(sample(format).glob(f"*/{DATABASE}"))
     assert databases
     for database in databases:
-        with closing(sqlite3.connect(database)) as connection:
-            schema.create(connection)
+        with untouched(database, load_run(database.parents[1] / "run.toml")) as connection:
             kinds = {key: re.sub("/.*", "/", key) for key in meta.keys(connection, "")}
             assert {"ledger", "members", "head/", "slots/"} <= set(kinds.values())
             read = {key: META_TYPES[kind] for key, kind in kinds.items() if kind not in NO_LONGER_READ}
             assert [key for key, kind in read.items() if meta.get(connection, key, kind) is None] == []
 
 
-@pytest.mark.parametrize("format", range(1, RUN_FORMAT + 1))
+@pytest.mark.parametrize("format", RELEASED)
 def test_no_stored_field_has_moved_or_gone(sample, format):
     written = json.loads((sample(format) / "layouts.json").read_bytes())
     then = {RENAMED.get(name, name): [RENAMED.get(each, each) for each in fields] for name, fields in written.items()}

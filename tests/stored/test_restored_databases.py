@@ -24,7 +24,7 @@ def start_the_emptied_ring(data):
 def test_a_backup_that_is_put_beside_the_log_of_a_later_start_is_taken(sample, format, name):
     start_the_emptied_ring(data := sample(format) / name)
     with closing(DataFolder(data, "stored", None)) as folder, closing(sqlite3.connect(data / "peer.db")) as connection:
-        owned(folder).check(connection)  # which raises a refusal
+        owned(folder, load_run(data.parent / "run.toml")).check(connection)  # which raises a refusal
 
 
 def test_it_is_read_from_the_stopped_disks_too(sample):

@@ -11,14 +11,14 @@ from evoring.host import mark
 from evoring.model.errors import Conflict
 from evoring.model.export import read_candidate, read_manifest
 from evoring.model.files import load_run
-from evoring.model.search import RUN_FORMAT
 from evoring.peer.storage import meta
 from evoring.results.collect import from_disks
 from tests.ring.harness import contents, events, until
+from tests.stored.conftest import RELEASED
 from tests.stored.write import answers, await_rest, data_folders, serving
 
 
-@pytest.fixture(params=range(2, RUN_FORMAT + 1))
+@pytest.fixture(params=RELEASED[1:])
 def folder(sample, request):
     return sample(request.param)
 

@@ -17,10 +17,11 @@ from urllib.parse import quote, unquote
 
 from evoring.host.mark import DATABASE as DATABASE
 from evoring.host.mark import mark_of, prepare
+from evoring.migrate import unnamed
 from evoring.model.errors import InvalidInput
 from evoring.model.syncing import sync, sync_name
 
-FORMAT_VERSION = 3
+FORMAT_VERSION = 4
 EVENTS = "events.jsonl"
 SPOOL = "spool"
 TRIALS = "trials"
@@ -38,7 +39,7 @@ _LABEL = re.compile(r"evoring-v(?P<version>\d+)\.(?:peer-(?P<peer>\d+|new)\.run-
 class DataFolder:
     """Locks and checks a folder that exists. Changes nothing until `claim`."""
 
-    def __init__(self, path: Path, run_id: str, peer: int | None, format_at_init: int = 1) -> None:
+    def __init__(self, path: Path, run_id: str, peer: int | None) -> None:
         self.path = path.absolute()
         self.real_path = os.path.realpath(path)
         self.is_fresh = True
@@ -46,7 +47,6 @@ class DataFolder:
         self.ids = frozenset(() if peer is None else (peer,))  # all that it has had
         self.marks: set[str] = set()  # all that it has shown to this process
         self.run_id = run_id
-        self.format_at_init = format_at_init  # of that run
         self._run = quote(run_id, safe="")[:200]
         self._lock: int | None = None
         try:
@@ -69,6 +69,8 @@ class DataFolder:
             self.path.chmod(self.path.stat().st_mode & ~0o077)
         if missing := [label for label in map(self._label, {self.peer, *self.ids}) if not label.exists()]:
             sync_name(self.path)
+            if not _labels(self.path):
+                unnamed.adopt(self.path / DATABASE, missing[0])
             for label in missing:
                 label.touch(0o600)
             sync(self.path)
@@ -158,6 +160,11 @@ def id_in(path: Path) -> int | None:
     with contextlib.suppress(OSError):
         return _last(path, ids) if (ids := _ids(_labels(path))) else None
     return None
+
+
+def ids_in(path: Path) -> frozenset[int]:
+    """All that the folder's peer has had."""
+    return frozenset(_ids(_labels(path)))
 
 
 def _last(path: Path, ids: list[int]) -> int:

@@ -10,6 +10,7 @@ import socket
 import threading
 import time
 from collections.abc import Callable, Coroutine
+from functools import partial
 from random import Random
 from typing import Any
 
@@ -26,10 +27,11 @@ from evoring.host.lingering import Lingering
 from evoring.host.network.addresses import Address, parse_address
 from evoring.host.network.handshake import Handshake, Refused
 from evoring.host.network.transport import SocketNetwork, open_network
-from evoring.host.owner import owned
+from evoring.host.owner import owned, source_of
 from evoring.host.setup import LINGER_S, PeerOptions, Setup
 from evoring.host.sweeper import Sweeper
 from evoring.host.upkeep import collect_garbage, compact_heap, watch_for_spinning
+from evoring.migrate.database import rescue
 from evoring.model.errors import InvalidInput, Unsure
 from evoring.model.search import Run
 from evoring.peer.api import PeerApi
@@ -92,7 +94,7 @@ class Lifetime:
                 folder.claim,
                 self._log.wait_for_milestones,
                 self._run.candidate_bytes,
-                owned(folder),
+                owned(folder, self._run),
             )
             held.push_async_callback(disk.close)
             await _first_of(self._refuse_if_locked(disk), self._told_to_exit.wait())
@@ -122,7 +124,9 @@ class Lifetime:
             ports = _with_evaluators(self._adapt(ports), check, pool, culprits)
             gc.freeze()  # before there is a node, since what is frozen is never collected
             held.enter_context(collect_garbage())
-            peer = Peer(self._run, folder.peer, ports, self._options.join)
+            peer = Peer(
+                self._run, folder.peer, ports, self._options.join, partial(rescue, source_of(folder, self._run))
+            )
             self._log("listening", peers=network.address, clients=str(http))
             await self._serve(peer, network, check, pool)
             disk.require_in_place()

@@ -1,8 +1,9 @@
 """A database names its run and its peer, so that one from the wrong backup is refused before anything is read of it.
 
-One of format 1 or 2 names nobody. It is another run's if this run began with a later format.
+One that passes is migrated and stamped in one transaction, so the peer only ever sees the present format.
 """
 
+import contextlib
 import sqlite3
 from functools import partial
 
@@ -10,6 +11,10 @@ import msgspec
 
 from evoring.host.database import Hooks
 from evoring.host.folder import DATABASE, DataFolder
+from evoring.migrate import unnamed
+from evoring.migrate.database import is_old, upgrade
+from evoring.migrate.step import Source
+from evoring.model.search import Run
 from evoring.peer.ports import PeerStopped
 from evoring.peer.storage import meta, schema
 
@@ -22,34 +27,49 @@ class Owner(msgspec.Struct, array_like=True, frozen=True):
 
 
 def owner_of(connection: sqlite3.Connection) -> Owner | None:
-    """None for a database that is empty, or of an earlier format."""
-    owner: Owner | None = meta.get(connection, KEY, Owner) if schema.is_current(connection) else None
+    """None for a database that is empty, or has not been stamped yet."""
+    owner: Owner | None = meta.get(connection, KEY, Owner) if schema.version_of(connection) else None
     return owner
 
 
-def predates(connection: sqlite3.Connection, format_at_init: int) -> bool:
-    return 0 < schema.version_of(connection) < format_at_init
+def source_of(folder: DataFolder, run: Run) -> Source:
+    return Source(folder.path, folder.ids, run.peers, run.archive)
 
 
-def owned(folder: DataFolder) -> Hooks:
-    return Hooks(partial(_check, folder), partial(_sign, folder), partial(_adopt, folder))
+def owned(folder: DataFolder, run: Run) -> Hooks:
+    return Hooks(partial(_admit, folder, run), partial(_sign, folder), partial(_adopt, folder))
 
 
-def _check(folder: DataFolder, connection: sqlite3.Connection) -> None:
-    if predates(connection, folder.format_at_init):
-        whose = "another run, of an earlier release"
-    elif (owner := owner_of(connection)) is None:
-        return
-    elif owner.run_id != folder.run_id:
-        whose = f"another run ({owner.run_id!r}, not {folder.run_id!r})"
-    elif owner.ids and folder.ids and not owner.ids & folder.ids:
-        whose = f"peer {max(owner.ids)}, not peer {max(folder.ids)}"
-    else:
-        return
-    raise PeerStopped(
-        f"{folder.path / DATABASE} belongs to {whose}. Put this peer's own in its place, or move it away with "
-        f"{DATABASE}-wal, so that the peer fetches its state from the ring"
-    )
+def _admit(folder: DataFolder, run: Run, connection: sqlite3.Connection) -> None:
+    version = schema.version_of(connection)
+    if refusal := unnamed.refusal(version, folder.path, run.format_at_init) or _refusal(folder, owner_of(connection)):
+        raise PeerStopped(
+            f"{folder.path / DATABASE} {refusal}. Put this peer's own in its place, or move it away with "
+            f"{DATABASE}-wal, so that the peer fetches its state from the ring"
+        )
+    if is_old(connection):
+        _empty_the_log(connection)
+        with connection:
+            connection.execute("BEGIN")
+            upgrade(connection, source_of(folder, run))
+            _sign(folder, connection)
+    with contextlib.suppress(OSError, sqlite3.OperationalError):  # the next start tries again
+        for label in unnamed.vouchers(folder.path):
+            _empty_the_log(connection)
+            label.unlink()
+
+
+def _empty_the_log(connection: sqlite3.Connection) -> None:
+    """A failed sync may have left a hole in it, at which it would end after a power cut."""
+    connection.execute("PRAGMA wal_checkpoint(TRUNCATE)").fetchall()
+
+
+def _refusal(folder: DataFolder, owner: Owner | None) -> str:
+    if owner and owner.run_id != folder.run_id:
+        return f"belongs to another run ({owner.run_id!r}, not {folder.run_id!r})"
+    if owner and owner.ids and folder.ids and not owner.ids & folder.ids:
+        return f"belongs to peer {max(owner.ids)}, not peer {max(folder.ids)}"
+    return ""
 
 
 def _sign(folder: DataFolder, connection: sqlite3.Connection) -> None:

@@ -56,7 +56,7 @@ class Setup:
 def set_up(run: Run, options: PeerOptions, held: ExitStack) -> Setup:
     """Stores nothing. Raises InvalidInput. Everything is given back when `held` closes."""
     _check(run, options)
-    folder = DataFolder(options.data, run.run_id, options.id, run.format_at_init)
+    folder = DataFolder(options.data, run.run_id, options.id)
     held.callback(folder.close)
     if folder.is_fresh and not (options.join or options.last_seen) and (options.id or 0) >= run.peers > 0:
         raise InvalidInput(f"--id must be 0 to {run.peers - 1}, not {options.id}, unless --join leads to a larger ring")

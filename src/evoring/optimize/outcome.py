@@ -12,6 +12,7 @@ from typing import TYPE_CHECKING, Any, TypeVar
 import msgspec
 
 from evoring.host.folder import DATABASE, id_in
+from evoring.host.stopped import untouched
 from evoring.launch.folder import RingFolder
 from evoring.model.candidate import Candidate, Metrics, Structure
 from evoring.model.errors import Conflict, EvoringError, InvalidInput, NotFound
@@ -23,7 +24,7 @@ from evoring.optimize.inputs import MIXED, Read, Seen, gathered
 from evoring.optimize.ranks import completed
 from evoring.peer.storage import meta
 from evoring.peer.termination import progress
-from evoring.results.collect import from_disks, untouched
+from evoring.results.collect import from_disks
 from evoring.results.held import weights_of, with_held_records
 from evoring.results.history import COLUMNS, history_of_disks
 

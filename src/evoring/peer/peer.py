@@ -1,7 +1,8 @@
 """One peer, from its start to its end. It is a single node, unless a fault of its disk or a new id begins another."""
 
 import asyncio
-from collections.abc import Sequence
+from collections.abc import Callable, Sequence
+from sqlite3 import Connection
 
 from evoring.model.errors import Unsure
 from evoring.model.search import Run
@@ -29,7 +30,16 @@ class _NodeStopped(Exception):
 
 
 class Peer:
-    def __init__(self, run: Run, id: int | None, ports: Ports, join: Sequence[str]) -> None:
+    def __init__(
+        self,
+        run: Run,
+        id: int | None,
+        ports: Ports,
+        join: Sequence[str],
+        rescue: Callable[[Connection, Connection], None] | None = None,
+    ) -> None:
+        """`rescue` fills a new database from a damaged one, if that takes more than `salvage`."""
+        self._rescue = rescue
         self.finished = asyncio.Event()
         self.has_left = False
         self.node = Node(run, ANYONE if id is None else id, ports, join)
@@ -153,7 +163,7 @@ class Peer:
         store.trouble = "the database is damaged, and is being rebuilt"
         while self._has_time:
             try:
-                await self._ports.disk.rebuild(salvage)
+                await self._ports.disk.rebuild(self._rescue or salvage)
             except (DiskError, DiskDamaged) as error:
                 if store.trouble != (trouble := f"the database is damaged, and cannot be rebuilt yet: {error}"):
                     self._ports.log("disk_error", error=trouble)

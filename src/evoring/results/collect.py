@@ -4,12 +4,10 @@ import functools
 import heapq
 import itertools
 import math
-import shutil
 import sqlite3
-import tempfile
 import time
 from collections.abc import Callable, Iterable, Iterator, Mapping, Sequence
-from contextlib import closing, contextmanager, suppress
+from contextlib import closing, suppress
 from pathlib import Path
 from types import MappingProxyType
 from typing import Any, Literal, NamedTuple
@@ -17,8 +15,8 @@ from typing import Any, Literal, NamedTuple
 from msgspec.structs import replace
 
 from evoring.client import Client
-from evoring.host.folder import DATABASE, id_in, refuse_later_format, run_in
-from evoring.host.owner import owner_of, predates
+from evoring.host.folder import DATABASE, id_in
+from evoring.host.stopped import untouched
 from evoring.model import limits
 from evoring.model.candidate import ID_BYTES, Candidate
 from evoring.model.causes import latest
@@ -38,7 +36,7 @@ from evoring.peer.quorum.imports import Imports
 from evoring.peer.quorum.run_state import Floor, RunState
 from evoring.peer.saved.manifest import Head
 from evoring.peer.search.lineages import LineageBest, best_of_each
-from evoring.peer.storage import archive, blobs, format1, leaders, meta
+from evoring.peer.storage import archive, blobs, leaders, meta
 from evoring.peer.storage.archive import Retention
 from evoring.peer.storage.salvage import salvage
 from evoring.peer.termination import progress
@@ -272,7 +270,7 @@ def _board(run: Run, databases: Sequence[Path], notes: list[str]) -> _Board:
     has_begun = any(agreed_on(run, each)[1] for each in databases)
     read = _of_members([each for each in databases if not (has_begun and each in blank)], config)
     unread = max(0, peers - read) + len(set(notes))
-    gap = coverage.settled(ranking, run.archive).gap
+    gap = coverage.settled(ranking).gap
     return _Board(ranking, held, floor, gap, run.archive.size, read, peers, unread, run.archive.copies)
 
 
@@ -281,10 +279,12 @@ def _index(run: Run, databases: Sequence[Path], notes: list[str]) -> tuple[leade
     coverage, index = leaders.Coverage(), set[leaders.Leader]()
     for database in databases:
         try:
-            with untouched(database) as connection:
-                run_state = stored.read(connection, run.peers)[0]
+            with untouched(database, run) as connection:
+                if connection.is_rescued:
+                    _note_damage(database, notes)
+                run_state = stored.read(connection)[0]
                 index.update([(*run_state.best_rank, 0, Retention.LEADER)] if run_state.best else [])
-                part = leaders.read(connection, run, run_state.best_rank)
+                part = leaders.read(connection)
         except _DAMAGE:
             _note_damage(database, notes)
         else:
@@ -294,8 +294,8 @@ def _index(run: Run, databases: Sequence[Path], notes: list[str]) -> tuple[leade
 
 
 def agreed_on(run: Run, database: Path) -> tuple[RunState, Config | None]:
-    with suppress(*_DAMAGE), untouched(database, run.format_at_init) as connection:
-        return stored.read(connection, run.peers)
+    with suppress(*_DAMAGE), untouched(database, run) as connection:
+        return stored.read(connection)
     return RunState(), None
 
 
@@ -303,7 +303,7 @@ def history_from_disks(run: Run, folders: Sequence[Path]) -> list[Sample]:
     """Every peer keeps the run's progress; the one that saw the most has the best account."""
     histories: list[list[progress.Sample]] = [[]]
     for database in _databases(run, folders):
-        with suppress(*_DAMAGE), untouched(database, run.format_at_init) as connection:
+        with suppress(*_DAMAGE), untouched(database, run) as connection:
             if sheet := meta.get(connection, progress.KEY, progress.ProgressSnapshot):
                 histories.append(sheet.history)
     longest = max(histories, key=lambda history: (history[-1].evaluations if history else -1, len(history)))
@@ -392,28 +392,6 @@ def _databases(run: Run, folders: Sequence[Path]) -> list[Path]:
     if databases := [folder / DATABASE for folder in folders if (folder / DATABASE).is_file()]:
         return databases
     raise InvalidInput(f"there is no {DATABASE} in {', '.join(map(str, folders[:3]))}")
-
-
-@contextmanager
-def untouched(database: Path, format_at_init: int = 1) -> Iterator[sqlite3.Connection]:
-    """Even to read, SQLite would write beside a database; and a killed peer's last commits are only in its log."""
-    refuse_later_format(database.parent)
-    log = database.with_name(database.name + "-wal")
-    with tempfile.TemporaryDirectory() as scratch:
-        if log.exists() and log.stat().st_size:
-            shutil.copyfile(log, Path(scratch, log.name))
-            connection = sqlite3.connect(shutil.copyfile(database, Path(scratch, database.name)))
-        else:
-            connection = sqlite3.connect(database.absolute().as_uri() + "?mode=ro&immutable=1", uri=True)
-        with closing(connection):
-            with suppress(sqlite3.Error, UnicodeDecodeError):  # whoever reads it meets the damage again
-                is_foreign = (owner := owner_of(connection)) and run_in(database.parent) not in (None, owner.run_id)
-                if is_foreign or predates(connection, format_at_init):
-                    raise InvalidInput(f"{database} belongs to another run than its folder; move it away")
-                if format1.is_used_by(connection):
-                    format1.view_entries(connection)
-                    format1.view_values(connection)
-            yield connection
 
 
 def _records(database: Path, notes: list[str]) -> Iterator[Record]:

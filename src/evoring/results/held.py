@@ -10,12 +10,13 @@ from evoring.evaluate.memory import recall
 from evoring.evaluate.protocol import Scored
 from evoring.evaluate.spool import Spool
 from evoring.host.folder import DATABASE, SPOOL, id_in
+from evoring.host.stopped import untouched
 from evoring.model.record import Record
 from evoring.model.search import Run
 from evoring.peer.membership.config import Config
 from evoring.peer.quorum.run_state import RunState
 from evoring.peer.storage import archive
-from evoring.results.collect import Collected, agreed_on, saved_records, untouched
+from evoring.results.collect import Collected, agreed_on, saved_records
 
 
 def held_records(folders: Sequence[Path]) -> Iterator[Record]:

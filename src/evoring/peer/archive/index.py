@@ -151,8 +151,7 @@ class Index:
 
     async def load(self) -> None:
         self._began = now()
-        run, best = self._ctx.run_file, self._register.run_state.best_rank
-        if saved := await self._ctx.store.read(lambda connection: leaders.read(connection, run, best)):
+        if saved := await self._ctx.store.read(leaders.read):
             self.coverage = self.coverage.merge(saved[0])
             self.add(map(Label._make, saved[1]))
 

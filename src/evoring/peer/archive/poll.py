@@ -191,7 +191,7 @@ class LeaderPoll:
         self.missing = missing = [each for each in _not_held(ranking, replies.answer) if index.get(each.id)]
         agreed = peerset.unpack(replies.answer.agreed)
         under_way = (entry[:2] for entry in first.entries if not index.has(entry[:2]))
-        coverage = index.coverage.settled(index.ranking, ctx.run.archive)
+        coverage = index.coverage.settled(index.ranking)
         unsure = max(first.overdue, coverage.gap, *under_way, *(label[:2] for label in missing[:1]))
         if not (is_complete := not members.up & ctx.config.everyone - answered):
             is_recent = self._complete.era == era and began - self._complete.began < SILENT_S

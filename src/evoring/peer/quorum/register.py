@@ -165,7 +165,7 @@ class Register:
     async def load(self) -> None:
         ctx = self._ctx
         is_original = await ctx.store.read(lambda connection: stored.is_original(connection, ctx.mark))
-        if saved := await ctx.store.read(lambda connection: stored.read(connection, ctx.run.peers)):
+        if saved := await ctx.store.read(stored.read):
             self.merge(*saved)
             self._saved, self._saved_digest = self.run_state, self.run_state.digest()
         self._saved_as_lost = None if is_original is None else not is_original

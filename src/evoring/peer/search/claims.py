@@ -18,7 +18,6 @@ from evoring.model.errors import Unsure
 from evoring.peer.context import Context
 from evoring.peer.membership.config import KEYS, Span
 from evoring.peer.rpc.calls import Message, Request
-from evoring.peer.search.idset import IdSet
 from evoring.peer.search.known import BUCKETS, KnownIds, Tails, bucket_of
 from evoring.peer.waiting import AutoResetEvent, now, within
 
@@ -32,7 +31,6 @@ SYNC_S = 3.0
 PAGE_BUCKETS = 4096
 PAGE_BYTES = 250_000
 SAVE_EVERY_S = 30.0
-KEY = "claims"  # the table that 0.2.0 left, which is only read
 
 Grant = tuple[int, int, int]  # the breeder, its incarnation, and the number of its claim
 
@@ -91,7 +89,6 @@ class Claims:
         self.last_claims: dict[int, Claim] = ctx.members.by_peer()
         self._ctx = ctx
         self._settled_claims = settled_claims
-        self._inherited = IdSet(4096)
         self._grants: dict[bytes, Grant] = {}
         self._unsent: dict[bytes, Grant] = {}
         self._synced: set[tuple[Span, int]] = set()  # with peers that have been in touch since
@@ -106,7 +103,6 @@ class Claims:
 
     async def load(self) -> None:
         await self.known.load()
-        self._inherited.buckets = await self._ctx.store.get(KEY, dict[int, bytes]) or {}
 
     async def run(self) -> None:
         self._answers_from = now() + SYNC_S
@@ -162,7 +158,7 @@ class Claims:
 
     def _decide(self, claim: Claim, sender: int) -> Verdict:
         members, asked = self._ctx.members, (sender, claim.incarnation, claim.number)
-        if self.known.is_recent(claim.id) or self._inherited.touch(claim.id):
+        if self.known.is_recent(claim.id):
             return Verdict.KNOWN
         grant = self._grants.get(claim.id)
         if grant is not None and grant != asked:

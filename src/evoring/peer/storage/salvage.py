@@ -1,12 +1,11 @@
 """Rescues what can still be read from a damaged database."""
 
 import bisect
-import contextlib
 import sqlite3
 from collections.abc import Iterator
 from typing import Any
 
-from evoring.peer.storage import archive, blobs, format1, meta, schema
+from evoring.peer.storage import archive, blobs, meta, schema
 from evoring.peer.storage.rows import intact_record
 
 LAST_ROWID = 2**40
@@ -14,23 +13,24 @@ LAST_ROWID = 2**40
 
 def salvage(old: sqlite3.Connection, new: sqlite3.Connection) -> None:
     schema.create(new)
-    for row in _readable(old, "key, checksum, value", "meta"):
-        if meta.is_intact(*row):
-            new.execute("REPLACE INTO meta VALUES (?, ?, ?)", row)
-    meta.put(new, meta.MARK, meta.NO_MARK)
-    with contextlib.suppress(sqlite3.Error, UnicodeDecodeError):
-        if format1.is_used_by(old):
-            format1.upgrade_values(new)
-            format1.view_entries(old)
-    for *entry, retention in _readable(old, "id, fitness, checksum, body, retention", "archive"):
+    salvage_values(old, new)
+    for *entry, retention in readable(old, "id, fitness, checksum, body, retention", "archive"):
         if record := intact_record(*entry):
             archive.put(new, record, 1.0, archive.decode_retention(retention))
-    for owner, *blob in _readable(old, "owner, ref, fitness, body", "blobs"):
+    for owner, *blob in readable(old, "owner, ref, fitness, body", "blobs"):
         if isinstance(owner, int) and (record := blobs.from_row(*blob)):
             blobs.put(new, owner, [record])
 
 
-def _readable(old: sqlite3.Connection, columns: str, table: str) -> Iterator[tuple[Any, ...]]:
+def salvage_values(old: sqlite3.Connection, new: sqlite3.Connection) -> None:
+    """Some may be lost, so the new database does not pass for all that this peer has synced."""
+    for row in readable(old, "key, checksum, value", "meta"):
+        if meta.is_intact(*row):
+            new.execute("REPLACE INTO meta VALUES (?, ?, ?)", row)
+    meta.put(new, meta.MARK, meta.NO_MARK)
+
+
+def readable(old: sqlite3.Connection, columns: str, table: str) -> Iterator[tuple[Any, ...]]:
     """Row by row, so that a damaged page costs only its own rows, however sparse their numbers."""
 
     def after(rowid: int) -> list[tuple[Any, ...]] | None:

@@ -1,11 +1,13 @@
 """The tables of a peer's database. Every row carries a checksum of its own."""
 
 import sqlite3
+from collections.abc import Mapping
 
 from evoring.peer.ports import PeerStopped
-from evoring.peer.storage import format1
+from evoring.peer.storage import meta
 
-VERSION = 3
+VERSION = 4
+FORMAT = "format"  # the key of a copy of that number, for when the header is damaged
 _TWICE = 0x10001  # the version is stored in both halves of the word, so that damage cannot pass for a later one
 
 _TABLES = {
@@ -26,16 +28,24 @@ def version_of(connection: sqlite3.Connection) -> int:
     """0 if it is empty."""
     (found,) = connection.execute("PRAGMA user_version").fetchone()
     version, duplicate = divmod(found, _TWICE - 1)
-    if version != duplicate:
+    if version != duplicate or (not version and _has_values(connection)):
         raise sqlite3.DatabaseError("the database's format number is damaged")
     if version > VERSION:
         raise PeerStopped(f"this folder was written by a later evoring (database format {version}); upgrade evoring")
     return int(version)
 
 
-def verify(connection: sqlite3.Connection) -> bool:
+def _has_values(connection: sqlite3.Connection) -> bool:
+    return connection.execute("SELECT 1 FROM sqlite_master WHERE name = 'meta'").fetchone() is not None
+
+
+def set_version(connection: sqlite3.Connection, version: int) -> None:
+    connection.execute(f"PRAGMA user_version = {version * _TWICE}")
+
+
+def verify(connection: sqlite3.Connection, tables: Mapping[str, str] = _TABLES) -> bool:
     """Finds damage to SQLite's own structure, which can hide a row from one query and show it to another."""
-    for table, columns in _TABLES.items():  # SQLite's check passes a column whose name or type is damaged
+    for table, columns in tables.items():  # SQLite's check passes a column whose name or type is damaged
         types = dict(column.split()[:2] for column in columns.partition(", UNIQUE")[0].split(","))
         connection.execute(f"SELECT {', '.join(types)} FROM {table} LIMIT 0")
         for _, name, found, *_ in connection.execute(f"PRAGMA main.table_info({table})").fetchall():
@@ -52,9 +62,7 @@ def create(connection: sqlite3.Connection) -> None:
         return
     for table, columns in _TABLES.items():
         connection.execute(f"CREATE TABLE IF NOT EXISTS {table} ({columns})")
-    if format1.is_used_by(connection):
-        format1.upgrade(connection)
-    format1.note_ancestry(connection)
     # Lets a start read the archive's labels without touching its weights.
     connection.execute("CREATE INDEX IF NOT EXISTS labels ON archive (id, fitness, size, label_checksum, retention)")
-    connection.execute(f"PRAGMA user_version = {VERSION * _TWICE}")
+    set_version(connection, VERSION)
+    meta.put(connection, FORMAT, VERSION)

@@ -8,6 +8,7 @@ from pathlib import Path
 from typing import NamedTuple
 
 from evoring.host.folder import DATABASE, id_in, run_in
+from evoring.host.stopped import untouched
 from evoring.model.candidate import ID_BYTES
 from evoring.model.errors import InvalidInput
 from evoring.model.record import Record
@@ -25,7 +26,6 @@ from evoring.peer.storage import archive, blobs, meta, schema
 from evoring.peer.storage.archive import Retention
 from evoring.peer.storage.errors import translate
 from evoring.peer.storage.salvage import salvage
-from evoring.results.collect import untouched
 from evoring.results.fork.folders import at_rest
 from evoring.results.held import held_records
 
@@ -47,7 +47,7 @@ class OldResults:
         self._connection = connection
         self._fork = fork
         self.copy_of = copy_of
-        run_state, config = stored.read(connection, fork.peers)
+        run_state, config = stored.read(connection)
         config = config or Config.of_roster(fork.peers)
         members = config.everyone - peerset.unpack(run_state.retired)
         manifests, refs = read_everything(connection)
@@ -170,10 +170,11 @@ def opened(folder: Path, fork: Fork, copy_of: int | None = None) -> Iterator[Old
         held.enter_context(at_rest(folder))
         if run_in(folder) != fork.run_id or (me := id_in(folder)) is None:
             raise InvalidInput(f"{folder} is no folder of run {fork.run_id}")
-        connection = held.enter_context(untouched(folder / DATABASE, fork.format_at_init))
+        connection = held.enter_context(untouched(folder / DATABASE, fork))
         try:
             schema.verify(connection)
             results = OldResults(connection, fork, me, copy_of)
+            results.is_damaged |= connection.is_rescued
         except (sqlite3.DatabaseError, UnicodeDecodeError) as error:
             if isinstance(error, sqlite3.Error) and not isinstance(translate(error), DiskDamaged):
                 raise  # the disk fails, which may pass
