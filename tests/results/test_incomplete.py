@@ -128,3 +128,12 @@ def test_a_live_export_ends_if_the_whole_ring_goes(tmp_path, monkeypatch):
     answering(monkeypatch, ENTRIES[1:], is_gone=True)
     with pytest.raises(Unsure, match="nobody answers"):
         from_ring(Client(hill_ring(tmp_path, [[]]), "127.0.0.1:1"), 3, print)
+
+
+def test_a_live_export_keeps_an_entry_that_outranks_the_last_of_a_top_which_lacks_it(tmp_path, monkeypatch):
+    answering(monkeypatch, [])
+    behind = [Listed(each.id, each.fitness, True) for each in (ENTRIES[0], *ENTRIES[2:4])]
+    monkeypatch.setattr(Client, "top", lambda client, k, partial: Top(behind, 0, len(ENTRIES)))
+    found = from_ring(Client(hill_ring(tmp_path, [[]]), "127.0.0.1:1"), 3, print)
+    assert [each.id for each in found.candidates] == [each.id for each in ENTRIES]
+    assert (found.candidates[:3], found.exact_to, found.with_weights) == (ENTRIES[:3], 1, 3)

@@ -71,12 +71,9 @@ def from_ring(client: Client, top: int, report: Callable[[str], None], partial: 
             reported = time.monotonic()
             report(f"read {len(found):,} entries, about {int(page.next, 16) / 16 ** len(page.next):.0%} of the archive")
     leaders = client.top(top, partial=True)  # if the ring cannot name its best, what can be read is worth having
-    ids, exact_to = [each.id for each in leaders.candidates], leaders.exact_to
-    if not exact_to:  # some may be out of reach, and the next best then take their places
-        ids = list(dict.fromkeys([*ids[:1], *(each.id for each in _ranked(list(found.values()), client.run)[:top])]))
+    ids, exact_to = _best_ids(leaders, found.values(), top, client.run.problem.sign)
     best, read_to, notes = _with_weights(client, ids, found)
-    ranked = _ranked([*best, *found.values()], client.run)
-    rest = [each for each in ranked[ranked.index(best[-1]) :] if each.id in found] if best else []
+    rest = _ranked(list(found.values()), client.run)
     lineages = list(_lineages_of_ring(client)) if client.run.problem.is_pitch else []
     if unreachable:
         notes.insert(
@@ -85,6 +82,20 @@ def from_ring(client: Client, top: int, report: Callable[[str], None], partial: 
     if is_importing:
         notes, exact_to = [NOT_IMPORTED, *notes], 0
     return Collected(best + rest, notes, min(exact_to, read_to), len(best), lineages, client.status().settings)
+
+
+def _best_ids(leaders: Top, entries: Iterable[Candidate], top: int, sign: float) -> tuple[list[str], int]:
+    """The best of both lists, and how many ranks are exact.
+
+    A list of leaders may be seconds behind, or lack what is out of reach. If the pages have an entry that it should
+    have named, it is exact only above that entry.
+    """
+    listed = [each.id for each in leaders.candidates]
+    ranks = [(each.fitness * sign, each.id) for each in leaders.candidates]
+    ranks += [(each.fitness * sign, each.id) for each in entries]
+    ids = list(dict.fromkeys(id for _, id in sorted(ranks, reverse=True)))[:top]
+    differing = (place for place, (id, named) in enumerate(itertools.zip_longest(ids, listed)) if id != named)
+    return ids, min(leaders.exact_to, next(differing, leaders.exact_to))
 
 
 def _is_importing(client: Client) -> bool:
