@@ -20,8 +20,8 @@ FUNCTION_LINES = 70
 
 # Lowest first. A part may import only those before it.
 PACKAGES = [
-    "model", "system", "peer", "migrate", "web", "client", "evaluate", "host", "launch", "results", "pitch",
-    "proving", "optimize", "cli",
+    "migrate.documents", "model", "system", "peer", "migrate", "web", "client", "evaluate", "host", "launch",
+    "results", "pitch", "proving", "optimize", "cli",
 ]  # fmt: skip
 PEER_PARTS = [
     "ports",

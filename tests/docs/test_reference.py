@@ -57,7 +57,7 @@ def test_every_setting_is_listed_with_its_default():
     listed = {key: default.strip(" `") for keys, default in rows for key in re.findall(r"`(.*?)`", keys)}
     sections = msgspec.structs.asdict(Search()).items()
     real = {f"{name}.{key}": value for name, each in sections for key, value in msgspec.structs.asdict(each).items()}
-    assert listed.keys() == real.keys() - {"islands.exchange_every"}  # which has no effect
+    assert listed.keys() == real.keys()
     values = {key: tomllib.loads(f"x = {text}")["x"] for key, text in listed.items() if text and " " not in text}
     assert values
     assert values == {key: real[key] for key in values}

@@ -12,6 +12,7 @@ from typing import Any, TypeVar
 import msgspec
 from msgspec.structs import replace
 
+from evoring.migrate.documents import upgrade_run, upgrade_search
 from evoring.model.checks import convert
 from evoring.model.errors import InvalidInput
 from evoring.model.search import RUN_FORMAT, IslandSettings, Run, Search
@@ -40,6 +41,7 @@ def load_search(path: Path) -> Search:
     document = _read(path)
     if "run_id" in document:
         raise InvalidInput(f"{path} is a run file; give the search file that it was made from")
+    upgrade_search(document)
     search = _checked(convert(document, Search, str(path)), path)
     if search.problem.factory == FUNCTION_FACTORY:
         search = replace(search, islands=IslandSettings(**FUNCTION_ISLANDS | document.get("islands", {})))
@@ -69,6 +71,7 @@ def load_run_as_written(path: Path) -> Run:
             f"{path} has format {document['format']!r}, and this evoring reads formats up to {RUN_FORMAT}; "
             "install the version that wrote it"
         )
+    upgrade_run(document)
     run = _with_founders(_checked(convert(document, Run, str(path)), path), document)
     if not run.api_token:
         raise InvalidInput(f"{path}: api_token is empty")

@@ -67,7 +67,6 @@ class IslandSettings(Section, frozen=True):
     population: Count = 200
     tournament: Annotated[int, Meta(ge=1, le=1000)] = 8
     founders: Count = 8  # random structures that an island starts from; it grows towards `population` when it stalls
-    exchange_every: Whole = 50  # has no effect, but every run file of 0.2.0 names it
     draw_every: Whole = 50  # the most evaluations between draws from the leaderboard; 0: never
     parents: Annotated[int, Meta(ge=2, le=1000)] = 2  # `breed` gets two tournament winners, then the island's best
     # The most children under way for each evaluator. Fewer have fresher parents: with `minimize`'s operators, the mean
@@ -178,7 +177,7 @@ class Run(Search, frozen=True, kw_only=True):
 
 
 CONFIGURABLE = (
-    *(f"islands.{name}" for name in IslandSettings.__struct_fields__ if name != "exchange_every"),
+    *(f"islands.{name}" for name in IslandSettings.__struct_fields__),
     "archive.size",
     "archive.disk_mb",
     "problem.timeout_s",
