@@ -23,6 +23,7 @@ from evoring.peer.waiting import now
 PULL_BYTES = 800_000
 SMALL_PULL_BYTES = 20_000
 PULL_ENTRIES = 32
+AHEAD_ENTRIES = 32  # each batch looks only this far beyond what is on its way, so a turn takes linear time
 PULL_TURN_S = 4.0
 OVERDUE_S = 5.0  # then another sender is asked for the same entries
 
@@ -63,11 +64,13 @@ class Puller:
         archive, writes, turn_ends = self._archive, WriteBehind(self._ctx), now() + PULL_TURN_S
         retentions = {label.id: label.retention for label in lacking}
         announced: set[bytes] = set()
+        everything, cursor = lacking, AHEAD_ENTRIES
+        lacking = everything[:cursor]
         while lacking and (now() < turn_ends or (writes.begun and not writes.ended)):
             unasked = self._unasked(lacking, sender)
             upcoming = unasked or lacking  # this sender may be the next to be asked for what another was
             if patience_s > QUICK_PATIENCE_S and upcoming[0].id not in announced:
-                announced = self._announce(span, upcoming, sender)
+                announced = self._announce(span, upcoming + everything[cursor:], sender)
             if wanted := unasked[:PULL_ENTRIES]:
                 if not (records := await self._pull(span, wanted, sender, patience_s)):
                     on_failure()
@@ -80,6 +83,10 @@ class Puller:
             elif any(map(self.is_wanted, lacking)):
                 await asyncio.sleep(0.05)  # the rest is on its way from others
             lacking = list(filter(self.is_wanted, lacking))
+            free = len(self._unasked(lacking, sender))
+            while free < AHEAD_ENTRIES and cursor < len(everything):
+                more = list(filter(self.is_wanted, everything[cursor : (cursor := cursor + PULL_ENTRIES)]))
+                lacking, free = lacking + more, free + len(self._unasked(more, sender))
         return await writes.end()
 
     def _unasked(self, lacking: list[Label], sender: int) -> list[Label]:
