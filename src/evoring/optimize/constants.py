@@ -6,6 +6,7 @@ import ast
 import re
 import sys
 from contextlib import suppress
+from types import BuiltinFunctionType, FunctionType, ModuleType, NoneType
 from typing import Any, NamedTuple
 
 import msgspec
@@ -27,6 +28,13 @@ def labelled(value: Any) -> Constant:
         canonical(plain := _plain(value))
         return Constant(plain if type(plain) is float else msgspec.json.decode(canonical(plain)), value)
     return Constant(name_of(value), value)
+
+
+def is_stateless(value: object) -> bool:
+    """Whether this is a plain value or code, which holds no parameter and which an evaluation cannot change."""
+    return type(value) in (str, bytes, int, float, bool, complex, NoneType) or isinstance(
+        value, type | FunctionType | BuiltinFunctionType | ModuleType
+    )
 
 
 def name_of(value: object) -> str:

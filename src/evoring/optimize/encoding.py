@@ -4,9 +4,12 @@ Every parameter that a structure could have owns one axis: each option of a choi
 a list. An axis that a structure does not use is NaN.
 """
 
+import dataclasses
 import math
+from argparse import Namespace
 from collections.abc import Iterator, Mapping, Sequence
 from decimal import Decimal
+from types import SimpleNamespace
 from typing import Any, NamedTuple
 
 from evoring.model import limits
@@ -14,8 +17,9 @@ from evoring.model.candidate import Structure, canonical
 from evoring.model.errors import InvalidInput
 from evoring.optimize import constants
 from evoring.optimize.constants import Constant
+from evoring.optimize.mutations import parameter_within
 from evoring.optimize.namesakes import OPTION, Option, tell_apart
-from evoring.optimize.parts import Fixed, Items, Number, OneOf, Part, Stepped, Table
+from evoring.optimize.parts import CLASS, DECIMALS, Fixed, Instance, Items, Number, OneOf, Part, Stepped, Table
 from evoring.optimize.space import MAX_PARAMETERS, Choice, Float, Int, List, Space
 
 
@@ -40,7 +44,10 @@ class Encoding:
         self.objects: dict[str, object] = {}  # the constants that the description only names
         self._tables: list[Table] = []  # that can do without their keys
         self._parts: list[tuple[str, Part]] = []  # with their paths
+        self._space = space
         self._root = self._compile(space, "space", None)
+        fixed = (part.object for _, part in self._parts if isinstance(part, Fixed))
+        self._mutable = {id(each) for each in fixed if not constants.is_stateless(each)}
         if not self.axes:
             raise InvalidInput("the space has nothing to search; put a Float, an Int, a Choice or a List in it")
         if self._root.most_bytes() > limits.STRUCTURE_BYTES:
@@ -61,6 +68,10 @@ class Encoding:
     def value(self, structure: Structure) -> Any:
         """With the types that the space was written with."""
         return self._root.value(structure)
+
+    def mutable_objects(self, structure: Structure) -> list[object]:
+        """The constants in `value(structure)` that the function could change."""
+        return [each for each in self._root.constants(structure) if id(each) in self._mutable] if self._mutable else []
 
     def structure(self, value: Any, spare: Sequence[float] | None = None) -> Structure:
         """The inverse of `value`. Raises InvalidInput, unless all that is wrong is a dict's keys and there is a `spare`
@@ -117,7 +128,23 @@ class Encoding:
                 table = Table(fields, list(space), path)
                 self._tables.append(table)
                 return table
+        if not constants.is_stateless(space) and (parameter := parameter_within(space, self._space)):
+            return self._instance(space, parameter, path, used_if)
         return self._fixed(space if isinstance(space, Constant) else constants.labelled(space), path)
+
+    def _instance(self, template: Any, parameter: Space, path: str, used_if: Condition | None) -> Instance:
+        if dataclasses.is_dataclass(template):
+            names = [field.name for field in dataclasses.fields(template) if field.init]
+        else:
+            names = list(vars(template)) if isinstance(template, Namespace | SimpleNamespace) else []
+        values = {name: getattr(template, name) for name in (CLASS, *names)}
+        if not parameter_within(values, self._space):
+            raise InvalidInput(
+                f"{path} is a {type(template).__name__} that holds {parameter}, which cannot be searched there. Put "
+                "parameters in a dict, list, tuple or dataclass, and build the object in the function"
+            )
+        fields = {name: self._compile(each, f"{path}.{name}", used_if) for name, each in values.items()}
+        return Instance(fields, list(fields), path, template=template)
 
     def _choice(self, options: list[Space], path: str, used_if: Condition | None) -> Part:
         """Options that JSON does not tell apart, such as 1 and 1.0, get labels that do."""
@@ -155,7 +182,7 @@ class Encoding:
 
     def _stepped(self, space: Float | Int, path: str, used_if: Condition | None) -> Stepped:
         low, high, step = (Decimal(repr(each)) for each in (space.low, space.high, space.step))
-        steps = math.floor(float((high - low) / step) + 1e-9)  # a step of 1 / 3 reaches 1
+        steps = math.floor(float(DECIMALS.divide(DECIMALS.subtract(high, low), step)) + 1e-9)  # 1 / 3 reaches 1
         return Stepped(space, self._number(Int(0, steps), path, True, used_if), low, step)
 
     def _number(self, space: Float | Int, path: str, ordered: bool, used_if: Condition | None) -> Number:

@@ -6,8 +6,8 @@ import reprlib
 from abc import ABC, abstractmethod
 from collections.abc import Iterator, Mapping, Sequence
 from contextlib import suppress
-from dataclasses import dataclass
-from decimal import Decimal
+from dataclasses import dataclass, is_dataclass, replace
+from decimal import MAX_EMAX, MIN_EMIN, ROUND_HALF_EVEN, Context, Decimal
 from typing import Any
 
 from msgspec.structs import astuple
@@ -19,6 +19,8 @@ from evoring.optimize.constants import Constant
 from evoring.optimize.space import Float, Int
 
 FLOAT_BYTES = len("-1.2345678901234567e-100")
+DECIMALS = Context(28, ROUND_HALF_EVEN, MIN_EMIN, MAX_EMAX, traps=[])  # the caller's own context may be coarser
+CLASS = "__class__"
 Spare = Sequence[float] | None
 Cells = Iterator[tuple[str, Any]]
 
@@ -44,6 +46,9 @@ class Part(ABC):
 
     def cells(self, structure: Structure, name: str) -> Cells:
         yield name, self.value(structure)
+
+    def constants(self, structure: Structure) -> Iterator[Any]:
+        return iter(())
 
     def is_fixed(self) -> bool:
         return False
@@ -90,7 +95,7 @@ class Stepped(Part):
 
     def encode(self, structure: Structure, point: list[float] | dict[int, float]) -> None:
         if type(structure) in (int, float) and self.space.low <= structure <= self.space.high:
-            steps = round((Decimal(structure) - self.low) / self.step)
+            steps = round(DECIMALS.divide(DECIMALS.subtract(Decimal.from_float(structure), self.low), self.step))
             if self._at(steps) == structure:
                 return self.index.encode(steps, point)
         raise _outside(structure, self.index.path, f"in {self.space}")
@@ -105,7 +110,8 @@ class Stepped(Part):
         return _most_bytes(self.space)
 
     def _at(self, steps: int) -> float:
-        return min(type(self.space.low)(self.low + steps * self.step), self.space.high)
+        value = DECIMALS.add(self.low, DECIMALS.multiply(steps, self.step))
+        return min(type(self.space.low)(value), self.space.high)
 
 
 class Fixed(Part):
@@ -137,6 +143,9 @@ class Fixed(Part):
         if canonical(label) not in (self.json, canonical(constants.labelled(self._constant.value).label)):
             raise _outside(value, self.path, repr(self._constant.label))
         return self._constant.label
+
+    def constants(self, structure: Structure) -> Iterator[Any]:
+        yield self.object
 
     def is_fixed(self) -> bool:
         return True
@@ -185,6 +194,9 @@ class OneOf(Part):
 
     def cells(self, structure: Structure, name: str) -> Cells:
         return self._options[self._option_of(structure)].cells(structure, name)
+
+    def constants(self, structure: Structure) -> Iterator[Any]:
+        return self._options[self._option_of(structure)].constants(structure)
 
     def _option_of(self, structure: Structure) -> int:
         if self._fixed and (found := self._fixed.get(canonical(structure))) is not None:
@@ -244,6 +256,10 @@ class Items(Part):
         for at, (item, each) in enumerate(zip(self.items, structure, strict=False)):
             yield from item.cells(each, f"{name}.{at}")
 
+    def constants(self, structure: Structure) -> Iterator[Any]:
+        for item, each in zip(self.items, structure, strict=False):
+            yield from item.constants(each)
+
     def is_fixed(self) -> bool:
         return not self.length and all(item.is_fixed() for item in self.items)
 
@@ -290,6 +306,10 @@ class Table(Part):
         for key, field in self.fields.items():
             yield from field.cells(named[key], f"{name}.{key}")
 
+    def constants(self, structure: Structure) -> Iterator[Any]:
+        for name, each in self._by_name(structure).items():
+            yield from self.fields[name].constants(each)
+
     def is_fixed(self) -> bool:
         return all(field.is_fixed() for field in self.fields.values())
 
@@ -299,6 +319,23 @@ class Table(Part):
         if not self.is_keyed and isinstance(structure, list) and len(structure) == len(self.fields):
             return dict(zip(sorted(self.fields), structure, strict=True))
         raise _outside(structure, self.path, f"a dict with the keys {reprlib.repr(list(self.fields))}")
+
+
+@dataclass
+class Instance(Table):
+    """A dataclass or a namespace with parameters among its fields. Its class is a field too, to tell options apart."""
+
+    template: Any = None
+
+    def value(self, structure: Structure) -> Any:
+        fields = super().value(structure)
+        kind = fields.pop(CLASS)
+        return replace(self.template, **fields) if is_dataclass(kind) else kind(**fields)
+
+    def structure(self, value: Any, spare: Spare) -> Structure:
+        if not isinstance(value, Mapping):
+            value = {name: getattr(value, name) for name in self.keys if hasattr(value, name)}
+        return super().structure(value, spare)
 
 
 def _likeness(one: Any, other: Any) -> int:

@@ -13,6 +13,7 @@ from evoring.evaluate import trial
 from evoring.model.candidate import Candidate, Result, Structure
 from evoring.model.errors import InvalidInput
 from evoring.optimize.encoding import Encoding
+from evoring.optimize.mutations import Mutations
 from evoring.optimize.operators import Operators
 from evoring.optimize.space import Space
 from evoring.optimize.surrogate import Array
@@ -33,11 +34,15 @@ class FunctionProblem:
         self._operators = Operators(self._encoding.axes)
         self._points: dict[str, Array] = {}  # of the last parents, by id
         self._is_early, self._children = True, itertools.count()
+        self._mutations = Mutations()
+        self.is_spent = False  # an evaluation has changed an object of the space, so this worker must be replaced
         self.identity = {"version": str(version), **self._encoding.description}
 
+    @np.errstate(all="ignore")  # the caller may have made an underflow an error
     def random(self, rng: Random) -> Structure:
         return self._encoding.decode(self._from_rungs(rng) or [rng.random() for _ in self._encoding.axes])
 
+    @np.errstate(all="ignore")
     def breed(self, parents: Sequence[Candidate], rng: Random) -> Structure:
         if point := self._from_rungs(rng):
             return self._encoding.decode(point)
@@ -53,7 +58,13 @@ class FunctionProblem:
 
     def evaluate(self, structure: Structure, parents: Sequence[Candidate]) -> Result:
         self._encoding.encode(structure)  # a client may submit anything
-        return result_of(self._function(self._encoding.value(structure)))
+        if not (objects := self._encoding.mutable_objects(structure)):
+            return result_of(self._function(self._encoding.value(structure)))
+        self._mutations.watch(objects)
+        try:
+            return result_of(self._function(self._encoding.value(structure)))
+        finally:
+            self.is_spent = self._mutations.has_changed(objects)
 
     def _from_rungs(self, rng: Random) -> list[float] | None:
         """Most evaluations of a search that prunes reach no island, and only the rungs know of them."""

@@ -1,5 +1,6 @@
 """Turns `points` and `start_from` into structures of the present space, in the caller, which has the objects."""
 
+import inspect
 import random
 from collections.abc import Iterable, Mapping
 from contextlib import suppress
@@ -18,17 +19,35 @@ from evoring.results.history import history_of_disks
 
 
 def points_in(encoding: Encoding, points: Iterable[Any], budget: int | None) -> list[Structure]:
+    """A point may leave parameters out. They are drawn alike in every call, so that the same call resumes."""
     if isinstance(points, str | Mapping) or not isinstance(points, Iterable):
         raise InvalidInput("points is a list of values of the space, even if there is only one")
     structures = []
     for number, point in enumerate(points):
+        draw = random.Random(number).random
         try:
-            structures.append(encoding.structure(point))
+            structures.append(encoding.structure(point, spare=[draw() for _ in encoding.axes]))
+            _require_all_used(point, encoding.value(structures[-1]), "space")
         except InvalidInput as error:
             raise InvalidInput(f"points[{number}] is not in the space: {error}") from None
     if len(structures) > (budget or len(structures)):
         raise InvalidInput(f"there are {len(structures):,} points, and only {budget:,} evaluations")
     return structures
+
+
+def _require_all_used(given: Any, completed: Any, path: str) -> None:
+    """A misspelt key must not pass for a parameter that was left out."""
+    if isinstance(given, Mapping):
+        fields = completed if isinstance(completed, Mapping) else dict(inspect.getmembers(completed))
+        for key, each in given.items():
+            if key not in fields:
+                raise InvalidInput(f"{path} has no key {key!r}")
+            _require_all_used(each, fields[key], f"{path}.{key}")
+    elif isinstance(completed, list | tuple):
+        if len(given) != len(completed):
+            raise InvalidInput(f"{path} must be a list of {len(completed)}, not of {len(given)}")
+        for at, each in enumerate(given):
+            _require_all_used(each, completed[at], f"{path}[{at}]")
 
 
 def earlier_search(
