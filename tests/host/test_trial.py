@@ -31,6 +31,9 @@ class Steps:
         trial, began = evoring.trial(), 0
         if job.get("saves") and (trial.dir / "step").exists():
             began = int((trial.dir / "step").read_text())
+        for value in job.get("earlier_folds", ()):
+            for step in range(1, job["steps"] + 1):
+                trial.report(step, value)
         try:
             for step in range(began + 1, job["steps"] + 1):
                 time.sleep(job.get("step_s", 0) + 60 * (step == job.get("hangs_at")))
@@ -125,6 +128,16 @@ async def test_pruning(tmp_path):
         assert isinstance(await outcome(pool, steps=20, value=9, urgent=True), Evaluated)
     with a_pool(tmp_path, direction="minimize") as pool:
         assert isinstance(await outcome(pool, steps=20, value=8), Evaluated)
+
+
+@on_uvloop
+async def test_a_cross_validation_is_judged_by_all_its_folds(tmp_path):
+    with a_pool(tmp_path, prune=True, prune_after=1, direction="minimize") as pool:
+        assert isinstance(await outcome(pool, steps=9, earlier_folds=[1, 5], value=5), Evaluated)
+        assert isinstance(await outcome(pool, steps=9, earlier_folds=[7, 1], value=1), Evaluated), "the best of all"
+        assert isinstance(await outcome(pool, steps=9, earlier_folds=[9, 0], value=0), Evaluated), "it won a fold"
+        beaten = await outcome(pool, steps=9, earlier_folds=[8, 6], value=6)
+        assert (beaten.error, beaten.pruned) == ("pruned after fold 2, with 6", {"step": 18, "value": 6})
 
 
 def test_a_third_goes_on_from_each_rung(tmp_path):

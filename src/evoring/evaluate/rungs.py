@@ -3,6 +3,11 @@
 The *rungs* are at `prune_after` times 1, 3, 9 and so on steps. An evaluation goes on from a rung only if it is in the
 best third of those that have reached it lately. Nobody waits for anybody.
 
+An evaluation whose steps begin again is a cross-validation, and each pass is a *fold*. Folds disagree about the best
+structure, so once a search is seen to have folds, its rungs no longer prune. An evaluation is then judged after each
+fold from the second on. It ends if its mean is not in the best third, and the best whole evaluation beat it in every
+fold so far.
+
 Each rung is a file of JSON lines, which all evaluators that see the folder append to without a lock. A line that is
 torn or lost changes at most who is pruned. One that was made with other contents of the same files is passed over.
 """
@@ -10,9 +15,10 @@ torn or lost changes at most who is pruned. One that was made with other content
 import bisect
 import math
 import os
-from collections.abc import Callable
+from collections.abc import Callable, Sequence
 from contextlib import suppress
 from pathlib import Path
+from statistics import fmean
 
 import msgspec
 
@@ -22,6 +28,7 @@ REDUCTION = 3
 NEARLY_DONE = 2 / 3  # of the steps of a whole evaluation; beyond that, pruning saves less than it throws away
 WINDOW = 256
 STRUCTURE_BYTES = 2000  # a larger one is left out
+FOLD = "fold-"  # with a number: holds the evaluations that have completed so many folds
 ENDS = "ends"  # holds the last reports of whole evaluations
 
 
@@ -34,6 +41,7 @@ class Entry(msgspec.Struct, array_like=True):
     score: float
     structure: msgspec.Raw
     stamp: Stamp = ("", "")
+    folds: Sequence[float] = ()  # the last score of each; `score` is then their mean
 
 
 class Rungs:
@@ -48,19 +56,32 @@ class Rungs:
         name = str(self.rung_of(step))
         rivals = [each.score for each in self.read(name) if each.id != id]
         self._append(name, id, structure, step, score)
-        if sum(rival > score for rival in rivals) < max(1, (len(rivals) + 1) // REDUCTION):
+        if _is_among_the_best(score, rivals) or self.has_folds():
             return True
         return step > NEARLY_DONE * max((each.step for each in self.read(ENDS)), default=math.inf)
 
-    def note_end(self, id: str, structure: bytes, step: float, score: float) -> None:
-        self._append(ENDS, id, structure, step, score)
+    def has_folds(self) -> bool:
+        return bool(self.read(f"{FOLD}1"))
+
+    def passes_fold(self, id: str, structure: bytes, step: float, folds: Sequence[float]) -> bool:
+        name = f"{FOLD}{len(folds)}"
+        rivals = [each.score for each in self.read(name) if each.id != id]
+        self._append(name, id, structure, step, fmean(folds), folds)
+        whole = [each for each in self.read(ENDS) if len(each.folds) > len(folds)]
+        if len(folds) == 1 or not whole or _is_among_the_best(fmean(folds), rivals):
+            return True
+        best = max(whole, key=lambda each: each.score)
+        return any(ours >= theirs for ours, theirs in zip(folds, best.folds, strict=False))
+
+    def note_end(self, id: str, structure: bytes, step: float, *folds: float) -> None:
+        self._append(ENDS, id, structure, step, fmean(folds), folds)
 
     def standings(self) -> list[tuple[int, Structure]]:
         """Each structure with its place, by how far it has come and then by its last score. Equals share a place."""
         furthest: dict[str, tuple[tuple[float, float], bytes]] = {}
         with suppress(OSError):
-            levels = sorted(int(name) for name in os.listdir(self._folder) if name.isdecimal())
-            for level, name in enumerate([*map(str, levels), ENDS]):
+            levels = [name for name in os.listdir(self._folder) if name.removeprefix(FOLD).isdecimal()]
+            for level, name in enumerate([*sorted(levels, key=lambda name: (len(name), name)), ENDS]):
                 furthest |= {each.id: ((-level, -each.score), bytes(each.structure)) for each in self.read(name)}
         ranking = sorted(each for each in furthest.values() if each[1] != b"null")
         keys = [key for key, _ in ranking]
@@ -82,13 +103,19 @@ class Rungs:
                         entries[entry.id] = entry
         return list(entries.values())
 
-    def _append(self, name: str, id: str, structure: bytes, step: float, score: float) -> None:
+    def _append(
+        self, name: str, id: str, structure: bytes, step: float, score: float, folds: Sequence[float] = ()
+    ) -> None:
         shown = msgspec.Raw(structure if len(structure) <= STRUCTURE_BYTES else b"null")
-        entry = Entry(id, step, score, shown, self._stamp())
+        entry = Entry(id, step, score, shown, self._stamp(), folds)
         with suppress(OSError):
             self._folder.mkdir(parents=True, exist_ok=True)
             with open(self._folder / name, "ab", buffering=0) as file:
                 file.write(msgspec.json.encode(entry) + b"\n")
+
+
+def _is_among_the_best(score: float, rivals: list[float]) -> bool:
+    return sum(rival > score for rival in rivals) < max(1, (len(rivals) + 1) // REDUCTION)
 
 
 _decode = msgspec.json.Decoder(Entry).decode

@@ -20,6 +20,7 @@ from typing import NamedTuple, SupportsFloat
 from evoring.evaluate import protocol
 from evoring.evaluate.checkpoints import Checkpoints
 from evoring.evaluate.devices import SLOT
+from evoring.evaluate.folds import Folds
 from evoring.evaluate.inputs import Inputs
 from evoring.evaluate.protocol import TrialFields
 from evoring.evaluate.provenance import Provenance
@@ -58,6 +59,8 @@ class Trial:
         self._scratch: Path | None = None
         self._ending: Exception | None = None
         self._step, self._value = -math.inf, math.nan  # the highest, in this or an earlier run of the evaluation
+        self._folds = Folds()
+        self._is_resumed = False  # then it cannot tell which fold it is in
         self._reported_at = self._measured_at = time.monotonic()
         self._slowest_s = 0.0
         self._expects_time = False  # it has asked, and had no notice
@@ -100,6 +103,7 @@ class Trial:
             root.mkdir(0o700, parents=True, exist_ok=True)
             self._checkpoints = Checkpoints(root / self._subject.name)
             self._subject.vet(self._checkpoints)
+            self._is_resumed = self._checkpoints.step > self._step
             self._step = max(self._step, self._checkpoints.step)
         return self._checkpoints
 
@@ -108,14 +112,20 @@ class Trial:
         if self._root:
             with suppress(OSError):
                 self._open(self._root)
-        if step <= self._step:
+        rungs, (id, structure, _), folds = self._rungs, self._subject, self._folds
+        score = value * self._settings.sign
+        begins_a_fold = folds.note(step, score)
+        if begins_a_fold and rungs and structure and not self._is_resumed:
+            whole = folds.scores[:-1]
+            if not (math.isfinite(whole[-1]) and rungs.passes_fold(id, structure, self._step, whole)):
+                return Pruned(f"pruned after fold {len(whole)}, with {self._value:.6g}")
+        if (step := folds.steps) <= self._step:
             return None
         before, self._step, self._value = self._step, step, value
         self._shared.step, self._shared.value, self._shared.has_advanced = step, value, True
-        rungs, (id, structure, _) = self._rungs, self._subject
-        if rungs and structure and rungs.rung_of(step) > rungs.rung_of(before):
-            score = value * self._settings.sign
-            if not (math.isfinite(score) and rungs.passes(id, structure, step, score)):
+        if rungs and structure and len(folds.scores) == 1:
+            is_at_a_rung = rungs.rung_of(step) > rungs.rung_of(before)
+            if is_at_a_rung and not (math.isfinite(score) and rungs.passes(id, structure, step, score)):
                 return Pruned(f"pruned at step {step:g}, with {value:.6g}")
         if self._checkpoints:
             self._checkpoints.note(step)
@@ -143,10 +153,11 @@ class Trial:
         error = self._ending or error
         if isinstance(error, Pruned) and math.isfinite(self._step):
             error.last_report = {"step": self._step, "value": self._value if math.isfinite(self._value) else None}
-        if error is None and self._rungs and self._subject.structure and math.isfinite(self._value):
-            self._rungs.note_end(
-                self._subject.name, self._subject.structure, self._step, self._value * self._settings.sign
-            )
+        rungs, (id, structure, _), scores = self._rungs, self._subject, self._folds.scores
+        if error is None and rungs and structure and math.isfinite(self._value + sum(scores)):
+            may_lack_folds = self._is_resumed and rungs.has_folds()
+            if not may_lack_folds:
+                rungs.note_end(id, structure, self._step, *scores)
         if self._checkpoints:
             is_put_off = isinstance(error, Interrupted)
             self._checkpoints.note(self._checkpoints.step, has_ended=not is_put_off)
