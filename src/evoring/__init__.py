@@ -3,19 +3,23 @@
 import importlib
 from typing import TYPE_CHECKING
 
-from evoring.model.candidate import Candidate, Infeasible, Problem, Pruned, Result, Structure
-from evoring.model.errors import EvoringError
-from evoring.optimize.space import Choice, Float, Int, List
-
 if TYPE_CHECKING:
     from evoring.client import Client
     from evoring.evaluate.trial import Trial, trial
+    from evoring.model.candidate import Candidate, Infeasible, Problem, Pruned, Result, Structure
+    from evoring.model.errors import EvoringError
     from evoring.optimize.api import maximize, minimize
     from evoring.optimize.outcome import SearchResult, load
     from evoring.optimize.problem import FunctionProblem
+    from evoring.optimize.space import Choice, Float, Int, List
 else:
     # Peers and evaluators import this package too, and should not pay for HTTP, TLS or numpy.
     _LAZY = {
+        **dict.fromkeys(
+            ["Candidate", "Infeasible", "Problem", "Pruned", "Result", "Structure"], "evoring.model.candidate"
+        ),
+        **dict.fromkeys(["Choice", "Float", "Int", "List"], "evoring.optimize.space"),
+        "EvoringError": "evoring.model.errors",
         "Client": "evoring.client",
         "FunctionProblem": "evoring.optimize.problem",
         "SearchResult": "evoring.optimize.outcome",

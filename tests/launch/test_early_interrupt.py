@@ -1,15 +1,19 @@
-"""Ctrl-C may reach a peer at any moment of its start."""
+"""Ctrl-C or SIGTERM may reach a peer at any moment of its start."""
 
 import os
 import signal
+import subprocess
+
+import pytest
 
 from evoring.launch.process import PeerCommand, spawn
 from tests.ring.harness import PATIENCE_S, evoring, write_search
 
 
-def test_a_peer_that_is_interrupted_before_its_imports_exits_as_having_nothing_to_save(tmp_path):
+@pytest.mark.parametrize("number", [signal.SIGINT, signal.SIGTERM])
+def test_a_peer_that_is_interrupted_before_its_imports_exits_as_having_nothing_to_save(tmp_path, number):
     evoring("init", write_search(tmp_path), "--out", run_file := tmp_path / "run.toml", "--peers", 1)
-    (tmp_path / "sitecustomize.py").write_text(f"import os\nos.kill(os.getpid(), {signal.SIGINT:d})\n")
+    (tmp_path / "sitecustomize.py").write_text(f"import os\nos.kill(os.getpid(), {number:d})\n")
     command = PeerCommand(run_file, 0, tmp_path / "peer", "127.0.0.1:0", "127.0.0.1:0")
     usual = signal.signal(signal.SIGINT, signal.default_int_handler)  # a job in the background ignores it
     with spawn(command, log := tmp_path / "log", os.environ | {"PYTHONPATH": str(tmp_path)}) as peer:
@@ -18,3 +22,14 @@ def test_a_peer_that_is_interrupted_before_its_imports_exits_as_having_nothing_t
             assert peer.wait(PATIENCE_S) == 0, log.read_text()
         finally:
             peer.kill()
+
+
+def test_so_does_a_peer_without_a_launcher_that_gets_sigterm_during_its_imports(tmp_path):
+    evoring("init", write_search(tmp_path), "--out", run_file := tmp_path / "run.toml", "--peers", 1)
+    (hook := tmp_path / "hook").mkdir()
+    (hook / "sitecustomize.py").write_text(
+        "import os, sys\n"
+        "sys.addaudithook(lambda event, args: event == 'import' and args[0] == 'msgspec' and os.kill(os.getpid(), 15))"
+    )
+    command = PeerCommand(run_file, 0, tmp_path / "peer", "127.0.0.1:0", "127.0.0.1:0")
+    subprocess.run(command.argv(), env=os.environ | {"PYTHONPATH": str(hook)}, timeout=PATIENCE_S, check=True)

@@ -40,7 +40,7 @@ def run_peer(
     """
     for signal_number in (signal.SIGTERM, signal.SIGINT):
         signal.signal(signal_number, lambda *_: sys.exit(0))  # until there is something to save
-    signal.pthread_sigmask(signal.SIG_UNBLOCK, [signal.SIGINT])  # a launcher starts its peers with it blocked
+    signal.pthread_sigmask(signal.SIG_UNBLOCK, [signal.SIGINT, signal.SIGTERM])  # they were held back until now
     gc.set_threshold(YOUNG_OBJECTS)
     sys.setswitchinterval(SWITCH_S)
     # Importing aiohttp loads the system's certificates twice, for a client that a peer never uses. Workers inherit

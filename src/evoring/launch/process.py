@@ -38,11 +38,11 @@ def spawn(
     """Start a peer that appends its output to `log`.
 
     It gets a session of its own and no pipe, so it outlives whoever started it, and Ctrl-C does not reach it.
-    A SIGINT waits until `run_peer` takes it, since Python that is interrupted in its imports may end in any way.
+    SIGINT and SIGTERM wait until `run_peer` handles them, since Python may end in any way if they come earlier.
     """
     log.parent.mkdir(parents=True, exist_ok=True)
     with log.open("ab") as output, ExitStack() as held:
-        mask = signal.pthread_sigmask(signal.SIG_BLOCK, [signal.SIGINT])
+        mask = signal.pthread_sigmask(signal.SIG_BLOCK, [signal.SIGINT, signal.SIGTERM])
         held.callback(signal.pthread_sigmask, signal.SIG_SETMASK, mask)
         return subprocess.Popen(
             command.argv(),
