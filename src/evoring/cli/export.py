@@ -63,7 +63,7 @@ def export(
             say(f"\n{words.reevaluated(ranking)}\n{out / REEVALUATED} holds the first.")
         if manifest.average:
             say(_about(manifest.average))
-        if run.problem.is_pitch:
+        if run.is_pitch:
             used = "average" if manifest.average else "best"
             logs = "" if "data" in run.problem.options else "; `evoring data generate logs` writes some to try"
             say(f"\n`evoring predict {out} LOG.csv` applies the {used} to a flight log{logs}.")
@@ -71,7 +71,7 @@ def export(
     if run.problem.noisy and not ranking:
         notes.append("the fitness is noisy, so the best may only have been lucky; `--reevaluations N` finds out")
     for entry in manifest.candidates:
-        is_same = entry.reproduces_as_a_share if run.problem.is_pitch else entry.reproduces
+        is_same = entry.reproduces_as_a_share if run.is_pitch else entry.reproduces
         if entry.rescored is not None and not is_same and not run.problem.noisy:
             notes.append(f"candidate {entry.rank} was archived at {entry.fitness!r} and now scores {entry.rescored!r}")
     for note in dict.fromkeys(notes):

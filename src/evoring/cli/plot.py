@@ -35,7 +35,7 @@ def plot(
     """
     require_pitch_extra("matplotlib", "drawing a plot")
     run, best, weights = target.load_run(run_file), None, b""
-    is_pitch = run.problem.is_pitch
+    is_pitch = run.is_pitch
     if log and not is_pitch:
         raise InvalidInput(f"--log is for the pitch problem, and this run's is {run.problem.factory}")
     if disks := stopped_disks(target, data):

@@ -22,4 +22,4 @@ def create_run(search: Search, peers: int | None, identity: dict[str, str]) -> R
         api_token=secrets.token_hex(32),
         certificate=certificate_for(secret, run_id),
         identity=identity,
-    )
+    ).with_founders()

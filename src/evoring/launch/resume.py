@@ -95,6 +95,7 @@ def _is_a_record(value: object) -> bool:
 def _fixed_part(search: Search) -> dict[str, Any]:
     sections = {name: getattr(search, name) for name in Search.__struct_fields__ if name != "stop"}
     sections["problem"] = as_written(search.problem)
+    sections["islands"] = msgspec.structs.replace(search.islands, founders=0)  # a run has its default filled in
     return {name: msgspec.to_builtins(msgspec.structs.asdict(section)) for name, section in sections.items()}
 
 

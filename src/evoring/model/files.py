@@ -45,8 +45,6 @@ def load_search(path: Path) -> Search:
     search = _checked(convert(document, Search, str(path)), path)
     if search.problem.factory == FUNCTION_FACTORY:
         search = replace(search, islands=IslandSettings(**FUNCTION_ISLANDS | document.get("islands", {})))
-    else:
-        search = _with_founders(search, document)
     folder = path.absolute().parent / search.problem.directory
     if not folder.is_dir():
         raise InvalidInput(f"{path}: problem.directory is {folder}, which is not a folder")
@@ -72,19 +70,12 @@ def load_run_as_written(path: Path) -> Run:
             "install the version that wrote it"
         )
     upgrade_run(document)
-    run = _with_founders(_checked(convert(document, Run, str(path)), path), document)
+    run = _checked(convert(document, Run, str(path)), path).with_founders()
     if not run.api_token:
         raise InvalidInput(f"{path}: api_token is empty")
     if not run.problem.directory:
         return run
     return with_directory(run, os.path.abspath(path.parent / run.problem.directory))
-
-
-def _with_founders(search: S, document: dict[str, Any]) -> S:
-    """Pitch's random networks are cheap, and its average needs their variety. Seeds all need a place."""
-    if (search.problem.is_pitch or search.problem.seed_from) and "founders" not in document.get("islands", {}):
-        return replace(search, islands=replace(search.islands, founders=search.islands.population))
-    return search
 
 
 def refuse_existing(path: Path) -> None:

@@ -18,6 +18,8 @@ MOST_WHOLE = 2**63 - 1  # as far as TOML's integers go
 Count = Annotated[int, Meta(ge=1, le=2**53)]
 Whole = Annotated[int, Meta(ge=0, le=MOST_WHOLE)]
 Seconds = Annotated[float, Meta(gt=0, le=1e12)]
+FOUNDERS = 8
+PITCH = "pitch problem"  # a key in the identity of that problem and of its subclasses
 
 
 class Section(msgspec.Struct, frozen=True, forbid_unknown_fields=True, kw_only=True):
@@ -66,7 +68,8 @@ class IslandSettings(Section, frozen=True):
     count: Count = 4
     population: Count = 200
     tournament: Annotated[int, Meta(ge=1, le=1000)] = 8
-    founders: Count = 8  # random structures that an island starts from; it grows towards `population` when it stalls
+    # The random structures that an island starts from. It grows towards `population` when it stalls.
+    founders: Whole = 0  # 0: all of `population` for the pitch problem or with seeds, and otherwise FOUNDERS
     draw_every: Whole = 50  # the most evaluations between draws from the leaderboard; 0: never
     parents: Annotated[int, Meta(ge=2, le=1000)] = 2  # `breed` gets two tournament winners, then the island's best
     # The most children under way for each evaluator. Fewer have fresher parents: with `minimize`'s operators, the mean
@@ -175,6 +178,17 @@ class Run(Search, frozen=True, kw_only=True):
     reference: Reference = field(default_factory=Reference)
     copied_from: tuple[str, ...] = ()  # in launchers' copy: the folders of their run files, the latest first
 
+    @property
+    def is_pitch(self) -> bool:
+        """Whether the problem is the built-in one, or a subclass of it."""
+        return self.problem.is_pitch or PITCH in self.identity
+
+    def with_founders(self) -> "Run":
+        """Pitch's random networks are cheap, and its average needs their variety. Seeds all need a place."""
+        default = self.islands.population if self.is_pitch or self.problem.seed_from else FOUNDERS
+        islands = msgspec.structs.replace(self.islands, founders=self.islands.founders or default)
+        return msgspec.structs.replace(self, islands=islands)
+
 
 CONFIGURABLE = (
     *(f"islands.{name}" for name in IslandSettings.__struct_fields__),
@@ -198,4 +212,4 @@ def configured(run: Run, settings: Mapping[str, Any]) -> Run:
     fields["archive"]["disk_mb"] = max(fields["archive"]["disk_mb"], LEAST_DISK_MB)
     for key in ("draw_every", "lookahead"):
         fields["islands"][key] = min(fields["islands"][key], MOST_WHOLE)
-    return msgspec.convert(fields, Run)
+    return msgspec.convert(fields, Run).with_founders()

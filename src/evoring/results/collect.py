@@ -74,7 +74,7 @@ def from_ring(client: Client, top: int, report: Callable[[str], None], partial: 
     ids, exact_to = _best_ids(leaders, found.values(), top, client.run.problem.sign)
     best, read_to, notes = _with_weights(client, ids, found)
     rest = _ranked(list(found.values()), client.run)
-    lineages = list(_lineages_of_ring(client)) if client.run.problem.is_pitch else []
+    lineages = list(_lineages_of_ring(client)) if client.run.is_pitch else []
     if unreachable:
         notes.insert(
             0, f"incomplete: {unreachable} of the peers did not answer; entries that only they hold are missing"
@@ -197,7 +197,7 @@ def from_disks(run: Run, folders: Sequence[Path], top: int) -> Collected:
         notes, exact_to = [NOT_IMPORTED, *notes], 0
     found |= {id: each.candidate() for id, each in _best(best, top, run).items()}
     ranked = _ranked(list(found.values()), run)
-    lineages = [each.candidate() for each in lineages_of_disks(run, databases, LINEAGES if run.problem.is_pitch else 0)]
+    lineages = [each.candidate() for each in lineages_of_disks(run, databases, LINEAGES if run.is_pitch else 0)]
     settings = _agreed(run, databases)[1].settings
     return Collected(ranked, list(dict.fromkeys(notes)), exact_to, min(top, len(ranked)), lineages, settings)
 

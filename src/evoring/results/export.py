@@ -47,7 +47,7 @@ def destination(asked: Path | None) -> Path:
 
 def weights_needed(run: Run, top: int) -> int:
     """How many of the best candidates to collect with their weights."""
-    return max(top, _AVERAGE_AMONG) if run.problem.is_pitch else top
+    return max(top, _AVERAGE_AMONG) if run.is_pitch else top
 
 
 def write_export(run: Run, collected: Collected, top: int, out: Path, ranking: Sequence[Reevaluated] = ()) -> Manifest:
@@ -63,7 +63,7 @@ def write_export(run: Run, collected: Collected, top: int, out: Path, ranking: S
             weighted = collected.candidates[: collected.with_weights]
             best = [write_candidate(draft, rank, each) for rank, each in enumerate(weighted[:top], 1)]
             to_average = Path(scratch, "candidates")
-            leaders = weighted[:_AVERAGE_AMONG] if run.problem.is_pitch else []
+            leaders = weighted[:_AVERAGE_AMONG] if run.is_pitch else []
             last = leaders[-1].fitness if leaders else -math.inf
             behind = [each for each in collected.lineages if each.fitness < last]
             to_average.write_bytes(msgspec.json.encode(leaders + behind))

@@ -23,7 +23,7 @@ from random import Random
 from msgspec.structs import replace
 
 from evoring.model.record import Record
-from evoring.model.search import IslandSettings
+from evoring.model.search import FOUNDERS, IslandSettings
 from evoring.peer.saved.manifest import EMPTY_SLOT, IslandStats
 
 OPEN = 0
@@ -72,7 +72,7 @@ class Islands:
     def configure(self, settings: IslandSettings) -> None:
         """Each island keeps the best that fit, and the open one gets the members of those that are no more."""
         self._settings = settings
-        self._founders = min(settings.founders, settings.population)
+        self._founders = min(settings.founders or FOUNDERS, settings.population)
         if (settings.count, settings.population) == (self.count, self.population):
             return
         before = [(self._islands[island].stats, self.members(island)) for island in range(self.count)]
