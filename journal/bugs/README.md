@@ -98,6 +98,12 @@ One file for each bug, worst kind first. [An earlier list](../bugs.md) has those
 
 ## Wrong answers
 
+- [An object of the space kept what earlier evaluations had set](space-object-keeps-settings.md)
+- [A parameter inside a dataclass was not searched](parameter-in-an-object-is-not-searched.md)
+- [The caller's decimal precision coarsened a step](callers-decimal-precision-coarsens-steps.md)
+- [Only the first fold of a cross-validation pruned](only-the-first-fold-prunes.md)
+- [A heading that passed north counted as an error of 360 degrees](heading-wrap-is-an-error.md)
+- [A subclass of the pitch problem got 8 founders for 200, and no average](pitch-subclass-gets-other-defaults.md)
 - [A newcomer said that the run had finished, with 0 evaluations](applicant-says-finished-with-no-evaluations.md)
 - [The best fell without `recover` when one of a lost majority was retired](best-falls-without-recover-when-a-lost-disk-is-retired.md)
 - [best.weights was empty after start_from, and for a noisy winner](best-has-no-weights.md)

@@ -25,8 +25,10 @@ A flight of its own in unstated units is named if its target changes 15 times mo
 
 **Cost.** Logs without a clock have their landmarks computed 24 more times, on fewer rows.
 
-**Still open.** An averaged or interpolated part has neither the landmarks nor the outline of its flight. A fork's record keeps only landmarks, so it does not know a resampled flight whose original has gone.
+**Not found.** An averaged or interpolated part has neither the landmarks nor the outline of its flight. A fork's record keeps only landmarks, so it does not know a resampled flight whose original has gone.
 
-A suspected pair is named but stays apart if the options or an earlier run fix its split, if too few other flights are left, or in the first run of a subclass.
+A suspected pair is named but stays apart if the options name both or an earlier run fixes their splits, if too few other flights are left, or in the first run of a subclass.
 
 **Tried and failed.** At first, of each pair the one whose changes were less like those of the other logs was left out. A model that tested the fix lost right logs to that. Five runs of a linear simulator at five amplitudes are each other in other units, so four went, the search was refused, and a release's run on them did not resume. A real flight of 8,547 rows went for a thinned excerpt of 300, and another for its copy with rescaled inputs.
+
+**What cannot be known.** A copy of a flight that the options name now goes into the same split. A part of a flight that was averaged or interpolated, and has no clock, shares no number with its original. Any test that joined the two would rest on resemblance alone, and two real flights of one circuit resemble each other too. The guarantees therefore ask for distinct flights.

@@ -12,7 +12,7 @@ No value of the 17 real logs has changed. Seven PA-28 logs are named for their w
 
 **Test.** `tests/pitch/test_unstated.py`, with real zeros in six kinds of column.
 
-**Still open.** A mark that lies within three of the largest usual steps of a neighbour is still a value. In real flights that is the rule, as pitch and roll stay near 0.
+**Without a leap.** In real flights pitch and roll stay near 0, so most marks show no leap. An attitude that stands still at 0 or -1 in mid-flight, for ten rows and ten times as long as at any other value, is now missing too (`held_marks`; `tests/pitch/test_angles_and_sections.py`). A shorter dropout that is near its neighbours has the very cells of a level flight, so nothing can tell them apart. This rule was not tried on the real logs.
 
 **Cost.** A run of an earlier release on logs with such a pitch or roll is refused, with the cause.
 

@@ -1,39 +1,11 @@
-"""Clients that are not evoring's own, or that miss the finish."""
+"""Peers that miss the finish."""
 
-import http.client
-import json
 import subprocess
-from contextlib import closing, suppress
+from contextlib import suppress
 from dataclasses import replace
 
-from evoring.client import Client
-from tests.host.support import wait_for
-from tests.host.test_process import OnePeer
 from tests.known_issues.verdict import demand, known
 from tests.ring.harness import evoring, until, write_search
-
-
-@known("a command that a proxy sends late, on a new connection, is byte for byte a new one")
-def test_a_plain_command_that_arrives_late_does_not_undo_a_later_one(tmp_path, held):
-    """The first is sent last, as by a proxy that holds it back and hides its client's hang-up."""
-    one = OnePeer(tmp_path, held)
-    headers = {"Authorization": f"Bearer {one.run.api_token}"}
-
-    def deliver_the_first():
-        with closing(http.client.HTTPConnection(one.http, timeout=60)) as late:
-            late.request("PATCH", "/v1/stop-rules", json.dumps({"evaluations": 2_000_000}), headers)
-            status = late.getresponse().status
-            assert status in (200, 412, 428, 503)
-            return status != 503
-
-    one.launch()
-    one.start()
-    wait_for(lambda: one.ask("best"))
-    with Client(one.run, one.http, patience_s=60) as client:
-        client.change_stop_rules({"evaluations": 3_000_000})
-        wait_for(deliver_the_first)
-        rules = client.status().stop
-    demand(rules.evaluations == 3_000_000, rules)
 
 
 @known("without a shared folder, a finish looks like a partition")

@@ -81,14 +81,14 @@ def test_empty_cells_that_a_writer_omits_at_the_end_move_nothing(read, where):
 @pytest.mark.parametrize(
     "header",
     [
-        ["Time", "Batt", "Pitch", "Yaw", "Alt"],
+        ["Time", "Batt", "Pitch", "Alt", "Alt"],
         ["Time", "Batt", "Theta", "Roll", "Alt"],
         ["Time", "Batt"],
-        ["time", "batt", "roll", "pitch", "alt"],
+        ["time", "", "roll", "pitch", "alt"],
         ["Time", "Amps", "Batt", "Pitch", "Roll", "Alt"],
     ],
 )
-def test_a_second_header_that_differs_in_any_way_is_refused(read, header):
+def test_a_second_header_that_does_not_name_the_cells_below_it_is_refused(read, header):
     with pytest.raises(InvalidInput, match="row 201 is a header with other columns"):
         read([HEADER, *ROWS[:200], header, *ROWS[200:]])
 

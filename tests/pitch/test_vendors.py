@@ -288,9 +288,9 @@ def test_a_flight_in_two_downloads_is_used_once(save, tmp_path):
     assert len(PitchProblem(data=str(tmp_path / "*.csv")).data.rows) == 100 + 101 + 102 + 103
 
 
-def test_a_second_header_with_other_columns_is_refused(read):
-    with pytest.raises(InvalidInput, match="row 601 is a header with other columns"):
-        read(timed() + [[time, roll, pitch] for time, pitch, roll in timed(1)])
+def test_a_second_header_with_other_columns_names_the_rows_below_it(read):
+    swapped = read(timed() + [[time, roll, pitch] for time, pitch, roll in timed(1)])
+    np.testing.assert_equal(swapped.columns, read(timed() + timed(1)).columns)
 
 
 def test_the_user_names_the_encoding(save):

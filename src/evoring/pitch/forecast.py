@@ -6,6 +6,7 @@ from typing import TYPE_CHECKING, NamedTuple
 
 import numpy as np
 
+from evoring.pitch.angles import wrapped
 from evoring.pitch.arrays import Floats
 from evoring.pitch.data.dataset import WINDOW, Dataset, Stretch, tile
 from evoring.pitch.net.average import Model
@@ -36,7 +37,8 @@ class Forecast(NamedTuple):
         if not scored.any():
             return None
         actual = self.actual[scored].astype(np.float64)
-        return Errors(*(float(np.mean((guess[scored] - actual) ** 2)) for guess in (self.predicted, self.present)))
+        misses = (wrapped(guess[scored] - actual, self.task.period) for guess in (self.predicted, self.present))
+        return Errors(*(float(np.mean(miss**2)) for miss in misses))
 
     def draw_flight(self, axes: "Axes") -> None:
         rows = np.arange(len(self.present)) + self.task.horizon
@@ -48,7 +50,7 @@ class Forecast(NamedTuple):
 
     def draw_changes(self, axes: "Axes") -> None:
         """Over a whole flight any forecast looks perfect. The changes show what the network really knows."""
-        change = self.actual - self.present
+        change = wrapped(self.actual - self.present, self.task.period)
         first = int(np.convolve(np.nan_to_num(change) ** 2, np.ones(min(_DETAIL_ROWS, len(change))), "valid").argmax())
         rows = np.arange(first, min(first + _DETAIL_ROWS, len(change)))
         axes.plot(rows, change[rows], color="black", linewidth=1.2, label="true")

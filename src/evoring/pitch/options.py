@@ -21,6 +21,9 @@ class LogOptions(msgspec.Struct, frozen=True, kw_only=True):
     step_s: Annotated[float, Meta(gt=0, le=3600)] | None = None  # between rows, where no clock tells
     where: Condition | tuple[Condition, ...] = ()  # COLUMN=VALUE: the rows of one sensor
     encoding: str | None = None
+    # A run keeps the rules that it began with, so that its scores stay comparable. Those of 2 add a target that goes
+    # round, headers that differ within a file, and an attitude that stands still at a mark for no data.
+    reader: Literal[1, 2] = 2
 
     def __post_init__(self) -> None:
         try:

@@ -13,6 +13,7 @@ import numpy as np
 from evoring.model.candidate import Candidate, Result, Structure
 from evoring.model.errors import InvalidInput
 from evoring.model.export import Averaged, write_weights
+from evoring.model.search import PITCH
 from evoring.pitch.baselines import ridge_regression
 from evoring.pitch.data import source
 from evoring.pitch.effort import Effort
@@ -38,7 +39,7 @@ class PitchProblem:
     def __init__(self, **options: object) -> None:
         self.options = parse_options(options)
         self.data = source.load(self.options)
-        self.identity = {"pitch problem": VERSION} | self.data.layout.identity
+        self.identity = {PITCH: VERSION} | self.data.layout.identity
         self._effort = Effort(self.options.cost_s)
         self._breeder = Breeder(self.data.channels, self.data.task.target, self._effort.most_s)
         self._training = self.data.windows("training")

@@ -11,6 +11,7 @@ from typing import Literal, TypeAlias
 import msgspec
 import numpy as np
 
+from evoring.pitch.angles import wrapped
 from evoring.pitch.arrays import Floats, Ints, Mask
 from evoring.pitch.net.design import Design, Scale, Task
 from evoring.pitch.net.network import Network
@@ -85,7 +86,7 @@ class Dataset:
         time = np.arange(length)[:, None]
         at = time + windows[:, 0]
         target = self.rows[:, self._column[self.task.target]]
-        change = (target[at + self.task.horizon] - target[at]) / self.task.change_spread
+        change = wrapped(target[at + self.task.horizon] - target[at], self.task.period) / self.task.change_spread
         rows = self.rows.take(at, axis=0).take([self._column[name] for name in inputs], axis=2)
         return rows, change, time >= windows[:, 1]
 
@@ -104,16 +105,20 @@ def tile(stretches: Sequence[Stretch], horizon: int) -> Ints:
     return np.concatenate(tiles)
 
 
-def measure(rows: Floats, stretches: Sequence[Stretch], target: int, horizon: int) -> tuple[list[Scale], float]:
+def measure(
+    rows: Floats, stretches: Sequence[Stretch], target: int, horizon: int, period: float = 0.0
+) -> tuple[list[Scale], float]:
     """Each column's scale and the spread of the target's change."""
     levels, steps, changes = _Moments(), _Moments(), _Moments()
     for first, end in stretches:
         for start in range(first, end, _ROWS_AT_ONCE):
             values = rows[start : min(start + _ROWS_AT_ONCE + 1, end)].astype(np.float64)
             levels.add(values[:_ROWS_AT_ONCE])
-            steps.add(np.diff(values, axis=0))
+            differences = np.diff(values, axis=0)
+            differences[:, target] = wrapped(differences[:, target], period)
+            steps.add(differences)
         values = rows[first:end, [target]].astype(np.float64)
-        changes.add(values[horizon:] - values[:-horizon])
+        changes.add(wrapped(values[horizon:] - values[:-horizon], period))
     columns = zip(levels.mean, levels.spread, steps.size, strict=True)
     scales = [Scale(float(mean), float(spread) or 1.0, float(step) or 1.0) for mean, spread, step in columns]
     return scales, float(changes.size[0]) or 1.0

@@ -8,6 +8,7 @@ import msgspec
 import numpy as np
 
 from evoring.model.errors import InvalidInput
+from evoring.pitch.angles import period_of, wrapped
 from evoring.pitch.arrays import Floats
 from evoring.pitch.data.dataset import WINDOW, Split, Stretch
 from evoring.pitch.logs.log import Log, digest_rows
@@ -44,6 +45,7 @@ class Flight(NamedTuple):
     landmarks: Landmarks
     units: dict[str, str]
     useless: dict[str, str]  # why a column is, whether it is among the `columns` or not
+    period: float  # if the target goes round in this file
 
 
 def reduce_log(log: Log, path: str, options: DataOptions) -> tuple[Flight, Floats]:
@@ -63,18 +65,23 @@ def reduce_log(log: Log, path: str, options: DataOptions) -> tuple[Flight, Float
     changed = log.remarks.column_changes
     log.remarks.changes.update(changed[name] for name in changed if name in columns or not options.channels)
 
+    target = log.columns[options.target.casefold()]
+    period = period_of([target[first:end] for first, end in stretches]) if options.reader > 1 else 0.0
+    if period:
+        log.remarks.assume(f"{options.target} is an angle that wraps at {period:.4g}, so errors go round the circle")
+
     def measure(path: str, spans: list[Stretch], first_row: int) -> Flight:
         lengths, ahead = [end - first for first, end in spans], options.horizon
-        rows, target = table[first_row : first_row + sum(lengths)], log.columns[options.target.casefold()]
+        rows = table[first_row : first_row + sum(lengths)]
         changes = np.concatenate([target[first + ahead : end] - target[first : end - ahead] for first, end in spans])
-        error = float(np.mean(changes.astype(np.float64) ** 2))
+        error = float(np.mean(wrapped(changes.astype(np.float64), period) ** 2))
         report = FileReport(path, spans[-1][1] - spans[0][0], len(rows), persistence_mse=error)
         varying = np.fmax.reduce(rows) > np.fmin.reduce(rows)
         filled = (varying * (~np.isnan(rows)).sum(axis=0)).tolist()
         digest = digest_rows(rows, columns, lengths)
         marks = landmarks(rows[:, columns.index(options.target.casefold())], lengths)
         place = (filled, lengths, first_row, log.step_s, digest)
-        return Flight(report, columns, empty, log.counters, *place, [], marks, log.units, useless)
+        return Flight(report, columns, empty, log.counters, *place, [], marks, log.units, useless, period)
 
     whole, first_row = measure(path, stretches, 0), 0
     groups = [list(spans) for _, spans in groupby(stretches, lambda span: bisect_right(log.flights, span[0]))]

@@ -5,6 +5,7 @@ from pathlib import Path
 import numpy as np
 
 from evoring.model.errors import InvalidInput
+from evoring.pitch.angles import wrapped
 from evoring.pitch.data.dataset import WARM_UP
 from evoring.pitch.logs.log import Log, read_log
 from evoring.pitch.logs.names import UNIT_S
@@ -57,7 +58,8 @@ def _remark_on_units(log: Log, task: Task, inputs: tuple[str, ...]) -> None:
             f"the training flights' units are unknown; the predictions hold only if they had {', '.join(unchecked)}"
         )
     values, ahead = log.columns[task.target.casefold()].astype(np.float64), task.horizon
-    changes = [values[first:end][ahead:] - values[first:end][:-ahead] for first, end in log.stretches]
+    stretches = (values[first:end] for first, end in log.stretches)
+    changes = [wrapped(each[ahead:] - each[:-ahead], task.period) for each in stretches]
     if count := sum(map(len, changes)):
         mean_square = float(sum(each @ each for each in changes)) / count
         if doubt := doubt_of_unit(task.target, mean_square, task.change_spread**2, "the training flights"):

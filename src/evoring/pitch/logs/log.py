@@ -14,7 +14,7 @@ from evoring.pitch.data.dataset import Stretch
 from evoring.pitch.logs import names, sensors, shifts
 from evoring.pitch.logs.clock import GAPS_CHANGED, Clock, find_clock
 from evoring.pitch.logs.counters import find_counters, steady_columns
-from evoring.pitch.logs.marks import is_only_a_mark
+from evoring.pitch.logs.marks import has_inertia, held_marks, is_only_a_mark
 from evoring.pitch.logs.numbers import EMPTY, blurs, is_blurred, read_numbers
 from evoring.pitch.logs.remarks import Remarks
 from evoring.pitch.logs.table import Table, read_table
@@ -138,6 +138,10 @@ def _numbers(
         table, found = table.head(row), read_numbers(readings.head(row))
     columns, rejected, notes, marked, doubted, worded = found
     remarks.notes += notes
+    for name in filter(has_inertia, columns) if options.reader > 1 else ():
+        for small, rows in list(held_marks(columns[name])):
+            columns[name][rows] = np.nan
+            marked[name] = " and ".join(filter(None, [marked.get(name), f"a standstill at {small}"]))
     if target in rejected or is_only_a_mark(columns[target]):
         raise InvalidInput(f"its column {target!r} {rejected.get(target) or _void(columns[target])}")
     for name, marks in marked.items():

@@ -18,6 +18,7 @@ _APART = 20  # times the range of all other values
 _VARIED = 20  # values, which a switch or a selector does not have
 _SMALL = 0, -1
 _JOLT = 3  # times the largest usual step. It is enough if the column then stands still as it never does otherwise
+_STANDSTILL = 10  # rows
 _INERT = re.compile(r"(pitch|roll|bank)([ _]?angle)?([ _]*[(\[]?(deg|rad)[a-z]*[)\]]?)?")
 
 
@@ -86,6 +87,20 @@ def small_marks(values: Floats, name: str) -> Iterator[tuple[int, Ints]]:
         is_gap &= (leaps > _LEAP * pace) | (ends - firsts > 2 * longest_hold + 2)
         if is_gap.any():
             yield mark, np.concatenate([at[first:end] for first, end in zip(firsts[is_gap], ends[is_gap], strict=True)])
+
+
+def held_marks(values: Floats) -> Iterator[tuple[int, Ints]]:
+    """0 and -1, each with the rows at which an attitude stands still in mid-flight as it does at no other value."""
+    firsts = np.flatnonzero(np.r_[True, values[1:] != values[:-1]])
+    held, lengths = values[firsts], np.diff(firsts, append=len(values))
+    is_plain = ~np.isin(held, _SMALL) & ~np.isnan(held)
+    if len(np.unique(held[is_plain])) < _VARIED:
+        return
+    is_gap = lengths >= max(_STANDSTILL, _LEAP * lengths[is_plain].max())
+    is_gap[[0, -1]] = False  # an aircraft stands still before and after its flight
+    for mark in _SMALL:
+        if len(rows := np.flatnonzero(np.repeat(is_gap & (held == mark), lengths))):
+            yield mark, rows
 
 
 def has_inertia(name: str) -> bool:

@@ -42,7 +42,8 @@ def repeated_headers(
             row = [" ".join((text or "").split()) for text in texts.row(at)]
             if line is header and [*units, *[""] * len(row)][: len(row)] == [c or "" for c in cells.row(wordy[at])]:
                 continue  # long names, of which some are the short ones
-            if any(name and name != text for name, text in zip(wanted, row, strict=False)):
+            is_wider = line is header and row[-1] and cells[cells.columns[-1]].count() > max(1, len(cells) // 100)
+            if is_wider or any(name and name != text for name, text in zip(wanted, row, strict=False)):
                 raise InvalidInput(f"its row {numbers[wordy[at]]} is {what}; save each part as a file of its own")
             found[wordy[at]] |= line is header
     return found

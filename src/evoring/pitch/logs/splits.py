@@ -10,6 +10,7 @@ from collections.abc import Iterable, Mapping
 from contextlib import suppress
 
 import numpy as np
+from msgspec.structs import replace
 
 from evoring.model.errors import InvalidInput
 from evoring.pitch.data.dataset import SPLITS, Split
@@ -91,7 +92,11 @@ def keep_together(
     """Deals again if a pair was parted, unless too few flights are left. One that has a split keeps it."""
     if all(dealt[one] == dealt[other] for one, other in pairs):
         return dealt
-    placed = dict(before)
+    for one, other in (each for pair in pairs for each in (pair, pair[::-1])):
+        named = _named(flights, options, before)
+        if one in named and other not in named and most_used([named[one], before[other]]) == named[one]:
+            options = replace(options, **{named[one]: (*getattr(options, named[one]), other)})
+    placed = {**before, **_named(flights, options, before)}
     for pair in pairs * 2:  # a copy may have been made from a copy
         placed |= {name: most_used(map(placed.get, pair)) for name in pair if not before[name]}
     placed |= {name: "training" for pair in pairs for name in pair if not placed[name]}

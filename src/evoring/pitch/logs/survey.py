@@ -114,14 +114,15 @@ class Survey:
                 end += length
         file.flush()
         rows = np.asarray(np.memmap(file, np.float32, "r", shape=(end, len(names))))
-        scales, change_spread = measure(rows, stretches["training"], 0, self._options.horizon)
+        period = max(flight.period for flight in self.flights.values())
+        scales, change_spread = measure(rows, stretches["training"], 0, self._options.horizon, period)
         for split, spans in stretches.items():
             if spans and not any(np.ptp(rows[first:end, 0]) for first, end in spans):
                 raise InvalidInput(f"{self._options.target} never changes in the {split} flights")
         channels = {self._spelling[name]: scale for name, scale in zip(names, scales, strict=True)}
         identity = {f"log {name}": flight.digest for name, flight in self.flights.items()}
         units = {self._spelling[name]: self._units[name] for name in names if name in self._units}
-        task = Task(self._options.target, self._options.horizon, change_spread, self._step_s, units)
+        task = Task(self._options.target, self._options.horizon, change_spread, self._step_s, units, period)
         identity["channels"] = ", ".join(channels)
         # Present only where the identity differs from 0.2.0's anyway, so that the refusal of its runs names the cause.
         identity |= {f"changed since 0.2.0: {change}": "true" for change in sorted(self._changes)}

@@ -1,7 +1,6 @@
 """The cells of a log, wherever its header stands and whatever separates its columns."""
 
 import codecs
-import csv
 import itertools
 import re
 from collections import Counter
@@ -16,6 +15,7 @@ from evoring.pitch.arrays import Ints, Mask
 from evoring.pitch.logs import shifts
 from evoring.pitch.logs.names import counts, tells_time
 from evoring.pitch.logs.remarks import Remarks
+from evoring.pitch.logs.sections import split, under_one_header
 from evoring.pitch.logs.units import stated_units
 from evoring.pitch.options import LogOptions, hint
 
@@ -53,13 +53,17 @@ def read_table(path: Path, target: str, options: LogOptions, remarks: Remarks) -
     *head, rest = [*_text(path, options.encoding).split("\n", _HEADER_LINES), ""][: _HEADER_LINES + 1]
     head = _QUOTED_CELL.sub(lambda cell: cell[0].replace("\n", " "), "\n".join(head)).split("\n")  # wrapped names
     line, separator, written = _header(head, target)
-    higher, above = (_split(head[at], separator) if at >= 0 else [] for at in (line - 2, line - 1))
+    body = "\n".join([*head[line + 1 :], rest])
+    del rest  # a log may be large
+    has_units_above = line and len(split(head[line - 1], separator)) >= len(written) > 1
+    if options.reader > 1 and not has_units_above and (joined := under_one_header(written, body, separator, target)):
+        written, body = joined
+        remarks.notes.append("its headers name different columns, and each part is read under its own")
+    higher, above = (split(head[at], separator) if at >= 0 else [] for at in (line - 2, line - 1))
     given = _with_long_names(written, above if _is_names(above, written) else higher, remarks)
     names, twins = _distinct(given, options, remarks)
     if _UNREADABLE in head[line]:
         remarks.assume(f"some names are garbled, as {_ENCODING_ADVICE}")
-    body = "\n".join([*head[line + 1 :], rest])
-    del rest  # a log may be large
     if '"' in body:
         body = body.replace(f'{separator} "', f'{separator}"')  # a quote counts only at the start of its cell
     if trailing := _trailing_cells(body, separator, names):
@@ -127,15 +131,9 @@ def _text(path: Path, encoding: str | None) -> str:
     return text.replace("\r\n", "\n").replace("\r", "\n") if "\r" in text else text
 
 
-def _split(line: str, separator: str) -> list[str]:
-    if len(line) >= csv.field_size_limit():
-        return []
-    return [" ".join(cell.split()) for cell in next(csv.reader([line], delimiter=separator, skipinitialspace=True))]
-
-
 def _header(lines: list[str], target: str) -> tuple[int, str, list[str]]:
     readings = [
-        (index, separator, _split(line, separator))
+        (index, separator, split(line, separator))
         for index, line in enumerate(lines)
         if target.casefold() in line.casefold()
         for separator in _SEPARATORS
@@ -197,7 +195,7 @@ def _trailing_cells(body: str, separator: str, names: list[str]) -> int:
     lines = body[: 2**16].split("\n", 41)[1:-1]
     if all(line.count(separator) < len(names) for line in lines):
         return 0
-    rows = [_split(line, separator) for line in lines if line.strip()]
+    rows = [split(line, separator) for line in lines if line.strip()]
     widths = Counter(map(len, rows)).most_common(1)
     if not widths or widths[0][0] <= len(names) or widths[0][1] < 0.95 * len(rows):
         return 0

@@ -36,6 +36,12 @@ class Network:
         self.weights = self.named(self.flat)
         self.scaling = np.array([msgspec.structs.astuple(scale) for scale in scales], self.flat.dtype)
 
+    @property
+    def periods(self) -> dict[int, float]:
+        """Of the inputs that go round, by their places."""
+        task = self.task
+        return {at: task.period for at, name in enumerate(self.inputs) if name == task.target} if task.period else {}
+
     def named(self, flat: Floats) -> dict[str, Floats]:
         """Views of a vector that is laid out like the weights."""
         views, start = {}, 0
@@ -59,7 +65,7 @@ class Network:
         return cls(found.design, found.scales, found.task, np.frombuffer(found.weights, "<f4").astype(np.float32))
 
     def features(self, rows: Floats) -> Floats:
-        return features(rows, self.scaling, self.design.lags, self.design.clip)
+        return features(rows, self.scaling, self.design.lags, self.design.clip, self.periods)
 
     def signals(self, rows: Floats) -> list[Floats]:
         """What the readout sees of raw [time, batch, input]: the features, then each layer's output."""

@@ -91,7 +91,12 @@ def _features(graph: _Graph, rows: str, network: Network) -> str:
     mean, spread, step_spread = network.scaling.T
     parts = [tamed(graph.add("Div", graph.add("Sub", rows, mean), spread))]
     if network.design.lags:
-        parts.append(tamed(graph.add("Div", graph.add("Sub", rows, delayed(rows, np.nan)), step_spread)))
+        differences = graph.add("Sub", rows, delayed(rows, np.nan))
+        if period := network.task.period:
+            periods = np.array([network.periods.get(at, 0.0) for at in range(len(network.inputs))])
+            turns = graph.add("Round", graph.add("Div", differences, period))
+            differences = graph.add("Sub", differences, graph.add("Mul", turns, periods))
+        parts.append(tamed(graph.add("Div", differences, step_spread)))
     while len(parts) <= network.design.lags:
         parts.append(delayed(parts[-1], 0.0))
     return graph.add("Concat", *parts, axis=2)

@@ -54,7 +54,7 @@ def _facts(model: Model) -> dict[str, Any]:
         "step_s": task.step_s or 0.0,
         "window": WINDOW,
         "warm_up": WARM_UP,
-    }
+    } | ({"period": task.period} if task.period else {})
     if isinstance(model, Average):
         return facts | {"members": len(model.members)}
     design, cells = model.design, [layer.cell for layer in model.design.layers]

@@ -1,0 +1,79 @@
+"""A target that goes round, a file whose headers differ, and an attitude that stands still at a mark for no data."""
+
+import math
+
+import numpy as np
+import pytest
+
+from evoring.pitch import PitchProblem
+from evoring.pitch.baselines import ridge_regression
+from evoring.pitch.forecast import forecast_log
+from evoring.pitch.logs.log import read_log
+from evoring.pitch.net.onnx_graph import to_onnx
+from evoring.pitch.options import LogOptions
+from tests.pitch.test_misreadings import flight, inputs, log
+from tests.pitch.test_unstated import each, without_a_clock
+from tests.pitch.test_vendors import checked, save  # noqa: F401
+
+# ruff: noqa: F811
+
+
+def turning(save, period, lowest):
+    """Each flight turns steadily, by a hundredth of the circle in a row."""
+    for seed in range(5):
+        noise = np.random.default_rng(seed).normal(0, 1e-4, 400)
+        turns = (seed / 7 + (-1) ** seed * np.cumsum(0.01 + noise)) % 1
+        path = save(log(flight(seed) | {"HDG": ((lowest + turns) * period).round(5)}), f"{seed}.csv")
+    return path
+
+
+@pytest.mark.parametrize(("period", "lowest"), [(360, 0), (360, -0.5), (math.tau, 0), (math.tau, -0.5)])
+def test_the_errors_of_a_heading_go_round_the_circle(save, period, lowest):
+    from onnx.reference import ReferenceEvaluator
+
+    path, persistence = turning(save, period, lowest), pytest.approx((period / 100) ** 2, rel=0.01)
+    report = checked(path.parent, target="HDG")
+    assert [each.persistence_mse for each in (*report.files, *report.baselines.values())] == [persistence] * 7
+    network = ridge_regression(PitchProblem(data=str(path.parent), target="HDG").data)
+    forecast, read = forecast_log(network, path, LogOptions(), allow_missing=False)
+    assert forecast.errors.persistence == persistence
+    assert forecast.errors.model < forecast.errors.persistence / 100
+    rows = read.table(network.inputs)[:, None]
+    (theirs,) = ReferenceEvaluator(to_onnx(network, {})).run(["change"], {"rows": rows.transpose(1, 0, 2)})
+    assert theirs.T / network.task.change_spread == pytest.approx(network.change(rows), abs=1e-3)
+
+
+def test_a_run_keeps_the_rules_that_it_began_with(save):
+    path = turning(save, 360, 0)
+    assert PitchProblem(data=str(path.parent), target="HDG", reader=1).data.task.period == 0
+
+
+@pytest.mark.parametrize("padded", [False, True])
+@pytest.mark.parametrize("later", ["Time Pitch Roll Yaw", "Time Yaw Pitch Roll", "Time Pitch", "Time Roll Pitch"])
+def test_each_part_of_a_file_is_read_under_its_own_header(save, later, padded):
+    parts = [
+        {name: flight(seed)[name] for name in names.split()} for seed, names in enumerate(["Time Pitch Roll", later])
+    ]
+    lines = "".join(map(log, parts)).splitlines()
+    widest = max(line.count(",") for line in lines) if padded else 0
+    read = read_log(save("\n".join(line + "," * (widest - line.count(",")) for line in lines)), "Pitch")
+    assert [end - first for first, end in read.stretches] == [400, 400]
+    for part, (first, end) in zip(parts, read.stretches, strict=True):
+        for name in {*parts[0], *parts[1]} - {"Time"}:
+            wanted = part.get(name, np.full(400, np.nan))
+            assert read.columns[name.lower()][first:end] == pytest.approx(wanted, abs=1e-4, nan_ok=True)
+
+
+@pytest.mark.parametrize("mark", [0, -1])
+def test_a_small_mark_for_no_data_in_level_flight_is_a_missing_value(save, mark):
+    made = flight(0)
+    made["Roll"] = (made["Roll"] - made["Roll"][99] + mark + 0.1).round(2)
+    made["Roll"][100:140] = mark
+    assert np.flatnonzero(np.isnan(inputs(save(log(made))).columns["roll"])).tolist() == list(range(100, 140))
+
+
+def test_a_converted_copy_of_a_flight_that_is_named_for_the_test_is_not_trained_on(save):
+    for seed in range(5):
+        save(without_a_clock(flight(seed)), f"{seed}.csv")
+    path = save(without_a_clock(each(np.radians)(flight(2))), "again.csv")
+    assert checked(path.parent, test=("2.csv",)).files[5].split in (None, "test")
