@@ -5,6 +5,11 @@ import math
 import numpy as np
 import pytest
 
+from evoring.launch.creation import create_run
+from evoring.launch.folder import RingFolder
+from evoring.launch.resume import refuse_changes
+from evoring.model.files import load_run, write_run
+from evoring.model.search import RUN_FORMAT, ProblemSettings, Search
 from evoring.pitch import PitchProblem
 from evoring.pitch.baselines import ridge_regression
 from evoring.pitch.forecast import forecast_log
@@ -45,7 +50,12 @@ def test_the_errors_of_a_heading_go_round_the_circle(save, period, lowest):
 
 def test_a_run_keeps_the_rules_that_it_began_with(save):
     path = turning(save, 360, 0)
-    assert PitchProblem(data=str(path.parent), target="HDG", reader=1).data.task.period == 0
+    search = Search(problem=ProblemSettings(options={"data": str(path.parent), "target": "HDG"}))
+    write_run(create_run(search, 3, {}), run_file := path.with_name("run.toml"))
+    assert PitchProblem(**load_run(run_file).problem.options).data.task.period == 360
+    run_file.write_text(run_file.read_text().replace(f"format = {RUN_FORMAT}", "format = 3"))
+    assert PitchProblem(**load_run(run_file).problem.options).data.task.period == 0
+    refuse_changes(RingFolder(path.parent), load_run(run_file), search, 3)
 
 
 @pytest.mark.parametrize("padded", [False, True])

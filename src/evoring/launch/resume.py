@@ -82,8 +82,10 @@ def _edited(run: Run, search: Search) -> Run:
 
 
 def as_written(problem: ProblemSettings) -> ProblemSettings:
-    """Without the record of the split, which is added to a pitch run when it is made."""
+    """Without what a pitch run records of its logs: their split, and the rules by which they are read."""
     options = {name: value for name, value in problem.options.items() if name != "split" or not _is_a_record(value)}
+    if problem.is_pitch:
+        options.pop("reader", None)
     return msgspec.structs.replace(problem, options=options)
 
 

@@ -17,3 +17,7 @@ def upgrade_search(document: Document) -> None:
 def upgrade_run(document: Document) -> None:
     """A run file that is written again gets the present `format`, and keeps its `format_at_init`."""
     upgrade_search(document)
+    match document:
+        case {"problem": {"factory": "evoring.pitch:PitchProblem", "options": dict(options)}} if options.get("data"):
+            if document.get("format", 1) in (1, 2, 3):
+                options["reader"] = 1  # its scores rest on logs that were read by those rules

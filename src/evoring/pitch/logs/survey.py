@@ -124,6 +124,7 @@ class Survey:
         units = {self._spelling[name]: self._units[name] for name in names if name in self._units}
         task = Task(self._options.target, self._options.horizon, change_spread, self._step_s, units, period)
         identity["channels"] = ", ".join(channels)
+        identity |= {"period of the target": f"{period:.4g}"} if period else {}
         # Present only where the identity differs from 0.2.0's anyway, so that the refusal of its runs names the cause.
         identity |= {f"changed since 0.2.0: {change}": "true" for change in sorted(self._changes)}
         said, record = (self._left_out(), self._assumptions()), record_of(self.flights, {})
