@@ -37,11 +37,13 @@ RESTLESS_AFTER = 4  # tries of one job under which a file changes; then a progra
 FILE_EVENTS = ("open", "os.rename")  # of audit hooks
 FOLDER_EVENTS = ("os.listdir", "os.scandir")
 LOOKS = 2  # the first evaluations of a worker, which show the named files that it writes
-_VOLATILE = (  # differ from one launch to the next
-    "EVORING_PEER", "EVORING_SLOT", "EVORING_TRIALS", "CUDA_VISIBLE",
-    "SLURM", "SRUN", "PMI", "PBS_", "LSB_", "SSH_", "XDG_", "DBUS_", "TMUX", "TERM", "TMP",
-    "OLDPWD", "PWD", "SHLVL", "INVOCATION_ID", "JOURNAL_STREAM", "SYSTEMD_", "_",
-)  # fmt: skip
+_VOLATILE = frozenset((  # these differ from one launch to the next
+    "EVORING_PEER", "EVORING_PEER_PID", "EVORING_SLOT", "EVORING_TRIALS", "EVORING_TRIALS_SCRATCH",
+    "CUDA_VISIBLE_DEVICES", "_", "OLDPWD", "PWD", "SHLVL", "TERM", "TMP", "TMPDIR", "TMUX", "TMUX_PANE",
+    "SSH_AUTH_SOCK", "SSH_CLIENT", "SSH_CONNECTION", "SSH_TTY", "XDG_SESSION_ID", "DBUS_SESSION_BUS_ADDRESS",
+    "INVOCATION_ID", "JOURNAL_STREAM", "SYSTEMD_EXEC_PID", "PBS_JOBID", "LSB_JOBID", "SLURM_JOBID", "SLURM_JOB_ID",
+    "SLURM_JOB_START_TIME", "SLURM_JOB_END_TIME", "SLURM_RESTART_COUNT", "SLURM_TASK_PID",
+))  # fmt: skip
 _PYTHON = tuple(os.path.join(prefix, "") for prefix in (sys.prefix, sys.base_prefix))
 _OURS = os.path.join(Path(__file__).parents[1], "")  # an upgrade is no change to the problem
 _OUTPUT = b"\xff" * len(SETUP)  # the state of a file that the problem names or reads, but also writes
@@ -108,7 +110,7 @@ class Inputs:
     def __init__(self) -> None:
         self.code = ""  # a hash of the problem's own source, the same on every machine that has it
         self.hash_of_code = ""  # the same, without comments
-        self._environment = sorted(item for item in os.environ.items() if not item[0].startswith(_VOLATILE))
+        self._environment = sorted(item for item in os.environ.items() if item[0] not in _VOLATILE)
         self._opened: dict[str, State] = {}  # as they were before the last read
         self._torn: dict[str, State] = {}  # and before the first, where that differs
         self._tears = Counter[str]()

@@ -118,7 +118,7 @@ def evaluate(
     If the first parent has this very id, it is an old run's result, which is scored again in its own place.
     """
     candidates, ids = [parent.candidate() for parent in parents], tuple([parent.id for parent in parents])
-    origin = Origin(origin.peer, origin.time, origin.code, parents[0].lineage if parents else id.hex())
+    origin = Origin(origin.peer, origin.time, origin.code, parents[0].lineage if parents else id.hex(), origin.snapshot)
     old = candidates.pop(0) if ids and ids[0] == id else None
     if old:
         ids = tuple(map(bytes.fromhex, old.parents))

@@ -38,13 +38,14 @@ class Result(msgspec.Struct, frozen=True):
     metrics: Mapping[str, float | str | None] = {}
 
 
-class Origin(msgspec.Struct, frozen=True):
+class Origin(msgspec.Struct, frozen=True, omit_defaults=True):
     """Where a result came from. Those of 0.2.0 have none."""
 
     peer: int
     time: float  # Unix seconds, by that peer's clock
     code: str  # a hash of the problem's source files
     lineage: str = ""  # the id of its founder: the ancestor, by first parents, that had no parents
+    snapshot: str = ""  # the name of the project's snapshot that scored it; empty if its run has none
 
 
 class Candidate(msgspec.Struct, frozen=True):

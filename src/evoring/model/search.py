@@ -176,6 +176,7 @@ class Run(Search, frozen=True, kw_only=True):
     evaluator_bytes: int = 0
     fork: Fork = field(default_factory=Fork)
     reference: Reference = field(default_factory=Reference)
+    snapshot: str = ""  # the name of the project's snapshot; empty: evaluators work in the project's own folder
     copied_from: tuple[str, ...] = ()  # in launchers' copy: the folders of their run files, the latest first
 
     @property
