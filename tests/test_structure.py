@@ -46,6 +46,7 @@ PEER_PARTS = [
     "restart",
     "termination",
     "change",
+    "inventory",
     "node",
     "copies",
     "lifecycle",

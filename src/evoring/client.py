@@ -233,18 +233,17 @@ class Client:
         """Iterate it for every evaluation, streaming. Afterwards its `notes` say what is missing."""
         total = self.status(member=True).evaluations
         members = sorted(self.ring(member=True).members, key=lambda each: each.id)
-
-        def store(peer: int) -> Store:
-            path = f"/v1/peers/{peer}/history"
-
-            def sizes() -> dict[str, int]:
-                files = self._read(path, views.HistoryFiles)
-                return dict(zip(files.names, files.sizes, strict=True))
-
-            return Store(f"peer {peer}", sizes, lambda name: self._call(Request("GET", f"{path}?file={name}")))
-
         counts = {each.id: Count(each.evaluations, each.session, each.session_evaluations) for each in members}
-        return History([store(each.id) for each in members], counts, total, self.run.format_at_init == 1)
+        return History([self._history_of(each.id) for each in members], counts, total, self.run.format_at_init == 1)
+
+    def _history_of(self, peer: int) -> Store:
+        path = f"/v1/peers/{peer}/history"
+
+        def sizes() -> dict[str, int]:
+            files = self._read(path, views.HistoryFiles)
+            return dict(zip(files.names, files.sizes, strict=True))
+
+        return Store(f"peer {peer}", sizes, lambda name: self._call(Request("GET", f"{path}?file={name}")))
 
     def this_peer(self) -> views.ThisPeer:
         return self._read("/v1/peer", views.ThisPeer)

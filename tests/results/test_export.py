@@ -27,7 +27,8 @@ from evoring.peer.storage import archive, schema
 from evoring.pitch import PitchProblem
 from evoring.pitch.data.dataset import WARM_UP, WINDOW
 from evoring.pitch.data.generated import write_logs
-from evoring.results.collect import from_disks, labels
+from evoring.results.collect import from_disks, top_of
+from evoring.results.seal.folders import Folders
 from tests.pitch.support import evaluated, search
 from tests.ring.harness import ask, contents, evoring, refusal, write_search
 
@@ -279,11 +280,15 @@ def test_seeds_bring_their_weights_and_are_scored_on_the_new_flights(pitch):
 
 
 def test_fitnesses_come_from_the_records_when_a_label_is_damaged(tmp_path):
+    def listed():
+        with Folders(create_run(Search(), 1, {}), [tmp_path]) as source:
+            return sorted((bytes.fromhex(each.id), each.fitness) for each in top_of(source.seal).candidates)
+
     candidates = [hill(x) for x in range(1, 6)]
     expected = sorted((bytes.fromhex(each.id), each.fitness) for each in candidates)
-    with closing(sqlite3.connect(database := tmp_path / "peer.db", isolation_level=None)) as connection:
+    with closing(sqlite3.connect(tmp_path / "peer.db", isolation_level=None)) as connection:
         schema.create(connection)
         put(connection, candidates)
-        assert sorted(label[:2] for label in labels(database, [])) == expected
+        assert listed() == expected
         connection.execute("UPDATE archive SET fitness = 99 WHERE id = ?", expected[0][:1])
-    assert sorted(label[:2] for label in labels(database, [])) == expected[1:]
+    assert listed() == expected[1:]

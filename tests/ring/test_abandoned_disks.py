@@ -3,8 +3,14 @@
 import shutil
 
 from evoring.model.files import load_run
-from evoring.results.collect import from_disks, members_read
+from evoring.results.collect import from_disks
+from evoring.results.seal.folders import Folders
 from tests.ring.harness import write_search
+
+
+def members_read(run, folders):
+    with Folders(run, folders) as source:
+        return source.seal.read, len(source.seal.members)
 
 
 def test_an_export_says_that_it_lacks_the_folder_which_the_id_moved_to(tmp_path, new_ring):

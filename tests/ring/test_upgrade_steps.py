@@ -8,7 +8,7 @@ import pytest
 from evoring.client import Client
 from evoring.launch.folder import RingFolder
 from evoring.model.files import load_run
-from evoring.results.collect import progress_from_disks
+from evoring.results.seal.folders import Folders
 from tests.pitch.support import cells, text
 from tests.ring.harness import ask, contents, evoring, refusal, until, write_search
 
@@ -22,7 +22,8 @@ def edit(path, old, new):
 
 
 def evaluations(ring):
-    return progress_from_disks(RingFolder(ring).load_run(), RingFolder(ring).all_data())[1].evaluations
+    with Folders(RingFolder(ring).load_run(), RingFolder(ring).all_data()) as source:
+        return source.seal.progress.totals.evaluations
 
 
 def goes_further(search, ring):

@@ -1,5 +1,6 @@
 """`evoring export`."""
 
+from contextlib import AbstractContextManager, nullcontext
 from pathlib import Path
 from typing import Annotated
 
@@ -12,13 +13,16 @@ from evoring.launch.folder import RingFolder
 from evoring.model import limits
 from evoring.model.errors import Unsure
 from evoring.model.export import MANIFEST, REEVALUATED, Averaged, Exported
-from evoring.model.search import configured
-from evoring.results.collect import Collected, from_disks, from_ring
+from evoring.model.search import Run, configured
+from evoring.results.backup.folder import Backup
+from evoring.results.collect import Collected, from_disks, from_ring, from_seal
 from evoring.results.ending import may_run_without
 from evoring.results.export import destination, weights_needed, write_export
 from evoring.results.halving import field_for
 from evoring.results.held import with_held_records
 from evoring.results.reevaluate import reevaluate
+from evoring.results.seal.folders import Folders
+from evoring.results.seal.seal import Sealed
 from evoring.system.terminal import print_json, say, warn
 
 Disks = Annotated[
@@ -81,11 +85,22 @@ def export(
 def collect(
     run_file: str | None, target: Target, data: tuple[Path, ...], with_weights: int, partial: bool = False
 ) -> Collected:
+    if not data and (backup := target.backup):
+        return from_seal(target.load_run(run_file), Backup.open(backup, latest=partial), with_weights)
     if disks := stopped_disks(target, data, partial):
         run = target.load_run(run_file)
         return with_held_records(from_disks(run, disks, with_weights), run, disks)
     with target.connect(run_file, usual_wait_s=10.0) as client, offering_partial(client):
         return from_ring(client, with_weights, warn, partial)
+
+
+def stopped_source(
+    run: Run, target: Target, given: tuple[Path, ...], partial: bool = False
+) -> AbstractContextManager[Sealed | None]:
+    """The backup or the folders to read in place of asking the ring, if any. Raises Unsure."""
+    if not given and (backup := target.backup):
+        return nullcontext(Backup.open(backup, latest=partial))
+    return Folders(run, disks) if (disks := stopped_disks(target, given, partial)) else nullcontext()
 
 
 def stopped_disks(target: Target, given: tuple[Path, ...], partial: bool = False) -> list[Path]:

@@ -5,12 +5,11 @@ import time
 from pathlib import Path
 
 from evoring.cli import words
-from evoring.cli.export import Disks, stopped_disks
+from evoring.cli.export import Disks, stopped_source
 from evoring.cli.target import ANY, Json, Partial, RunFile, Target, offering_partial
 from evoring.model.errors import Unsure
 from evoring.model.views import Failure
-from evoring.results.collect import members_read
-from evoring.results.history import failures_of_disks, history_of_disks, write_history, writer_for
+from evoring.results.history import failures_of, history_of, write_history, writer_for
 from evoring.system.terminal import as_json, print_json, say, warn
 
 PEERS_SHOWN = 5
@@ -34,9 +33,11 @@ def history(
         A new file, FILE.csv or FILE.parquet.
     """
     run, write = target.load_run(run_file), writer_for(out)
-    if disks := stopped_disks(target, data, partial):
-        write_history(found := history_of_disks(run, disks), write, out)
-        read, peers = members_read(run, disks)
+    with stopped_source(run, target, data, partial) as source:
+        stopped = source and history_of(run, source)
+    if source and stopped:
+        write_history(found := stopped, write, out)
+        read, peers = source.seal.read, len(source.seal.members)
         lacks = [f"incomplete: the disks of {read} of {peers} peers were read"] * (read < peers)
     else:
         with target.connect(run_file) as client, offering_partial(client):
@@ -56,9 +57,9 @@ def history(
 
 
 def failures(run_file: RunFile = None, /, *, data: Disks = (), target: Target = ANY, json: Json = False) -> None:
-    if disks := stopped_disks(target, data):
-        found = failures_of_disks(target.load_run(run_file), disks)
-    else:
+    with stopped_source(target.load_run(run_file), target, data) as source:
+        found = failures_of(source) if source else None
+    if found is None:
         with target.connect(run_file) as client:
             found = client.failures()
     print_json(found) if json else say("\n\n".join(map(_described, found.causes)) or "No failure is known.")

@@ -5,14 +5,14 @@ from pathlib import Path
 
 from msgspec.structs import replace
 
-from evoring.cli.export import Disks, stopped_disks
+from evoring.cli.export import Disks, stopped_source
 from evoring.cli.target import ANY, RunFile, Target
 from evoring.evaluate.seeding import without_seeds
 from evoring.model.errors import EvoringError, InvalidInput, NotFound
 from evoring.model.extras import require_pitch_extra
 from evoring.model.search import Run
 from evoring.results import figures
-from evoring.results.collect import from_disks, history_from_disks
+from evoring.results.collect import from_seal
 from evoring.system.terminal import say, warn
 
 
@@ -38,10 +38,11 @@ def plot(
     is_pitch = run.is_pitch
     if log and not is_pitch:
         raise InvalidInput(f"--log is for the pitch problem, and this run's is {run.problem.factory}")
-    if disks := stopped_disks(target, data):
-        history = history_from_disks(run, disks)
-        best, weights = next(((c.fitness, c.weights) for c in from_disks(run, disks, 1).candidates), (None, b""))
-    else:
+    with stopped_source(run, target, data) as source:
+        if source:
+            history = list(source.seal.progress.samples)
+            best, weights = next(((c.fitness, c.weights) for c in from_seal(run, source, 1).candidates), (None, b""))
+    if not source:
         with target.connect(run_file, usual_wait_s=10.0) as client, contextlib.suppress(NotFound):
             history = client.ring(member=True).history
             found = client.best()

@@ -25,6 +25,7 @@ from evoring.model.files import write_run
 from evoring.model.health import health
 from evoring.model.search import ArchiveSettings, IslandSettings, ProblemSettings, Run, Search, StopRules
 from evoring.model.views import Status
+from evoring.results.backup.mark import IS_NO_RING, is_backup
 from evoring.results.finished import FinishedRing
 from evoring.results.fork.folders import remember, remembered
 from evoring.system.terminal import say, warn
@@ -69,6 +70,8 @@ def run(
         Fork the ring in this folder: begin with its results. The file may then be one that `evoring fork` wrote.
     """
     folder = RingFolder(dir)
+    if is_backup(dir):
+        raise InvalidInput(f"{dir} {IS_NO_RING}")
     search = fork.search_in(search_file, old, folder)
     if folder.launched.exists():  # its other peers would be started a second time
         raise InvalidInput(f"{dir} belongs to `evoring launch`, whose ring may span machines; resume it with that")

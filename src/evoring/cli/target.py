@@ -18,6 +18,7 @@ from evoring.launch.folder import RingFolder
 from evoring.model.errors import Deadly, InvalidInput, Unsure
 from evoring.model.files import load_run
 from evoring.model.search import Run
+from evoring.results.backup.mark import IS_NO_RING, is_backup
 from evoring.results.ending import has_exited
 from evoring.system.terminal import warn
 
@@ -44,9 +45,17 @@ class Target:
     dir: Annotated[Path | None, Parameter(help="The folder of `evoring run` or `evoring launch`.")] = None
     wait: Annotated[float | None, Parameter(help="Seconds to keep trying while no peer can answer.")] = None
 
+    @property
+    def backup(self) -> Path | None:
+        return self.dir if is_backup(self.dir) and not self.at else None
+
     def load_run(self, run_file: str | None) -> Run:
         if run_file:
             return load_run(Path(run_file))
+        if backup := self.backup:
+            from evoring.results.backup.folder import Backup  # slow to import
+
+            return Backup.open(backup).load_run()
         if self.dir:
             return RingFolder(self.dir).load_run()
         raise InvalidInput("say which ring: RUN.toml --at HOST:PORT, or --dir DIR")
@@ -56,6 +65,8 @@ class Target:
             return list(self.at)
         if not self.dir:
             raise InvalidInput("say where a peer is: --at HOST:PORT (its --http address), or --dir DIR")
+        if self.backup:
+            raise InvalidInput(f"{self.dir} {IS_NO_RING}")
         if addresses := [where.http for where in RingFolder(self.dir).all_whereabouts().values() if not where.left]:
             return addresses
         raise Unsure(f"no peer has been started in {self.dir}, or all there have left the ring")

@@ -86,7 +86,9 @@ class History:
 
     def batches(self) -> Iterator[list[Evaluation]]:
         self.rows, self.missing, self.notes = 0, 0, []
-        holders = self._catalogue()
+        holders, _, silent = catalogue(self._stores)
+        if silent:
+            self.notes.append(f"could not read {_some(silent)}")
         segments = sorted((name for name in holders if name.endswith(SEGMENT)), key=_numbers_in)
         coverage: dict[int, Coverage] = defaultdict(Coverage)
         for name, content in _ahead(lambda name: _fetch(name, holders[name], gzip.decompress), segments):
@@ -104,18 +106,6 @@ class History:
             if descent:
                 coverage[_numbers_in(name)[0]].add_descent(descent)
         self._account(coverage, rotated={_numbers_in(name)[0] for name in holders if name.endswith(ROTATED)})
-
-    def _catalogue(self) -> dict[str, list[Store]]:
-        """Each file's holders, those with the largest copy first."""
-        copies: dict[str, list[tuple[int, Store]]] = defaultdict(list)
-        silent = []
-        for store, sizes in _ahead(_sizes, self._stores):
-            silent += [store.label] * (sizes is None)
-            for name, size in (sizes or {}).items():
-                copies[name].append((size, store))
-        if silent:
-            self.notes.append(f"could not read {_some(silent)}")
-        return {name: [store for _, store in sorted(each, key=lambda copy: -copy[0])] for name, each in copies.items()}
 
     def _account(self, coverage: Mapping[int, Coverage], rotated: set[int]) -> None:
         gaps: dict[str, dict[int, int]] = defaultdict(dict)
@@ -140,6 +130,41 @@ class History:
         if rows := rows + sum(each.undone_without_rows(count) for each, count in former):
             self.missing += rows
             self.notes.append(f"{rows:,} rows are of peers that have left the ring or were retired")
+
+
+class Catalogue(NamedTuple):
+    holders: dict[str, list[Store]]  # of each file, those with the largest copy first
+    sizes: dict[str, int]  # of that copy
+    silent: list[str]  # the labels of the stores that could not be listed
+
+    def read(self, name: str) -> bytes | None:
+        """The largest copy that is intact, as it is stored."""
+
+        def checked(content: bytes) -> bytes:
+            if name.endswith(SEGMENT):
+                gzip.decompress(content)
+            return content
+
+        return _fetch(name, self.holders[name], checked)
+
+
+def catalogue(stores: Iterable[Store]) -> Catalogue:
+    copies: dict[str, list[tuple[int, Store]]] = defaultdict(list)
+    silent = []
+    for store, sizes in _ahead(_sizes, stores):
+        silent += [store.label] * (sizes is None)
+        for name, size in (sizes or {}).items():
+            copies[name].append((size, store))
+    for each in copies.values():
+        each.sort(key=lambda copy: -copy[0])
+    holders = {name: [store for _, store in each] for name, each in copies.items()}
+    return Catalogue(holders, {name: each[0][0] for name, each in copies.items()}, silent)
+
+
+def size_of(name: str, content: bytes) -> int:
+    if name.endswith(SEGMENT):
+        return int.from_bytes(content[-4:], "little")  # gzip ends with the length of what it holds
+    return table_size(content) if name.endswith(FAILURES) else 1
 
 
 def order_of(name: str) -> tuple[int, int]:

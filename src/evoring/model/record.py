@@ -51,6 +51,11 @@ class Record(msgspec.Struct, array_like=True, frozen=True, gc=False):
         origin = _decode_descent(self.body).origin
         return origin.lineage if origin else ""
 
+    @property
+    def snapshot(self) -> str:
+        """The snapshot of the project that scored it. Empty if its run has none."""
+        return getattr(_decode_descent(self.body).origin, "snapshot", "")
+
     def is_intact(self) -> bool:
         return self.checksum == _checksum(self.id, self.fitness, self.body)
 

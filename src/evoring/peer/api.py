@@ -21,6 +21,7 @@ from evoring.peer.change.command import Command, revision_of
 from evoring.peer.change.founding import USED_UP
 from evoring.peer.change.operator import Operator, RulesPatch
 from evoring.peer.copies import history
+from evoring.peer.inventory import AskInventory, AskRecords
 from evoring.peer.node import Node
 from evoring.peer.peer import Peer
 from evoring.peer.search.lineages import LineageBest, best_of_each
@@ -307,6 +308,12 @@ class PeerApi:
 
     async def history(self, peer: int, pattern: str) -> dict[str, bytes]:
         return await self.member.history.ask(peer, history.FindHistory(pattern))
+
+    @_sheddable
+    @_in_the_node
+    async def holdings(self, peer: int, refs: list[bytes] | None) -> bytes:
+        """For a backup: that peer's inventory, or else those of its records, as MessagePack."""
+        return await self.member.inventories.ask(peer, AskInventory() if refs is None else AskRecords(refs))
 
     async def wait_for_finish(self, timeout_s: float) -> None:
         await within(timeout_s, self._peer.finished.wait())

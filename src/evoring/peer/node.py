@@ -24,6 +24,7 @@ from evoring.peer.change.standing_order import StandingOrder
 from evoring.peer.change.wishes import Wishes
 from evoring.peer.context import Context
 from evoring.peer.copies.history import HistoryCopies
+from evoring.peer.inventory import Inventories
 from evoring.peer.membership import peerset
 from evoring.peer.membership.failure_detector import FailureDetector
 from evoring.peer.membership.gossip import Gossip
@@ -105,6 +106,7 @@ class Node:
         self._wire_the_changes(seeds, ports)
         self.history = HistoryCopies(ctx, lambda: self.state.evaluations)
         self._wire_the_reports(scatter)
+        self.inventories = Inventories(ctx, self.register)
 
         self.loaded = False
         self.serving = False

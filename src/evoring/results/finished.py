@@ -20,7 +20,8 @@ from evoring.peer.quorum.run_state import Best
 from evoring.peer.search.lineages import LineageBest, best_of_each
 from evoring.peer.storage import archive
 from evoring.peer.storage.archive import Retention
-from evoring.results.collect import agreed_on, lineages_of_disks, saved_records, top_of_disks
+from evoring.results.collect import agreed_on, lineages_of, saved_records, top_of
+from evoring.results.seal.folders import Folders
 
 
 class FinishedRing:
@@ -61,7 +62,8 @@ class FinishedRing:
         if not 1 <= k <= limits.TOP_K:
             raise InvalidInput(f"k must be from 1 to {limits.TOP_K}")
         best, sign = self.best(), self._run.problem.sign
-        top = top_of_disks(self._run, [data / DATABASE for data in self._folders.values()], [])
+        with Folders(self._run, list(self._folders.values())) as source:
+            top = top_of(source.seal)
         head = views.Listed(best.id, best.fitness, any(each.archived for each in top.candidates if each.id == best.id))
         below = [
             e for e in top.candidates if (e.fitness * sign, e.id) < (best.fitness * sign, best.id) and e.id != best.id
@@ -74,7 +76,8 @@ class FinishedRing:
         best, sign = self._champion, self._run.problem.sign
         origin = self._find(best.id.hex())[0].origin
         head = LineageBest(best.score, best.id, origin.lineage if origin else "")
-        kept = lineages_of_disks(self._run, [data / DATABASE for data in self._folders.values()], k)
+        with Folders(self._run, list(self._folders.values())) as source:
+            kept = lineages_of(source, k)
         found = best_of_each([head, *(LineageBest.of(record, sign) for record in kept)], head[:2])
         return views.Lineages([each.view(sign, alive=False) for each in found[:k]], 0)
 

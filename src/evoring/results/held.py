@@ -5,11 +5,7 @@ from collections.abc import Iterable, Iterator, Sequence
 from contextlib import ExitStack, suppress
 from pathlib import Path
 
-from evoring.evaluate.check import Passes, Standing
-from evoring.evaluate.memory import recall
-from evoring.evaluate.protocol import Scored
-from evoring.evaluate.spool import Spool
-from evoring.host.folder import DATABASE, SPOOL, id_in
+from evoring.host.folder import DATABASE, id_in
 from evoring.host.stopped import untouched
 from evoring.model.record import Record
 from evoring.model.search import Run
@@ -17,15 +13,7 @@ from evoring.peer.membership.config import Config
 from evoring.peer.quorum.run_state import RunState
 from evoring.peer.storage import archive
 from evoring.results.collect import Collected, agreed_on, saved_records
-
-
-def held_records(folders: Sequence[Path]) -> Iterator[Record]:
-    """Wild records whose check was cut short. They are only in a spool, until their peer starts again."""
-    for folder in folders:
-        if recall(folder, Passes).standing == Standing.IN_DOUBT:
-            with suppress(OSError):
-                latest = {each.job: each for each in Spool(folder / SPOOL).salvage()}
-                yield from (each.record for each in latest.values() if isinstance(each, Scored) and each.inputs)
+from evoring.results.seal.folders import held_records
 
 
 def with_held_records(collected: Collected, run: Run, folders: Sequence[Path]) -> Collected:

@@ -4,21 +4,18 @@ import os
 import tempfile
 from collections.abc import Callable, Iterator, Sequence
 from pathlib import Path
-from typing import TypeVar
 
 import msgspec
 
-from evoring.host.history import HISTORY, find, sizes
 from evoring.model import causes
-from evoring.model.errors import InvalidInput, NotFound, Unsure
+from evoring.model.errors import InvalidInput, Unsure
 from evoring.model.extras import require_pitch_extra
-from evoring.model.history import FAILURES, Evaluation, History, Store, fullest_tables, order_of
+from evoring.model.history import FAILURES, Evaluation, History, catalogue, order_of
 from evoring.model.search import Run
 from evoring.model.syncing import put_in_place
 from evoring.model.views import Failures
-from evoring.results.collect import progress_from_disks
-
-T = TypeVar("T")
+from evoring.results.seal.folders import Folders
+from evoring.results.seal.seal import Sealed
 
 COLUMNS = {
     "id": str,
@@ -40,17 +37,23 @@ Writer = Callable[[History, Path], None]
 
 
 def history_of_disks(run: Run, folders: Sequence[Path]) -> History:
-    counts, total, _ = progress_from_disks(run, folders)
-    return History(map(_store, folders), counts, total.evaluations, run.format_at_init == 1)
+    with Folders(run, folders) as source:
+        return history_of(run, source)
 
 
-def failures_of_disks(run: Run, folders: Sequence[Path]) -> Failures:
-    counts, total, headlines = progress_from_disks(run, folders)
-    tables = fullest_tables(_read(find, folder, f"*{FAILURES}") for folder in folders)
-    unread = set(counts) - {order_of(name)[1] for folder in folders for name in _read(sizes, folder)}
-    return causes.gathered(
-        tables, headlines, sorted(peer for peer in unread if counts[peer].evaluations), total.failures
-    )
+def history_of(run: Run, source: Sealed) -> History:
+    made = source.seal.progress
+    return History(source.history(), made.counts, made.totals.evaluations, run.format_at_init == 1)
+
+
+def failures_of(source: Sealed) -> Failures:
+    made, files = source.seal.progress, catalogue(source.history())
+    if files.silent:
+        raise Unsure(f"cannot read the history in {files.silent[0]}")
+    tables = {name: table for name in files.sizes if name.endswith(FAILURES) and (table := files.read(name))}
+    unread = set(made.counts) - {order_of(name)[1] for name in files.sizes}
+    unread = {peer for peer in unread if made.counts[peer].evaluations}
+    return causes.gathered(tables, made.causes, sorted(unread), made.totals.failures)
 
 
 def writer_for(out: Path) -> Writer:
@@ -124,22 +127,6 @@ def _cells(
             json(str(row.structure_json, "utf-8", "replace")),
             json(_encode(row.metrics).decode()),
         )
-
-
-def _store(folder: Path) -> Store:
-    def read(name: str) -> bytes:
-        if (content := _read(find, folder, name).get(name)) is None:
-            raise NotFound(f"{folder} does not have {name}")
-        return content
-
-    return Store(str(folder), lambda: _read(sizes, folder), read)
-
-
-def _read(reader: Callable[..., T], folder: Path, *arguments: str) -> T:
-    try:
-        return reader(folder / HISTORY, *arguments)
-    except OSError as error:
-        raise Unsure(f"cannot read {folder / HISTORY}: {error.strerror}") from None
 
 
 _encode = msgspec.json.Encoder().encode

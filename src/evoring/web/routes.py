@@ -77,6 +77,8 @@ class Routes:
             "/v1/ring": {"GET": self._ring},
             "/v1/failures": {"GET": _plain(self._history.failures)},
             "/v1/peers/*/history": {"GET": self._history_files},
+            "/v1/peers/*/inventory": {"GET": self._holdings},
+            "/v1/peers/*/records": {"POST": self._holdings},
             "/v1/peer": {"GET": _plain(api.this_peer)},
             "/v1/peer/islands": {"GET": _plain(api.islands)},
             "/v1/ticket": {"POST": self._ticket},
@@ -168,6 +170,14 @@ class Routes:
         if (name := request.query.get("file")) is None:
             return as_json(await self._history.names(peer))
         async with self._downloads.of(lambda: self._history.file(peer, name)) as content:
+            return await send(request, answer(content, "application/octet-stream"))
+
+    async def _holdings(self, request: web.BaseRequest) -> web.StreamResponse:
+        peer = _number("a peer's id", _subject(request), 0, model_limits.IDS - 1)
+        refs = await _read_json(request, list[bytes]) if request.method == "POST" else None
+        self._budget.charge(limits.LOOKUP_PRICE_S if refs else limits.FULL_PAGE_PRICE_S)
+        async with self._downloads.of(lambda: self._api.holdings(peer, refs)) as content:
+            self._budget.charge(len(refs or ()) * limits.RECORD_PRICE_S + len(content) * limits.BYTE_PRICE_S)
             return await send(request, answer(content, "application/octet-stream"))
 
     async def _submit(self, request: web.BaseRequest) -> web.StreamResponse:

@@ -121,6 +121,15 @@ class Losses(Message, frozen=True, gc=False):
         return Losses(max(self.recovered, other.recovered), max(self.lost, other.lost), max(self.last, other.last))
 
 
+class Trace(NamedTuple):
+    """One start of a peer, and the folder that it ran in. Later starts sort higher, unless a backup has intervened."""
+
+    began: int
+    incarnation: int
+    session: int
+    folder: int
+
+
 class Stamp(Message, frozen=True):
     vector: VersionVector
     time: float  # wall clock, when this was the peer's current state
@@ -133,6 +142,16 @@ class Stamp(Message, frozen=True):
     def last_move(self) -> int:
         """In an earlier format, any start that reported a loss may have been one."""
         return self.losses.last if self.moved_in is None else self.moved_in
+
+    @property
+    def trace(self) -> Trace:
+        current = self.vector.current
+        return Trace(current.began, current.incarnation, current.session, self.last_move)
+
+    def stands_for(self, start: Trace) -> bool:
+        """Whether the folder with this state is the one of that start, or has taken over from it."""
+        session = Session(start.session, start.incarnation, 0, 0, start.began)
+        return self.trace.folder == start.folder or self.vector.is_past(session)
 
     def is_ahead_of(self, other: "Stamp") -> bool:
         version = other.vector.current

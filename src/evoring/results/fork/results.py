@@ -27,7 +27,7 @@ from evoring.peer.storage.archive import Retention
 from evoring.peer.storage.errors import translate
 from evoring.peer.storage.salvage import salvage
 from evoring.results.fork.folders import at_rest
-from evoring.results.held import held_records
+from evoring.results.seal.folders import held_records
 
 PROBES = 3
 

@@ -1,0 +1,125 @@
+"""What one disk holds, by name and without the weights. A seal is the merge of many disks' inventories.
+
+An inventory is a function of the database alone, so a running peer and a stopped peer's folder give the same one.
+Results are named by their refs. A ref names the content, so any disk that lists one can supply the record.
+"""
+
+import sqlite3
+from collections.abc import Iterable, Iterator, Sequence
+from typing import NamedTuple
+
+import msgspec
+
+from evoring.model.candidate import ID_BYTES
+from evoring.model.errors import Unsure
+from evoring.model.record import Record
+from evoring.peer.archive import best_copy
+from evoring.peer.context import Context
+from evoring.peer.membership.config import Config
+from evoring.peer.quorum import stored
+from evoring.peer.quorum.register import Register
+from evoring.peer.quorum.run_state import RunState
+from evoring.peer.rpc.calls import Message, Request, transfer_timeout_s
+from evoring.peer.saved.manifest import Manifest
+from evoring.peer.saved.store import read_everything
+from evoring.peer.storage import archive, blobs, leaders, meta
+from evoring.peer.storage.archive import Retention
+
+BATCH_BYTES = 4_000_000
+
+
+class Held(NamedTuple):
+    ref: bytes
+    fitness: float
+    size_bytes: int
+    retention: Retention | None  # None if it is no entry of this disk's archive
+
+
+class Inventory(Message, frozen=True):
+    peer: int | None = None  # None if the folder does not say
+    run_state: RunState = RunState()
+    config: Config | None = None
+    index: leaders.Part = (leaders.Coverage(), [])
+    held: Sequence[Held] = ()
+    states: Sequence[tuple[int, Manifest]] = ()  # each version of a peer's islands, with that peer
+    is_sound: bool = True  # False if it is damaged or catching up, so that it may lack some of what it once held
+
+
+def take(connection: sqlite3.Connection, peer: int | None) -> Inventory:
+    """Raises sqlite3.DatabaseError if it meets damage."""
+    checksums = dict(connection.execute("SELECT id, checksum FROM archive"))
+    rows: list[object] = [(*row, None) for row in connection.execute("SELECT ref, fitness, length(body) FROM blobs")]
+    if best := meta.get(connection, best_copy.KEY, Record):
+        rows.append((best.ref, best.fitness, len(best.body), Retention.LEADER))
+    try:
+        for id, fitness, size_bytes, retention in archive.labels(connection):
+            rows.append((Record(id, fitness, checksums[id], b"").ref, fitness, size_bytes, retention))
+        held = msgspec.convert(rows, list[Held], builtin_types=(bytes,))
+    except (msgspec.ValidationError, KeyError, AttributeError, TypeError, OverflowError):
+        raise sqlite3.DatabaseError("a column has a value of another type") from None
+    states = [(owner, each) for owner, versions in read_everything(connection)[0].items() for each in versions.values()]
+    return Inventory(peer, *stored.read(connection), leaders.read(connection), held, states)
+
+
+def read_records(connection: sqlite3.Connection, refs: Iterable[bytes]) -> Iterator[Record]:
+    """Those that are here and intact."""
+    owners = [owner for (owner,) in connection.execute("SELECT DISTINCT owner FROM blobs")]
+
+    def copies(ref: bytes) -> Iterator[Record | None]:
+        yield archive.get(connection, ref[:ID_BYTES])
+        yield from (blobs.get(connection, owner, ref) for owner in owners)
+        best = meta.get(connection, best_copy.KEY, Record)
+        yield best if best and best.ref == ref and best.is_intact() else None
+
+    for ref in refs:
+        if record := next((each for each in copies(ref) if each and each.ref == ref), None):
+            yield record
+
+
+class AskInventory(Request[bytes], frozen=True):
+    """Answered with an encoded `Inventory`, which the asking peer passes on to its client as it is."""
+
+    traffic = "archive"
+
+
+class AskRecords(Request[bytes], frozen=True):
+    """Answered likewise, with a list of the first of these that fill a batch."""
+
+    traffic = "archive"
+    refs: list[bytes]
+
+
+class Inventories:
+    """Serves backups. A client may reach only some of the peers, so each also fetches for it from the others."""
+
+    def __init__(self, ctx: Context, register: Register) -> None:
+        self._ctx = ctx
+        self._register = register
+        ctx.rpc.serve(AskInventory, lambda request, _: self._answer(request))
+        ctx.rpc.serve(AskRecords, lambda request, _: self._answer(request))
+
+    async def ask(self, peer: int, request: AskInventory | AskRecords) -> bytes:
+        ctx = self._ctx
+        if peer == ctx.me:
+            return await self._answer(request)
+        if ctx.members.is_alive(peer) and (reply := await ctx.rpc.call(peer, request, transfer_timeout_s(BATCH_BYTES))):
+            return reply
+        raise Unsure(f"peer {peer} is down, is no member, or cannot read its disk")
+
+    async def _answer(self, request: AskInventory | AskRecords) -> bytes:
+        """The disk's thread encodes the answer too, so the peer's loop only passes bytes on."""
+        me, is_sound = self._ctx.me, self._register.caught_up
+
+        def work(connection: sqlite3.Connection) -> bytes:
+            if isinstance(request, AskInventory):
+                return msgspec.msgpack.encode(msgspec.structs.replace(take(connection, me), is_sound=is_sound))
+            batch, room_bytes = [], BATCH_BYTES
+            for record in read_records(connection, request.refs):
+                batch.append(record)
+                if (room_bytes := room_bytes - len(record.body)) < 0:
+                    break
+            return msgspec.msgpack.encode(batch)
+
+        if (answer := await self._ctx.store.read(work)) is None:
+            raise Unsure(f"the disk of peer {me} has taken no write yet")
+        return answer

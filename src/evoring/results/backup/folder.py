@@ -1,0 +1,161 @@
+"""The folder of a backup, and how it is read.
+
+    backup.json            marks the folder, and is locked by whoever writes or copies it
+    seal, seal.copy        the last whole backup: a SHA-256, then its `Contents` as MessagePack
+    incomplete, ...copy    likewise, a later one that lacks something
+    packs/SHA256           records, one after another
+    files/SHA256           a file of the history
+
+A pack or a file is synced before any seal names it, never changes, and is deleted only when no seal names it any more.
+A seal is replaced by a rename. So a backup that is killed, or finds the disk full, leaves the last one as it was.
+"""
+
+import fcntl
+import hashlib
+import os
+import tempfile
+from collections.abc import Iterable, Iterator
+from concurrent.futures import ThreadPoolExecutor
+from contextlib import contextmanager, suppress
+from pathlib import Path
+from typing import NamedTuple
+
+import msgspec
+
+from evoring.model.errors import Conflict, InvalidInput, NotFound
+from evoring.model.files import load_run_as_written
+from evoring.model.history import Store
+from evoring.model.record import Record
+from evoring.model.search import Run
+from evoring.results.backup.mark import FORMAT, MARK
+from evoring.results.seal.seal import Seal
+
+WHOLE, INCOMPLETE, COPY = "seal", "incomplete", ".copy"
+PACKS, FILES = "packs", "files"
+THREADS = 8
+_DIGEST_BYTES = 32
+
+
+class Place(NamedTuple):
+    pack: int  # an index into `Contents.packs`
+    offset: int
+    length: int
+
+
+class Contents(msgspec.Struct, frozen=True):
+    format: int
+    run_id: str
+    run_file: bytes  # without its keys
+    began: float  # Unix seconds
+    seal: Seal
+    packs: list[str]
+    places: dict[bytes, Place]  # by ref
+    history: dict[str, str]  # the hash of each file, by name
+    lacks: list[str]  # in words; empty if it is whole
+
+    def paths(self) -> set[str]:
+        files = self.history.values()
+        return {*(f"{PACKS}/{each}" for each in self.packs), *(f"{FILES}/{each}" for each in files)}
+
+
+class _Format(msgspec.Struct):
+    format: int
+
+
+class Backup:
+    """One seal of a backup's folder, with its records and files."""
+
+    def __init__(self, path: Path, contents: Contents) -> None:
+        self.path, self.contents, self.seal = path, contents, contents.seal
+        self.notes = [f"incomplete: {each}" for each in contents.lacks]
+
+    @classmethod
+    def open(cls, path: Path, latest: bool = False) -> "Backup":
+        """The last whole one if there is any, or with `latest` the last of all. Raises InvalidInput."""
+        names = [name + suffix for name in (WHOLE, INCOMPLETE)[:: -1 if latest else 1] for suffix in ("", COPY)]
+        damaged: list[str] = []
+        for name in names:
+            if contents := read_contents(path / name):
+                backup = cls(path, contents)
+                backup.notes += damaged
+                return backup
+            if (path / name).exists() or (path / (name + COPY)).exists():
+                damaged.append(_damage(path / name))
+        raise InvalidInput("; ".join(damaged) or f"{path} holds no backup that came to its end")
+
+    def load_run(self) -> Run:
+        """Its keys are placeholders."""
+        with tempfile.TemporaryDirectory() as scratch:
+            (file := Path(scratch, "run.toml")).write_bytes(self.contents.run_file)
+            return load_run_as_written(file)
+
+    def records(self, refs: Iterable[bytes]) -> Iterator[Record]:
+        places = self.contents.places
+        for (pack, offset, length), ref in sorted((places[ref], ref) for ref in refs if ref in places):
+            path, record = self.path / PACKS / self.contents.packs[pack], None
+            with suppress(OSError, msgspec.DecodeError, UnicodeError), path.open("rb", buffering=0) as file:
+                record = _decode_record(os.pread(file.fileno(), length, offset))
+            if record and record.is_intact() and record.ref == ref:
+                yield record
+            elif (note := _damage(path)) not in self.notes:
+                self.notes.append(note)
+
+    def history(self) -> list[Store]:
+        return [Store(str(self.path), lambda: self.seal.history, lambda name: self.file(self.contents.history[name]))]
+
+    def file(self, digest: str) -> bytes:
+        """Raises NotFound."""
+        with suppress(OSError):
+            if hashlib.sha256(content := (self.path / FILES / digest).read_bytes()).hexdigest() == digest:
+                return content
+        raise NotFound(_damage(self.path / FILES / digest))
+
+    def damaged(self) -> dict[str, str]:
+        """Reads every pack and file. Gives those that do not have their hash, each with a sentence that says so."""
+
+        def is_intact(name: str) -> bool:
+            with suppress(OSError), (self.path / name).open("rb") as file:
+                return hashlib.file_digest(file, "sha256").hexdigest() == Path(name).name
+            return False
+
+        names = sorted(self.contents.paths())
+        with ThreadPoolExecutor(THREADS) as threads:
+            verdicts = zip(names, threads.map(is_intact, names), strict=True)
+            return {name: _damage(self.path / name) for name, verdict in verdicts if not verdict}
+
+
+def read_contents(path: Path) -> Contents | None:
+    """None if the file is missing or damaged."""
+    try:
+        content = memoryview(path.read_bytes())
+    except (FileNotFoundError, NotADirectoryError):
+        return None
+    except OSError as error:
+        raise InvalidInput(f"cannot read {path}: {error.strerror}") from None
+    if hashlib.sha256(body := content[_DIGEST_BYTES:]).digest() != content[:_DIGEST_BYTES]:
+        return None
+    if (found := msgspec.msgpack.decode(body, type=_Format).format) > FORMAT:
+        raise InvalidInput(f"{path} has format {found}, and this evoring reads formats up to {FORMAT}; upgrade evoring")
+    return msgspec.msgpack.decode(body, type=Contents)
+
+
+def encode_contents(contents: Contents) -> bytes:
+    return hashlib.sha256(body := msgspec.msgpack.encode(contents)).digest() + body
+
+
+@contextmanager
+def locked(path: Path, to_write: bool) -> Iterator[None]:
+    """A backup deletes files that its last seal named, so nobody else may write or copy the folder meanwhile."""
+    with (path / MARK).open("ab" if to_write else "rb") as mark:
+        try:
+            fcntl.flock(mark, (fcntl.LOCK_EX if to_write else fcntl.LOCK_SH) | fcntl.LOCK_NB)
+        except BlockingIOError:
+            raise Conflict(f"another backup or restore is using {path}; try again when it has ended") from None
+        yield
+
+
+def _damage(path: Path) -> str:
+    return f"{path} is {'damaged' if path.exists() else 'missing'}"
+
+
+_decode_record = msgspec.msgpack.Decoder(Record).decode

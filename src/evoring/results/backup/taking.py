@@ -1,0 +1,203 @@
+"""Takes a backup of a live ring or of stopped folders, and says what it lacks.
+
+A live ring is read in rounds. Each round merges every member's inventory into the seal, and then fetches the records
+that the backup lacks from whoever listed them. The ring never waits for a backup, so:
+
+- An entry may be moving between holders, and be in neither's inventory of one round. There are always two rounds.
+- A peer may die. Its last inventory still counts, and the next round fetches from the other holders.
+- An island's member may be displaced before it is fetched. The next round no longer lists it.
+
+The backup is whole once it has the archive, and every leader and member that the last two rounds both listed. One that
+only the last round has listed came after the backup began.
+"""
+
+import itertools
+import threading
+import time
+from collections import deque
+from collections.abc import Callable, Iterator
+from concurrent.futures import ThreadPoolExecutor
+from contextlib import ExitStack, suppress
+
+import msgspec
+from msgspec.structs import replace
+
+from evoring.client import Client
+from evoring.model import views
+from evoring.model.candidate import ID_BYTES
+from evoring.model.errors import EvoringError, Unsure
+from evoring.model.gaps import Count
+from evoring.model.history import Store, catalogue
+from evoring.model.record import Record
+from evoring.model.search import Run
+from evoring.peer.inventory import BATCH_BYTES, Inventory
+from evoring.peer.membership.totals import Totals
+from evoring.peer.storage.archive import Retention
+from evoring.results.backup.writer import Writer
+from evoring.results.seal.merge import Merge
+from evoring.results.seal.seal import Progress, Seal, Sealed
+from evoring.web.link import Request
+
+PEERS_AT_ONCE = 16
+BATCH_RECORDS = 2000  # whose refs fit the body of a request
+OTHER_WAYS = 3  # peers that are asked to fetch from one that the client cannot reach itself
+ANSWER_S = 30.0
+PAUSE_S = 1.0
+NAMED = 12
+
+
+def from_stopped(source: Sealed, writer: Writer) -> tuple[Seal, list[str]]:
+    seal = _with_earlier(source.seal, writer)
+    writer.add(source.records([ref for ref in seal.results if ref not in writer]))
+    files = writer.add_history(found := catalogue(source.history()))
+    return seal, list(_lacks(seal, writer, None, [*files, *found.silent]))
+
+
+def from_ring(
+    client: Client, writer: Writer, patience_s: float, report: Callable[[str], None]
+) -> tuple[Seal, list[str]]:
+    """It tries for `patience_s` to get what it lacks. Raises Unsure if no peer answers at first."""
+    ring, merge, deadline, told = _Ring(client), Merge(client.run), None, list[str]()
+    listed: set[bytes] = set()
+    for turn in itertools.count():
+        with ExitStack() as held, ThreadPoolExecutor(PEERS_AT_ONCE) as threads:
+            peers = [held.enter_context(each) for each in ring.peers()]
+            offers = {}
+            for peer, inventory in zip(peers, threads.map(_Peer.inventory, peers), strict=True):
+                if inventory:
+                    merge.add(f"peer {peer.id}", inventory)
+                    offers[peer] = [each.ref for each in inventory.held if each.ref not in writer]
+            seal = _with_earlier(merge.seal(), writer)
+            list(threads.map(_Fetch(seal, writer).all_from, offers, offers.values()))
+            ring.look()  # before the history is read, so that each evaluation which is counted has its row
+            files = writer.add_history(found := catalogue([peer.history_files() for peer in offers]))
+            if turn:
+                lacks = list(_lacks(seal, writer, listed, [*files, *found.silent]))
+                deadline = deadline or time.monotonic() + patience_s
+                if not lacks or time.monotonic() >= deadline:
+                    unread = set(seal.members).difference(peer.id for peer in offers).union(seal.unread)
+                    return replace(seal, progress=ring.progress, unread=sorted(unread)), lacks
+                if told != (told := lacks):
+                    report(f"still trying: {'; '.join(lacks)}")
+                time.sleep(PAUSE_S)
+        listed = {*seal.members_of_islands(), *(each.id for each in seal.board.leaders)}
+    raise AssertionError("the rounds do not end")
+
+
+class _Peer(Client):
+    """One member's disk. Any of the addresses will do, since every peer fetches from the others."""
+
+    def __init__(self, run: Run, id: int, addresses: list[str]) -> None:
+        super().__init__(run, list(dict.fromkeys(addresses)), timeout_s=ANSWER_S)
+        self.id = id
+
+    def inventory(self) -> Inventory | None:
+        with suppress(EvoringError, msgspec.DecodeError):
+            return msgspec.msgpack.decode(self._call(Request("GET", f"/v1/peers/{self.id}/inventory")), type=Inventory)
+        return None
+
+    def records(self, refs: list[bytes]) -> list[Record] | None:
+        request = Request("POST", f"/v1/peers/{self.id}/records", msgspec.json.encode(refs))
+        with suppress(EvoringError, msgspec.DecodeError):
+            return list(filter(Record.is_intact, msgspec.msgpack.decode(self._call(request), type=list[Record])))
+        return None
+
+    def history_files(self) -> Store:
+        return self._history_of(self.id)
+
+
+class _Ring:
+    """The members and their counts. It outlasts the peers that the command was pointed at."""
+
+    def __init__(self, client: Client) -> None:
+        self._run = client.run
+        self._ask(client)
+
+    def look(self) -> None:
+        addresses = [self._address, *(each.http for each in self._members if each.up and each.http)]
+        with suppress(Unsure), Client(self._run, addresses) as client:
+            self._ask(client)
+
+    def peers(self) -> list[_Peer]:
+        up = [each for each in self._members if each.up]
+        others = [self._address, *(each.http for each in up[: OTHER_WAYS - 1] if each.http)]
+        return [_Peer(self._run, each.id, [each.http or self._address, *others]) for each in up]
+
+    def _ask(self, client: Client) -> None:
+        status, ring = client.status(member=True), client.ring(member=True)
+        self._address, self._members, self.progress = client.address, ring.members, _progress(status, ring)
+
+
+class _Fetch:
+    """Each peer's thread takes the next records that nobody has taken, so faster peers supply more."""
+
+    def __init__(self, seal: Seal, writer: Writer) -> None:
+        self._writer = writer
+        self._wanted = {ref: each.size_bytes for ref, each in seal.results.items() if ref not in writer}
+        self._lock = threading.Lock()
+
+    def all_from(self, peer: _Peer, offered: list[bytes]) -> None:
+        left = deque(offered)
+        while batch := self._take(left):
+            records = peer.records(list(batch))
+            self._writer.add(records or ())
+            with self._lock:
+                self._wanted.update((ref, size) for ref, size in batch.items() if ref not in self._writer)
+            if records is None:
+                return
+
+    def _take(self, left: deque[bytes]) -> dict[bytes, int]:
+        batch: dict[bytes, int] = {}
+        room_bytes = BATCH_BYTES
+        with self._lock:
+            while left and room_bytes > 0 and len(batch) < BATCH_RECORDS:
+                if (ref := left.popleft()) in self._wanted:
+                    batch[ref] = self._wanted.pop(ref)
+                    room_bytes -= batch[ref]
+        return batch
+
+
+def _progress(status: views.Status, ring: views.Ring) -> Progress:
+    recovered = status.former_recovered + sum(each.times_recovered for each in ring.members)
+    lost = status.former_lost + sum(each.times_lost for each in ring.members)
+    return Progress(
+        {each.id: Count(each.evaluations, each.session, each.session_evaluations) for each in ring.members},
+        Totals(status.evaluations, status.failures, status.infeasible + status.pruned, status.pruned, recovered, lost),
+        status.elapsed_s,
+        list(status.failure_causes),
+        ring.history,
+    )
+
+
+def _with_earlier(seal: Seal, writer: Writer) -> Seal:
+    """An entry that an earlier backup has stays in the folder, even if the run has lost it since."""
+    results = dict(seal.results)
+    for earlier in writer.earlier:
+        for ref in earlier.entries():
+            before, now = earlier.results[ref], results.get(ref)
+            is_kept = before.retention != Retention.LEADER or (earlier.score(ref), ref[:ID_BYTES]) >= seal.board.floor
+            if is_kept and not (now and (now.retention or 0) >= (before.retention or 0)):
+                results[ref] = before
+    return replace(seal, results=results)
+
+
+def _lacks(seal: Seal, writer: Writer, due: set[bytes] | None, files: list[str]) -> Iterator[str]:
+    """`due` are the ids of leaders and the refs of members that it must have, beside the archive. None: all."""
+    entries = seal.unheld(seal.scores(ref for ref in seal.entries() if ref in writer))
+    if entries := [each for each in entries if due is None or each.id in due or each.retention > Retention.LEADER]:
+        best = entries[-1].score * seal.sign + 0.0
+        yield f"{len(entries):,} entries have no intact copy in reach; the best has the fitness {best!r}"
+    if seal.may_lack_entries:
+        yield f"the disks of peers {_some(seal.unread)} were not read whole, and may hold every copy of some entries"
+    if absent := sorted(set(seal.unread) - {each.owner for each in seal.islands}):
+        yield f"no copy of the islands of peers {_some(absent)} was found"
+    if count := sum(ref not in writer and (due is None or ref in due) for ref in seal.members_of_islands()):
+        yield f"{count:,} members of islands have no intact copy in reach"
+    if files:
+        yield f"some of the history could not be read: {_some(files)}"
+    if seal.is_half_imported:
+        yield "the run has yet to import some results of the run before it"
+
+
+def _some(names: list[int] | list[str]) -> str:
+    return ", ".join(map(str, names[:NAMED])) + f" and {len(names) - NAMED:,} more" * (len(names) > NAMED)

@@ -1,0 +1,208 @@
+"""Adds a backup to a folder. `folder.py` has the layout, and the order that keeps the last backup whole."""
+
+import hashlib
+import os
+import tempfile
+import threading
+import time
+from collections import Counter
+from collections.abc import Iterable, Iterator
+from concurrent.futures import ThreadPoolExecutor
+from contextlib import contextmanager
+from pathlib import Path
+
+import msgspec
+from msgspec.structs import replace
+
+from evoring.model.errors import InvalidInput
+from evoring.model.files import write_private, write_run
+from evoring.model.history import Catalogue, size_of
+from evoring.model.record import Record
+from evoring.model.search import Run
+from evoring.model.syncing import sync
+from evoring.results.backup.folder import (
+    COPY,
+    FILES,
+    INCOMPLETE,
+    PACKS,
+    THREADS,
+    WHOLE,
+    Backup,
+    Contents,
+    Place,
+    encode_contents,
+    locked,
+    read_contents,
+)
+from evoring.results.backup.mark import FORMAT, MARK, is_backup
+from evoring.results.seal.seal import Seal
+
+PACK_BYTES = 16_000_000
+LEAST_USED_SHARE = 0.5  # a pack of which less is still listed is written again
+NO_KEY = "none"  # a run file must have a token
+
+
+@contextmanager
+def writing(path: Path, run: Run) -> Iterator["Writer"]:
+    """Raises InvalidInput, also for an error of the disk in the block."""
+    try:
+        others = (
+            each for each in path.glob("*") if each.name not in (PACKS, FILES, "lost+found") or any(each.glob("*"))
+        )
+        if not is_backup(path) and any(others):
+            raise InvalidInput(f"{path} holds something other than a backup; give a new or empty folder as --out")
+        path.mkdir(0o700, parents=True, exist_ok=True)
+        for name in (PACKS, FILES):
+            (path / name).mkdir(exist_ok=True)
+        with locked(path, to_write=True):
+            if not (path / MARK).stat().st_size:
+                (path / MARK).write_text('{"holds": "a backup of an evoring run; see `evoring restore --help`"}\n')
+            yield Writer(path, run)
+    except OSError as error:
+        kept = ". The last backup there is as it was" * (path / WHOLE).exists()
+        raise InvalidInput(f"cannot write {path}: {error.strerror}{kept}") from None
+
+
+class Writer:
+    """Threads may add records and files at the same time."""
+
+    def __init__(self, path: Path, run: Run) -> None:
+        self.added_bytes = 0
+        self.history: dict[str, tuple[int, str]] = {}  # the size and the hash of each file
+        self.earlier: list[Seal] = []  # of this run
+        self.damaged: dict[str, str] = {}  # of the files that were here
+        self._path, self._run, self._began = path, run, time.time()
+        self._places: dict[bytes, tuple[str, int, int]] = {}
+        self._snapshots: dict[bytes, str | None] = {}  # of every record that is in a pack or about to be
+        self._unwritten: dict[bytes, bytes] = {}
+        self._unwritten_bytes = 0
+        self._lock = threading.Lock()
+        for name in (WHOLE, INCOMPLETE):
+            if contents := read_contents(path / name) or read_contents(path / (name + COPY)):
+                self._reuse(Backup(path, contents))
+
+    def __contains__(self, ref: bytes) -> bool:
+        return ref in self._snapshots
+
+    def add(self, records: Iterable[Record]) -> None:
+        for record in records:
+            self._add(record.ref, msgspec.msgpack.encode(record), record.snapshot)
+
+    def add_history(self, found: Catalogue) -> list[str]:
+        """Copies the files that are new or have grown. Gives those of which it could not get the largest copy."""
+
+        def copy(name: str) -> None:
+            if (content := found.read(name)) is not None and (size := size_of(name, content)) > self._size_of(name):
+                self.history[name] = size, self._put(FILES, content)
+
+        due = [name for name, size in found.sizes.items() if size > self._size_of(name)]
+        with ThreadPoolExecutor(THREADS) as threads:
+            list(threads.map(copy, due))
+        return [name for name in due if found.sizes[name] > self._size_of(name)]
+
+    def commit(self, seal: Seal, lacks: list[str]) -> Contents:
+        """The stored seal lists only what is here, and its board names the entries that are not."""
+        held = [ref for ref in seal.results if ref in self]
+        unheld = seal.unheld(seal.scores(ref for ref in seal.entries() if ref in self))
+        seal = replace(
+            seal,
+            results={ref: replace(seal.results[ref], snapshot=self._snapshots[ref]) for ref in held},
+            board=replace(seal.board, leaders=sorted({*seal.board.leaders, *unheld})),
+            history={name: size for name, (size, _) in self.history.items()},
+        )
+        self._repack(held)
+        self._write_pack(self._unwritten)
+        packs = {pack: number for number, pack in enumerate(sorted({self._places[ref][0] for ref in held}))}
+        places = {ref: Place(packs[self._places[ref][0]], *self._places[ref][1:]) for ref in held}
+        history = {name: digest for name, (_, digest) in self.history.items()}
+        about = FORMAT, self._run.run_id, _without_keys(self._run), self._began
+        contents = Contents(*about, seal, list(packs), places, history, lacks)
+        for folder in (PACKS, FILES):
+            sync(self._path / folder)
+        write_seal(self._path, contents)
+        self._sweep(contents)
+        return contents
+
+    def _reuse(self, backup: Backup) -> None:
+        contents = backup.contents
+        if contents.run_id != self._run.run_id:
+            raise InvalidInput(f"{self._path} holds a backup of another run, {contents.run_id}; give another --out")
+        self.damaged |= (damaged := backup.damaged())
+        for ref, (pack, offset, length) in contents.places.items():
+            if f"{PACKS}/{contents.packs[pack]}" not in damaged:
+                self._places[ref] = contents.packs[pack], offset, length
+                self._snapshots[ref] = contents.seal.results[ref].snapshot
+        self.add(backup.records([ref for ref in contents.places if ref not in self]))
+        self.earlier.append(contents.seal)
+        for name, digest in contents.history.items():
+            if f"{FILES}/{digest}" not in damaged:
+                self.history[name] = contents.seal.history[name], digest
+
+    def _size_of(self, name: str) -> int:
+        return self.history[name][0] if name in self.history else -1
+
+    def _add(self, ref: bytes, encoded: bytes, snapshot: str | None) -> None:
+        with self._lock:
+            self._snapshots[ref], self._unwritten[ref] = snapshot, encoded
+            self._unwritten_bytes += len(encoded)
+            if self._unwritten_bytes < PACK_BYTES:
+                return
+            full, self._unwritten, self._unwritten_bytes = self._unwritten, {}, 0
+        self._write_pack(full)
+
+    def _write_pack(self, records: dict[bytes, bytes]) -> None:
+        pack, offset = self._put(PACKS, b"".join(records.values())) if records else "", 0
+        for ref, encoded in records.items():
+            self._places[ref] = pack, offset, len(encoded)
+            offset += len(encoded)
+
+    def _repack(self, held: list[bytes]) -> None:
+        """Islands turn over, so without this the folder would keep a pack for each member that has survived."""
+        placed, used = [ref for ref in held if ref in self._places], Counter[str]()
+        for pack, _, length in map(self._places.__getitem__, placed):
+            used[pack] += length
+        sparse = {each for each in used if used[each] < LEAST_USED_SHARE * (self._path / PACKS / each).stat().st_size}
+        for (pack, offset, length), ref in sorted((self._places[ref], ref) for ref in placed):
+            if pack in sparse:
+                with (self._path / PACKS / pack).open("rb", buffering=0) as file:
+                    self._add(ref, os.pread(file.fileno(), length, offset), self._snapshots[ref])
+
+    def _put(self, folder: str, content: bytes) -> str:
+        digest = hashlib.sha256(content).hexdigest()
+        draft = self._path / folder / f"draft-{threading.get_ident()}"
+        try:
+            with draft.open("wb") as file:
+                file.write(content)
+                file.flush()
+                os.fsync(file.fileno())
+            draft.replace(draft.with_name(digest))
+        finally:
+            draft.unlink(missing_ok=True)
+        with self._lock:
+            self.added_bytes += len(content)
+        return digest
+
+    def _sweep(self, latest: Contents) -> None:
+        named = latest.paths()
+        for name in (WHOLE, WHOLE + COPY) if latest.lacks else ():
+            named |= whole.paths() if (whole := read_contents(self._path / name)) else set()
+        for name in () if latest.lacks else (INCOMPLETE + COPY, INCOMPLETE):
+            (self._path / name).unlink(missing_ok=True)
+        sync(self._path)
+        for folder in (PACKS, FILES):
+            for name in os.listdir(self._path / folder):
+                if f"{folder}/{name}" not in named:
+                    (self._path / folder / name).unlink()
+
+
+def write_seal(path: Path, contents: Contents) -> None:
+    """Twice, since the packs say nothing of what they are without it."""
+    name, encoded = INCOMPLETE if contents.lacks else WHOLE, encode_contents(contents)
+    for each in (name, name + COPY):
+        write_private(path / each, encoded, overwrite=True)
+
+
+def _without_keys(run: Run) -> bytes:
+    with tempfile.TemporaryDirectory() as scratch:
+        write_run(replace(run, secret="", api_token=NO_KEY, certificate=""), file := Path(scratch, "run.toml"))
+        return file.read_bytes()

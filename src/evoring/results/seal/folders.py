@@ -1,0 +1,160 @@
+"""The seal of some stopped peers' folders, which are left exactly as they are. It cannot know of a later folder."""
+
+import functools
+import sqlite3
+from collections.abc import Callable, Iterable, Iterator, Sequence
+from contextlib import ExitStack, closing, suppress
+from pathlib import Path
+from typing import Self, TypeVar
+
+from msgspec.structs import replace
+
+from evoring.evaluate.check import Passes, Standing
+from evoring.evaluate.memory import recall
+from evoring.evaluate.protocol import Scored
+from evoring.evaluate.spool import Spool
+from evoring.host.folder import DATABASE, SPOOL, id_in
+from evoring.host.history import HISTORY, find, sizes
+from evoring.host.stopped import untouched
+from evoring.model.errors import InvalidInput, NotFound, Unsure
+from evoring.model.history import Store, catalogue
+from evoring.model.record import Record
+from evoring.model.search import Run
+from evoring.peer import inventory
+from evoring.peer.ports import DiskDamaged
+from evoring.peer.storage import meta, schema
+from evoring.peer.storage.errors import translate
+from evoring.peer.storage.salvage import salvage
+from evoring.peer.termination import progress
+from evoring.results.seal.merge import Merge
+from evoring.results.seal.progress import progress_of
+
+T = TypeVar("T")
+
+OPEN_AT_ONCE = 4  # the database of a killed peer is read from a temporary copy
+
+
+class Folders:
+    def __init__(self, run: Run, folders: Sequence[Path], is_strict: bool = False) -> None:
+        """If it `is_strict`, it checks each database whole, and raises the errors of a failing disk, which may pass.
+
+        Otherwise it notes those errors, and goes on without that folder.
+        """
+        self.notes: list[str] = []
+        self.merge = Merge(run)
+        self._run, self._folders, self._is_strict = run, folders, is_strict
+        self._refs: dict[Path, set[bytes]] = {}  # by database
+        self._open: dict[Path, tuple[ExitStack, sqlite3.Connection]] = {}
+        self._damaged: set[Path] = set()
+        tables = [table for database in databases_in(run, folders) for table in self._reading(database, self._add)]
+        self._doubted = {record.ref: record for record in held_records(folders)}
+        for record in self._doubted.values():
+            self.merge.add_doubted(record)
+        made = progress_of(self.merge.config, tables, run.problem.sign)
+        self.seal = seal = replace(self.merge.seal(), progress=made, history=catalogue(self.history()).sizes)
+        if seal.read < (peers := len(seal.members)):
+            self.notes.append(f"the disks of {seal.read} of {peers} peers were read; what only others hold is missing")
+            for folder in map(Path, self.merge.abandoned()):
+                why = "since that id had moved to another"
+                self.notes.append(f"{folder} does not count as peer {id_in(folder)}'s disk, {why}")
+
+    def records(self, refs: Iterable[bytes]) -> Iterator[Record]:
+        wanted = set(refs)
+        yield from (self._doubted[ref] for ref in wanted & self._doubted.keys())
+        wanted -= self._doubted.keys()
+
+        def read(database: Path, connection: sqlite3.Connection) -> Iterator[Record]:
+            for record in inventory.read_records(connection, sorted(wanted & self._refs[database])):
+                wanted.remove(record.ref)
+                yield record
+
+        for database in sorted(self._refs, key=lambda each: each not in self._open):
+            if not wanted.isdisjoint(self._refs[database]):
+                yield from self._reading(database, read)
+
+    def history(self) -> list[Store]:
+        return list(map(history_in, self._folders))
+
+    def __enter__(self) -> Self:
+        return self
+
+    def __exit__(self, *_: object) -> None:
+        while self._open:
+            self._open.popitem()[1][0].close()
+
+    def _add(self, database: Path, connection: sqlite3.Connection) -> Iterator[progress.ProgressSnapshot]:
+        if self._is_strict:
+            schema.verify(connection)
+        disk = inventory.take(connection, id_in(database.parent))
+        table = meta.get(connection, progress.KEY, progress.ProgressSnapshot)
+        self._refs[database] = {each.ref for each in disk.held}
+        self.merge.add(str(database.parent), replace(disk, is_sound=database not in self._damaged))
+        yield from filter(None, [table])
+
+    def _reading(self, database: Path, read: Callable[[Path, sqlite3.Connection], Iterator[T]]) -> Iterator[T]:
+        """If `read` meets damage, it is called again on a database of the rows that are intact."""
+        try:
+            try:
+                yield from read(database, self._connection(database))
+            except (sqlite3.Error, UnicodeDecodeError) as error:
+                if isinstance(error, sqlite3.Error) and not isinstance(translate(error), DiskDamaged):
+                    raise
+                self._note_damage(database)
+                self.__exit__()
+                yield from read(database, self._connection(database))
+        except (OSError, sqlite3.Error) as error:
+            if self._is_strict:
+                self.__exit__()
+                raise
+            self.notes.append(f"{database} cannot be read: {error}")
+
+    def _connection(self, database: Path) -> sqlite3.Connection:
+        if database not in self._open:
+            if len(self._open) == OPEN_AT_ONCE:
+                self._open.pop(next(iter(self._open)))[0].close()
+            with ExitStack() as held:
+                connection: sqlite3.Connection = (view := held.enter_context(untouched(database, self._run)))
+                if view.is_rescued:
+                    self._note_damage(database)
+                elif database in self._damaged:
+                    salvage(view, connection := held.enter_context(closing(sqlite3.connect(""))))
+                self._open[database] = held.pop_all(), connection
+        return self._open[database][1]
+
+    def _note_damage(self, database: Path) -> None:
+        if database not in self._damaged:
+            self._damaged.add(database)
+            self.notes.append(f"{database} is damaged; only its intact entries were read")
+
+
+def databases_in(run: Run, folders: Sequence[Path]) -> list[Path]:
+    for folder in folders:
+        if any(not label.name.endswith(run.run_id) for label in folder.glob("evoring-v*.run-*")):
+            raise InvalidInput(f"the data folder {folder} belongs to another run")
+    if databases := [folder / DATABASE for folder in folders if (folder / DATABASE).is_file()]:
+        return databases
+    raise InvalidInput(f"there is no {DATABASE} in {', '.join(map(str, folders[:3]))}")
+
+
+def held_records(folders: Sequence[Path]) -> Iterator[Record]:
+    """Wild records whose check was cut short. They are only in a spool, until their peer starts again."""
+    for folder in folders:
+        if recall(folder, Passes).standing == Standing.IN_DOUBT:
+            with suppress(OSError):
+                latest = {each.job: each for each in Spool(folder / SPOOL).salvage()}
+                yield from (each.record for each in latest.values() if isinstance(each, Scored) and each.inputs)
+
+
+def history_in(folder: Path) -> Store:
+    def call(reader: Callable[..., T], *arguments: str) -> T:
+        try:
+            return reader(folder / HISTORY, *arguments)
+        except OSError as error:
+            raise Unsure(f"cannot read {folder / HISTORY}: {error.strerror}") from None
+
+    def read(name: str) -> bytes:
+        if (content := call(find, name).get(name)) is None:
+            raise NotFound(f"{folder} does not have {name}")
+        return content
+
+    return Store(str(folder), functools.partial(call, sizes), read)

@@ -1,0 +1,158 @@
+"""Merges the inventories of any number of disks, in any order, into one seal.
+
+Every version that is found counts. Of two versions of a peer's islands, one is dropped only if the other holds all of
+its work. So nothing depends on which folder is the latest, and a folder that is stale, abandoned or was started alone
+can add results but never hide any.
+"""
+
+import bisect
+from collections import defaultdict
+from collections.abc import Iterable
+
+from msgspec.structs import replace
+
+from evoring.model.candidate import ID_BYTES
+from evoring.model.record import Record
+from evoring.model.search import Run, configured
+from evoring.peer.archive.store import Label
+from evoring.peer.inventory import Inventory
+from evoring.peer.membership import peerset, placement
+from evoring.peer.membership.config import Config, Phase
+from evoring.peer.quorum.imports import Imports
+from evoring.peer.quorum.run_state import Floor
+from evoring.peer.saved.manifest import EMPTY_SLOT, Manifest, Stamp, Trace
+from evoring.peer.storage.archive import Retention
+from evoring.peer.storage.leaders import Coverage
+from evoring.results.seal.seal import Board, Islands, Listed, Seal
+
+
+class Merge:
+    def __init__(self, run: Run) -> None:
+        self.held: dict[bytes, Listed] = {}  # by ref; with the displaced, and with parents that are kept for a child
+        self.latest: dict[int, Trace] = {}  # of each peer, the latest start that another peer's disk knows of
+        self._run = run
+        self._disks: dict[str, Inventory] = {}  # by name, with only their own peer's islands
+        self._versions: dict[int, list[Manifest]] = defaultdict(list)
+        self._config: Config | None = None
+        self._retired = b""  # since that config
+        self._floor, self._coverage, self._imports = Floor(), Coverage(), Imports()
+        self._leaders: set[Label] = set()
+
+    @property
+    def config(self) -> Config:
+        return self._config or Config.of_roster(self._run.peers)
+
+    def add(self, name: str, disk: Inventory) -> None:
+        """A disk may be added again, as it is later."""
+        run_state, config = disk.run_state, disk.config
+        if config and (self._config is None or config.version > self._config.version):
+            self._config, self._retired = config, b""
+        if config and config.version == self.config.version:
+            self._retired = peerset.union((self._retired, run_state.retired))
+        self._floor, self._imports = max(self._floor, run_state.floor), self._imports.merge(run_state.imports)
+        self._coverage = self._coverage.merge(disk.index[0])
+        self._leaders.update(Label(score, id, 0, retention) for score, id, _, retention in disk.index[1])
+        self._leaders.update([Label(*run_state.best_rank, 0, Retention.LEADER)] if run_state.best else [])
+        for ref, fitness, size_bytes, retention in disk.held:
+            if (known := self.held.get(ref)) is None or (retention or 0) > (known.retention or 0):
+                self.held[ref] = Listed(fitness, size_bytes, retention)
+        for owner, manifest in disk.states:
+            self._add_version(owner, manifest)
+            if owner != disk.peer:
+                self.latest[owner] = max(trace := manifest.head.stamp.trace, self.latest.get(owner, trace))
+        own = [(owner, replace(each, slots=b"")) for owner, each in disk.states if owner == disk.peer]
+        self._disks[name] = Inventory(disk.peer, config=config and self.config, states=own, is_sound=disk.is_sound)
+
+    def add_doubted(self, record: Record) -> None:
+        self.held.setdefault(record.ref, Listed(record.fitness, len(record.body), is_doubted=True))
+
+    def own_stamps(self) -> list[Stamp]:
+        """Of the islands of each disk's own peer."""
+        return [manifest.head.stamp for disk in self._disks.values() for _, manifest in disk.states]
+
+    def abandoned(self) -> list[str]:
+        """The disks whose peer is known to have gone on in another folder."""
+        return [
+            name
+            for name, disk in self._disks.items()
+            if disk.peer in self.latest
+            and disk.states
+            and not any(manifest.head.stamp.stands_for(self.latest[owner]) for owner, manifest in disk.states)
+        ]
+
+    def seal(self) -> Seal:
+        config = self.config
+        run = configured(self._run, config.settings)
+        members = [each.id for each in config.members if each.id not in peerset.unpack(self._retired)]
+        versions = [(owner, each) for owner in sorted(self._versions) for each in self._versions[owner]]
+        islands = [_islands(owner, each, self._run.islands.population) for owner, each in versions]
+        leaders = sorted(each for each in self._leaders if each >= self._floor.rank or each.is_archived)
+        read, unread, may_lack_entries = self._unread(members, run.archive.copies)
+        seal = Seal(
+            run.problem.sign,
+            self._results(islands, leaders, (ref for _, each in versions for ref in each.head.outbox)),
+            islands,
+            Board(leaders, self._floor.rank, self._floor.indexed, self._coverage.gap, run.archive.size),
+            config.epoch,
+            members,
+            config.stop,
+            config.settings,
+            read,
+            unread,
+            may_lack_entries,
+            config.phase == Phase.FINISHED,
+            self._imports.is_open(run.fork),
+        )
+        return replace(seal, board=replace(seal.board, gap=self._coverage.settled(seal.ranking()).gap))
+
+    def _add_version(self, owner: int, new: Manifest) -> None:
+        versions = self._versions[owner]
+        if not any(each.dominates(new.version) for each in versions):
+            versions[:] = [*(each for each in versions if not new.dominates(each.version)), new]
+
+    def _results(self, islands: list[Islands], leaders: list[Label], unsent: Iterable[bytes]) -> dict[bytes, Listed]:
+        """A leader whose entries are lost or not yet written is taken from an island or an outbox."""
+        members = {ref for each in islands for refs in (*each.members, each.lineage_bests) for ref in refs}
+        indexed, outboxes, results = {each[:2]: each.retention for each in leaders}, set(unsent), {}
+        pinned = {ref[:ID_BYTES] for ref, each in self.held.items() if (each.retention or 0) > Retention.LEADER}
+        for ref, each in self.held.items():
+            rank = each.fitness * self._run.problem.sign + 0.0, ref[:ID_BYTES]
+            claims = each.retention, indexed.get(rank), Retention.LEADER if ref in outboxes else None
+            retention = max(filter(None, claims), default=None)
+            if retention == Retention.LEADER and rank < self._floor.rank and rank[1] not in pinned:
+                retention = None
+            if retention or ref in members or ref in outboxes or each.is_doubted:
+                results[ref] = each if retention == each.retention else replace(each, retention=retention)
+        return results
+
+    def _unread(self, members: list[int], copies: int) -> tuple[int, list[int], bool]:
+        """How many members' disks were read, which were not read whole, and whether entries may be missing with those.
+
+        A peer that was started on an empty disk, and never heard from the ring, makes up for nothing.
+        """
+        abandoned = self.abandoned()
+        disks = [disk for name, disk in self._disks.items() if name not in abandoned]
+        disks = [disk for disk in disks if disk.config or not self._config or not disk.is_sound]
+        unnamed = [disk for disk in disks if disk.peer is None]  # each stands for some member
+        read = len({disk.peer for disk in disks}.intersection(members)) + len(unnamed)
+        sound = {disk.peer for disk in disks if disk.is_sound}
+        places = [place for place, member in enumerate(members) if member not in sound]
+        count, copies = len(places) - sum(disk.is_sound for disk in unnamed), min(copies, len(members))
+        may_be_old = 2 * read < len(members)  # the others may have gone on
+        may_lack = may_be_old or (count >= copies and _are_close(places, len(members), copies))
+        return read, sorted(members[place] for place in places) if count > 0 else [], may_lack
+
+
+def _are_close(places: list[int], size: int, copies: int) -> bool:
+    """Whether so many of these places in the ring lie together that they may hold all the copies of an entry."""
+    twice, reach = places + [place + size for place in places], copies + placement.LOOK_AHEAD
+    return not copies or any(bisect.bisect_left(twice, first + reach) - at >= copies for at, first in enumerate(places))
+
+
+def _islands(owner: int, manifest: Manifest, usual_population: int) -> Islands:
+    refs, population = manifest.members(), manifest.head.population or usual_population
+    members = [
+        [ref for ref in refs[start : start + population] if ref != EMPTY_SLOT]
+        for start in range(0, len(refs), population)
+    ]
+    return Islands(owner, members, list(manifest.head.lineage_bests))

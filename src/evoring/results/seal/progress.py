@@ -1,0 +1,31 @@
+"""A stopped run's counts, from the progress tables that its peers have saved."""
+
+from collections.abc import Sequence
+
+from evoring.model.causes import latest
+from evoring.model.gaps import Count
+from evoring.model.views import Sample
+from evoring.peer.membership.config import Config
+from evoring.peer.membership.totals import Account, Totals
+from evoring.peer.termination import progress
+from evoring.results.seal.seal import Progress
+
+
+def progress_of(config: Config, tables: Sequence[progress.ProgressSnapshot], sign: float) -> Progress:
+    totals, counts = dict.fromkeys(config.by_id, Totals()), dict.fromkeys(config.by_id, Count(0))
+    for row in sorted((row for table in tables for row in table.rows), key=lambda row: (row.incarnation, row.tick)):
+        if row.peer in totals:
+            totals[row.peer], counts[row.peer] = row.totals, Count(row.evaluations, row.session, row.made)
+    known: dict[int, Account] = {}
+    for peer, account in (each for table in tables for each in table.former.items()):
+        known[peer] = account.merge(known.get(peer, account))
+    # Every peer keeps samples of the run's progress, and the one that saw the most has the best account.
+    longest = max((t.history for t in tables if t.history), key=lambda h: (h[-1].evaluations, len(h)), default=[])
+    clocks = (table.elapsed_s for table in tables if table.counts_from_s == config.finished_after_s)
+    return Progress(
+        counts,
+        Totals.sum([progress.former_total(config, known), *totals.values()]),
+        max([config.finished_after_s, *clocks]),
+        latest(cause for table in tables for cause in table.causes),
+        [Sample(s.elapsed_s, s.evaluations, None if s.best_score is None else s.best_score * sign) for s in longest],
+    )

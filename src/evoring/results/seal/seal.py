@@ -1,0 +1,129 @@
+"""A *seal* lists each of a run's results, island members and history files once, and says which members it lacks.
+
+It names a result by its ref, which is a hash of the content, so any peer, folder or backup that has the record will do
+as its source. Backups store seals, so nothing here depends on the peers' own structs, and fields go by name.
+"""
+
+import math
+from collections.abc import Iterable, Iterator, Mapping
+from typing import Any, Protocol
+
+import msgspec
+
+from evoring.model.candidate import ID_BYTES
+from evoring.model.gaps import Count
+from evoring.model.history import Store
+from evoring.model.record import Record
+from evoring.model.search import StopRules
+from evoring.model.views import Cause, Sample
+from evoring.peer.archive.leaderboard import exact_ranks
+from evoring.peer.archive.store import Label, Rank
+from evoring.peer.membership.totals import Totals
+from evoring.peer.storage.archive import Retention
+
+NOT_IMPORTED = "incomplete: this fork has yet to import results of the old run, so keep that run's folders"
+
+
+class Listed(msgspec.Struct, array_like=True, frozen=True, gc=False):
+    fitness: float
+    size_bytes: int
+    retention: Retention | None = None  # None if it is neither a leader nor in the archive
+    is_doubted: bool = False  # its check was cut short, so its score is never kept
+    snapshot: str | None = None  # that scored it; None until its record has been read
+
+
+class Islands(msgspec.Struct, frozen=True):
+    """One version of a peer's islands. A peer has several if none of them holds all the work of the others."""
+
+    owner: int
+    members: list[list[bytes]]  # refs, by island
+    lineage_bests: list[bytes]
+
+
+class Progress(msgspec.Struct, frozen=True):
+    counts: dict[int, Count] = {}  # of the members' evaluations
+    totals: Totals = Totals()  # with those of former members
+    elapsed_s: float = 0.0
+    causes: list[Cause] = []  # of the latest failures
+    samples: list[Sample] = []
+
+
+class Board(msgspec.Struct, frozen=True):
+    """What the disks say of the leaders, whether or not they hold them."""
+
+    leaders: list[Label]  # that an index or the register names
+    floor: Rank
+    indexed: int  # a list with fewer at or above the floor has forgotten some
+    gap: Rank  # leaders up to this rank may be unknown
+    size: int
+
+
+class Seal(msgspec.Struct, frozen=True):
+    sign: float
+    results: dict[bytes, Listed]  # by ref
+    islands: list[Islands]
+    board: Board
+    epoch: int  # of the latest config found, from which the next three come
+    members: list[int]  # clockwise
+    stop: StopRules | None  # None: the run file's
+    settings: dict[str, Any]
+    read: int  # how many members' disks it was made from
+    unread: list[int]  # the members whose disks were not read, or were damaged
+    may_lack_entries: bool  # those members may have held all the copies of some
+    is_finished: bool = False
+    is_half_imported: bool = False  # the run is a fork, and has yet to import some of the run before it
+    progress: Progress = Progress()
+    history: dict[str, int] = {}  # the size of each file
+
+    def score(self, ref: bytes) -> float:
+        return self.results[ref].fitness * self.sign + 0.0
+
+    def entries(self) -> list[bytes]:
+        """The refs of the leaders and the archive. An id that was evaluated twice may have two."""
+        return [ref for ref, each in self.results.items() if each.retention]
+
+    def members_of_islands(self) -> set[bytes]:
+        return {ref for each in self.islands for island in each.members for ref in island}
+
+    def ranking(self) -> list[Label]:
+        """Worst first, with each id once, and with the leaders that no disk holds."""
+        scores: dict[bytes, float] = {}
+        retentions: dict[bytes, Retention] = {}
+        held = ((self.score(r), r[:ID_BYTES], 0, each.retention) for r, each in self.results.items() if each.retention)
+        for score, id, _, retention in (*held, *self.board.leaders):
+            scores[id] = max(score, scores.get(id, score))
+            retentions[id] = max(retention, retentions.get(id, retention))
+        return sorted(Label(score, id, 0, retentions[id]) for id, score in scores.items())
+
+    def scores(self, refs: Iterable[bytes]) -> dict[bytes, float]:
+        """By id, the best among these."""
+        return {ref[:ID_BYTES]: self.score(ref) for ref in sorted(refs, key=self.score)}
+
+    def unheld(self, held: Mapping[bytes, float]) -> list[Label]:
+        """The entries that a reader with these scores lacks, worst first."""
+        return [each for each in self.ranking() if held.get(each.id, -math.inf) < each.score]
+
+    def exact_to(self, held: Mapping[bytes, float]) -> int:
+        """By the rule of a live ring (peer/archive/poll.py), for a reader who has these scores."""
+        board = self.board
+        above = [each for each in self.ranking() if each >= board.floor]
+        if self.may_lack_entries or len(above) < board.indexed:
+            return 0
+        unsure = max([board.gap, *(each[:2] for each in self.unheld(held) if each >= board.floor)])
+        return exact_ranks(above, above[-1][:2], board.floor, unsure, board.size) if above else board.size
+
+
+class Sealed(Protocol):
+    """A seal, and a source of what it lists."""
+
+    @property
+    def seal(self) -> Seal: ...
+
+    @property
+    def notes(self) -> list[str]:
+        """What is missing or damaged. Reading may add to them."""
+
+    def records(self, refs: Iterable[bytes]) -> Iterator[Record]:
+        """Those that have an intact copy, in any order."""
+
+    def history(self) -> list[Store]: ...

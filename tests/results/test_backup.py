@@ -1,0 +1,125 @@
+"""A backup of stopped folders is whole or says what it lacks, and no failure of one harms the one before."""
+
+import errno
+import os
+import shutil
+
+import pytest
+
+from evoring.model.errors import Conflict, InvalidInput
+from evoring.results.backup import taking, writer
+from evoring.results.backup.folder import Backup
+from evoring.results.collect import from_seal
+from evoring.results.seal.folders import Folders
+from tests.results.test_export import hill, hill_ring, put, table
+from tests.results.test_incomplete import ENTRIES, damage, disk
+from tests.ring.harness import contents, evoring, refusal
+
+
+def back_up(run, tmp_path):
+    folders = sorted((tmp_path / "ring").glob("peer-*"))
+    with Folders(run, folders) as source, writer.writing(tmp_path / "backup", run) as out:
+        out.commit(*taking.from_stopped(source, out))
+    return out
+
+
+def read(run, tmp_path, latest=False):
+    backup = Backup.open(tmp_path / "backup", latest)
+    assert not backup.damaged()
+    return from_seal(run, backup, 100)
+
+
+def flip_a_bit(path):
+    content = bytearray(path.read_bytes())
+    content[len(content) // 2] ^= 1
+    path.write_bytes(content)
+
+
+def test_it_is_exported_without_the_ring_and_holds_no_key(tmp_path):
+    run = hill_ring(tmp_path, [ENTRIES[:3], ENTRIES[2:]])
+    evoring("backup", "--dir", tmp_path / "ring", "--out", backup := tmp_path / "backup")
+    shutil.rmtree(tmp_path / "ring")
+    assert evoring("export", "--dir", backup, "--out", tmp_path / "out").stderr == ""
+    assert [row["id"] for row in table(tmp_path / "out" / "archive.csv")] == [each.id for each in ENTRIES]
+    assert not any(key.encode() in data for key in (run.secret, run.api_token) for data in contents(backup).values())
+    assert "is a backup" in refusal("run", "--dir", backup)
+
+
+def test_a_second_one_adds_only_what_is_new_and_keeps_what_the_ring_has_lost(tmp_path):
+    run = hill_ring(tmp_path, [ENTRIES[1:]])
+    first = back_up(run, tmp_path).added_bytes
+    assert back_up(run, tmp_path).added_bytes == 0
+    with disk(tmp_path) as connection:
+        connection.execute("DELETE FROM archive")
+        put(connection, ENTRIES[:1])
+    assert 0 < back_up(run, tmp_path).added_bytes < first / 3
+    assert read(run, tmp_path)[:2] == (ENTRIES, [])
+
+
+def test_a_second_one_mends_a_damaged_pack(tmp_path):
+    back_up(run := hill_ring(tmp_path, [ENTRIES]), tmp_path)
+    flip_a_bit(pack := next((tmp_path / "backup" / "packs").iterdir()))
+    found = from_seal(run, Backup.open(tmp_path / "backup"), 100)
+    assert len(found.candidates) == 4 and found.exact_to < 5 and found.notes[0] == f"{pack} is damaged"
+    assert list(back_up(run, tmp_path).damaged.values()) == [f"{pack} is damaged"]
+    assert read(run, tmp_path)[:2] == (ENTRIES, [])
+
+
+def test_one_that_lacks_an_entry_says_so_and_leaves_the_whole_one(tmp_path):
+    back_up(run := hill_ring(tmp_path, [ENTRIES[2:]]), tmp_path)
+    with disk(tmp_path) as connection:
+        put(connection, ENTRIES[:2])
+        damage(connection, ENTRIES[1])
+    said = evoring("backup", "--dir", tmp_path / "ring", "--out", tmp_path / "backup", code=1).stderr
+    assert "1 entries have no intact copy in reach; the best has the fitness -1.75" in said
+    assert read(run, tmp_path)[:2] == (ENTRIES[2:], [])
+    latest = read(run, tmp_path, latest=True)
+    assert (latest.candidates, latest.exact_to) == ([ENTRIES[0], *ENTRIES[2:]], 1)
+
+
+def test_it_is_not_whole_without_as_many_disks_as_there_are_copies(tmp_path):
+    run = hill_ring(tmp_path, [ENTRIES] * 7)
+    for peer, lacks in ((0, 0), (1, 0), (2, 1)):
+        shutil.rmtree(tmp_path / "ring" / f"peer-{peer}")
+        back_up(run, tmp_path)
+        said = Backup.open(tmp_path / "backup", latest=True).contents.lacks
+        assert sum("may hold every copy of some entries" in each for each in said) == lacks
+
+
+def test_a_failure_at_any_sync_leaves_the_last_backup_or_the_new_one(tmp_path, monkeypatch):
+    monkeypatch.setattr(writer, "PACK_BYTES", 100)
+    back_up(run := hill_ring(tmp_path, [ENTRIES]), tmp_path)
+    with disk(tmp_path) as connection:
+        put(connection, more := [hill(x) for x in range(6, 12)])
+    outcomes = []
+
+    def sync(descriptor):
+        if next(syncs, None) is None:
+            raise OSError(errno.ENOSPC, "No space left on device")
+
+    monkeypatch.setattr(os, "fsync", sync)
+    for allowed in range(100):
+        syncs = iter(range(allowed))
+        try:
+            back_up(run, tmp_path)
+        except InvalidInput as error:
+            assert "No space left" in str(error)
+            outcomes.append(read(run, tmp_path).candidates)
+        else:
+            break
+    assert outcomes[0] == ENTRIES and all(each in (ENTRIES, ENTRIES + more) for each in outcomes)
+    assert read(run, tmp_path).candidates == ENTRIES + more
+    assert len(os.listdir(tmp_path / "backup" / "packs")) == len(Backup.open(tmp_path / "backup").contents.packs)
+
+
+def test_it_writes_into_no_folder_that_is_in_other_use(tmp_path):
+    back_up(run := hill_ring(tmp_path, [ENTRIES]), tmp_path)
+    before = contents(tmp_path)
+    with pytest.raises(InvalidInput, match="other than a backup"), writer.writing(tmp_path / "ring", run):
+        pass
+    with writer.writing(tmp_path / "backup", run), pytest.raises(Conflict, match="another backup"):
+        back_up(run, tmp_path)
+    (tmp_path / "other").mkdir()
+    with pytest.raises(InvalidInput, match="of another run"):
+        back_up(hill_ring(tmp_path / "other", [[]]), tmp_path)
+    assert before.items() <= contents(tmp_path).items()

@@ -1,0 +1,61 @@
+"""A backup of a live ring has all that was acknowledged, whatever the peers do meanwhile."""
+
+import csv
+
+import pytest
+from msgspec.structs import replace
+
+from evoring.client import Client
+from evoring.results.backup import taking
+from evoring.results.backup.folder import Backup
+from evoring.results.backup.writer import writing
+from evoring.results.collect import from_seal
+from tests.ring.harness import ask, evoring, write_search
+
+
+@pytest.fixture
+def ring(tmp_path, new_ring):
+    ring = new_ring(write_search(tmp_path / "project"), 5)
+    ring.start()
+    ring.submitted = {ring.anyone.submit({"x": x}).id: repr(x).encode() * 100 for x in range(100, 130)}
+    return ring
+
+
+def weights_in(ring, path):
+    return {each.id: each.weights for each in from_seal(ring.run, Backup.open(path), 10_000).candidates}
+
+
+def test_it_outlasts_the_peers_that_it_reads_and_needs_to_reach_only_one(ring, tmp_path, monkeypatch):
+    members, fetch = Client.ring, taking._Fetch.__init__
+
+    def behind_a_firewall(client, member):
+        seen = members(client, member=member)
+        return replace(seen, members=[replace(each, http=closed) for each in seen.members])
+
+    def kill_first(*arguments):
+        ring.kill(0, 1)
+        fetch(*arguments)
+
+    closed = ring.free_address()
+    for name, patched in (
+        ("relayed", (Client, "ring", behind_a_firewall)),
+        ("killed", (taking._Fetch, "__init__", kill_first)),
+    ):
+        with monkeypatch.context() as patch, writing(tmp_path / name, ring.run) as writer:
+            patch.setattr(*patched)
+            contents = writer.commit(*taking.from_ring(ring.clients[0], writer, 30, print))
+        assert contents.lacks == [] and {each.owner for each in contents.seal.islands} == set(ring.ids)
+        assert ring.submitted.items() <= weights_in(ring, tmp_path / name).items()
+
+
+def test_it_has_the_history_and_says_when_too_many_peers_are_down(ring, tmp_path):
+    made = ask("backup", *ring.at, "--out", backup := tmp_path / "backup")["evaluations"]
+    told = ask("history", "--dir", backup, "--out", tmp_path / "history.csv")
+    assert told["missing"] == 0 and told["rows"] >= made > 0
+    assert ring.submitted.keys() <= {
+        row["id"] for row in csv.DictReader((tmp_path / "history.csv").read_text().splitlines())
+    }
+    ring.kill(0, 1, 2)
+    said = evoring("backup", *ring.at, "--out", backup, "--wait", 0, code=1).stderr
+    assert "the disks of peers 0, 1, 2 were not read whole" in said and "The last whole backup is kept" in said
+    assert ring.submitted.items() <= weights_in(ring, backup).items()
