@@ -29,7 +29,7 @@ TRACEBACK_CHARACTERS = 8000
 NEAR_ZERO = 1e-5  # a smaller fitness is the difference of larger numbers, and has their rounding
 ANY_SCORE = math.inf  # as a scale
 INFEASIBLE_HINT = "if the structure is infeasible, raise evoring.Infeasible"
-_OURS = os.path.dirname(os.path.dirname(os.path.dirname(__file__)))
+_OURS = os.path.dirname(os.path.dirname(__file__))
 _OUR_FOLDERS = (os.path.join(_OURS, "host", ""), os.path.join(_OURS, "model", ""))
 
 
