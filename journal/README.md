@@ -83,6 +83,7 @@ pitch search through crashes and passed every check. `evoring bench` prints its 
 | | [Changing a run](changing-a-run.md) | A launcher takes the first folder that nobody runs; a marker for each id |
 | | [Founding once](found-once.md), [the next members](next-config.md) | Applicants and a ticket; wishes and downtime in gossip rows |
 | | [Recovering a ring](recover.md), [starting once, and notice](start-and-notice.md) | Stand-ins that are only counted; numbered ticket files; SIGTERM as the one channel |
+| | [Generations](generations.md), [one migrator](migrator.md) | Follow only a majority, and overtake a dead disk; one transaction in place |
 | | [A peer's footprint](footprint.md) | One trial evaluation; refuse new peers only below the least |
 | | [The Python API](python-api.md), [the caller's function](the-callers-function.md), [its operators](operators.md) | A launcher process; fork first, ship if that fails; a surrogate that needs no state |
 | | [Long evaluations](long-evaluations.md) | Shared words and a shared folder; a model of the rungs; a race that is still lost |

@@ -20,7 +20,7 @@ It cost five lines in the register, and it works over HTTP with a client's token
 The price: one survivor whose disk cannot sync blocks it until it is stopped, as it would block any catching up.
 
 We thought of jumping the epoch, so that the recovered side always wins at a heal. Between two live sides it is not needed: whichever config is later wins, and the other side's members
-join as newcomers. It [is needed](bugs/late-backup-stops-a-recovered-ring.md) after a `recover` from old disks. `tests/peer/test_recover.py` checks that for one side recovered and for both.
+join as newcomers. It [seemed needed](bugs/late-backup-stops-a-recovered-ring.md) after a `recover` from old disks, until [generations](generations.md) replaced it. `tests/peer/test_recover.py` checks that for one side recovered and for both.
 
 ## Counting what was lost
 

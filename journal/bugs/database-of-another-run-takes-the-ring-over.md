@@ -18,7 +18,10 @@
 
 **Test.** `tests/stored/test_foreign_databases.py`.
 
-**Still open.** A run that an earlier release began trusts any database of format 1 or 2. No fix is possible that also opens all of that run's own. Those releases stored nothing that depends on the run's id or keys. So take a backup of the run, empty its disks and start it again: the backup could, byte for byte, be that of another run of the same search. The other peers know no more, since they share no session with either.
+**In runs that those releases began,** only their label, `evoring-v1.peer-I.run-ID`, vouches for such a database. The migrator stamps the database with that run, and deletes the label.
+A bare database that is put there later is refused, and the message names the file by which an operator can vouch for it. A backup of the whole folder brings its own label, and opens. `tests/stored/test_migration.py` has both.
+
+**Still open.** Until its migration, a folder with that label trusts any database of format 1 or 2. No fix is possible that also opens all of that run's own. Those releases stored nothing that depends on the run's id or keys. So take a backup of the run, empty its disks and start it again: the backup could, byte for byte, be that of another run of the same search. The other peers know no more, since they share no session with either.
 
 **Tried and failed.** Its island states name their last 16 sessions, by random numbers that the event log beside it has too. So one was refused if it shared none with a log that went back to the peer's first start. That caught all four exchanges between runs of the two releases. But a model that tested the fix had a release's own database refused, with advice to move it away, in two ways: a backup was put back after the emptied ring had been started again, and a peer was started 17 times with `--events` elsewhere. The first leaves the very files that another run's database would, so the log is no proof, and the check was taken out. `tests/stored/test_restored_databases.py` shows that such a backup opens.
 

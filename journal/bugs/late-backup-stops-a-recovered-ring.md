@@ -6,7 +6,7 @@
 
 **Cause.** Of two configs the later epoch wins. `recover` made the next epoch after the one that its disk knew, 9, and a newer backup knew 15, whose members were all gone.
 
-**Fix.** If none of the peers that remain has caught up since its start, their disks may be of any age, and `recover` skips 100,000 epochs. All that compares epochs stays as it is. The config counts the skips, so that it can still find its ancestors, and so does the checker.
+**First fix.** If none of the peers that remain has caught up since its start, their disks may be of any age, and `recover` skips 100,000 epochs. All that compares epochs stays as it is. The config counts the skips, so that it can still find its ancestors, and so does the checker.
 
 **Test.** `tests/peer/test_late_disks.py`. The finder's script passes.
 
@@ -14,11 +14,13 @@
 
 **Tried and failed.** Skipping at every `recover` failed 11 tests of `test_losing_side.py` and `test_losing_verdicts.py`, and rightly: a few members that were only cut off then overruled a majority that had gone on working. Considered and rejected: a skip by the wall clock, since one wrong clock would win for good.
 
-## What is left
+## What the skip left
 
-Two cases keep the old order, and `tests/known_issues/test_late_disks.py` shows both.
+Two cases kept the old order.
 
 - `recover` is asked at a member that has run all along, but was cut off while the others made changes. By its config alone, a disk of theirs that returns cannot be told from a majority that is alive. Restarting the peers that are left before the `recover` avoids it.
 - One backup is from before an earlier restore, and another from after it. Each history has then skipped once. Restoring the newest backup first avoids it.
 
-A full fix would have a working ring decide an epoch above a foreign config that has no majority, before any member follows that. Configs would then no longer merge by their order alone. It was not tried.
+Despite the skip, a `stop` that only the late disk knew of ended the recovered run.
+
+**Fix.** [Generations](../generations.md) have replaced the skip. A working ring decides an epoch above a foreign config that has no majority, and no member follows that config. `tests/peer/test_late_disks.py` has all three cases.

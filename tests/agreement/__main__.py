@@ -9,12 +9,12 @@ import multiprocessing
 import sys
 import time
 
-from tests.agreement import choice, founding, scenes
+from tests.agreement import choice, founding, generations, scenes
 from tests.agreement.model import Model
 from tests.agreement.search import explore
 
 SCENES = scenes.SHORT | scenes.LONG | scenes.FOUNDING_SHORT | scenes.FOUNDING_LONG
-SCENES |= scenes.CHOICE_SHORT | scenes.CHOICE_LONG
+SCENES |= scenes.CHOICE_SHORT | scenes.CHOICE_LONG | scenes.GENERATIONS_SHORT | scenes.GENERATIONS_LONG
 
 
 def check(name: str) -> bool:
@@ -24,6 +24,8 @@ def check(name: str) -> bool:
         outcome, _ = founding.Model(scene).explore()
     elif isinstance(scene, choice.Scene):
         outcome, _ = choice.explore(scene)
+    elif isinstance(scene, generations.Scene):
+        outcome, _ = generations.Model(scene).explore()
     else:
         outcome = explore(Model(scene))
     summary = f"{name}: {outcome.states:,} states, {time.process_time() - began:.0f} s"

@@ -1,6 +1,6 @@
 """What is enumerated. The first few take seconds, and run with the tests."""
 
-from tests.agreement import choice, founding
+from tests.agreement import choice, founding, generations
 from tests.agreement.model import Scene
 from tests.agreement.states import Change
 
@@ -59,4 +59,13 @@ CHOICE_LONG = {
     "four voters, with two faults": choice.Scene(4, faults=2),
     "three voters and a newcomer, with one fault": choice.Scene(3, 1, faults=1),
     "five voters get notice": choice.Scene(5),
+}
+
+GENERATIONS_SHORT = {
+    "two recoveries of three peers": generations.Scene(3, recoveries=2, changes=1, overtakes=1),
+    "two sides that overtake each other": generations.Scene(3, recoveries=1, changes=2, overtakes=3),
+}
+GENERATIONS_LONG = {
+    "three recoveries of three peers": generations.Scene(3, recoveries=3, changes=2, overtakes=2),
+    "two recoveries of four peers": generations.Scene(4, recoveries=2, changes=1, overtakes=2),
 }

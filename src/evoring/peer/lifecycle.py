@@ -12,11 +12,13 @@ from evoring.peer.change.joining import APPLICANTS_ANSWER, Admitted
 from evoring.peer.membership import peerset
 from evoring.peer.membership.members import MemberState, Wish
 from evoring.peer.node import Node
+from evoring.peer.quorum.generations import Offer
 from evoring.peer.quorum.run_state import Floor, RunState
 from evoring.peer.rpc.calls import ANYONE
 from evoring.peer.saved import witness
-from evoring.peer.storage import meta
+from evoring.peer.storage import leaders, meta
 from evoring.peer.storage.store import until_readable
+from evoring.peer.termination import progress
 from evoring.peer.waiting import now, until, within
 
 IDENTITY = "identity"
@@ -54,6 +56,7 @@ class Lifecycle:
     async def start(self, finished: asyncio.Event) -> None:
         """Nothing is answered before the disk has been read, so an answer of "I hold nothing" is true."""
         node, ctx = self._node, self._ctx
+        ctx.spawn(node.generations.run(self._cross_over))
         if not await self._get_an_id() or not await self._load():
             return
         ctx.rpc.open(node.detector)
@@ -165,7 +168,9 @@ class Lifecycle:
         is_rolled_back = witness.shows_a_rollback(node.snapshots.of(ctx.me), ctx.me, await ctx.store.last_note())
         if is_rolled_back or (admitted and admitted.stands_in):
             node.register.distrust_the_disk()
-        if admitted:
+        if admitted and admitted.crosses_over:
+            await self._leave_the_generation(admitted)
+        elif admitted:
             node.register.merge(admitted.run_state, admitted.config)
         if (ctx.me in ctx.config.by_id or ctx.config.is_former(ctx.me)) and not ctx.members.is_displaced:
             return True
@@ -183,6 +188,26 @@ class Lifecycle:
             self._go_on_as(admitted)
         return admitted.id == ctx.me
 
+    def _cross_over(self, offer: Offer) -> None:
+        """This node ends in its own generation, so nothing that it has in memory reaches the other."""
+        ctx = self._ctx
+        if not self.is_over.is_set():
+            granted = ctx.members.mine.granted
+            self._go_on_as(Admitted(ctx.me, granted, offer.run_state, offer.config, offer.rows, crosses_over=True))
+
+    async def _leave_the_generation(self, admitted: Admitted) -> None:
+        """The peer stays where it is if its own epoch has passed the other's meanwhile."""
+
+        def write(connection: sqlite3.Connection) -> bool:
+            meta.delete(connection, progress.KEY)  # these counts are by id
+            leaders.add_coverage(connection, coverage)  # the old generation's floor may have been higher
+            return True
+
+        if admitted.config.version > self._ctx.config.version:
+            self._node.register.merge(admitted.run_state, admitted.config)
+            coverage = self._node.index.coverage
+            await self._ctx.store.write(write)  # before the config is
+
     async def _load(self) -> bool:
         """False if the id turns out to be another peer's."""
         node, ctx = self._node, self._ctx
@@ -195,7 +220,8 @@ class Lifecycle:
             self.give_way()
             return False
         for part in (node.archive, node.index, node.progress, node.claims, node.recent, node.failures):
-            await until_readable(part.load)
+            if not (part is node.progress and self._admitted and self._admitted.crosses_over):  # the disk may be full
+                await until_readable(part.load)
         if self._admitted and self._admitted.stands_in and not node.index.coverage.is_built:
             # It cannot know how many leaders there were, so no list is exact until it is full again (P8).
             node.register.merge(RunState(floor=Floor(leaders=budget_of(ctx).leaders)))

@@ -31,6 +31,7 @@ from evoring.peer.membership.gossip import Gossip
 from evoring.peer.membership.peerset import PeerSet
 from evoring.peer.ports import Evaluator, Ports
 from evoring.peer.quorum.best import BestReader
+from evoring.peer.quorum.generations import Generations
 from evoring.peer.quorum.reconfigure import Reconfigurer
 from evoring.peer.quorum.recovery import Recovery
 from evoring.peer.quorum.register import Register
@@ -186,6 +187,7 @@ class Node:
         ctx, register, reconfigurer = self.ctx, self.register, self.reconfigurer
         coordinator = self.coordinator = Coordinator(ctx, register, reconfigurer, self.progress.accounts)
         self.joining = Joining(ctx, register, coordinator, self.repair.rescue, seeds, ports.seat, ports.earlier_seat)
+        self.generations = Generations(ctx, register, reconfigurer)
         self.wishes = Wishes(ctx, register, self.gossip, coordinator, self.repair, self._hand_over)
         self.standing_order = StandingOrder(ctx, register, self.gossip, self.detector, coordinator)
         parts = self.detector, self.losses, self.room, self.termination.rule_met, self.token.exchange

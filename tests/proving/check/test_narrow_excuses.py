@@ -61,14 +61,14 @@ def test_a_snapshot_from_before_the_founding_is_an_empty_disk(copied_at, waits):
 
 
 @pytest.mark.parametrize(
-    ("asked", "skipped_at", "is_breach"), [(True, 20.5, False), (True, 40, True), (False, 20.5, True)]
+    ("asked", "began_at", "is_breach"), [(True, 20.5, False), (True, 40, True), (False, 20.5, True)]
 )
-def test_only_a_recover_that_is_under_way_may_skip_epochs(asked, skipped_at, is_breach):
+def test_only_a_recover_that_is_under_way_may_begin_a_generation(asked, began_at, is_breach):
     story = Story()
     story.call(20, 0, "recover", argument=str(asked), took_s=1)
-    story.event(skipped_at, 0, "recovered")
+    story.event(began_at, 0, "recovered")
     following = story.config.succeeding(story.config)
-    decide(story, skipped_at, replace(following, skips=1), *range(7))
+    decide(story, began_at, replace(following, generation=1), *range(7))
     assert ("nobody had asked for a `recover`" in story.evidence("members")) == is_breach
 
 

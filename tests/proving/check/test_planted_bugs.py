@@ -566,7 +566,7 @@ def skipping_epochs_at_every_change(patch):
     succeeding = Config.succeeding
 
     def skipping(config, before):
-        return succeeding(replace(config, skips=before.skips + before.is_started), before)
+        return succeeding(replace(config, epoch=before.epoch + 2 * before.is_started), before)
 
     patch(Config, "succeeding", skipping)
 

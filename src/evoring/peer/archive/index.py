@@ -173,7 +173,7 @@ class Index:
     def _follow_the_floor(self) -> None:
         before, self._floor = self._floor, self._register.run_state.floor.rank
         if self._floor < before:  # it was a fork's, and that side has dropped the results below it
-            self.coverage = self.coverage.merge(Coverage(gap=before))
+            self.coverage = self.coverage.merge(Coverage(gap=leaders.just_below(before)))
         if below := bisect.bisect_left(self.ranking, self._floor):
             for label in self.ranking[:below]:
                 self._all.remove(label)

@@ -28,6 +28,7 @@ from evoring.peer.membership.failure_detector import PING_S, WhereAmI
 from evoring.peer.membership.members import MemberState
 from evoring.peer.ports import PeerStopped
 from evoring.peer.quorum.agreement import Agreement
+from evoring.peer.quorum.generations import Meet
 from evoring.peer.quorum.register import Register
 from evoring.peer.quorum.run_state import RunState
 from evoring.peer.rpc.calls import ANYONE, Message, Request
@@ -62,7 +63,7 @@ class Apply(Request[ApplyReply], frozen=True):
     heard: list[MemberState]
 
 
-APPLICANTS_ANSWER = (Apply, AskFounder, KeepTicket, Welcome)
+APPLICANTS_ANSWER = (Apply, AskFounder, KeepTicket, Meet, Welcome)
 
 
 @dataclass(frozen=True)
@@ -77,6 +78,7 @@ class Admitted:
     is_new: bool = False  # it was granted to this very process
     stands_in: bool = False
     taken: tuple[int, ...] = ()  # ids that it has had to leave to other peers
+    crosses_over: bool = False  # the config is of another generation; see `quorum.generations`
 
 
 def id_of(applicant: Applicant, config: Config) -> int | None:

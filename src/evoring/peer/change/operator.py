@@ -179,24 +179,24 @@ class Operator:
         are in fact alive the ring has forked, and is one again once the sides meet. It also accepts that most of the
         disks which are here are lost.
 
-        If nobody here has caught up since its start, the disks may be of any age, and epochs are skipped (`config`).
-        Members that ran until the loss skip none, so that a majority which was only cut off can keep its changes.
+        Either way it begins a new generation, so that disks which turn up later undo nothing (`quorum.generations`).
         """
         ctx, register = self._ctx, self._register
         works = await register.read_with_writeback(caught_up=True)
-        replies = await self._call_the_roll()
-        present, is_recent = replies.answered, register.caught_up or bool(replies.answer.voters(caught_up=True))
+        present = (await self._call_the_roll()).answered
         if works and ctx.config.is_larger_side(present):
             return views.Recovery([], list(ctx.config.everyone), confirmed)
         config, absent = ctx.config, list(ctx.config.everyone - present)
         if any(await asyncio.gather(*map(self._detector.anyone_reaches, absent))):
             raise Unsure("some members are up that did not answer this peer; try again, or ask another peer")
+        if ctx.rpc.hears_a_rival:
+            raise Unsure("this peer is in touch with a ring that went on without it, and will join that; try again")
         lost_disks = list(register.lost_disks & present) if register.has_lost_a_majority else []
         lost = await self._losses.without(present, config)
         if confirmed:
             command.check(ctx.config)
-            skips = config.skips + bool((absent or lost_disks) and not is_recent)
-            await self._reconfigurer.change(lambda agreed: self._only(present, config, skips, agreed), present)
+            generation = ctx.rng.randrange(1, 1 << 32) if absent or lost_disks else config.generation
+            await self._reconfigurer.change(lambda agreed: self._only(present, config, generation, agreed), present)
             ctx.log("recovered", given_up=absent, epoch=ctx.config.epoch)
         return views.Recovery(absent, list(config.everyone & present), confirmed, lost, lost_disks)
 
@@ -219,10 +219,13 @@ class Operator:
 
         await self._reconfigurer.change(revised)
 
-    def _only(self, present: PeerSet, planned: Config, skips: int, committed: Committed) -> Config:
+    def _only(self, present: PeerSet, planned: Config, generation: int, committed: Committed) -> Config:
         """All that remain have just synced the run state, so all can vote. Somebody must stay."""
-        config = replace(committed.config, skips=max(skips, committed.config.skips))
-        if not (absent := list(config.everyone - present)):
+        config, absent = committed.config, list(committed.config.everyone - present)
+        is_done_already = config.generation != planned.generation and not absent  # by another `recover`
+        if generation not in (planned.generation, config.generation) and not is_done_already:
+            config = config.in_generation(generation)
+        if not absent:
             return config
         if config.everyone - planned.everyone:
             raise Unsure("members have joined meanwhile, so the ring may be working; try again")

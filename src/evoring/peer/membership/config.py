@@ -2,8 +2,7 @@
 
 A config never changes. Each names the one before it, and is derived from it by one of the methods here.
 
-Of two configs the one of the later epoch wins. A `recover` from disks of unknown age cannot know how many epochs
-they have missed, so it skips more than that: a newer disk that turns up later joins the ring, and undoes nothing.
+Of two configs of one generation, the later epoch wins. `quorum.generations` says what happens between generations.
 """
 
 import bisect
@@ -28,10 +27,10 @@ KEYS = 1 << 64
 ANCESTORS_KEPT = 32
 COMMANDS_KEPT = 256
 WITNESSES = 4
-EPOCHS_SKIPPED = 100_000  # by such a `recover`
+GENERATIONS_KEPT = 16
 RETIRED_LISTED = limits.PEERS  # at least
 RETIRED_PACKED_AT_ONCE = 1024
-FIELDS_OF_FORMAT_2 = 16
+FIELDS_ALWAYS_HASHED = 16
 WIDEST_SHARES = 2.0  # a wider segment is evened out with its neighbours when a peer leaves
 EVER_WIDEST_SHARES = 3.0  # joins make the shares smaller, and must not set that off
 EVEN_SHARES = 1.5
@@ -76,7 +75,7 @@ class Config(msgspec.Struct, array_like=True, frozen=True, dict=True):
     stop: StopRules | None = None  # None: the run file's
     settings: dict[str, Any] = {}  # those that replace the run file's, by dotted name
     retired: tuple[int, ...] = ()  # the latest that were given up on
-    former_evaluations: int = 0  # of members that format 2 removed
+    former_evaluations: int = 0  # of former members that `former` does not cover
     removed_in: int = 0  # no longer used
     founded_on_islands: bool = False  # some founders had those of an earlier ring, so all look for their own
     former: FormerTotals = FormerTotals()
@@ -84,7 +83,9 @@ class Config(msgspec.Struct, array_like=True, frozen=True, dict=True):
     command_ids: tuple[int, ...] = ()  # of the latest
     finished_after_s: float = 0.0  # the running time at the latest finish; see `termination.clock`
     retired_earlier: bytes = b""  # at most a bit for each id, as a long run may retire hundreds of thousands
-    skips: int = 0  # of epochs, so far
+    skips: int = 0  # no longer used
+    generation: int = 0  # each `recover` draws another at random
+    origins: tuple[tuple[int, int], ...] = ()  # the latest generations that led here, each with its last epoch that did
 
     @classmethod
     def unstarted(cls, roster: int) -> "Config":
@@ -108,16 +109,11 @@ class Config(msgspec.Struct, array_like=True, frozen=True, dict=True):
     def is_started(self) -> bool:
         return self.epoch > 0
 
-    @property
-    def depth(self) -> int:
-        """How many configs lead to this one, itself included."""
-        return self.epoch - self.skips * EPOCHS_SKIPPED
-
     @functools.cached_property
     def version(self) -> Version:
-        """The last fields are left out while they are unset, so a config of format 2 keeps its digest."""
+        """The last fields are left out while they are unset, so that appending one changes no stored digest."""
         fields, unset = list(msgspec.structs.astuple(self)), msgspec.structs.astuple(Config((), 0))
-        while len(fields) > FIELDS_OF_FORMAT_2 and fields[-1] == unset[len(fields) - 1]:
+        while len(fields) > FIELDS_ALWAYS_HASHED and fields[-1] == unset[len(fields) - 1]:
             fields.pop()
         digest = hashlib.blake2b(msgspec.msgpack.encode(fields, order="deterministic"), digest_size=4).digest()
         return self.epoch, int.from_bytes(digest) if self.epoch else 0
@@ -169,14 +165,25 @@ class Config(msgspec.Struct, array_like=True, frozen=True, dict=True):
         return [self.members[(self.epoch + at) % len(self.members)].id for at in range(WITNESSES) if self.members]
 
     def descends_from(self, other: "Config") -> bool | None:
-        """Or is that very one. None if it is too far back to tell."""
-        line, back = (self.version[1], *reversed(self.ancestors)), self.depth - other.depth
-        return None if back >= len(line) else back >= 0 and line[back] == other.version[1]
+        """Whether `other` is this config or one that led to it. None if it is too far back to tell."""
+        line = (*self.ancestors, self.version[1])
+        if other.epoch <= self.epoch and other.version[1] in line:
+            return True
+        is_related = other.generation == self.generation or self.has_inherited(other.generation, other.epoch)
+        return None if is_related and self.epoch - other.epoch >= len(line) else False
+
+    def has_inherited(self, generation: int, epoch: int) -> bool:
+        """Whether that epoch of an earlier generation led to this config."""
+        return any(origin == generation and epoch <= last for origin, last in self.origins)
+
+    def in_generation(self, generation: int) -> "Config":
+        origins = (*self.origins, (self.generation, self.epoch))[-GENERATIONS_KEPT:]
+        return replace(self, generation=generation, origins=origins)
 
     def succeeding(self, before: "Config") -> "Config":
-        """This one, made from `before` by the methods below, as the config of the next epoch."""
+        """This config, made from `before`, as its successor. It has the next epoch, unless it names a later one."""
         ancestors = (*before.ancestors, before.version[1])[-ANCESTORS_KEPT:]
-        epoch = before.depth + 1 + self.skips * EPOCHS_SKIPPED
+        epoch = max(before.epoch + 1, self.epoch)
         return replace(self, epoch=epoch, ancestors=ancestors, previous_voters=peerset.pack(before.voters))
 
     def joined(self, newcomers: Iterable[tuple[int | None, int, int]]) -> "Config":

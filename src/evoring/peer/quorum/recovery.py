@@ -118,12 +118,12 @@ class Recovery:
         self._ctx.rpc.clock.begin_era(self._ctx.config.epoch, restarts)
 
     async def _is_latest(self, reply: RecoveryReply) -> bool:
-        """The ring may have grown past these voters, who have all lost that. Only a later member can then tell."""
+        """The ring may have grown past these voters, or been recovered without them. Only its members can tell."""
         version = self._ctx.config.version
         if reply.is_all_new:
             await self.listen()
         await self._detector.ask_seeds()
-        return max(self._ctx.rpc.ahead[0], self._ctx.config.version) == version
+        return max(self._ctx.rpc.ahead[0], self._ctx.config.version) == version and not self._ctx.rpc.hears_a_rival
 
     async def _await_the_unheard(self, wait_s: float, must_agree: bool) -> None:
         """They may stay away for days, which is too long to keep the hub busy. Or the hub may not reach them."""

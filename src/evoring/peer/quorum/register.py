@@ -192,7 +192,7 @@ class Register:
         rpc = self._ctx.rpc
         while True:
             await rpc.heard_ahead.wait(3600)
-            if rpc.is_behind and not await self.exchange_with(ANYONE, rpc.ahead[1], tries=2):
+            if rpc.ahead[0] > self._ctx.config.version and not await self.exchange_with(ANYONE, rpc.ahead[1], tries=2):
                 rpc.ahead = self._ctx.config.version, ""
 
     def admit(self, incarnation: int) -> None:
@@ -419,6 +419,8 @@ class Register:
     def _derive(self) -> None:
         config = self._ctx.config
         self.awaited = self.run_state.awaited(config)
+        accepted = self.run_state.agreement.accepted
+        self._ctx.rpc.proposed_generation = accepted.config.generation if accepted else None
         self.unretired = config.everyone - peerset.unpack(self.run_state.retired)
         self.copies = max(1, min(self._ctx.run.archive.copies, len(self.unretired & config.staying)))  # of an entry
 
@@ -431,7 +433,8 @@ class Register:
 
     def _carried_over_to(self, config: Config) -> RunState:
         before, settings = self._ctx.config, configured(self._ctx.run_file, config.settings).archive
-        return self.run_state.carried_over(before, config, settings)
+        takes_part = self._ctx.me in config.by_id and config.has_inherited(before.generation, before.epoch)
+        return self.run_state.carried_over(before, config, settings, takes_part)
 
     def _trimmed(self, run_state: RunState) -> RunState:
         return run_state.among(self._ctx.members.counted)

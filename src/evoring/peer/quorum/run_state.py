@@ -115,9 +115,16 @@ class RunState(Message, frozen=True):
             return kept
         return msgspec.structs.replace(kept, stop_asked=self.stop_asked, stop_ids=self.stop_ids)
 
-    def carried_over(self, before: Config, config: Config, settings: ArchiveSettings) -> "RunState":
+    def carried_over(
+        self, before: Config, config: Config, settings: ArchiveSettings, takes_part: bool = True
+    ) -> "RunState":
         """To a later config. The other branch of a fork may have other rules, other results and other peers under an
-        id, so only an operator's orders are kept. A verdict that still holds is soon reached again."""
+        id, so only an operator's orders are kept. A verdict that still holds is soon reached again.
+
+        Into another generation a peer brings only its results, unless it `takes_part` in the `recover` that began it.
+        """
+        if before.is_started and config.generation != before.generation and not takes_part:
+            return RunState(self.agreement, self.best, self.floor.under(settings), imports=self.imports)
         if config.everyone and not config.everyone - peerset.unpack(self.retired):  # `recover` has left only them
             return self.among(NOBODY).carried_over(before, config, settings)
         floor = self.floor.under(settings)  # or else this peer has missed more room, and the ring's floor is lower

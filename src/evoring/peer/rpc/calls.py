@@ -51,6 +51,11 @@ class Message(msgspec.Struct, array_like=True, frozen=True):
 
 class Request(Message, Generic[Reply], frozen=True):
     traffic: ClassVar[Traffic] = "control"
+    spans_generations: ClassVar[bool] = False
+
+
+class Bare(Request[None], frozen=True):
+    """Nobody serves it. Its envelope shows a caller of another generation this one, and an address in it."""
 
 
 Asked = TypeVar("Asked", bound=Request[Any])
@@ -63,6 +68,7 @@ class Envelope(Message, frozen=True):
     receiver: int  # an address may have passed to another peer
     reply_to: str
     ring: int
+    generation: int
     version: Version
     sent_ms: int  # by the caller's clock; a reply adds the time that its handler took
     table: int  # a digest of the sender's table of members
@@ -134,6 +140,10 @@ class Rpc:
         self.ahead: tuple[Version, str] = ((0, 0), "")  # the latest config heard of, and an address that has it
         self.heard_ahead = AutoResetEvent()
         self.other_ring = "", 0.0  # an address in it, and when that was last heard
+        self.proposed_generation: int | None = None  # of the next config, if this peer has accepted one
+        self.other_generations: dict[int, str] = {}  # that are yet to be met, each with an address in it
+        self.heard_another_generation = AutoResetEvent()
+        self.without_majority: set[int] = set()  # generations that had none when they were last met
         self.last_caller: str | None = None  # a member of a started ring
         self._watcher: Watcher | None = None
         self._answered = self.kinds
@@ -153,7 +163,12 @@ class Rpc:
     @property
     def is_behind(self) -> bool:
         """Whether a later config has been heard of, and not fetched yet."""
-        return self.ahead[0] > self._members.config.version
+        return self.ahead[0] > self._members.config.version or self.hears_a_rival
+
+    @property
+    def hears_a_rival(self) -> bool:
+        """Whether another generation has been heard from that may have a majority."""
+        return bool(self.other_generations.keys() - self.without_majority - {self._members.config.generation})
 
     def serve(self, kind: type[Asked], handler: Callable[[Asked, int], object]) -> None:
         """`handler(request, sender)` gives the reply, or an awaitable of it. None sends no reply."""
@@ -265,9 +280,9 @@ class Rpc:
         resolve(call.future, reply)
 
     def _wrap(self, kind: str, call: int, receiver: int, sent_ms: int, body: object) -> bytes:
-        reply_to = self._network.address if kind and call else ""
+        reply_to = self._network.address if (kind and call) or isinstance(body, Bare) else ""
         members, config = self._members, self._members.config
-        head = kind, call, members.me, receiver, reply_to, config.ring, config.version, sent_ms
+        head = kind, call, members.me, receiver, reply_to, config.ring, config.generation, config.version, sent_ms
         return _encode((*head, members.digest & 0xFFFF, self.clock.era, int(self.clock.read() * 1000), body))
 
     def _send(self, address: str, payload: bytes, traffic: Traffic) -> None:
@@ -312,10 +327,29 @@ class Rpc:
         address = envelope.reply_to or (call.address if call else row.address if row else None)
         if envelope.ring != config.ring:
             self.other_ring = address or self.other_ring[0], now()
+        elif envelope.generation != config.generation and not self._is_kin(envelope):
+            return self._spans_generations(envelope, call, address)
         elif envelope.version > config.version and envelope.version >= self.ahead[0] and address:
             self.ahead = envelope.version, address
             self.heard_ahead.set()
         return envelope.ring == config.ring
+
+    def _is_kin(self, envelope: Envelope) -> bool:
+        """Whether one of the two configs is known to have led to the other."""
+        is_earlier = self._members.config.has_inherited(envelope.generation, envelope.version[0])
+        return is_earlier or envelope.generation == self.proposed_generation
+
+    def _spans_generations(self, envelope: Envelope, call: _Call | None, address: str | None) -> bool:
+        """Notes the sender's generation, so that `quorum.generations` meets it. Only that meeting gets through."""
+        if address:
+            self.other_generations.setdefault(envelope.generation, address)
+            self.heard_another_generation.set()
+        kind = self.kinds.get(envelope.kind) if envelope.kind else call.kind if call else None
+        if kind and kind.spans_generations:
+            return True
+        if envelope.reply_to and envelope.call:
+            self._send(envelope.reply_to, self._wrap(Bare.__name__, 0, envelope.sender, 0, Bare()), Bare.traffic)
+        return False
 
     def _reply(self, to: Envelope, received: float, traffic: Traffic, reply: object) -> None:
         if to.call and reply is not None and self._open:

@@ -16,6 +16,11 @@ Leader = tuple[float, bytes, int, Retention]  # its rank, and its size in bytes
 LOWEST: Rank = (-math.inf, b"")
 
 
+def just_below(rank: Rank) -> Rank:
+    score, id = rank
+    return score, (number - 1).to_bytes(len(id)) if (number := int.from_bytes(id)) else b""
+
+
 class Coverage(msgspec.Struct, array_like=True, frozen=True):
     """What the index can be trusted for. Coverages merge in any order."""
 
@@ -47,6 +52,11 @@ def read(connection: sqlite3.Connection) -> Part:
         coverage = coverage.merge(more_coverage)
         leaders += more
     return coverage, leaders
+
+
+def add_coverage(connection: sqlite3.Connection, coverage: Coverage) -> None:
+    """For a peer that has not loaded the index."""
+    meta.put(connection, f"{PREFIX}coverage", (read(connection)[0].merge(coverage), []))
 
 
 def write(connection: sqlite3.Connection, number: int, part: Part) -> bool:

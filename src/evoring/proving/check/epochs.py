@@ -93,7 +93,7 @@ class Epochs:
         for event in sorted((each for each in history.all(Event) if each.event == "decided"), key=attrgetter("time")):
             config = decided_in(event)
             self.decided.setdefault(config.version, Epoch(event.time, config, event.peer))
-        self._by_depth = {(each.config.depth, version[1]): each.config for version, each in self.decided.items()}
+        self._by_digest = {version[1]: each.config for version, each in self.decided.items()}
         self._machines = machines
         self._known_as_carried: dict[Version, list[tuple[float, float]]] = defaultdict(list)
         for process in machines.processes:
@@ -116,7 +116,8 @@ class Epochs:
         return self.decided[version].config if version in self.decided else self.first
 
     def before(self, config: Config) -> Config:
-        return self._by_depth.get((config.depth - 1, config.ancestors[-1]), self.first)
+        usual = config.epoch - 1, config.ancestors[-1]  # unless it has overtaken another generation
+        return self.named(usual) if usual in self.decided else self._by_digest.get(usual[1], self.first)
 
     def known(self, process: Process, time: float) -> Config:
         events = process.events.get("epoch", [])

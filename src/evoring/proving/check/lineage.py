@@ -60,8 +60,8 @@ def is_forced(facts: Facts, epoch: Epoch) -> bool:
         if call.begin > epoch.time + facts.skew_s or (call.status == OK and not call.down):
             continue
         for asked in (each for each in facts.machines.of_peer[call.peer] if each.begin <= call.begin < each.end):
-            first, last = (facts.epochs.known(asked, time).depth for time in (call.begin, call.end))
-            if first < epoch.config.depth <= last + 1 and (
+            first, last = (facts.epochs.known(asked, time).epoch for time in (call.begin, call.end))
+            if first < epoch.config.epoch <= last + 1 and (
                 asked.id in epoch.config.by_id or epoch.decider == call.peer
             ):
                 return True
@@ -152,7 +152,8 @@ def _rival_configs(facts: Facts) -> Iterator[Break]:
     """That includes a superseded config whose voters go on to decide again."""
     first: dict[tuple[int, int], Epoch] = {}
     for epoch in facts.epochs.decided.values():
-        number = epoch.config.depth
+        before = facts.epochs.before(epoch.config)
+        number = before.epoch + 1 if before.is_started else epoch.config.epoch  # whatever it has skipped
         if (rival := first.setdefault((epoch.config.ring, number), epoch)) is not epoch:
             message = f"decided epoch {number}, for which another config was decided at {facts.when(rival.time)}"
             faults = [first_loss(facts), *mistaken_recoveries(facts), *_blind_recoveries(facts, rival, epoch)]

@@ -46,8 +46,16 @@ def _decided_by_few(facts: Facts, epoch: Epoch) -> Iterator[Breach]:
     is_start = config.is_started and not facts.epochs.before(config).is_started
     if is_start and not any(call.begin <= time + facts.skew_s for call in facts.calls("start")):
         yield facts.breach(time, decider, "started the run though nobody had asked for that")
-    if config.skips != facts.epochs.before(config).skips and not _is_recovering(facts, time):
-        yield facts.breach(time, decider, f"skipped to epoch {config.epoch} though nobody had asked for a `recover`")
+    before = facts.epochs.before(config)
+    if config.generation != before.generation and not _is_recovering(facts, time):
+        yield facts.breach(
+            time, decider, f"began a generation in epoch {config.epoch} though nobody had asked for a `recover`"
+        )
+    if config.epoch != before.epoch + 1 and not any(
+        other.generation != config.generation and other.epoch == config.epoch - 1 and at <= time + facts.skew_s
+        for at, other, _ in facts.epochs.decided.values()
+    ):
+        yield facts.breach(time, decider, f"skipped to epoch {config.epoch}, which overtakes no other generation")
     if config.epoch == 1 or is_forced(facts, epoch):
         return
     voters, heard = facts.epochs.before(config).voters, in_reach_of(facts, decider, time)
