@@ -7,14 +7,13 @@ from evoring.model.record import Body, Record
 from evoring.peer.membership.config import Config
 from evoring.peer.membership.members import MemberState
 from evoring.peer.quorum.run_state import RunState
-from evoring.peer.saved.manifest import Head, Waiting
+from evoring.peer.saved.manifest import Head
 from evoring.peer.storage.leaders import Part
 from evoring.peer.termination.progress import ProgressSnapshot
 
 META_TYPES = {
     "best": Record,
     "config": Config,
-    "failed": dict[bytes, tuple[Waiting, int]],
     "format": int,
     "grant": int,
     "head/": Head,

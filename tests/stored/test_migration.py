@@ -9,6 +9,7 @@ import sys
 from contextlib import closing, contextmanager
 from functools import partial
 
+import msgspec
 import pytest
 
 from evoring.host.database import Database
@@ -20,7 +21,9 @@ from evoring.migrate.steps import STEPS
 from evoring.model.errors import InvalidInput
 from evoring.model.files import load_run
 from evoring.peer.ports import DiskDamaged, DiskError, PeerStopped
-from evoring.peer.storage import archive, meta, schema
+from evoring.peer.saved.manifest import Head
+from evoring.peer.search.retries import Retries
+from evoring.peer.storage import archive, blobs, meta, schema
 from tests.ring.harness import contents
 from tests.stored.conftest import RELEASED
 
@@ -198,3 +201,15 @@ def test_a_backup_from_before_the_migration_opens_over_its_folder_or_in_a_new_on
         shutil.copytree(backup, data, dirs_exist_ok=True)
     with opened(data) as database:
         assert database.read(rows).value == wanted
+
+
+def test_the_structures_that_format_2_was_to_try_again_are_in_the_saved_state(sample, tmp_path):
+    stored = as_stored(data := sample(2) / "peer-0", tmp_path / "before")[1]
+    (failed,) = (msgspec.msgpack.decode(row[3]) for row in stored if row[:2] == ("meta", "failed"))
+    with untouched(data / DATABASE) as view:
+        (head,) = meta.items(view, "head/0/", Head).values()
+        (retries := Retries()).merge(blobs.get(view, 0, ref) for ref in head.to_retry)
+    assert failed and set(head.to_retry) <= set(head.other_refs)
+    assert {each.id: (each.structure, count) for each, count in retries} == {
+        id: (waiting[2], count) for id, (waiting, count) in failed.items()
+    }

@@ -200,7 +200,7 @@ def versions(members: list[Member]) -> str:
 
 
 def losses(status: Status, members: list[Member]) -> str:
-    """Over the whole run. A ledger that 0.2.0 wrote has only the last outcomes."""
+    """Over the whole run. The last outcome counts even in a row that has no count of them."""
     lost = {each.id: max(each.times_lost, each.outcome == "lost") for each in members}
     recovered = {each.id: max(each.times_recovered, each.outcome == "recovered") for each in members}
     told = []

@@ -119,7 +119,7 @@ class Lifetime:
                 history=history,
                 http=served_at,
                 in_flight=pool.in_flight,
-                earlier_seat=unnamed if unnamed != seat else "",
+                unnamed_seat=unnamed if unnamed != seat else "",
             )
             ports = _with_evaluators(self._adapt(ports), check, pool, culprits)
             gc.freeze()  # before there is a node, since what is frozen is never collected

@@ -27,7 +27,7 @@ class View(sqlite3.Connection):
 def untouched(database: Path, run: Run | Fork | None = None) -> Iterator[View]:
     """Give the database's run, or a fork's account of it, to read anything but results and islands.
 
-    A database that was killed, or has an earlier format, is copied for each call. Raises OSError, sqlite3.Error or
+    A database that was killed, or needs migrating, is copied for each call. Raises OSError, sqlite3.Error or
     InvalidInput. A reader may still meet damage that opening did not.
     """
     folder, log = database.parent, database.with_name(database.name + "-wal")

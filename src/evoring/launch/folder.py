@@ -240,7 +240,7 @@ def takeover_mark(data: Path) -> Path:
 
 
 def _is_a_takeover(data: Path) -> bool:
-    """Or else a backup, such as peer-0.20270106. Earlier releases made no mark, and a wiped folder has lost it."""
+    """Or else a backup, such as peer-0.20270106. Its lock file shows it too, since a folder may lack the mark."""
     return takeover_mark(data).exists() or lock_file(data).exists()
 
 

@@ -9,7 +9,6 @@ same steps. It replaces the damaged file as any rebuilt database does.
 
 import contextlib
 import sqlite3
-import struct
 import zlib
 
 import msgspec
@@ -82,4 +81,4 @@ def _seems_old(connection: sqlite3.Connection) -> bool:
 def _is_intact(id: object, fitness: object, checksum: object, body: object) -> bool:
     if not (isinstance(id, bytes) and isinstance(fitness, int | float) and isinstance(body, bytes)):
         return False
-    return checksum == zlib.crc32(body, zlib.crc32(id + struct.pack("<d", fitness)))
+    return checksum == format1.checksum_of(id, fitness, body)

@@ -21,3 +21,18 @@ def upgrade_run(document: Document) -> None:
         case {"problem": {"factory": "evoring.pitch:PitchProblem", "options": dict(options)}} if options.get("data"):
             if document.get("format", 1) in (1, 2, 3):
                 options["reader"] = 1  # its scores rest on logs that were read by those rules
+
+
+def clamp_settings(document: Document) -> None:
+    """For a checked run with a config's settings laid over it. Format 2 let those exceed today's bounds.
+
+    The config itself cannot be mended, since its digest names it on every disk.
+    """
+    document["archive"]["disk_mb"] = max(document["archive"]["disk_mb"], 0.001)
+    for key in ("draw_every", "lookahead"):
+        document["islands"][key] = min(document["islands"][key], 2**63 - 1)
+
+
+def history_never_kept(format_at_init: int) -> str:
+    """One more reason why the first rows of a run's history may be missing, as the end of a sentence about them."""
+    return ", or date from evoring 0.2.0, which kept none" if format_at_init == 1 else ""

@@ -1,6 +1,8 @@
 """Format 1, of 0.2.0: a fixed roster, no config, and one kind of entry."""
 
 import sqlite3
+import struct
+import zlib
 from typing import Any
 
 from msgspec.structs import replace
@@ -20,6 +22,11 @@ _ROW_FILL = 9
 _LEDGER_FIELDS = 4  # later formats have more
 
 Facts = tuple[int, Best | None, tuple[int, int, StopRules] | None, str, bytes, bool, bytes, bool, bool]
+
+
+def checksum_of(id: bytes, fitness: float, body: bytes) -> int:
+    """Of a record, in formats 1 to 3."""
+    return zlib.crc32(body, zlib.crc32(id + struct.pack("<d", fitness)))
 
 
 def lacks_retention(connection: sqlite3.Connection) -> bool:

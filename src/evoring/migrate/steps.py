@@ -12,6 +12,7 @@ STEPS: list[tuple[int, Step]] = [
     (3, format1.split_ledger),
     (3, format1.drop_claims),
     (3, format2.drop_config_from_before_the_start),
+    (3, format2.move_retries),
     # From here on, the database has the tables and values of format 3.
     (3, index.gather),
     # This one writes today's structs, so it stays the last.

@@ -39,7 +39,7 @@ class Result(msgspec.Struct, frozen=True):
 
 
 class Origin(msgspec.Struct, frozen=True, omit_defaults=True):
-    """Where a result came from. Those of 0.2.0 have none."""
+    """Where a result came from. A stored result may have none."""
 
     peer: int
     time: float  # Unix seconds, by that peer's clock

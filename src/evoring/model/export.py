@@ -81,7 +81,7 @@ class Manifest(msgspec.Struct):
     candidates: list[Exported]
     notes: list[str]
     format: int = FORMAT
-    exact_to: int | None = None  # this many of the candidates are the true best; older exports do not say
+    exact_to: int | None = None  # this many of the candidates are the true best; None: not recorded
     average: Averaged | None = None
     reevaluated: list[Reevaluated] = []  # a ranking of its own, the best first
     options_toml: str = ""  # the problem's options, if JSON cannot hold them: it has no inf or nan

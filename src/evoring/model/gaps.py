@@ -2,7 +2,7 @@
 
 A count goes back at a crash and jumps when two lines of sessions are merged, so its numbers do not show what is lost.
 But a count always stands for the first so many evaluations of each of some sessions, and a *descent* says of which.
-Rows of earlier formats, and of sessions that no descent places, can only be counted by their numbers.
+Rows that name no session, and those of sessions that no descent places, can only be counted by their numbers.
 """
 
 from collections import defaultdict

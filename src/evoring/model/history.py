@@ -21,6 +21,7 @@ from typing import Literal, NamedTuple, TypeVar
 
 import msgspec
 
+from evoring.migrate.documents import history_never_kept
 from evoring.model import causes
 from evoring.model.candidate import Metrics
 from evoring.model.errors import NotFound, Unsure
@@ -72,10 +73,10 @@ class History:
     """Every row that can be read, peer by peer. Once it has been iterated, `notes` says what is missing."""
 
     def __init__(
-        self, stores: Iterable[Store], counts: Mapping[int, Count], total: int, may_be_of_format_1: bool = False
+        self, stores: Iterable[Store], counts: Mapping[int, Count], total: int, format_at_init: int = 0
     ) -> None:
         """`counts` are the members' evaluations. `total` includes those of peers that have left."""
-        self._or_never_kept = ", or date from evoring 0.2.0, which kept none" * may_be_of_format_1
+        self._or_never_kept = history_never_kept(format_at_init)
         self.rows = self.missing = 0
         self.notes: list[str] = []
         self._stores, self._counts, self._total = list(stores), counts, total

@@ -6,6 +6,7 @@ from typing import Annotated, Any, Literal
 import msgspec
 from msgspec import Meta, field
 
+from evoring.migrate.documents import clamp_settings
 from evoring.model import limits
 from evoring.model.candidate import Result, structure_id
 from evoring.model.record import Record, seal
@@ -202,15 +203,10 @@ CONFIGURABLE = (
 
 
 def configured(run: Run, settings: Mapping[str, Any]) -> Run:
-    """With settings replaced, each by its dotted name. Raises msgspec.ValidationError.
-
-    Format 2 may hold values beyond today's bounds, which count as the nearest valid ones.
-    """
+    """With settings replaced, each by its dotted name. Raises msgspec.ValidationError."""
     fields = msgspec.to_builtins(run)
     for name, value in settings.items():
         section, key = name.split(".")
         fields[section][key] = value
-    fields["archive"]["disk_mb"] = max(fields["archive"]["disk_mb"], LEAST_DISK_MB)
-    for key in ("draw_every", "lookahead"):
-        fields["islands"][key] = min(fields["islands"][key], MOST_WHOLE)
+    clamp_settings(fields)
     return msgspec.convert(fields, Run).with_founders()

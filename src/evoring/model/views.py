@@ -292,7 +292,7 @@ class Sample(View, frozen=True):
     elapsed_s: float
     evaluations: int
     best: float | None  # never worse than the sample before
-    per_minute: float | None = None  # the mean since the sample before; 0.2.0 kept none
+    per_minute: float | None = None  # the mean since the sample before; None: not recorded
 
 
 class Ring(View, frozen=True):

@@ -186,7 +186,7 @@ class Node:
     def _wire_the_changes(self, seeds: Sequence[str], ports: Ports) -> None:
         ctx, register, reconfigurer = self.ctx, self.register, self.reconfigurer
         coordinator = self.coordinator = Coordinator(ctx, register, reconfigurer, self.progress.accounts)
-        self.joining = Joining(ctx, register, coordinator, self.repair.rescue, seeds, ports.seat, ports.earlier_seat)
+        self.joining = Joining(ctx, register, coordinator, self.repair.rescue, seeds, ports.seat, ports.unnamed_seat)
         self.generations = Generations(ctx, register, reconfigurer)
         self.wishes = Wishes(ctx, register, self.gossip, coordinator, self.repair, self._hand_over)
         self.standing_order = StandingOrder(ctx, register, self.gossip, self.detector, coordinator)

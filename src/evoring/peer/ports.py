@@ -257,4 +257,4 @@ class Ports:
     monotonic: Callable[[], float] = lambda: asyncio.get_running_loop().time()  # a real loop's lags by up to a turn
     http: str = ""  # where it serves clients: HOST:PORT, or :PORT on the host of its own address
     in_flight: Callable[[], list[InFlight]] = list  # the evaluations that have come further than ever before
-    earlier_seat: str = ""  # where the launcher of format 2, which passed no name of the machine, had another
+    unnamed_seat: str = ""  # the seat that it would have if its machine had not been given a name

@@ -39,7 +39,7 @@ def terms_of(run: Run) -> Terms:
     }
     del settings["problem.directory"], settings["problem.seed_from"]
     del settings["problem.noisy"], settings["problem.tolerance"]  # may be set in a run that has begun
-    del settings["islands.founders"]  # likewise: the run files of 0.2.0 lack it
+    del settings["islands.founders"]  # likewise
     marks = sorted(mark for table in _marks(run).values() for mark in table.values())
     values = {name: _brief(value) for name, value in settings.items()}
     return Terms(values, b"".join(marks) if len(marks) <= _MARKS else b"")

@@ -100,7 +100,7 @@ class Joining:
         rescue: Rescue,
         seeds: Sequence[str],
         seat: str,
-        earlier_seat: str,
+        unnamed_seat: str,
     ) -> None:
         self._ctx = ctx
         self._register = register
@@ -108,7 +108,7 @@ class Joining:
         self._rescue = rescue
         address, host = ctx.members.mine.address, ctx.members.mine.host
         seat_hash = _hashed(seat or address)
-        self._earlier_seats = _seats_from(_hashed(earlier_seat)) if earlier_seat else range(0)
+        self._unnamed_seats = _seats_from(_hashed(unnamed_seat)) if unnamed_seat else range(0)
         self._seeds = [seed for seed in seeds if seed != address]
         self._me = Applicant(True, ctx.session, address, host, None if ctx.me == ANYONE else ctx.me, seat_hash)
         self._is_applying = False
@@ -205,7 +205,7 @@ class Joining:
 
     def _was_here(self, member: Member, row: MemberState | None) -> bool:
         me, host = self._me, row.host if row else ""  # one that was never heard from has none
-        if member.seat in self._earlier_seats:  # the machine was then named by its address
+        if member.seat in self._unnamed_seats:  # the machine was then named by its address
             return host in ("", me.host, me.address.rpartition(":")[0].strip("[]"))
         has_moved_in = row is not None and row.seat != 0 and row.seat == self.seat_for_the_row(member)
         return host in ("", me.host) and (member.seat in _seats_from(me.seat) or has_moved_in)

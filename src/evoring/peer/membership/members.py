@@ -45,7 +45,7 @@ class MemberState(msgspec.Struct, array_like=True, frozen=True, gc=False):
     version: int
     address: str
     host: str
-    granted: int = 0  # the nonce with which its id was granted; 0 in a row of format 2
+    granted: int = 0  # the nonce with which its id was granted; 0: not recorded
     wish: Wish = Wish.NONE
     down_s: float = 0.0  # since it was declared down
     seat: int = 0  # the low bits of the seat that it runs at, if it joined at another

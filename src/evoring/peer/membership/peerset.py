@@ -83,7 +83,7 @@ def unpack(packed: bytes) -> PeerSet:
         return PeerSet({at: int.from_bytes(mask) for at, mask in _BLOCK.iter_unpack(packed[len(_BLOCKS) :])})
     if packed.startswith(_LISTED):
         return of(int.from_bytes(packed[at : at + _ID_BYTES]) for at in range(1, len(packed), _ID_BYTES))
-    whole = int.from_bytes(packed)  # in format 2, of any length
+    whole = int.from_bytes(packed)  # a plain mask, of any length
     blocks = range(0, whole.bit_length(), _BLOCK_IDS)
     return PeerSet({at // _BLOCK_IDS: mask for at in blocks if (mask := whole >> at & (1 << _BLOCK_IDS) - 1)})
 

@@ -15,10 +15,9 @@ from collections.abc import Awaitable, Callable
 from evoring.peer.context import Context
 from evoring.peer.ports import COMPLAINT, WITHDRAWN, Evaluate, Failed, PeerStopped
 from evoring.peer.saved.manifest import Waiting
-from evoring.peer.search.retries import Retries, Retry
+from evoring.peer.search.retries import Retries
 from evoring.peer.waiting import AutoResetEvent
 
-KEY = "failed"  # of format 2
 TOO_MANY_IN_A_ROW = 50
 LONGEST_REST_S = 30.0
 RETRY_AFTER_S = (0.5, 1.0, 3.0)
@@ -53,13 +52,6 @@ class Failures:
     def room(self) -> float:
         """How many jobs may be under way."""
         return (0 if self._resting else 1) if self.are_many else math.inf
-
-    async def load(self) -> None:
-        """Moves what format 2 kept apart into the state."""
-        if earlier := await self._ctx.store.get(KEY, dict[bytes, Retry]):
-            for retry in earlier.values():
-                self.to_retry.add(*retry)
-            self._ctx.spawn(self._ctx.store.put(KEY, {}))
 
     def note(self, waiting: Waiting | None, failure: Failed) -> None:
         """Without a child, it is a failure of breeding or of starting an evaluator."""

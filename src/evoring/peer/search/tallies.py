@@ -1,7 +1,7 @@
 """Each session's failures count once, also when two lines of sessions are merged.
 
 A version has the peer's totals, and the part of each session in its vector. A merge adds what the other version has
-more of each session. Versions of earlier formats have only the totals.
+more of each session. A stored version may have only the totals.
 """
 
 import functools
