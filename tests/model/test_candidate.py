@@ -71,7 +71,7 @@ def test_a_record_gives_back_its_result_and_shows_a_flipped_bit(fitness, weights
     assert record.is_intact()
     assert (candidate.structure, candidate.fitness, candidate.weights) == ([1], fitness, weights)
     assert (candidate.metrics, candidate.parents) == ({"m": 0.5}, (structure_id([0]).hex(),))
-    for field in ("id", "body"):
+    for field in ("id", "body", "digest"):
         damaged = bytearray(getattr(record, field))
         damaged[place // 8 % len(damaged)] ^= 1 << place % 8
         assert not replace(record, **{field: bytes(damaged)}).is_intact()

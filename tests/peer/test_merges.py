@@ -152,7 +152,7 @@ SLOTS = 70  # two strides and a part of one
 @st.composite
 def manifests(draw, base=None):
     """As in real islands, no candidate is in two places."""
-    refs = [an_id(number) + b"\1\0\0\0" for number in range(SLOTS + 10)]
+    refs = [an_id(number).ljust(REF_BYTES, b"\1") for number in range(SLOTS + 10)]
     slots = base.members() if base else [*refs[: SLOTS - 5], *[EMPTY_SLOT] * 5]
     for slot, ref in draw(st.lists(st.tuples(st.integers(0, SLOTS - 1), st.sampled_from([*refs, EMPTY_SLOT])))):
         slots = [EMPTY_SLOT if each == ref else each for each in slots]

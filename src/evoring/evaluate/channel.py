@@ -88,7 +88,7 @@ class Taker:
         for pipe in self._pipes:
             os.set_inheritable(pipe.fileno(), False)
             self._readable.register(pipe, select.POLLIN)
-        self._cache: OrderedDict[bytes, tuple[int, int, Parent]] = OrderedDict()  # by id, with checksum and size
+        self._cache: OrderedDict[bytes, tuple[object, int, Parent]] = OrderedDict()  # by id, with version and size
         self._room_bytes = PARENT_CACHE_BYTES
 
     def take(self) -> tuple[int, memoryview, int] | None:
@@ -114,12 +114,12 @@ class Taker:
 
     def parents(self, names: list[ParentName]) -> list[Parent]:
         cache, found = self._cache, []
-        for id, fitness, checksum, (segment, begin, end) in names:
-            if (cached := cache.get(id)) is None or cached[0] != checksum:
+        for id, fitness, checksum, digest, (segment, begin, end) in names:
+            if (cached := cache.get(id)) is None or cached[0] != (checksum, digest):
                 size = end - begin + PARENT_OVERHEAD_BYTES
                 self._room_bytes += (cached[1] if cached else 0) - size
                 body: bytes = self._segments[segment][begin:end]  # type: ignore[assignment]  # decoded, not kept
-                cached = cache[id] = checksum, size, Parent(Record(id, fitness, checksum, body))
+                cached = cache[id] = (checksum, digest), size, Parent(Record(id, fitness, checksum, body, digest))
             cache.move_to_end(id)
             found.append(cached[2])
         while self._room_bytes < 0 and len(cache) > len(names):

@@ -165,7 +165,9 @@ class JobQueue:
             if (parent := self._parents.get(id(record))) is None:
                 parent = self._parents[id(record)] = _Parent()
                 parent.record, parent.users, parent.block = record, 0, self._arena.put(record.body)
-                parent.name = msgspec.Raw(_encode((record.id, record.fitness, record.checksum, parent.block)))
+                parent.name = msgspec.Raw(
+                    _encode((record.id, record.fitness, record.checksum, record.digest, parent.block))
+                )
             elif not parent.users:
                 del self._spare[id(record)]
                 self._room_bytes += len(record.body) + PARENT_OVERHEAD_BYTES

@@ -47,7 +47,7 @@ LIMIT = 3  # see `Doubted`
 NEXT_LOOK = 4  # by the monotonic clock
 BOARD_BYTES = 40
 
-ParentName = tuple[bytes, float, int, Block]  # a record, whose body is in the arena
+ParentName = tuple[bytes, float, int, bytes, Block]  # a record, whose body is in the arena
 BreedOrder = list[tuple[int, str, list[ParentName]]]  # of each job: its seed in hex, as it may not fit 64 bits
 EvaluateOrder = tuple[int, bytes, bytes, list[ParentName], int, float, float]  # the fields of `Evaluate` but one
 

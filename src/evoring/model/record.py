@@ -2,8 +2,12 @@
 
 The evaluator encodes a candidate once. From then on its body is opaque bytes under one checksum, so the
 ring process copies weights but never parses them, and damage shows wherever the record turns up.
+
+The evaluator also names the content by a strong hash, its *digest*, which nobody computes again. Peers look for damage
+with the checksum, which covers the digest too and takes a third of the time.
 """
 
+import hashlib
 import struct
 import zlib
 
@@ -11,7 +15,9 @@ import msgspec
 
 from evoring.model.candidate import ID_BYTES, Candidate, Metrics, Origin, Result
 
-REF_BYTES = ID_BYTES + 4
+CHECKSUM_BYTES = 4
+DIGEST_BYTES = 16
+REF_BYTES = ID_BYTES + CHECKSUM_BYTES + DIGEST_BYTES
 FINGERPRINT_BYTES = 8  # of one input of an evaluator: half names it, and half is its state
 SETUP = bytes(FINGERPRINT_BYTES // 2)  # names the input that is the machine and all that was loaded
 
@@ -39,15 +45,16 @@ class Record(msgspec.Struct, array_like=True, frozen=True, gc=False):
     fitness: float
     checksum: int
     body: bytes
+    digest: bytes = b""  # the start of the SHA-256 of the id, the fitness and the body
 
     @property
     def ref(self) -> bytes:
         """Names this very content, which the id alone does not: two evaluations of one id may differ."""
-        return self.id + self.checksum.to_bytes(4)
+        return ref_of(self.id, self.checksum, self.digest)
 
     @property
     def lineage(self) -> str:
-        """Empty for the results of 0.2.0 and their descendants, which count as one lineage."""
+        """Empty for results without an origin and their descendants, which count as one lineage."""
         origin = _decode_descent(self.body).origin
         return origin.lineage if origin else ""
 
@@ -57,7 +64,7 @@ class Record(msgspec.Struct, array_like=True, frozen=True, gc=False):
         return getattr(_decode_descent(self.body).origin, "snapshot", "")
 
     def is_intact(self) -> bool:
-        return self.checksum == _checksum(self.id, self.fitness, self.body)
+        return self.checksum == _checksum(self.id, self.fitness, self.body, self.digest)
 
     def open(self) -> Body:
         return _decode_body(self.body)
@@ -74,12 +81,26 @@ def seal(
 ) -> Record:
     body = msgspec.msgpack.encode(Body(structure, dict(result.metrics), parents, result.weights, origin))
     fitness = float(result.fitness) + 0.0  # SQLite would turn -0.0 into 0.0 and so break the checksum
-    return Record(id, fitness, _checksum(id, fitness, body), body)
+    hashed = hashlib.sha256(id + struct.pack("<d", fitness))
+    hashed.update(body)
+    digest = hashed.digest()[:DIGEST_BYTES]
+    return Record(id, fitness, _checksum(id, fitness, body, digest), body, digest)
 
 
-def _checksum(id: bytes, fitness: float, body: bytes) -> int:
-    return zlib.crc32(body, zlib.crc32(id + struct.pack("<d", fitness)))
+def ref_of(id: bytes, checksum: int, digest: bytes) -> bytes:
+    return id + checksum.to_bytes(CHECKSUM_BYTES) + (digest or _NO_DIGEST)
 
 
+def parse_ref(ref: bytes) -> tuple[bytes, int, bytes]:
+    """Gives the id, the checksum and the digest."""
+    checksum, digest = ref[ID_BYTES:-DIGEST_BYTES], ref[-DIGEST_BYTES:]
+    return ref[:ID_BYTES], int.from_bytes(checksum), b"" if digest == _NO_DIGEST else digest
+
+
+def _checksum(id: bytes, fitness: float, body: bytes, digest: bytes) -> int:
+    return zlib.crc32(body, zlib.crc32(id + struct.pack("<d", fitness) + digest))
+
+
+_NO_DIGEST = bytes(DIGEST_BYTES)
 _decode_descent = msgspec.msgpack.Decoder(_Descent).decode
 _decode_body = msgspec.msgpack.Decoder(Body).decode

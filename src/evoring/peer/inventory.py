@@ -47,15 +47,15 @@ class Inventory(Message, frozen=True):
 
 def take(connection: sqlite3.Connection, peer: int | None) -> Inventory:
     """Raises sqlite3.DatabaseError if it meets damage."""
-    checksums = dict(connection.execute("SELECT id, checksum FROM archive"))
+    entry_refs = archive.refs(connection)
     rows: list[object] = [(*row, None) for row in connection.execute("SELECT ref, fitness, length(body) FROM blobs")]
     if best := meta.get(connection, best_copy.KEY, Record):
         rows.append((best.ref, best.fitness, len(best.body), Retention.LEADER))
     try:
         for id, fitness, size_bytes, retention in archive.labels(connection):
-            rows.append((Record(id, fitness, checksums[id], b"").ref, fitness, size_bytes, retention))
+            rows.append((entry_refs[id], fitness, size_bytes, retention))
         held = msgspec.convert(rows, list[Held], builtin_types=(bytes,))
-    except (msgspec.ValidationError, KeyError, AttributeError, TypeError, OverflowError):
+    except (msgspec.ValidationError, KeyError):
         raise sqlite3.DatabaseError("a column has a value of another type") from None
     states = [(owner, each) for owner, versions in read_everything(connection)[0].items() for each in versions.values()]
     return Inventory(peer, *stored.read(connection), leaders.read(connection), held, states)

@@ -126,7 +126,7 @@ class Rescue:
         offsets = iter(rest)
         await asyncio.gather(*[self._ctx.spawn(fetch(offsets)) for _ in rest[:PIECES_AT_ONCE]])
         head, body = pieces[0].part, b"".join(pieces[offset].part.body for offset in sorted(pieces))
-        record = Record(head.id, head.fitness, head.checksum, body)
+        record = Record(head.id, head.fitness, head.checksum, body, head.digest)
         return record if record.is_intact() else None
 
     async def _ask(self, source: int, request: Request[Reply]) -> Reply | None:
@@ -152,5 +152,5 @@ class Rescue:
         for record in [known[0]] if known else await self._archive.get([request.id]):
             self._read[record.id] = record, now()
             body = record.body[request.offset : request.offset + PIECE_BYTES]
-            return [Piece(Record(record.id, record.fitness, record.checksum, body), len(record.body))]
+            return [Piece(Record(record.id, record.fitness, record.checksum, body, record.digest), len(record.body))]
         return []

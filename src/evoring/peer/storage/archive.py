@@ -7,7 +7,7 @@ from collections.abc import Iterable, Iterator
 
 import msgspec
 
-from evoring.model.record import Record
+from evoring.model.record import Record, ref_of
 from evoring.peer.storage.rows import intact_record
 
 
@@ -30,8 +30,8 @@ def put(connection: sqlite3.Connection, record: Record, sign: float, retention: 
     retention = max(retention, retention_of(connection, record.id) or retention)
     if kept is None or record.fitness * sign > kept.fitness * sign:
         kept, label = record, (record.id, record.fitness, len(record.body))
-        row = (*label, _checksum(label), record.checksum, record.body, retention)
-        connection.execute("REPLACE INTO archive VALUES (?, ?, ?, ?, ?, ?, ?)", row)
+        row = (*label, _checksum(label), record.checksum, record.body, retention, record.digest)
+        connection.execute("REPLACE INTO archive VALUES (?, ?, ?, ?, ?, ?, ?, ?)", row)
     else:
         promote(connection, [record.id], retention)
     return kept.id, kept.fitness, len(kept.body), retention
@@ -46,7 +46,7 @@ def promote(connection: sqlite3.Connection, ids: Iterable[bytes], retention: Ret
 
 
 def get(connection: sqlite3.Connection, id: bytes) -> Record | None:
-    row = connection.execute("SELECT fitness, checksum, body FROM archive WHERE id = ?", (id,)).fetchone()
+    row = connection.execute("SELECT fitness, checksum, body, digest FROM archive WHERE id = ?", (id,)).fetchone()
     return intact_record(id, *row) if row else None
 
 
@@ -66,8 +66,16 @@ def labels(connection: sqlite3.Connection) -> list[LabelRow]:
     return [(id, fitness, size, decode_retention(retention)) for id, fitness, size, _, retention in rows]
 
 
+def refs(connection: sqlite3.Connection) -> dict[bytes, bytes]:
+    """Each entry's ref, by id. An entry whose ref is visibly damaged is left out."""
+    sound = "typeof(id) = 'blob' AND typeof(digest) = 'blob' AND typeof(checksum) = 'integer' AND checksum >> 32 = 0"
+    return {
+        row[0]: ref_of(*row) for row in connection.execute(f"SELECT id, checksum, digest FROM archive WHERE {sound}")
+    }
+
+
 def read_all(connection: sqlite3.Connection) -> Iterator[Record]:
-    for row in connection.execute("SELECT id, fitness, checksum, body FROM archive"):
+    for row in connection.execute("SELECT id, fitness, checksum, body, digest FROM archive"):
         if record := intact_record(*row):
             yield record
 

@@ -3,8 +3,7 @@
 import sqlite3
 from collections.abc import Iterable
 
-from evoring.model.candidate import ID_BYTES
-from evoring.model.record import Record
+from evoring.model.record import Record, parse_ref
 from evoring.peer.storage.rows import intact_record
 
 
@@ -33,4 +32,5 @@ def inventory(connection: sqlite3.Connection) -> dict[int, set[bytes]]:
 def from_row(ref: object, fitness: object, body: object) -> Record | None:
     if not isinstance(ref, bytes):
         return None
-    return intact_record(ref[:ID_BYTES], fitness, int.from_bytes(ref[ID_BYTES:]), body)
+    id, checksum, digest = parse_ref(ref)
+    return intact_record(id, fitness, checksum, body, digest)

@@ -3,10 +3,11 @@
 from evoring.model.record import Record
 
 
-def intact_record(id: object, fitness: object, checksum: object, body: object) -> Record | None:
+def intact_record(id: object, fitness: object, checksum: object, body: object, digest: object) -> Record | None:
     fitness = float(fitness) if isinstance(fitness, int) else fitness  # if the column's type is damaged
-    if isinstance(id, bytes) and isinstance(fitness, float) and isinstance(checksum, int) and isinstance(body, bytes):
-        record = Record(id, fitness, checksum, body)
-        if record.is_intact():
-            return record
-    return None
+    if not (isinstance(id, bytes) and isinstance(fitness, float) and isinstance(checksum, int)):
+        return None
+    if not (isinstance(body, bytes) and isinstance(digest, bytes)):
+        return None
+    record = Record(id, fitness, checksum, body, digest)
+    return record if record.is_intact() else None

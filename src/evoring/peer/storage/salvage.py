@@ -14,7 +14,7 @@ LAST_ROWID = 2**40
 def salvage(old: sqlite3.Connection, new: sqlite3.Connection) -> None:
     schema.create(new)
     salvage_values(old, new)
-    for *entry, retention in readable(old, "id, fitness, checksum, body, retention", "archive"):
+    for *entry, retention in readable(old, "id, fitness, checksum, body, digest, retention", "archive"):
         if record := intact_record(*entry):
             archive.put(new, record, 1.0, archive.decode_retention(retention))
     for owner, *blob in readable(old, "owner, ref, fitness, body", "blobs"):

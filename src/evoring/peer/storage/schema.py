@@ -14,7 +14,7 @@ _TABLES = {
     "meta": "key TEXT PRIMARY KEY, checksum INTEGER, value BLOB",
     "archive": (
         "id BLOB UNIQUE, fitness REAL, size INTEGER, label_checksum INTEGER, checksum INTEGER, body BLOB,"
-        " retention INTEGER"
+        " retention INTEGER, digest BLOB DEFAULT x''"
     ),
     "blobs": "owner INTEGER, ref BLOB, fitness REAL, body BLOB, UNIQUE (owner, ref)",
 }
