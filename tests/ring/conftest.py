@@ -40,6 +40,9 @@ def release(tmp_path_factory):
         export = f"set -o pipefail; git archive {commit} src | tar -x -C {folder}"
         if subprocess.run(["bash", "-c", export], cwd=Path(__file__).parents[2], capture_output=True).returncode:
             pytest.skip("needs the repository's history")
+        # Tests start a release's peers with today's `spawn`, which blocks SIGTERM. The release's own launcher did not.
+        unblock = "import signal\nsignal.pthread_sigmask(signal.SIG_UNBLOCK, [signal.SIGTERM])\n"
+        (folder / "src" / "sitecustomize.py").write_text(unblock)
         return {**os.environ, "PYTHONPATH": str(folder / "src")}
 
     return environment

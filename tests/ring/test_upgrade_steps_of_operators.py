@@ -61,7 +61,7 @@ def test_start_needs_a_folder_that_it_can_write(tmp_path, new_ring):
     ring.boot(0)
     (folder := tmp_path / "operator").mkdir()
     start = ["start", shutil.copy(ring.run_file, folder), "--at", ring.http[0], "--wait", "60"]
-    no_room = "import resource, runpy; resource.setrlimit(resource.RLIMIT_FSIZE, (0, 0)); runpy.run_module('evoring')"
+    no_room = "import resource, evoring.__main__ as app; resource.setrlimit(resource.RLIMIT_FSIZE, (0, 0)); app.main()"
     refused = subprocess.run([sys.executable, "-c", no_room, *start], capture_output=True, text=True)
     assert refused.returncode == 2 and str(folder) in refused.stderr, refused.stderr
     assert ring.clients[0].status().state == "waiting"
@@ -198,7 +198,7 @@ def test_a_watch_outlasts_a_long_outage_if_it_is_told_to_wait(tmp_path, new_ring
     hurried = (
         "import runpy, time, types, evoring.cli.status as status; "
         "status.time = types.SimpleNamespace(monotonic=lambda: 600 * time.monotonic(), sleep=time.sleep); "
-        "runpy.run_module('evoring')"
+        "runpy.run_module('evoring', run_name='__main__')"
     )
     watch = [sys.executable, "-c", hurried, "status", *map(str, ring.at), "--watch", "--json"]
     gave_up = subprocess.run(watch, capture_output=True, text=True, timeout=PATIENCE_S)

@@ -1,4 +1,4 @@
-"""A target that goes round, such as a heading. Its *period* is a whole turn, or 0 for any other target."""
+"""A target that goes round, such as a heading. Its *period* is a whole turn. Other targets have none."""
 
 import math
 
@@ -11,7 +11,7 @@ _ROUNDING = 0.002  # of a turn
 _LEAST_VALUES = 20  # a switch or a mode has fewer
 
 
-def wrapped(changes: Floats, period: float) -> Floats:
+def wrapped(changes: Floats, period: float | None) -> Floats:
     """Each change by the shorter way round."""
     return changes - period * np.round(changes / period) if period else changes
 

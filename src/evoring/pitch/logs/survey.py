@@ -122,7 +122,7 @@ class Survey:
         channels = {self._spelling[name]: scale for name, scale in zip(names, scales, strict=True)}
         identity = {f"log {name}": flight.digest for name, flight in self.flights.items()}
         units = {self._spelling[name]: self._units[name] for name in names if name in self._units}
-        task = Task(self._options.target, self._options.horizon, change_spread, self._step_s, units, period)
+        task = Task(self._options.target, self._options.horizon, change_spread, self._step_s, units, period or None)
         identity["channels"] = ", ".join(channels)
         identity |= {"period of the target": f"{period:.4g}"} if period else {}
         # Present only where the identity differs from 0.2.0's anyway, so that the refusal of its runs names the cause.

@@ -79,7 +79,7 @@ class Task(msgspec.Struct, frozen=True, omit_defaults=True):
     change_spread: float
     step_s: float | None  # between rows, if the logs tell
     units: dict[str, str] = {}  # of the channels whose logs state one
-    period: float = 0.0  # a whole turn, if the target goes round
+    period: float | None = None  # a whole turn, if the target goes round
 
     def of(self, inputs: tuple[str, ...]) -> "Task":
         """With the units of these channels alone."""
