@@ -45,6 +45,7 @@ class Wire:
 
     def send(self, address, payload):
         asyncio.get_running_loop().call_later(self._delay_s, self._ends[address], payload)
+        return True
 
 
 def pair(delay_s):

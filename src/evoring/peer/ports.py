@@ -24,6 +24,7 @@ from evoring.model.vitals import Build, Vitals
 T = TypeVar("T")
 
 DATAGRAM_PAYLOAD_BYTES = 1100
+QUEUE_BYTES = 32 * 1024 * 1024  # the network refuses large payloads for an address while this much waits for it
 TICK_S = 0.25
 
 
@@ -47,6 +48,8 @@ class Network(Protocol):
 
     A payload of up to DATAGRAM_PAYLOAD_BYTES goes as a datagram and never waits behind a larger one. What is
     delivered is whole and comes from a peer of this run.
+
+    A larger payload waits in a queue. Once accepted, it reaches a live receiver in spite of lost packets.
     """
 
     address: str  # HOST:PORT at which others reach this peer
@@ -55,8 +58,8 @@ class Network(Protocol):
     def attach(self, receive: Callable[[bytes], None], hung_up: Callable[[str], None]) -> None:
         """Set who gets payloads, and who hears that an address closed or refused a connection."""
 
-    def send(self, address: str, payload: bytes) -> None:
-        """Never blocks and never raises."""
+    def send(self, address: str, payload: bytes) -> bool:
+        """Never blocks and never raises. Gives False if it refuses a large payload because its queue is full."""
 
 
 class DiskError(Exception):

@@ -26,6 +26,7 @@ class Recorder:
 
     def send(self, address, payload):
         self.sent.append((LAYOUT.peer_at(address), payload))
+        return True
 
     def write(self, work, *, commit_delay_s=0.0):
         self.work.append(work)

@@ -261,3 +261,14 @@ def test_workers_evaluate_side_by_side_and_one_that_is_killed_fails_only_its_run
     assert sorted(output.job for output in outputs.result()) == list(range(8))
     assert [output.seconds for output in outputs.result() if isinstance(output, Failed)] == [0.5]
     world.loop.kill()
+
+
+def test_every_large_payload_arrives_though_two_packets_in_five_are_lost_each_way(world):
+    (socket, _), (_, heard) = world.socket(0), world.socket(1)
+    for peer in (0, 1):
+        world.network.conditions[peer].append(BadNetwork(loss=0.4))
+    assert all(socket.send("at1", bytes(10_000)) for _ in range(1000))
+    world.run(15)
+    assert len(heard) < 1000, "what is sent again takes bandwidth too"
+    world.run(3)
+    assert len(heard) == 1000

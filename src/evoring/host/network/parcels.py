@@ -21,10 +21,10 @@ from evoring.host.network.streams import (
     ALL_PARTIAL_FRAMES_BYTES,
     ALL_QUEUES_BYTES,
     IDLE_S,
-    QUEUE_BYTES,
     STALLED_FRAME_S,
     SWEEP_S,
 )
+from evoring.peer.ports import QUEUE_BYTES
 
 PIECE_BYTES = 1070  # with its header, within DATAGRAM_PAYLOAD_BYTES
 BURST_PIECES = 32
@@ -79,7 +79,7 @@ class Parcels:
     def take_over(self, address: str, payloads: Iterable[bytes] = ()) -> None:
         self.routes.setdefault(address, _Route(self, address)).clean_pieces = 0
         for payload in payloads:
-            self.send(address, payload)
+            self.routes[address].add(payload)
 
     def is_needed_for(self, address: str, has_tcp: bool) -> bool:
         return address in self.routes and not (has_tcp and self.routes[address].clean_pieces >= CLEAN_PIECES)
@@ -88,10 +88,11 @@ class Parcels:
         """The payloads that have not begun. One that has goes on, since TCP may stall again before it is through."""
         return self.routes[address].give_back() if address in self.routes else []
 
-    def send(self, address: str, payload: bytes) -> None:
+    def send(self, address: str, payload: bytes) -> bool:
         route = self.routes[address]
-        if not route.queue or (route.queued_bytes < QUEUE_BYTES and self.queued_bytes < ALL_QUEUES_BYTES):
+        if has_room := not route.queue or (route.queued_bytes < QUEUE_BYTES and self.queued_bytes < ALL_QUEUES_BYTES):
             route.add(payload)
+        return has_room
 
     def post(self, address: str, message: _Message) -> None:
         self._send(address, _encode(message), 1 if isinstance(message, Piece) else self.copies_for(address))

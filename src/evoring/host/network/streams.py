@@ -22,6 +22,7 @@ from typing import cast
 from evoring.host.network.envelope import OVERHEAD_BYTES, TAG_BYTES, Kind, Postmaster, StreamCipher
 from evoring.host.network.resolver import Target
 from evoring.model import limits
+from evoring.peer.ports import QUEUE_BYTES
 from evoring.system.background import spawn
 from evoring.system.framing import LENGTH, Deframer, FrameTooLong
 
@@ -37,7 +38,6 @@ KEEPALIVE_S = 120  # finds connections whose dialer lost power
 DIALED = 1024
 ACCEPTED = 2 * limits.PEERS
 UNAUTHENTICATED = 512
-QUEUE_BYTES = 8 * 1024 * 1024  # a connection with this much unsent takes no more; any one payload fits an empty queue
 ALL_QUEUES_BYTES = limits.MESSAGE_BYTES
 ALL_PARTIAL_FRAMES_BYTES = 2 * limits.MESSAGE_BYTES
 
@@ -74,10 +74,6 @@ class Dialer:
         self.links.move_to_end(address)
         return link
 
-    def send(self, link: "_Link", payload: bytes) -> None:
-        if self._has_room(link, len(payload)):
-            link.send(payload)
-
     def sweep(self) -> None:
         for link in list(self.links.values()):
             link.idle_s = 0.0 if link in self.backlogged else link.idle_s + SWEEP_S
@@ -90,7 +86,7 @@ class Dialer:
         for link in list(self.links.values()):
             link.drop()
 
-    def _has_room(self, link: "_Link", size_bytes: int) -> bool:
+    def has_room(self, link: "_Link", size_bytes: int) -> bool:
         if link in self.backlogged:
             if link.queued_bytes >= QUEUE_BYTES:
                 return False

@@ -53,14 +53,16 @@ class SocketNetwork(asyncio.DatagramProtocol):
     def attach(self, receive: Callable[[bytes], None], hung_up: Callable[[str], None]) -> None:
         self._receive, self._hung_up = receive, hung_up
 
-    def send(self, address: str, payload: bytes) -> None:
+    def send(self, address: str, payload: bytes) -> bool:
         if len(payload) <= DATAGRAM_PAYLOAD_BYTES:
             self._send_small(address, payload, self.parcels.copies_for(address), Kind.DATAGRAM)
-        elif len(payload) <= limits.MESSAGE_BYTES and not self._is_closed:
-            if (target := self._resolver.known(address)) is not None:
-                self._send_large(address, payload, target)
-            else:
-                self._resolver.when_known(address, partial(self._send_large, address, payload))
+        elif len(payload) > limits.MESSAGE_BYTES or self._is_closed:
+            return False
+        elif (target := self._resolver.known(address)) is not None:
+            return self._send_large(address, payload, target)
+        else:
+            self._resolver.when_known(address, partial(self._send_large, address, payload))
+        return True
 
     def connection_made(self, transport: asyncio.BaseTransport) -> None:
         self._datagrams = cast(asyncio.DatagramTransport, transport)
@@ -96,13 +98,15 @@ class SocketNetwork(asyncio.DatagramProtocol):
     def _report_hang_up(self, address: str) -> None:
         self._hung_up(address)
 
-    def _send_large(self, address: str, payload: bytes, target: Target) -> None:
+    def _send_large(self, address: str, payload: bytes, target: Target) -> bool:
         link = self._dialer.link_to(address, target)
         if self.parcels.is_needed_for(address, has_tcp=link.is_connected):
-            self.parcels.send(address, payload)
-        else:
-            for each in (*self.parcels.give_back(address), payload):
-                self._dialer.send(link, each)
+            return self.parcels.send(address, payload)
+        for accepted in self.parcels.give_back(address):
+            link.send(accepted)
+        if has_room := self._dialer.has_room(link, len(payload)):
+            link.send(payload)
+        return has_room
 
     def _send_small(self, address: str, payload: bytes, copies: int, kind: Kind = Kind.PARCEL) -> None:
         """The receiver opens one of the copies, and takes the others for replays."""

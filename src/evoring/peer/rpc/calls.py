@@ -4,6 +4,9 @@ Each part declares its requests beside the code that serves them; a request's cl
 wire. Every handler must be safe to run twice. A call that gets no answer gives None: that is a result, not an error.
 Every timeout is lengthened by the slack (see `health`).
 
+A call does not wait out its timeout for a message that a full queue has refused. If the refused message is the reply,
+or if the receiver has too many handlers waiting, the caller is sent a reply without a body, which fits a datagram.
+
 Every message names its sender's config. One from a later config is the cue to fetch that. One from another ring, which
 was founded apart with the same run file, is dropped.
 """
@@ -31,6 +34,7 @@ Traffic = Literal["deltas", "repair", "archive", "control"]
 
 MAX_HANDLERS_WAITING = 4096  # of each kind, so that a flood of one keeps no other out
 HANDLER_BYTES = 8192  # a larger request counts as several, which bounds their memory whatever the number of senders
+REFUSED_S = 0.05  # a refused call fails after this pause, so that a caller which tries again cannot spin
 ANYONE = -1
 
 
@@ -110,7 +114,7 @@ class Watcher(Protocol):
 
 
 class _Call:
-    __slots__ = ("address", "body", "future", "kind", "peer", "sent", "timeout_s", "timer", "tries")
+    __slots__ = ("address", "body", "future", "kind", "peer", "sent", "timeout_s", "timer", "tries", "unrefused")
     address: str
     body: msgspec.Raw
     future: asyncio.Future[Any]
@@ -120,6 +124,7 @@ class _Call:
     timeout_s: float
     timer: asyncio.TimerHandle
     tries: int
+    unrefused: int  # tries that were sent, and may still be answered
 
 
 class Rpc:
@@ -220,7 +225,7 @@ class Rpc:
         self._last_call += 1
         call = self._calls[self._last_call] = _Call()
         call.peer, call.address, call.kind, call.future = peer, address, type(request), future
-        call.timeout_s, call.tries, call.body = timeout_s, tries, body
+        call.timeout_s, call.tries, call.unrefused, call.body = timeout_s, tries, 0, body
         self._try(self._last_call)
         return future
 
@@ -246,10 +251,20 @@ class Rpc:
     def _try(self, number: int) -> None:
         call = self._calls[number]
         call.tries -= 1
+        call.unrefused += 1
         call.sent = now()
         call.timer = call.future.get_loop().call_later(call.timeout_s, self._allow_slack, number)
         payload = self._wrap(call.kind.__name__, number, call.peer, round(call.sent * 1000), call.body)
-        self._send(call.address, payload, call.kind.traffic)
+        if not self._send(call.address, payload, call.kind.traffic):
+            self._note_refusal(number)
+
+    def _note_refusal(self, number: int) -> None:
+        """The call goes on while an earlier try is under way, since that try may be what fills the queue."""
+        call = self._calls[number]
+        call.unrefused -= 1
+        if call.unrefused == 0:
+            call.timer.cancel()
+            call.timer = call.future.get_loop().call_later(REFUSED_S, self._end, number, None)
 
     def _allow_slack(self, number: int) -> None:
         """The slack is that of now, since a load may have begun after the call."""
@@ -285,11 +300,13 @@ class Rpc:
         head = kind, call, members.me, receiver, reply_to, config.ring, config.generation, config.version, sent_ms
         return _encode((*head, members.digest & 0xFFFF, self.clock.era, int(self.clock.read() * 1000), body))
 
-    def _send(self, address: str, payload: bytes, traffic: Traffic) -> None:
+    def _send(self, address: str, payload: bytes, traffic: Traffic) -> bool:
+        """Gives False if the network refuses the payload. A member that was never heard of has no address."""
+        if address and not self._network.send(address, payload):
+            return False
         self.sent_bytes[traffic] += len(payload)
         self.sent_messages += 1
-        if address:  # a member that was never heard of has none
-            self._network.send(address, payload)
+        return True
 
     def _receive(self, payload: bytes) -> None:
         if not self._open:
@@ -308,7 +325,9 @@ class Rpc:
             is_mine = self._first_call < envelope.call <= self._last_call and len(payload) <= DATAGRAM_PAYLOAD_BYTES
             if is_mine and row and (call is None or call.address == row.address):
                 self._health.note_answer(envelope.sender, now() - envelope.sent_ms / 1000)
-            if call is not None:
+            if call is not None and envelope.body == _REFUSAL:
+                self._note_refusal(envelope.call)
+            elif call is not None:
                 self._end(envelope.call, reply_decoder(call.kind)(envelope.body))
         elif (kind := self._answered.get(envelope.kind)) is not None and envelope.call not in self._in_hand:
             reply = functools.partial(self._reply, envelope, now(), kind.traffic)
@@ -354,12 +373,13 @@ class Rpc:
     def _reply(self, to: Envelope, received: float, traffic: Traffic, reply: object) -> None:
         if to.call and reply is not None and self._open:
             sent_ms = to.sent_ms + int((now() - received) * 1000)
-            self._send(to.reply_to, self._wrap("", to.call, to.sender, sent_ms, reply), traffic)
+            if not self._send(to.reply_to, self._wrap("", to.call, to.sender, sent_ms, reply), traffic):
+                self._send(to.reply_to, self._wrap("", to.call, to.sender, sent_ms, _REFUSAL), traffic)
 
     def _handle(self, request: Request[Any], sender: int, call: int, places: int, reply: Callable[[Any], None]) -> None:
         kind = type(request)
         if self._handlers_waiting[kind] >= MAX_HANDLERS_WAITING:
-            reply(None)
+            reply(_REFUSAL if call else None)
         elif hasattr(result := self._handlers[kind](request, sender), "__await__"):
             self._handlers_waiting[kind] += places
             if call:
@@ -383,3 +403,4 @@ class Rpc:
 
 _encode = msgspec.msgpack.Encoder().encode
 _decode_envelope = msgspec.msgpack.Decoder(Envelope).decode
+_REFUSAL = raw(None)  # no handler's reply is None

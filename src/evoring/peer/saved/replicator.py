@@ -13,8 +13,8 @@ A holder that a newcomer displaces is kept for a random part of that wait, so a 
 It is then kept current until the new one has its copy.
 
 A version is *saved* once any one disk has synced it. Work that nothing saves would be lost by a crash, and nobody could
-say so afterwards, so the peer evaluates only while saving keeps up. It also breeds nothing while large copies are
-moving and the newest is late. One whose copies do not move at all goes on, since it may be cut off (P7).
+say so afterwards, so the peer evaluates only while saving keeps up. It also breeds nothing while its copies are large
+and the newest is late. It goes on if no holder is up with a disk that works, since waiting would gain nothing (P7).
 """
 
 import asyncio
@@ -96,7 +96,6 @@ class Replicator:
         self._away: dict[int, float] = {}  # holders that are down, and since when
         self._wait_s = 0.0
         self._copied_at = float("-inf")  # when the newest confirmed copy was taken
-        self._moved_at = float("-inf")  # when a holder last showed that it had received something
         self._has_sent_much = False  # since a copy was last confirmed in good time, or with every result
         self._pulled_from: dict[int, list[bytes]] = ctx.members.by_peer()  # by holder: the first ref that it asked for
         self._pulled_at: dict[int, float] = ctx.members.by_peer()  # when that last changed
@@ -122,8 +121,8 @@ class Replicator:
         """Whether results come faster than the link carries their copies. Migrants come whatever this peer does."""
         if self._copied_batches == self._batches:
             return False
-        has_a_holder = any(map(self._ctx.members.is_alive, (*self._confirmed, *self._sending)))
-        return self._has_sent_much and self._is_late and has_a_holder and now() - self._moved_at < MOVING_S
+        willing = (peer for peer in (*self._confirmed, *self._sending) if peer not in self._refusing)
+        return self._has_sent_much and self._is_late and any(map(self._ctx.members.is_alive, willing))
 
     @property
     def _is_late(self) -> bool:
@@ -159,7 +158,7 @@ class Replicator:
 
     def note_pull(self, holder: int, refs: list[bytes]) -> None:
         if self._pulled_from.get(holder, refs[:1]) != refs[:1]:
-            self._moved_at = self._pulled_at[holder] = now()
+            self._pulled_at[holder] = now()
         self._pulled_from[holder] = refs[:1]
 
     def records_for(self, holder: int) -> dict[bytes, Record]:
@@ -335,7 +334,7 @@ class Replicator:
             await asyncio.sleep(DELTA_S)
 
     def _note_copied(self, taken: _Taken) -> None:
-        self._copied_at, self._moved_at = max(self._copied_at, taken.time), now()
+        self._copied_at = max(self._copied_at, taken.time)
         self._copied_batches = max(self._copied_batches, taken.batches)
         self._has_sent_much &= self._is_late and self._copied_batches < self._batches
 

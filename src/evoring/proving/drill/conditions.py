@@ -111,18 +111,16 @@ class FaultyNetwork:
 
         self._real.attach(receive, hung_up_if_it_shows)
 
-    def send(self, address: str, payload: bytes) -> None:
+    def send(self, address: str, payload: bytes) -> bool:
         plight = self._plight()
         if plight.peer_at(address) in plight.unreachable:
-            return
+            return True
         delays_s = [0.0]  # one for each copy that arrives
         for fault in plight.bad_networks:
             delays_s = [so_far_s + more_s for so_far_s in delays_s for more_s in self._fates(fault)]
-        for delay_s in delays_s:
-            if delay_s:
-                asyncio.get_running_loop().call_later(delay_s, self._release, address, payload)
-            else:
-                self._real.send(address, payload)
+        for delay_s in filter(None, delays_s):
+            asyncio.get_running_loop().call_later(delay_s, self._release, address, payload)
+        return all(self._real.send(address, payload) for delay_s in delays_s if not delay_s)
 
     def _release(self, address: str, payload: bytes) -> None:
         plight = self._plight()

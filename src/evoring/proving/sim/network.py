@@ -1,20 +1,24 @@
 """The simulated network.
 
 A datagram takes its latency and may be lost, repeated or overtaken. A larger payload goes by stream: it queues for
-the sender's bandwidth, and loss makes it late instead of losing it. A stream needs its link in both directions.
+the sender's bandwidth, and is refused if too much waits for its receiver. Loss makes it late instead of losing it: the
+lost pieces are sent again, in rounds, as the real transport does. A stream needs its link in both directions.
 Across a cut it is sent again for a while, so a short partition ends in a burst of stale messages.
 """
 
+import math
+from collections import deque
 from collections.abc import Callable
 from random import Random
 
-from evoring.peer.ports import DATAGRAM_PAYLOAD_BYTES
+from evoring.peer.ports import DATAGRAM_PAYLOAD_BYTES, QUEUE_BYTES
 from evoring.proving.faults import BadNetwork
 from evoring.proving.scenario import Machines, RingSettings
 from evoring.proving.sim.cpu import BYTE_S, MESSAGE_S
 from evoring.proving.sim.loop import Clock, Loop
 
-RETRANSMIT_S = 0.2
+RETRANSMIT_S = 0.01  # beyond a round trip
+ROUND_PIECES = 256
 STREAM_GIVES_UP_S = 10.0
 STREAM_IDLE_S = 60.0  # then the dialer closes it, and would not hear of a death
 RECEIVE_BUFFER = 256  # datagrams that a socket holds for a process that is paused or behind
@@ -61,6 +65,7 @@ class Socket:
         self._hung_up: Callable[[str], None] = _ignore
         self._dialers: dict[Socket, float] = {}  # when the last stream payload from each arrives
         self._link_free_at = 0.0
+        self._queued: deque[tuple[float, Socket, int]] = deque()  # when each payload has left, its receiver, its bytes
         network.sockets[address] = self
 
     def attach(self, receive: Callable[[bytes], None], hung_up: Callable[[str], None]) -> None:
@@ -70,14 +75,15 @@ class Socket:
 
         self._receive, self._hung_up = receive if self._loop.thread is None else receive_at_a_cost, hung_up
 
-    def send(self, address: str, payload: bytes) -> None:
+    def send(self, address: str, payload: bytes) -> bool:
         if not self.open:
-            return
+            return True
         self._loop.spend(MESSAGE_S + BYTE_S * len(payload))
         network = self._network
         target = network.sockets.get(address)
         if len(payload) > DATAGRAM_PAYLOAD_BYTES:
-            fate = self._stream(target, payload, network.clock.now + STREAM_GIVES_UP_S)
+            give_up_at = network.clock.now + STREAM_GIVES_UP_S
+            fate = self._stream(target, payload, give_up_at) if self._has_room_for(target) else "queue full"
         elif target is None or not target.open:
             fate = "nobody there"
         elif network.cuts[self.peer] and network.is_cut(self.peer, target.peer):
@@ -86,6 +92,14 @@ class Socket:
             fate = self._datagram(target, payload)
         if network.tap:
             network.tap(network.clock.now, self.peer, target.peer if target else None, payload, fate)
+        return fate != "queue full"
+
+    def _has_room_for(self, target: "Socket | None") -> bool:
+        network = self._network
+        while self._queued and self._queued[0][0] <= network.clock.now:
+            self._queued.popleft()
+        all_bytes = (self._link_free_at - network.clock.now) * 1e6 * network.machines.bandwidth_mb_s
+        return all_bytes < QUEUE_BYTES or sum(size for _, to, size in self._queued if to is target) < QUEUE_BYTES
 
     def _datagram(self, target: "Socket", payload: bytes) -> str:
         network = self._network
@@ -116,19 +130,32 @@ class Socket:
                 round_trip_s = 2 * network.latency_s(self.peer, target.peer)
                 network.clock.post(now + round_trip_s, self._loop, self._hung_up, target.address)
             return "nobody there"
-        self._link_free_at = max(self._link_free_at, now) + len(payload) / (1e6 * network.machines.bandwidth_mb_s)
-        at = self._link_free_at + network.latency_s(self.peer, target.peer)
-        for bad in network.conditions[self.peer]:
-            at += bad.delay_s + bad.jitter_s * network.random()
-            backoff_s = RETRANSMIT_S
-            while network.random() < bad.loss:
-                at += backoff_s
-                backoff_s *= 2
-                if at > give_up_at:
-                    return "lost"
+        conditions = network.conditions[self.peer]
+        arriving = math.prod(1 - bad.loss for bad in conditions)
+        answered = math.prod(1 - bad.loss for bad in network.conditions[target.peer])
+        if not arriving * answered:
+            return "lost"
+        sending_s = len(payload) / arriving / (1e6 * network.machines.bandwidth_mb_s)
+        self._link_free_at = max(self._link_free_at, now) + sending_s
+        self._queued.append((self._link_free_at, target, len(payload)))
+        one_way_s = network.latency_s(self.peer, target.peer)
+        one_way_s += sum(bad.delay_s + bad.jitter_s * network.random() for bad in conditions)
+        at = self._link_free_at + one_way_s
+        if arriving * answered < 1:
+            rounds = self._further_rounds(math.ceil(len(payload) / DATAGRAM_PAYLOAD_BYTES), arriving, answered)
+            at += rounds * (2 * one_way_s + RETRANSMIT_S)
         at = target._dialers[self] = max(at, target._dialers.get(self, 0.0))
         network.clock.post(at, target._loop, target._take_stream, self, payload)
         return "stream"
+
+    def _further_rounds(self, pieces: int, arriving: float, answered: float) -> int:
+        """Each round sends pieces that are lacking, and is over once an acknowledgement of it has come back."""
+        random, rounds = self._network.random, 0
+        while pieces := pieces - int(min(pieces, ROUND_PIECES) * arriving + random()):
+            rounds += 1
+            while random() >= answered:
+                rounds += 1
+        return rounds
 
     def _take_stream(self, sender: "Socket", payload: bytes) -> None:
         if sender.open or self._network.random() < 0.5:  # it may not have left the sender's buffers in time
