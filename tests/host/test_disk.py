@@ -63,12 +63,13 @@ async def test_writes_are_synced_in_order_off_the_loop(tmp_path):
     async with a_disk(tmp_path) as disk:
         disk.write(create)
         disk.write(put(1), commit_delay_s=600).cancel()
+        await disk.flush()
         assert await disk.read(rows) == [1]
         assert await disk.write(put(2)) == 2
         assert after_a_kill(tmp_path) == [1, 2]
         assert await disk.read(lambda _: threading.get_ident()) != threading.get_ident()
         settings = "SELECT * FROM pragma_journal_mode, pragma_synchronous"
-        assert await disk.read(lambda connection: connection.execute(settings).fetchall()) == [("wal", 2)]
+        assert await disk.write(lambda connection: connection.execute(settings).fetchall()) == [("wal", 2)]
         disk.write(put(3), commit_delay_s=600)
     assert after_a_kill(tmp_path) == [1, 2, 3]
 
@@ -78,11 +79,12 @@ async def test_reads_between_writes_do_not_split_their_commit(tmp_path):
     statements = []
     async with a_disk(tmp_path) as disk:
         await disk.write(create)
-        await disk.read(lambda connection: connection.set_trace_callback(statements.append))
+        await disk.write(lambda connection: connection.set_trace_callback(statements.append))
+        statements.clear()
         asked = [request for n in range(5) for request in (disk.read(rows), disk.write(put(n)))]
         seen = (await asyncio.gather(*asked))[::2]
         assert statements.count("COMMIT") == 1
-        assert all(set(range(n)) <= set(found) for n, found in enumerate(seen))
+        assert all(found in ([], list(range(5))) for found in seen)
 
 
 @on_uvloop
@@ -90,7 +92,8 @@ async def test_patient_writes_share_a_commit(tmp_path):
     statements = []
     async with a_disk(tmp_path) as disk:
         await disk.write(create)
-        await disk.read(lambda connection: connection.set_trace_callback(statements.append))
+        await disk.write(lambda connection: connection.set_trace_callback(statements.append))
+        statements.clear()
         patient = [disk.write(put(n), commit_delay_s=600) for n in range(5)]
         assert not (await asyncio.wait(patient, timeout=0.05))[0]
         assert await asyncio.gather(*patient, disk.write(put(5), commit_delay_s=0.01)) == list(range(6))
@@ -121,7 +124,7 @@ async def test_a_full_disk_acknowledges_exactly_what_it_wrote(tmp_path, fails_in
     async with a_disk(tmp_path) as disk:
         await disk.write(create)
         if fails_in == "statement":
-            await disk.read(lambda connection: connection.execute("PRAGMA max_page_count = 40").fetchall())
+            await disk.write(lambda connection: connection.execute("PRAGMA max_page_count = 40").fetchall())
         with files_limited_to(600_000) if fails_in == "commit" else contextlib.nullcontext():
             for batch in range(20):
                 sizes = [10, 10, 10, 1_000_000]
@@ -280,5 +283,5 @@ async def test_only_a_new_database_gets_large_pages_for_large_rows(tmp_path):
         (tmp_path / name).mkdir(exist_ok=True)
         async with a_disk(tmp_path / name, row_bytes=row_bytes) as disk:
             await disk.write(lambda connection: connection.execute("CREATE TABLE IF NOT EXISTS t (x)"))
-            found = await disk.read(lambda each: [each.execute(f"PRAGMA {it}").fetchone()[0] for it in PAGES])
+            found = await disk.write(lambda each: [each.execute(f"PRAGMA {it}").fetchone()[0] for it in PAGES])
         assert found == [page_bytes, 2**24 // page_bytes]

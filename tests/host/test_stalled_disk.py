@@ -180,18 +180,19 @@ async def test_writes_do_not_pile_up_behind_one_that_hangs(tmp_path, monkeypatch
     mended = threading.Event()
     async with a_disk(tmp_path) as disk:
         try:
+            await disk.write(create)
             writes = [disk.write(create), disk.write(lambda connection: mended.wait())]
             while not any(write.done() for write in writes[2:]):
                 assert len(writes) < 2000, "no write is refused"
                 writes.append(disk.write(put(len(writes))))
                 await asyncio.sleep(0.002)
-            read = disk.read(rows)
+            assert await disk.read(rows) == []
         finally:
             mended.set()
         monkeypatch.undo()
         outcomes = (await asyncio.gather(*writes, return_exceptions=True))[2:]
         assert isinstance(outcomes[-1], DiskError)
-        assert await read == [each for each in outcomes if isinstance(each, int)]
+        assert await disk.read(rows) == [each for each in outcomes if isinstance(each, int)]
         assert await disk.write(put(5000)) == 5000
 
 

@@ -1,4 +1,8 @@
-"""One SQLite file and its one connection. Everything here blocks, and runs on the thread of `disk.ThreadedDisk`.
+"""One SQLite file, with a connection for writes and another for reads. Everything here blocks.
+
+`read` may run on one thread while the other methods run on a second. SQLite shows a commit to readers only once it is
+synced, and does not make them wait meanwhile. A read waits for the writer only to open the file or to diagnose damage.
+Whoever needs both locks takes `_writing` before `_reading`.
 
 A commit counts only if the next process would find it. SQLite does not see to that in two cases: it goes on writing to
 files that have lost their names, and it builds on a log that the kernel has in its cache but failed to write.
@@ -7,10 +11,12 @@ files that have lost their names, and it builds on a log that the kernel has in 
 import contextlib
 import os
 import sqlite3
+import threading
 import time
+import weakref
 from collections.abc import Callable, Sequence
 from pathlib import Path
-from typing import NamedTuple
+from typing import Any, NamedTuple
 
 from evoring.host.folder import OUT_OF_SPACE
 from evoring.model.syncing import sync
@@ -20,10 +26,12 @@ from evoring.peer.storage.errors import translate
 Work = Callable[[sqlite3.Connection], object]
 Salvage = Callable[[sqlite3.Connection, sqlite3.Connection], None]
 
+# This VFS locks other processes out for as long as the file is open. The WAL's index then lives in this process's
+# memory, and not in a mapped file, where a full disk is SIGBUS.
+_VFS = "unix-excl"
+# SQLite before 3.51.3 can corrupt a WAL if two connections write or checkpoint at once, so the reader does neither.
+_READER_SETTINGS = ("query_only = ON", "temp_store = MEMORY", "cache_size = -512")
 _SETTINGS = (
-    # With the lock kept, the WAL's index lives in this process and not in a mapped file, where a full disk is SIGBUS.
-    # It also keeps out a second connection, with which SQLite before 3.51.3 can corrupt a WAL.
-    "locking_mode = EXCLUSIVE",
     "synchronous = FULL",
     "secure_delete = OFF",  # Debian's default would write zeros over every evicted member
     "temp_store = MEMORY",
@@ -31,6 +39,7 @@ _SETTINGS = (
 )
 _WAL_SETTINGS = ("journal_mode = WAL", f"journal_size_limit = {32 * 1024 * 1024}")
 _CHECKPOINT_BYTES = 16 * 1024 * 1024
+_OVERGROWN_LOG_BYTES = 4 * _CHECKPOINT_BYTES  # reads that never pause keep SQLite from starting the log over
 _LARGE_ROW_BYTES = 256_000
 _WRITE_VERSION_OFFSET = 18
 _CHECKPOINT_RETRY_S = 10.0
@@ -57,6 +66,31 @@ class Hooks(NamedTuple):
 NO_HOOKS = Hooks()
 
 
+class _Connection(sqlite3.Connection):
+    """Keeps track of its cursors. One that is left half read, as by an exception, would pin the view that it has."""
+
+    def __init__(self, path: Path) -> None:
+        uri = f"{path.absolute().as_uri()}?vfs={_VFS}"
+        super().__init__(
+            uri, uri=True, isolation_level=None, timeout=1.0, cached_statements=256, check_same_thread=False
+        )
+        self._cursors: weakref.WeakSet[sqlite3.Cursor] = weakref.WeakSet()
+
+    def execute(self, sql: str, parameters: Any = (), /) -> sqlite3.Cursor:
+        self._cursors.add(cursor := self.cursor())
+        return cursor.execute(sql, parameters)
+
+    def read(self, work: Work) -> object:
+        """Runs `work` on one view of the database."""
+        self.execute("BEGIN")
+        try:
+            return work(self)
+        finally:
+            for cursor in list(self._cursors):
+                cursor.close()
+            self.rollback()
+
+
 class Database:
     """Opens the file at first use, and tries again at each use until that succeeds."""
 
@@ -69,6 +103,8 @@ class Database:
         self._rebuilt = path.with_name(path.name + ".rebuilt")
         self._prepare = prepare
         self._connection: sqlite3.Connection | None = None
+        self._reader: _Connection | None = None
+        self._writing, self._reading = threading.RLock(), threading.Lock()
         self._hooks = hooks
         self._files: dict[Path, os.stat_result] = {}  # that the connection has open
         self.loss = ""  # why they cannot be found. The connection is then all that can still read them
@@ -81,8 +117,11 @@ class Database:
 
     def read(self, work: Work) -> Outcome:
         try:
-            with self._connect_to_read() as connection:
-                return Outcome(work(connection))
+            with self._reading:
+                if self._reader is not None and not self.loss:
+                    return Outcome(self._reader.read(work))
+            with self._writing:
+                return Outcome(self._connect_and_read(work))
         except Exception as error:
             return self._diagnosed([Outcome(error=_translated(error))])[0]
 
@@ -92,6 +131,14 @@ class Database:
         SQLite cannot say whose pages filled the disk, so once a transaction is lost, each work gets its own until
         all succeed again: a large write that never fits must not keep taking small ones down with it.
         """
+        with self._writing:
+            return self._write(works)
+
+    def rebuild(self, salvage: Salvage) -> Outcome:
+        with self._writing:
+            return self._rebuild(salvage)
+
+    def _write(self, works: Sequence[Work]) -> list[Outcome]:
         outcomes: list[Outcome] = []
         while len(outcomes) < len(works):
             start = len(outcomes)
@@ -104,7 +151,7 @@ class Database:
             return [Outcome(error=_translated(error))] * len(works)
         return self._diagnosed(outcomes)
 
-    def rebuild(self, salvage: Salvage) -> Outcome:
+    def _rebuild(self, salvage: Salvage) -> Outcome:
         """The rename of the draft is the commit point. `_connect` does the rest, even after a crash.
 
         What a failing disk withholds would be left out of the draft, so the disk must be sound before and after.
@@ -122,8 +169,6 @@ class Database:
                 contextlib.nullcontext(lost) if lost else contextlib.closing(_open(self._path, ())) as old,
                 contextlib.closing(_open(self._draft, (*self._settings, "journal_mode = MEMORY"))) as new,
             ):
-                with contextlib.suppress(sqlite3.Error, UnicodeDecodeError):
-                    old.execute(f"PRAGMA {_SETTINGS[0]}")
                 new.execute("BEGIN")
                 salvage(old, new)
                 new.commit()
@@ -139,10 +184,12 @@ class Database:
         return Outcome()
 
     def close(self) -> None:
-        connection, self._connection = self._connection, None
-        self._files, self.loss, self._trusts_log = {}, "", False
-        if connection is not None:
-            connection.close()
+        """The writer closes last, since the last connection writes the log back."""
+        with self._writing, self._reading:
+            connections, self._reader, self._connection = (self._reader, self._connection), None, None
+            self._files, self.loss, self._trusts_log = {}, "", False
+            for connection in filter(None, connections):
+                connection.close()
 
     def close_for_good(self) -> None:
         """Leaves an empty log. A backup then has one too, which replaces the log of a folder that it is copied over.
@@ -193,7 +240,7 @@ class Database:
         outcomes: list[Outcome] = []
         try:
             connection = self._connect()
-            if not self._trusts_log:
+            if not self._trusts_log or _size_bytes(self._log) > _OVERGROWN_LOG_BYTES:
                 _empty_the_log(connection)
                 self._trusts_log = True
             connection.execute("BEGIN")
@@ -247,18 +294,23 @@ class Database:
             self._files = {self._path: self._path.stat()}
             self._connection = _open(self._path, self._settings + _WAL_SETTINGS, self._hooks.check)
             self._has_existed = True
+        if self._reader is None:
+            self._reader = _open(self._path, _READER_SETTINGS)
             self._require_in_place()
         return self._connection
 
-    def _connect_to_read(self) -> contextlib.AbstractContextManager[sqlite3.Connection]:
+    def _connect_and_read(self, work: Work) -> object:
         """Where there is no room to create the file, the database is an empty one. Nothing else passes for that."""
         try:
-            return contextlib.nullcontext(self._connect())
+            self._connect()
         except (OSError, sqlite3.OperationalError) as error:
             may_lack_room = not isinstance(error, OSError) or error.errno in OUT_OF_SPACE
             if self._has_existed or not may_lack_room or _size_bytes(self._path) or _size_bytes(self._rebuilt):
                 raise
-            return contextlib.closing(sqlite3.connect(":memory:"))
+            with contextlib.closing(sqlite3.connect(":memory:")) as empty:
+                return work(empty)
+        assert self._reader is not None
+        return self._reader.read(work)
 
     def _create(self) -> None:
         """A file that vanishes under a running peer is on a file system that has gone away, and may come back."""
@@ -269,10 +321,13 @@ class Database:
 
     def _diagnosed(self, outcomes: list[Outcome]) -> list[Outcome]:
         """SQLite reports a read that failed as a malformed file."""
-        if not self.loss and any(isinstance(outcome.error, DiskDamaged) for outcome in outcomes):
-            self.close()
+        if any(isinstance(outcome.error, DiskDamaged) for outcome in outcomes):
             try:
-                self._require_sound_disk()
+                with self._writing:
+                    if self.loss:  # the open connection has the only copy
+                        return outcomes
+                    self.close()
+                    self._require_sound_disk()
             except (OSError, DiskError) as error:
                 fault = Outcome(error=_translated(error))
                 return [fault if isinstance(outcome.error, DiskDamaged) else outcome for outcome in outcomes]
@@ -328,14 +383,15 @@ def _size_bytes(path: Path) -> int:
         return 0
 
 
-def _open(path: Path, settings: Sequence[str], check: Work = NO_HOOKS.check) -> sqlite3.Connection:
-    connection = sqlite3.connect(path, isolation_level=None, timeout=1.0, cached_statements=256)
+def _open(path: Path, settings: Sequence[str], check: Work = NO_HOOKS.check) -> _Connection:
+    connection = _Connection(path)
     try:
         for setting in settings:
             connection.execute(f"PRAGMA {setting}").fetchall()
         if settings:
             (page_bytes,) = connection.execute("PRAGMA page_size").fetchone()
             connection.execute(f"PRAGMA wal_autocheckpoint = {_CHECKPOINT_BYTES // page_bytes}").fetchall()
+            connection.execute("PRAGMA user_version").fetchall()  # opens the log while it still has its name
         check(connection)
     except BaseException:
         connection.close()
@@ -351,7 +407,9 @@ def _copy(old: sqlite3.Connection, new: sqlite3.Connection) -> None:
 
 def _empty_the_log(connection: sqlite3.Connection) -> None:
     """Linux takes the pages of a failed sync for written. A log with such a hole ends there after a power cut."""
-    connection.execute("PRAGMA wal_checkpoint(TRUNCATE)").fetchall()
+    is_busy = True
+    while is_busy:  # until the read that is under way has ended
+        ((is_busy, _, _),) = connection.execute("PRAGMA wal_checkpoint(TRUNCATE)").fetchall()
 
 
 def _attempt(connection: sqlite3.Connection, work: Work, is_first: bool) -> Outcome:

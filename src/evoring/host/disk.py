@@ -1,4 +1,4 @@
-"""The Disk port: queues work for the one thread that owns the database, and groups writes into shared commits."""
+"""The Disk port: one thread groups writes into shared commits, and another reads, so that no read waits for a sync."""
 
 import asyncio
 import contextlib
@@ -25,16 +25,66 @@ MOST_WAITING = 10_000
 
 
 class _Request(NamedTuple):
-    kind: Literal["read", "write", "rebuild", "note"]
+    kind: Literal["read", "write", "rebuild", "note", "after"]
     work: Any
     future: asyncio.Future[Any]
 
 
-class ThreadedDisk:
-    """Patient writes wait on the loop's side, and leave with the next request that cannot wait.
+class _Worker:
+    """A thread that takes all the requests that have gathered, and runs them as one batch."""
 
-    A read therefore commits the writes before it. It could run inside their transaction instead, but would then report
-    what a power cut can still take away.
+    def __init__(self, name: str, run: Callable[[list[_Request]], None]) -> None:
+        self.waiting = 0  # requests that the thread has been given, and has not answered
+        self.looks = 0  # since it last answered one. Unlike a clock, these stand still while the process is paused
+        self._loop = asyncio.get_running_loop()
+        self._run = run
+        self._watch: asyncio.Handle | None = None
+        self._batches: queue.SimpleQueue[list[_Request] | None] = queue.SimpleQueue()
+        self._thread = threading.Thread(target=self._serve, name=name, daemon=True)
+        self._thread.start()
+
+    def give(self, requests: list[_Request]) -> None:
+        self._count(len(requests))
+        self._batches.put(requests)
+
+    def answer(self, requests: list[_Request], outcomes: list[Outcome]) -> None:
+        """The thread calls this."""
+        with contextlib.suppress(RuntimeError):  # the loop gave up on a hung disk and has closed
+            self._loop.call_soon_threadsafe(self._on_answers, requests, outcomes)
+
+    def finish(self) -> None:
+        """Blocks until the thread has run all that it was given, unless the disk hangs."""
+        self._batches.put(None)
+        self._thread.join(CLOSE_TIMEOUT_S)
+
+    def _serve(self) -> None:
+        is_open = True
+        while is_open:
+            batches = [self._batches.get()]
+            while not self._batches.empty():
+                batches.append(self._batches.get())
+            is_open = None not in batches
+            self._run([request for batch in batches for request in batch or ()])
+
+    def _on_answers(self, requests: list[_Request], outcomes: list[Outcome]) -> None:
+        self._count(-len(requests))
+        _settle(requests, outcomes)
+
+    def _count(self, change: int) -> None:
+        self.waiting += change
+        if change < 0 and self._watch:
+            self._watch.cancel()
+            self._watch, self.looks = None, 0
+        if self.waiting and not self._watch:
+            self._watch = self._loop.call_later(LOOK_S, self._look)
+
+    def _look(self) -> None:
+        self.looks += 1
+        self._watch = self._loop.call_later(LOOK_S, self._look)
+
+
+class ThreadedDisk:
+    """Patient writes wait on the loop's side, and leave with the next write that cannot wait.
 
     A disk that has stalled counts as failing: further writes are refused, so that they do not pile up in memory.
     """
@@ -47,7 +97,7 @@ class ThreadedDisk:
         row_bytes: int = 0,
         hooks: Hooks = NO_HOOKS,
     ) -> None:
-        """The functions are called on the disk's thread: `prepare` before each attempt to open the file."""
+        """The functions are called on the disk's threads: `prepare` before each attempt to open the file."""
         self._before_writing = before_writing
         self._loop = asyncio.get_running_loop()
         self._database = Database(path, prepare, row_bytes, hooks)
@@ -55,19 +105,22 @@ class ThreadedDisk:
         self._held: list[_Request] = []
         self._release: asyncio.Handle | None = None
         self._release_at = float("inf")
-        self._waiting = 0  # requests that the thread has been given, and has not answered
-        self._looks = 0  # since it last answered one. Unlike a clock, these stand still while the process is paused
-        self._watch: asyncio.Handle | None = None
-        self._is_reading = False
-        self._batches: queue.SimpleQueue[list[_Request] | None] = queue.SimpleQueue()
-        self._thread = threading.Thread(target=self._serve, name="disk", daemon=True)
-        self._thread.start()
+        self._writer = _Worker("disk", self._run_writes)
+        self._reader = _Worker("disk reads", self._run_reads)
 
     def read(self, work: Callable[[sqlite3.Connection], T]) -> asyncio.Future[T]:
-        return self._hold(_Request("read", work, self._loop.create_future()), 0.0)
+        request = _Request("read", work, self._loop.create_future())
+        if self._reader.waiting >= MOST_WAITING:
+            self._refuse(request)
+        else:
+            self._reader.give([request])
+        return request.future
 
     def write(self, work: Callable[[sqlite3.Connection], T], *, commit_delay_s: float = 0.0) -> asyncio.Future[T]:
         return self._hold(_Request("write", work, self._loop.create_future()), commit_delay_s)
+
+    async def flush(self) -> None:
+        await self._after_the_writes(lambda: None)
 
     async def rebuild(self, salvage: Salvage) -> None:
         await self._hold(_Request("rebuild", salvage, self._loop.create_future()), 0.0)
@@ -76,7 +129,7 @@ class ThreadedDisk:
         self._hold(_Request("note", Note(is_saved, content), self._loop.create_future()), 0.0)
 
     async def last_note(self) -> bytes | None:
-        note = await self.read(lambda connection: self._witness.read())
+        note = await self._after_the_writes(self._witness.read)
         return note.content if note else None
 
     def require_in_place(self) -> None:
@@ -93,13 +146,19 @@ class ThreadedDisk:
 
     async def close(self) -> None:
         """Finishes the work that was asked for, unless the disk hangs."""
+        self._after_the_writes(self._reader.finish)
+        self._after_the_writes(self._database.close_for_good)
         self._hand_over()
-        self._batches.put(None)
-        await asyncio.to_thread(self._thread.join, CLOSE_TIMEOUT_S)
+        await asyncio.to_thread(self._writer.finish)
+
+    def _after_the_writes(self, action: Callable[[], T]) -> asyncio.Future[T]:
+        return self._hold(_Request("after", action, self._loop.create_future()), 0.0)
 
     def _hold(self, request: _Request, commit_delay_s: float) -> asyncio.Future[Any]:
-        if refusal := self._refusal(request):
-            self._loop.call_soon(_settle, [request], [Outcome(error=DiskError(refusal))])
+        is_stalled = self._writer.looks >= STALLED_LOOKS or self._reader.looks >= STALLED_READ_LOOKS
+        is_full = self._writer.waiting >= MOST_WAITING
+        if (is_stalled and request.kind == "write") or (is_full and request.kind != "after"):
+            self._refuse(request)
             return request.future
         self._held.append(request)
         due = self._loop.time() + commit_delay_s if commit_delay_s > 0 else 0.0
@@ -111,68 +170,34 @@ class ThreadedDisk:
             self._release = self._loop.call_at(due, self._hand_over) if due else self._loop.call_soon(self._hand_over)
         return request.future
 
-    def _refusal(self, request: _Request) -> str | None:
-        is_stalled = self._looks >= (STALLED_READ_LOOKS if self._is_reading else STALLED_LOOKS)
-        if self._waiting >= MOST_WAITING or (is_stalled and request.kind == "write"):
-            return f"the disk has not answered for {self._looks * LOOK_S:g} s"
-        return None
-
-    def _look(self) -> None:
-        self._looks += 1
-        self._watch = self._loop.call_later(LOOK_S, self._look)
-
-    def _count(self, change: int) -> None:
-        self._waiting += change
-        if change < 0 and self._watch:
-            self._watch.cancel()
-            self._watch, self._looks = None, 0
-        if self._waiting and not self._watch:
-            self._watch = self._loop.call_later(LOOK_S, self._look)
-
-    def _on_answers(self, requests: list[_Request], outcomes: list[Outcome]) -> None:
-        self._count(-len(requests))
-        _settle(requests, outcomes)
+    def _refuse(self, request: _Request) -> None:
+        error = DiskError(f"the disk has not answered for {max(self._writer.looks, self._reader.looks) * LOOK_S:g} s")
+        self._loop.call_soon(_settle, [request], [Outcome(error=error)])
 
     def _hand_over(self) -> None:
         self._release, self._release_at = None, float("inf")
         held, self._held = self._held, []
-        self._count(len(held))
-        self._batches.put(held)
+        self._writer.give(held)
 
-    def _serve(self) -> None:
-        is_open = True
-        while is_open:
-            batches = [self._batches.get()]
-            while not self._batches.empty():
-                batches.append(self._batches.get())
-            is_open = None not in batches
-            self._run([request for batch in batches for request in batch or ()])
-        self._database.close_for_good()
+    def _run_reads(self, requests: list[_Request]) -> None:
+        for request in requests:
+            self._reader.answer([request], [self._database.read(request.work)])
 
-    def _run(self, requests: list[_Request]) -> None:
+    def _run_writes(self, requests: list[_Request]) -> None:
         if notes := [request for request in requests if request.kind == "note"]:
             self._witness.write(notes[-1].work)
-            self._answer(notes, [Outcome()] * len(notes))
-            requests = [request for request in requests if request.kind != "note"]
-        # Reads between writes wait for them all. With a sync before each, a slow disk would fall behind for good.
-        first = next((at for at, request in enumerate(requests) if request.kind != "read"), 0)
-        if all(request.kind != "rebuild" for request in requests):
-            requests[first:] = sorted(requests[first:], key=lambda request: request.kind == "read")
-        for kind, group in groupby(requests, key=lambda request: request.kind):
+            self._writer.answer(notes, [Outcome()] * len(notes))
+        for kind, group in groupby((each for each in requests if each.kind != "note"), key=lambda each: each.kind):
             alike = list(group)
             works = [request.work for request in alike]
-            self._is_reading = kind == "read"
             if kind == "write":
                 self._before_writing()
                 outcomes = self._database.write(works)
+            elif kind == "rebuild":
+                outcomes = list(map(self._database.rebuild, works))
             else:
-                outcomes = list(map(self._database.read if kind == "read" else self._database.rebuild, works))
-            self._answer(alike, outcomes)
-
-    def _answer(self, requests: list[_Request], outcomes: list[Outcome]) -> None:
-        self._is_reading = False
-        with contextlib.suppress(RuntimeError):  # the loop gave up on a hung disk and has closed
-            self._loop.call_soon_threadsafe(self._on_answers, requests, outcomes)
+                outcomes = [Outcome(action()) for action in works]
+            self._writer.answer(alike, outcomes)
 
 
 def _settle(requests: list[_Request], outcomes: list[Outcome]) -> None:

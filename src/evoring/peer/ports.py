@@ -71,19 +71,26 @@ class DiskDamaged(Exception):
 
 
 class Disk(Protocol):
-    """One SQLite connection, used off the event loop.
+    """One SQLite database, used off the event loop.
 
-    Work runs in the order of the calls, whether or not the returned future is awaited or cancelled.
+    Writes run in the order of the calls, whether or not the returned future is awaited or cancelled.
     Futures fail with DiskError or DiskDamaged; `storage.errors.translate` tells which.
     """
 
-    def read(self, work: Callable[[sqlite3.Connection], T]) -> asyncio.Future[T]: ...
+    def read(self, work: Callable[[sqlite3.Connection], T]) -> asyncio.Future[T]:
+        """Run `work` on one consistent view of the database, without waiting for any sync.
+
+        It sees every write whose future has ended, and none that is unsynced. To read a pending write, await it.
+        """
 
     def write(self, work: Callable[[sqlite3.Connection], T], *, commit_delay_s: float = 0.0) -> asyncio.Future[T]:
         """Run `work` inside a transaction, perhaps with other work. The future ends once that is synced.
 
         The disk may hold it back for up to `commit_delay_s`, to share the sync of a later write.
         """
+
+    async def flush(self) -> None:
+        """Return once every earlier write has ended, one way or the other."""
 
     async def rebuild(self, salvage: Callable[[sqlite3.Connection, sqlite3.Connection], None]) -> None:
         """Replace the database, atomically, by a new one that `salvage(old, new)` fills in one transaction."""

@@ -199,6 +199,7 @@ def test_work_runs_in_order_and_a_failing_write_harms_no_other(world, disk):
     assert not patient.done()
     failing = port.write(lambda connection: (insert(2)(connection), 1 / 0))
     port.write(insert(3))
+    world.run(1)
     read = port.read(rows)
     world.run(1)
     assert (read.result(), type(failing.exception()), patient.done()) == ([1, 3], ZeroDivisionError, True)

@@ -64,8 +64,9 @@ class SavedStateStore:
                     damaged.append(ref)
             return records, damaged
 
+        held = self._refs.get(owner, set()).intersection(refs)  # the read may miss any that are written meanwhile
         records, unread = (await self._ctx.store.read(work) if refs else None) or ([], [])
-        if damaged := self._refs.get(owner, set()).intersection(unread):
+        if damaged := self._refs.get(owner, set()).intersection(held, unread):
             self._refs[owner] -= damaged
             self._without_extras.discard(owner)
             self._damage_seen += 1

@@ -69,6 +69,7 @@ class Store:
 
     async def open(self) -> None:
         """Raises Unreadable. On a disk that is empty and full, each later write tries to create the tables."""
+        await self._disk.flush()  # an earlier incarnation in this process may have left writes under way
         self._has_tables = await self._read(schema.is_current)
         if not self._has_tables and not await self.write(lambda connection: True) and await self._read(_is_in_use):
             raise Unreadable(f"this peer cannot bring its database to the present format: {self.trouble}")

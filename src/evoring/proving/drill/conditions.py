@@ -162,6 +162,9 @@ class FaultyDisk:
             slowly if is_slow else work, commit_delay_s=commit_delay_s
         )
 
+    async def flush(self) -> None:
+        await self._real.flush()
+
     async def rebuild(self, salvage: Callable[[sqlite3.Connection, sqlite3.Connection], None]) -> None:
         await (self._refusal(writes=False) or self._refusal(writes=True) or self._real.rebuild(salvage))
 

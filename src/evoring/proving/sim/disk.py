@@ -1,13 +1,12 @@
 """The simulated disk: the peer's real storage code on an in-memory SQLite database.
 
-A `Medium` outlives processes. What is committed in it counts as synced. The `Disk` of a process runs its work in
-order and keeps the transaction open for as long as a sync would take, so a crash finds work that is not yet safe.
+A `Medium` outlives processes. What is committed in it counts as synced. The `Disk` of a process holds each batch of
+writes for as long as a sync would take, and only then runs it. So reads do not see it early, and a crash can lose it.
 """
 
 import asyncio
 import contextlib
 import sqlite3
-from collections import deque
 from collections.abc import Callable
 from dataclasses import dataclass, field
 from random import Random
@@ -60,7 +59,7 @@ class Medium:
         self.checks = (value, self.checks[1]) if isinstance(value, Passes) else (self.checks[0], value)
 
     def image(self) -> bytes:
-        """The database as a file. With a transaction open, as it will be once that is synced."""
+        """The database as a file."""
         try:
             return self.connection.serialize()
         except (sqlite3.DatabaseError, UnicodeDecodeError):  # it has no pages yet, or no readable header
@@ -109,18 +108,34 @@ class Disk:
         self._health = health
         self._loop = loop
         self._rng = rng
-        self._queue: deque[tuple[Work, bool, asyncio.Future[Any]]] = deque()
+        self._queue: list[tuple[Work, asyncio.Future[Any]]] = []
+        self._syncing: list[tuple[Work | Exception, asyncio.Future[Any]]] = []  # each write, or why it fails
+        self._flushes: list[tuple[int, asyncio.Future[None]]] = []  # each with the count of writes that it waits for
+        self._writes_ended = 0
         self._due = float("inf")
         self._timer: Event | None = None
-        self._busy = False
         self._busy_since = 0.0
         self._cut = False
 
     def read(self, work: Callable[[sqlite3.Connection], T]) -> asyncio.Future[T]:
-        return self._enqueue(work, False, 0.0)
+        future: asyncio.Future[T] = self._loop.create_future()
+        self._loop.call_later(HAND_OVER_S, self._serve_read, work, future)
+        return future
 
     def write(self, work: Callable[[sqlite3.Connection], T], *, commit_delay_s: float = 0.0) -> asyncio.Future[T]:
-        return self._enqueue(work, True, commit_delay_s)
+        future: asyncio.Future[T] = self._loop.create_future()
+        if self._hangs() and self._loop.clock.now - self._busy_since > STALLED_LOOKS * LOOK_S:
+            self._loop.call_later(HAND_OVER_S, _settle, future, (None, DiskError("the disk has not answered")))
+        elif not self._cut:
+            self._queue.append((work, future))
+            self._hurry(commit_delay_s)
+        return future
+
+    async def flush(self) -> None:
+        if pending := len(self._queue) + len(self._syncing):
+            self._flushes.append((self._writes_ended + pending, flushed := self._loop.create_future()))
+            self._hurry(0.0)
+            await flushed
 
     async def rebuild(self, salvage: Callable[[sqlite3.Connection, sqlite3.Connection], None]) -> None:
         def replace(old: sqlite3.Connection) -> None:
@@ -132,6 +147,7 @@ class Disk:
             self._medium.connection = new
             old.close()
 
+        await self.flush()
         await self.read(replace)
 
     def note(self, content: bytes, is_saved: bool) -> None:
@@ -150,55 +166,64 @@ class Disk:
         """The process has died. A transaction that was being synced is there afterwards, or it is not."""
         self._cut = True
         self._queue.clear()
-        if self._medium.connection.in_transaction:
-            with contextlib.suppress(sqlite3.Error):
-                self._medium.connection.execute("COMMIT" if keep_unsynced else "ROLLBACK")
+        syncing, self._syncing = self._syncing, []
+        if keep_unsynced:
+            self._transact([work for work, _ in syncing])
 
-    def _enqueue(self, work: Work, writes: bool, commit_delay_s: float) -> asyncio.Future[Any]:
-        future = self._loop.create_future()
-        if writes and self._has_stalled():
-            self._loop.call_later(HAND_OVER_S, _settle, future, (None, DiskError("the disk has not answered")))
-        elif not self._cut:
-            self._queue.append((work, writes, future))
-            if (due := self._loop.clock.now + commit_delay_s + HAND_OVER_S) < self._due:
-                self._due = due
-                self._arm()
-        return future
+    def _hangs(self) -> bool:
+        return bool(self._syncing) and any(isinstance(fault, StalledDisk) for fault in self._health.faults)
 
-    def _has_stalled(self) -> bool:
-        is_stalled = self._busy and any(isinstance(fault, StalledDisk) for fault in self._health.faults)
-        return is_stalled and not self._cut and self._loop.clock.now - self._busy_since > STALLED_LOOKS * LOOK_S
+    def _hurry(self, commit_delay_s: float) -> None:
+        if self._queue and (due := self._loop.clock.now + commit_delay_s + HAND_OVER_S) < self._due:
+            self._due = due
+            self._arm()
 
     def _arm(self) -> None:
-        if self._queue and not self._busy:
+        if self._queue and not self._syncing:
             if self._timer is not None:
                 self._timer.cancel()
-            self._timer = self._loop.call_later(self._due - self._loop.clock.now, self._work)
+            self._timer = self._loop.call_later(self._due - self._loop.clock.now, self._begin_sync)
 
-    def _work(self) -> None:
-        """Serve the reads at the head of the queue, and begin one transaction for all the writes behind them."""
-        queue, self._timer = self._queue, None
-        while queue and not queue[0][1]:
-            work, _, future = queue.popleft()
+    def _begin_sync(self) -> None:
+        self._syncing = [(self._fault(writes=True) or work, future) for work, future in self._queue]
+        self._queue, self._timer, self._due, self._busy_since = [], None, float("inf"), self._loop.clock.now
+        self._loop.spend(COMMIT_S)
+        slow_s = (fault.sync_s for fault in self._health.faults if isinstance(fault, SlowDisk))
+        self._loop.call_later(max([self._health.sync_s, *slow_s]) * (0.5 + self._rng.random()), self._end_sync)
+
+    def _end_sync(self) -> None:
+        if self._hangs():
+            self._loop.call_later(STALL_LOOK_S, self._end_sync)
+            return
+        synced, self._syncing = self._syncing, []
+        for (_, future), outcome in zip(synced, self._transact([work for work, _ in synced]), strict=True):
+            _settle(future, outcome)
+        self._writes_ended += len(synced)
+        while self._flushes and self._flushes[0][0] <= self._writes_ended:
+            _settle(self._flushes.pop(0)[1], (None, None))
+        self._arm()
+
+    def _transact(self, works: list[Work | Exception]) -> list[tuple[object, Exception | None]]:
+        if not works:
+            return []
+        outcomes = [(None, it) if isinstance(it, Exception) else self._attempt(self._write, it) for it in works]
+        commit = self._attempt(_commit)
+        if self._medium.connection.in_transaction:
+            self._medium.connection.execute("ROLLBACK")
+        return [commit if commit[1] and not outcome[1] else outcome for outcome in outcomes]
+
+    def _serve_read(self, work: Work, future: asyncio.Future[Any]) -> None:
+        """No sync delays a read, however slow. But a device that hangs serves nothing."""
+        if self._hangs():
+            self._loop.call_later(STALL_LOOK_S, self._serve_read, work, future)
+        elif not self._cut:
             _settle(future, self._attempt(self._read, work))
-        batch = [each for each in queue if each[1]]
-        self._queue = deque(each for each in queue if not each[1])
-        if not self._queue:
-            self._due = float("inf")
-        if batch:
-            self._busy, self._busy_since = True, self._loop.clock.now
-            self._loop.spend(COMMIT_S)
-            outcomes = [(future, self._attempt(self._write, work)) for work, _, future in batch]
-            slow_s = (fault.sync_s for fault in self._health.faults if isinstance(fault, SlowDisk))
-            sync_s = max([self._health.sync_s, *slow_s]) * (0.5 + self._rng.random())
-            self._loop.call_later(sync_s, self._synced, outcomes)
 
     def _read(self, connection: sqlite3.Connection, work: Work) -> object:
         self._check(writes=False)
         return work(connection)
 
     def _write(self, connection: sqlite3.Connection, work: Work) -> object:
-        self._check(writes=True)
         if not connection.in_transaction:
             connection.execute("BEGIN")
         connection.execute("SAVEPOINT work")
@@ -212,22 +237,13 @@ class Disk:
             if connection.in_transaction:
                 connection.execute("RELEASE work")
 
-    def _synced(self, outcomes: list[tuple[asyncio.Future[Any], tuple[object, Exception | None]]]) -> None:
-        if any(isinstance(fault, StalledDisk) for fault in self._health.faults):
-            self._loop.call_later(STALL_LOOK_S, self._synced, outcomes)
-            return
-        connection = self._medium.connection
-        commit = self._attempt(_commit)
-        if connection.in_transaction:
-            connection.execute("ROLLBACK")
-        for future, outcome in outcomes:
-            _settle(future, commit if commit[1] and not outcome[1] else outcome)
-        self._busy = False
-        self._arm()
+    def _fault(self, *, writes: bool) -> DiskError | None:
+        error = disk_error(self._health.faults, self._rng, writes=writes, of_twin=self._medium.of_twin)
+        return DiskError(error) if error else None
 
     def _check(self, *, writes: bool) -> None:
-        if error := disk_error(self._health.faults, self._rng, writes=writes, of_twin=self._medium.of_twin):
-            raise DiskError(error)
+        if fault := self._fault(writes=writes):
+            raise fault
 
     def _attempt(self, work: Callable[..., object], *args: object) -> tuple[object, Exception | None]:
         try:
