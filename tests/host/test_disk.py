@@ -36,9 +36,6 @@ def after_a_kill(folder):
         return rows(connection)
 
 
-PAGES = "page_size", "wal_autocheckpoint"
-
-
 @contextlib.asynccontextmanager
 async def a_disk(folder, **options):
     disk = ThreadedDisk(folder / "peer.db", **options)
@@ -283,5 +280,18 @@ async def test_only_a_new_database_gets_large_pages_for_large_rows(tmp_path):
         (tmp_path / name).mkdir(exist_ok=True)
         async with a_disk(tmp_path / name, row_bytes=row_bytes) as disk:
             await disk.write(lambda connection: connection.execute("CREATE TABLE IF NOT EXISTS t (x)"))
-            found = await disk.write(lambda each: [each.execute(f"PRAGMA {it}").fetchone()[0] for it in PAGES])
-        assert found == [page_bytes, 2**24 // page_bytes]
+            found = await disk.read(lambda each: each.execute("PRAGMA page_size").fetchone()[0])
+        assert found == page_bytes
+
+
+@pytest.mark.parametrize(("quick_s", "least_mb", "most_mb"), [(1000, 16, 22), (1e-9, 40, 42)], ids=["quick", "slow"])
+@on_uvloop
+async def test_a_slow_disk_puts_checkpoints_off(tmp_path, monkeypatch, quick_s, least_mb, most_mb):
+    monkeypatch.setattr(database_module, "_QUICK_COMMIT_S", quick_s)
+    sizes = []
+    async with a_disk(tmp_path) as disk:
+        await disk.write(create)
+        for number in range(10):
+            await disk.write(put(number, 4_000_000))
+            sizes.append((tmp_path / "peer.db-wal").stat().st_size)
+    assert least_mb < max(sizes) / 1e6 < most_mb

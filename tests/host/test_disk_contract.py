@@ -139,11 +139,11 @@ async def test_reads_that_never_pause_do_not_let_the_log_grow_without_bound(tmp_
         is_over, sizes = threading.Event(), []
         for _ in range(1000):
             disk.read(lambda each: is_over.is_set() or (each.execute("SELECT 1 FROM t").fetchall(), time.sleep(0.2)))
-        for _ in range(15):
+        for _ in range(8):
             await disk.write(lambda each: each.execute("REPLACE INTO t VALUES (1, randomblob(8000000))").rowcount)
             sizes.append((tmp_path / "peer.db-wal").stat().st_size)
         is_over.set()
-    assert max(sizes) < 80_000_000
+    assert max(sizes) < 30_000_000
 
 
 @pytest.mark.parametrize("after", ["a start", "a rebuild", "a deletion"])

@@ -9,6 +9,7 @@ files that have lost their names, and it builds on a log that the kernel has in 
 """
 
 import contextlib
+import math
 import os
 import sqlite3
 import threading
@@ -37,12 +38,19 @@ _SETTINGS = (
     "temp_store = MEMORY",
     "cache_size = -2048",  # KiB
 )
-_WAL_SETTINGS = ("journal_mode = WAL", f"journal_size_limit = {32 * 1024 * 1024}")
 _CHECKPOINT_BYTES = 16 * 1024 * 1024
-_OVERGROWN_LOG_BYTES = 4 * _CHECKPOINT_BYTES  # reads that never pause keep SQLite from starting the log over
+_QUICK_COMMIT_S = 0.5  # where commits take longer, the log may grow in proportion
+_LONGEST_LOG_BYTES = 32 * _CHECKPOINT_BYTES
+_WAL_SETTINGS = (
+    "journal_mode = WAL",
+    "wal_autocheckpoint = 0",
+    f"journal_size_limit = {_CHECKPOINT_BYTES}",
+    "busy_timeout = 10",  # ms. The file is locked by now, so only a checkpoint ever waits, and only for the reader
+)
 _LARGE_ROW_BYTES = 256_000
 _WRITE_VERSION_OFFSET = 18
 _CHECKPOINT_RETRY_S = 10.0
+_LONG_READ_S = 1.0
 _SURVEY_BYTES = 64 * 1024
 _BAD_SECTOR_S = 60.0
 
@@ -111,6 +119,7 @@ class Database:
         self._trusts_log = False
         self._shares_transactions = True
         self._next_checkpoint = 0.0
+        self._commit_s = 0.0  # how long the last one took
         self._has_existed = False
         self._unreadable: set[tuple[str, int]] = set()  # file and offset
         self._unreadable_since = 0.0
@@ -137,6 +146,16 @@ class Database:
     def rebuild(self, salvage: Salvage) -> Outcome:
         with self._writing:
             return self._rebuild(salvage)
+
+    def checkpoint_if_due(self) -> None:
+        """Call this after answering a commit, which SQLite's own checkpoints would delay.
+
+        A checkpoint keeps the next commit waiting for three more syncs, so a slower disk makes fewer of them.
+        """
+        due_bytes = min(_CHECKPOINT_BYTES * max(1.0, self._commit_s / _QUICK_COMMIT_S), _LONGEST_LOG_BYTES)
+        with self._writing, contextlib.suppress(OSError):
+            if self._connection is not None and not self.loss and _size_bytes(self._log) > due_bytes:
+                self._checkpoint(self._connection)
 
     def _write(self, works: Sequence[Work]) -> list[Outcome]:
         outcomes: list[Outcome] = []
@@ -240,7 +259,7 @@ class Database:
         outcomes: list[Outcome] = []
         try:
             connection = self._connect()
-            if not self._trusts_log or _size_bytes(self._log) > _OVERGROWN_LOG_BYTES:
+            if not self._trusts_log:
                 _empty_the_log(connection)
                 self._trusts_log = True
             connection.execute("BEGIN")
@@ -250,7 +269,9 @@ class Database:
                     break
             else:
                 self._hooks.sign(connection)
+                began = time.monotonic()
                 connection.commit()
+                self._commit_s = time.monotonic() - began
                 return outcomes
             # The last work ended the transaction. If it failed, or even if not, nothing vouches for those before it.
             lost = _translated(outcomes[-1].error or DiskError("another write ended the transaction"))
@@ -271,17 +292,17 @@ class Database:
         try:
             if self._connection is not None and not self.loss:
                 self._connection.rollback()
-                self._make_room(self._connection)
+                self._checkpoint(self._connection)  # the log may be all the room that a full disk has
         except sqlite3.Error:
             self.close()
 
-    def _make_room(self, connection: sqlite3.Connection) -> None:
-        """Writing the WAL back lets it start over, which may be all the room that a full disk has."""
+    def _checkpoint(self, connection: sqlite3.Connection) -> None:
+        """Writes the log back, so that it can start over. An error or a long read puts that off."""
         if time.monotonic() >= self._next_checkpoint:
-            try:
-                connection.execute("PRAGMA wal_checkpoint(RESTART)").fetchall()
-            except (sqlite3.Error, UnicodeDecodeError):
-                self._next_checkpoint = time.monotonic() + _CHECKPOINT_RETRY_S
+            is_put_off = True
+            with contextlib.suppress(sqlite3.Error, UnicodeDecodeError):
+                is_put_off = not _write_the_log_back(connection, "RESTART", _LONG_READ_S)
+            self._next_checkpoint = time.monotonic() + _CHECKPOINT_RETRY_S * is_put_off
 
     def _connect(self) -> sqlite3.Connection:
         if self.loss:
@@ -389,8 +410,6 @@ def _open(path: Path, settings: Sequence[str], check: Work = NO_HOOKS.check) -> 
         for setting in settings:
             connection.execute(f"PRAGMA {setting}").fetchall()
         if settings:
-            (page_bytes,) = connection.execute("PRAGMA page_size").fetchone()
-            connection.execute(f"PRAGMA wal_autocheckpoint = {_CHECKPOINT_BYTES // page_bytes}").fetchall()
             connection.execute("PRAGMA user_version").fetchall()  # opens the log while it still has its name
         check(connection)
     except BaseException:
@@ -407,9 +426,17 @@ def _copy(old: sqlite3.Connection, new: sqlite3.Connection) -> None:
 
 def _empty_the_log(connection: sqlite3.Connection) -> None:
     """Linux takes the pages of a failed sync for written. A log with such a hole ends there after a power cut."""
-    is_busy = True
-    while is_busy:  # until the read that is under way has ended
-        ((is_busy, _, _),) = connection.execute("PRAGMA wal_checkpoint(TRUNCATE)").fetchall()
+    _write_the_log_back(connection, "TRUNCATE", math.inf)
+
+
+def _write_the_log_back(connection: sqlite3.Connection, mode: str, within_s: float) -> bool:
+    """Gives False if a read kept it from finishing. Each try is short, since one try also waits for later reads."""
+    ends = time.monotonic() + within_s
+    while (
+        is_busy := connection.execute(f"PRAGMA wal_checkpoint({mode})").fetchall()[0][0]
+    ) and time.monotonic() < ends:
+        pass
+    return not is_busy
 
 
 def _attempt(connection: sqlite3.Connection, work: Work, is_first: bool) -> Outcome:

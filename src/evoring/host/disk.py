@@ -198,6 +198,7 @@ class ThreadedDisk:
             else:
                 outcomes = [Outcome(action()) for action in works]
             self._writer.answer(alike, outcomes)
+        self._database.checkpoint_if_due()
 
 
 def _settle(requests: list[_Request], outcomes: list[Outcome]) -> None:
