@@ -15,7 +15,7 @@ def finished_ring(monkeypatch, going, cut_s=0.0):
     def look(stage, machines):
         is_cut[0] = 0 <= stage.now() - scenario.warm_up - NOTICE_AT_S < cut_s
 
-    monkeypatch.setattr(Rpc, "_send", lambda *message: None if is_cut[0] else send(*message))
+    monkeypatch.setattr(Rpc, "_send", lambda *message: is_cut[0] or send(*message))
     faults = (notice(range(going), at_s=NOTICE_AT_S),)
     scenario = calm(8, stop=StopRules(evaluations=50), warm_up=1, duration_s=50, faults=faults)
     run = watch(scenario, look, every_s=0.1, must_pass=False)  # the checker does not know of this cut

@@ -28,9 +28,10 @@ def delay_large_messages(monkeypatch, delay_s):
 
     def send_late(socket, address, payload):
         if len(payload) <= DATAGRAM_PAYLOAD_BYTES or (late_s := delay_s(socket, len(payload))) == 0:
-            send(socket, address, payload)
-        elif late_s:
+            return send(socket, address, payload)
+        if late_s:
             socket._loop.call_later(late_s, send, socket, address, payload)
+        return True
 
     monkeypatch.setattr(Socket, "send", send_late)
 

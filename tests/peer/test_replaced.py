@@ -20,8 +20,7 @@ def cut_off_and_replace(monkeypatch, peers, victims, faults=(), is_lost=lambda r
 
     def cut(rpc, address, payload, traffic):
         crosses = (rpc._network.address in old) != (address in old)
-        if not (crosses and 12 < clock[0] < HEAL_S) and not is_lost(rpc):
-            send(rpc, address, payload, traffic)
+        return (crosses and 12 < clock[0] < HEAL_S) or is_lost(rpc) or send(rpc, address, payload, traffic)
 
     def look(stage, machines):
         clock[0] = stage.now()
