@@ -61,6 +61,9 @@ class Flaky:
         self.connection = Medium().connection
         self.reads_fail = self.writes_fail = False
 
+    async def flush(self):
+        pass
+
     async def read(self, work):
         return self._run(work, self.reads_fail)
 
