@@ -33,7 +33,9 @@ def without_a_new_copy_after_30_s(sync_s, count, size):
     return follow(scenario, script, Inheriting())[1]
 
 
-@pytest.mark.parametrize(("sync_s", "count", "size"), [(3, 210, 400_000), (6.5, 210, 400_000), (3, 420, 25_000)])
+@pytest.mark.parametrize(
+    ("sync_s", "count", "size"), [(3, 210, 400_000), (6.5, 210, 400_000), (12, 210, 400_000), (3, 420, 25_000)]
+)
 def test_entries_get_a_third_copy_within_30_s_on_slow_disks(sync_s, count, size):
     assert not without_a_new_copy_after_30_s(sync_s, count, size)
 
