@@ -28,7 +28,7 @@ On seven real peers, with a sleep in each sync, the first holders were killed an
 
 ## What is left
 
-A copy still takes a read and a write, and each waits for the syncs before it, up to three in a trace. So with syncs of 6 s entries were still lost, in the one run that was made. Reading on a second connection, and syncing the witness on another thread, were not tried. `tests/known_issues/test_slow_repair.py` shows it with syncs of 12 s, as the simulated disk syncs less often.
+A copy still takes a read and a write, and each waits for the syncs before it, up to three in a trace. So with syncs of 6 s entries were still lost, in the one run that was made. Reads have since moved to a second connection.
 
 `Rescue`, and `GetRecords` for another peer's islands, still wait for a sync every few entries.
 

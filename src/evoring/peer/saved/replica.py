@@ -167,7 +167,7 @@ class SavedStateReplica:
         for peer, manifest in itertools.product(holders, self._needed(owner)):
             mark = (peer, members.incarnation_of(peer), manifest.version)
             if peer != self._ctx.me and mark not in passed:
-                stored = await self._ctx.rpc.call(peer, Whole(owner, manifest), transfer_timeout_s(PULL_BYTES))
+                stored = await self._ctx.rpc.call(peer, Whole(owner, manifest), transfer_timeout_s(PULL_BYTES) / 6, 6)
                 if stored == Stored.YES:
                     passed.add(mark)
                     self._refusing.pop(peer, None)
