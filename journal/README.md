@@ -28,6 +28,7 @@ pitch search through crashes and passed every check. `evoring bench` prints its 
 | | [The ring's clock](ring-clock.md) | Every message moves it forward, so a peer that slept knows how old its list is |
 | | [Epochs](epochs.md) | Paxos inside the register; ids by agreement; leaving by ordinary repair |
 | | [Forks](forks.md) | Old results enter a running peer as its own do |
+| | [Seals, backups and restores](seals.md) | One merged list of what a run holds, which backups, exports, forks and restores all read |
 | | [What a fork owes](what-a-fork-owes.md) | Every old folder is read or given up before the finish |
 | | [Congestion](congestion.md) | A window of bytes on archive entries |
 | | [Overload](overload.md) | Timeouts follow measured round trips; no fall-back costs O(N) for every peer |

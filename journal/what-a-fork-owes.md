@@ -1,5 +1,7 @@
 # What a fork owes
 
+The rule still holds. The rows, the separate import of copies and the files named here have been [replaced](seals.md#the-importer).
+
 Five bugs had one cause: only a folder's claimant knew that the folder was unfinished. A folder that was away, unclaimed, or claimed by a peer that had gone
 looked like one that was done.
 

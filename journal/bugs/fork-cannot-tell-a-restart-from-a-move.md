@@ -20,11 +20,11 @@ States of formats 1 and 2 name no move. The last start that reported a loss stan
 
 ## What is left
 
-A model that tested this fix started a folder alone, after the ring had stopped, in two ways that mislead a fork. Neither lost an acknowledged entry in its runs. No fix has been built for either.
+A model that tested this fix started a folder alone, after the ring had stopped, in two ways that mislead a fork. Neither lost an acknowledged entry in its runs.
 
 - An abandoned folder that counts as a copy, as after `chmod -R`, takes the latest move. The fork does not wait for the live folder.
 - A restored backup runs until it has more evaluations than the original. The neighbours' copies of the later islands are not imported.
 
 A version would have to say which work it descends from. Calling a folder stale whenever a copy names another move would also import a former holder's old copy, if that is read first.
 
-`tests/known_issues/test_forks.py` shows both, and the wait in format 2.
+[Seals](../seals.md#the-importer) have since ended both, and the wait in format 2. A folder of format 2 is now named by its host, so a move within one host is not seen there; its neighbours' copies are imported in any case.

@@ -19,8 +19,8 @@
 
 ## What is left
 
-The search does not wait for a folder or a peer that is late, and may have spent the budget when it comes: 25 evaluations in place of 13, simulated with folders that are 30 s late. `tests/known_issues/test_fork_budget.py` shows it.
-The reservation is also too small if a peer's later folders are much larger than its first.
+The search does not wait for a folder or a peer that is late, and may have spent the budget when it comes: 25 evaluations in place of 13, simulated with folders that are 30 s late. The ring has since come to [reserve for each folder that it owes](../seals.md#the-importer), and makes 13.
+The reservation is also too small if a late folder is much larger than all others, or is the first to show a changed fitness.
 
 The import alone may need more than the budget. It did in 6 of those 24 forks, with 20 to 39 evaluations. A small fork also scores most results three or four times: 46 to 71 evaluations for 20 to 26 results, in four simulated forks of four peers.
-Each holder of an entry begins with its own segment so that the others find it done, but it has over 32 results under way, which in a small run is all of them. A result that now fails or is infeasible is kept nowhere, so each holder tries it in a run of any size: 3 to 6 times, as that model found. No fix for either was tried.
+Each holder of an entry begins with its own segment so that the others find it done, but it has over 32 results under way, which in a small run is all of them. A result that now fails or is infeasible is kept nowhere, so each holder tries it in a run of any size: 3 to 6 times, as that model found. The owner of each id now scores it once.

@@ -17,7 +17,7 @@ That model also resumed such a ring and retired the dead peer. It finished with 
 
 ## What is left
 
-A stale copy still counts if the run ended within 15 s of it. Resuming the run cures that.
+A stale copy still counts if the run ended within 15 s of it, unless its owner's disk is read too. Resuming the run cures that.
 
-The running ring, and disks without that of the peer which left, have no trace of its import. They still say that the fork is incomplete, which is the safe answer. A ring that is running imports that folder again, or waits for it until it is given up. `tests/known_issues/test_forks.py` shows it.
-Until this version has run it with an old folder in reach, a half-imported fork passes for whole if no peer on the disks had an unfinished folder, as when one was never launched with `--from`: that release did not record which folders there were.
+Two more cases were fixed later, in `migrate/imports.py`. That release did not record which folders there were, so a fork that never got one passed for whole. It now owes the old run file's ids until a folder names the members, and without such ids it counts as incomplete until it has been resumed once.
+And a peer that had left took the trace of its import with it. That release drained a peer only after its import, so the folder of its id now counts as read, if the survivors read theirs and fewer peers have left than an entry has copies. That is wrong if the leaver had been started without `--from`. Its old islands are then missing, but no entry is.

@@ -234,7 +234,8 @@ class Client:
         total = self.status(member=True).evaluations
         members = sorted(self.ring(member=True).members, key=lambda each: each.id)
         counts = {each.id: Count(each.evaluations, each.session, each.session_evaluations) for each in members}
-        return History([self._history_of(each.id) for each in members], counts, total, self.run.format_at_init)
+        stores = [self._history_of(each.id) for each in members]
+        return History(stores, counts, total, self.run.format_at_init, self.run.fork.restores)
 
     def _history_of(self, peer: int) -> Store:
         path = f"/v1/peers/{peer}/history"

@@ -1,20 +1,25 @@
 """A fork waits for another folder of an old peer if its id has moved there, and only then."""
 
-import functools
 from contextlib import closing
+from types import SimpleNamespace
 
 import pytest
 
-from evoring.model.search import Fork, IslandSettings
-from evoring.peer.quorum.folder_versions import FolderVersions
-from evoring.peer.saved.manifest import Losses, Session, Stamp, VersionVector
-from evoring.peer.saved.residence import Residence
+from evoring.migrate import imports as migration
+from evoring.migrate.step import Source
+from evoring.model.search import Fork, IslandSettings, Run
+from evoring.peer import inventory
+from evoring.peer.membership import peerset
+from evoring.peer.quorum.owed import Imports
+from evoring.peer.storage import meta
 from evoring.proving.faults import FullDisk
 from evoring.proving.sim.disk import Medium
-from evoring.results.fork.results import OldResults
+from evoring.results.seal.merge import Merge
+from tests.peer.test_imports import part_of
 from tests.peer.watched import calm, events, watch
 
 PEERS = 4
+OLD = Fork("old", PEERS, 5)
 
 
 def play(steps):
@@ -34,14 +39,12 @@ def play(steps):
 def awaited(images, folder):
     """By a fork that has read that folder of peer 0, and those of the others."""
 
-    def read(id, image):
-        with closing(Medium(image).connection) as connection:
-            old = OldResults(connection, Fork("old", PEERS, 5), id)
-        own = ((id, old.versions[id]),)
-        return FolderVersions(own, tuple((owner, old.versions[owner]) for owner in old.copies), own)
-
-    folders = {0: images[folder]} | {id: images[id] for id in range(1, PEERS)}
-    return list(functools.reduce(FolderVersions.merge, map(read, folders, folders.values())).awaited)
+    stage, imports = SimpleNamespace(run=Run(run_id="new", api_token="t", fork=OLD)), Imports()
+    for id, image in 2 * [(0, images[folder]), *((id, images[id]) for id in range(1, PEERS))]:
+        with part_of(stage, id, image) as part:  # an importer looks again at a folder that is still owed
+            read = Imports(read=peerset.pack(peerset.of([id])), folders=part.folders(imports))
+            imports = imports.merge(part.facts()).merge(read)
+    return list(imports.owed(OLD))
 
 
 def restart(machines, medium=None):
@@ -94,18 +97,52 @@ def test_a_folder_that_its_id_has_returned_to_is_the_live_one():
     assert (awaited(images, "second"), awaited(images, 0)) == ([0], [])
 
 
-def stamp(**fields):
-    return Stamp(VersionVector(Session(1, 1, 1, 1)), 0.0, (), **fields)
+def test_the_live_folder_is_owed_though_a_copy_of_the_abandoned_one_was_started_last():
+    first = []
+
+    def move(machines):
+        first.append(restart(machines, Medium()))
+
+    def boot_alone(machines):
+        images = stop(machines)
+        restart(machines, Medium(first[0], mark="copy"))
+        return images
+
+    images, _ = play([move, boot_alone, lambda machines: {"abandoned": stop(machines)[0]}])
+    assert (awaited(images, "abandoned"), awaited(images, 0)) == ([0], [])
 
 
-def test_a_move_is_later_than_the_last_though_the_clock_is_behind():
-    residence = Residence(began=10)
-    residence.note_merged(stamp(moved_in=50))
-    assert residence.since > 50
+def test_a_backup_that_ran_alone_for_longer_does_not_hide_the_copies_of_later_islands():
+    def boot_alone(machines):
+        images = stop(machines)
+        restart(machines, Medium(early[0], mark="copy"))
+        return images
+
+    def members(*disks):
+        merge = Merge(Run(run_id="old", api_token="t", peers=PEERS))
+        for name, id in disks:
+            with closing(Medium(images[name]).connection) as connection:
+                merge.add(str(name), inventory.take(connection, id))
+        return {ref for each in merge.seal().islands if each.owner == 0 for island in each.members for ref in island}
+
+    early = []
+    steps = [lambda machines: early.append(machines[0].medium.image()), boot_alone, lambda machines: None]
+    images, _ = play([*steps, lambda machines: {"backup": stop(machines)[0]}])
+    alone, copied = members(("backup", 0)), members((1, 1))
+    assert alone - copied and copied - alone and members(("backup", 0), (1, 1)) == alone | copied
 
 
-def test_an_upgrade_is_no_move_but_a_loss_before_it_may_have_been():
-    residence, old = Residence(began=90), stamp(losses=Losses(recovered=1, last=20))
-    residence.note_own_disk([old])
-    residence.note_merged(old)
-    assert residence.since == old.last_move == 20
+def test_no_other_folder_is_owed_of_a_peer_of_format_2_that_restarted_on_a_full_disk(tmp_path):
+    def fill(machines):
+        machines[0].health.faults.append(FullDisk(victims=(0,)))
+
+    def through_format_2(image):
+        with closing((medium := Medium(image)).connection) as connection:
+            for key, head in meta.items(connection, "head/", list).items():
+                meta.put(connection, key, [head[0][:5], *head[1:]])
+            migration.name_folders(connection, Source(tmp_path))
+            connection.commit()
+            return medium.image()
+
+    images, _ = play([fill, lambda machines: {"before": restart(machines)}, stop])
+    assert awaited({name: through_format_2(image) for name, image in images.items()}, 0) == []

@@ -36,3 +36,20 @@ def test_the_search_does_not_wait_for_an_import_that_hangs(monkeypatch, step, by
 
     monkeypatch.setattr(_Importer, step, late)
     assert min(each.begin for each in evaluations_of_a_fork(400, duration_s=by_s + 5)) < by_s - 2
+
+
+def test_a_fork_keeps_its_budget_though_its_folders_are_late(monkeypatch):
+    look = _Importer._look
+
+    async def late(importer):
+        await asyncio.sleep(30)
+        await look(importer)
+
+    monkeypatch.setattr(_Importer, "_look", late)
+    assert len(evaluations_of_a_fork(13, duration_s=35)) == 13
+
+
+@pytest.mark.parametrize("fitness", ["declared", "undeclared"])
+def test_a_small_fork_scores_each_old_result_once(fitness):
+    ids = [each.id for each in evaluations_of_a_fork(1, fitness=fitness)]
+    assert len(ids) == len(set(ids)) > 12

@@ -5,14 +5,17 @@ import itertools
 import re
 import tomllib
 from contextlib import closing
+from types import SimpleNamespace
 
 import pytest
 from msgspec.structs import replace
 
 from evoring import Result
+from evoring.model.candidate import ID_BYTES
 from evoring.model.record import seal
 from evoring.model.search import ArchiveSettings, IslandSettings, StopRules
 from evoring.peer.ports import Failed
+from evoring.peer.saved.store import read_everything
 from evoring.peer.search.breeder import Breeder
 from evoring.peer.storage import blobs
 from evoring.proving.faults import Drain, Kill, Leave, Retire, Stop, Terminate
@@ -21,7 +24,8 @@ from evoring.proving.scenario import ForkSettings
 from evoring.proving.sim.disk import Medium
 from evoring.proving.sim.evaluator import Evaluator
 from evoring.proving.sim.old_run import OldFolders
-from evoring.results.fork.results import OldResults
+from evoring.results.fork.part import Part
+from evoring.results.fork.reading import Reader
 from tests.peer.test_recover import insist
 from tests.peer.watched import calm, events, evolving, watch
 
@@ -56,6 +60,36 @@ def hide(monkeypatch, hidden):
         return {id: where for id, where in folders.items() if (source._place, id) not in hidden}, own
 
     monkeypatch.setattr(OldFolders, "look", look_at_some)
+
+
+def part_of(stage, id, image=None):
+    """Of an old disk, or of that image in its place."""
+    return OldFolders(SimpleNamespace(images={id: image or stage.old.images[id]}), stage.run, id).open(id)
+
+
+def members_of(stage, owner, holders):
+    """The ids on an old peer's islands, as those disks have them."""
+    ids = set()
+    for holder in holders:
+        with closing(Medium(stage.old.images[holder]).connection) as connection:
+            refs = (ref for each in read_everything(connection)[0][owner].values() for ref in each.members())
+            ids.update(ref[:ID_BYTES] for ref in refs if any(ref))
+    assert ids
+    return ids
+
+
+def on_the_islands(machines):
+    return {each.id for node in evolving(machines).values() for each in node.state.islands.records.values()}
+
+
+def damage_folder(monkeypatch, id):
+    read = Part.read
+    monkeypatch.setattr(Part, "read", lambda part, item: None if part.id == id else read(part, item))
+
+
+def draw_out(monkeypatch):
+    """No part is done within 3 s, so that an earlier fault meets it half imported."""
+    monkeypatch.setattr(Reader, "_take_history", lambda *_: asyncio.sleep(3))
 
 
 def read_before_the_finish(run):
@@ -97,6 +131,7 @@ def test_others_import_the_folder_of_a_peer_that_comes_back_without_it(monkeypat
         hidden.update((2, folder) for folder in range(3))
 
     hide(monkeypatch, hidden := set())
+    draw_out(monkeypatch)
     run = follow(fork(3, 3, Kill(at_s=1.5, for_s=5, victims=(2,)), fitness="declared"), script, must_pass=True)
     assert events(run, "importing", 2) and not events(run, "import_read", 2)
     assert read_before_the_finish(run) == {0, 1, 2}
@@ -109,9 +144,7 @@ def test_a_dead_machine_is_imported_from_its_copies_and_owed_until_it_is_given_u
         await asyncio.sleep(15)
         status, obstacle = await insist(machines[0], "status"), (await obstacles(machines[0]))["not_imported"]
         assert status.state == "running" and "old peer 3" in obstacle.message
-        copies = [e for e in stage.history.all(Event) if e.event == "import_read" and e.fields["copy_of"] is not None]
-        assert {(each.peer, each.fields["copy_of"]) for each in copies} == {(0, 3), (1, 3), (2, 3)}
-        assert all(each.fields["kept"] for each in copies)
+        assert members_of(stage, 3, holders=range(3)) <= on_the_islands(machines)
         assert {each.peer for each in stage.history.all(Event) if each.event == "imported"} == {0, 1, 2}
         (value,) = re.findall(r"`evoring configure 'fork.without=(.*)'`", obstacle.remedy)
         await insist(machines[1], "configure", {"fork.without": tomllib.loads(f"value = {value}")["value"]})
@@ -123,15 +156,16 @@ def test_a_dead_machine_is_imported_from_its_copies_and_owed_until_it_is_given_u
 
 
 def test_the_copies_make_up_for_a_folder_that_is_damaged(monkeypatch):
-    read = OldResults.read
-    monkeypatch.setattr(OldResults, "read", lambda old, id: read(old, id) if 2 in old.copies else None)
-    run = watch(fork(3, 3))
-    finished = min(each.time for each in events(run, "finished"))
-    copies = [each for each in events(run, "import_read") if each.fields["copy_of"] == 2 and each.time < finished]
-    assert {each.peer for each in copies} == {0, 1} and all(each.fields["kept"] for each in copies)
+    async def script(stage, machines):
+        while (await insist(machines[0], "status")).state != "finished":
+            await asyncio.sleep(0.1)
+        assert members_of(stage, 2, holders=(0, 1)) <= on_the_islands(machines[2:])
+
+    damage_folder(monkeypatch, 2)
+    follow(fork(3, 3), script, must_pass=True)
 
 
-def test_a_peer_is_drained_after_a_stop_and_the_others_take_its_folder_up():
+def test_a_peer_is_drained_after_a_stop_and_the_others_take_its_folder_up(monkeypatch):
     async def script(stage, machines):
         assert "importing" in await obstacles(machines[0])
         await asyncio.sleep(25)
@@ -142,6 +176,7 @@ def test_a_peer_is_drained_after_a_stop_and_the_others_take_its_folder_up():
         await asyncio.sleep(30)
         assert not await obstacles(machines[0])
 
+    draw_out(monkeypatch)
     faults = Stop(at_s=1), Drain(at_s=12, victims=(3,))
     run = follow(fork(4, 4, *faults, fitness="declared", duration_s=60), script)
     assert {each.fields["folder"] for each in events(run, "import_read") if each.peer != 3} == set("0123")
@@ -180,15 +215,18 @@ def test_an_outage_while_results_are_scored_again_fails_none(outage_s, is_notice
 def test_a_blob_that_is_on_no_island_never_stands_in_for_a_member():
     """A fork of format 2 kept the records of the run before it, as the parents of its references."""
 
+    def records(stage, medium):
+        medium.connection.commit()
+        with part_of(stage, 0, medium.image()) as part:
+            return list(map(part.read, part.items))
+
     async def script(stage, machines):
-        with closing(Medium(stage.old.images[0]).connection) as connection:
+        with closing((medium := Medium(stage.old.images[0])).connection) as connection:
             connection.execute("DELETE FROM archive")
-            before = OldResults(connection, stage.run.fork, 0)
-            records = [before.read(item.id) for item in before.items]
+            before = records(stage, medium)
             for bonus in range(100, 110):
-                blobs.put(connection, 0, [seal(r.id, r.open().structure, (), Result(bonus)) for r in records])
-            after = OldResults(connection, stage.run.fork, 0)
-            assert records and [after.read(item.id) for item in after.items] == records
+                blobs.put(connection, 0, [seal(r.id, r.open().structure, (), Result(bonus)) for r in before])
+            assert before and records(stage, medium) == before
 
     follow(fork(1, 1, duration_s=5), script)
 

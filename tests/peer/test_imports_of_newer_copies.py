@@ -2,21 +2,18 @@
 
 import asyncio
 import itertools
-from contextlib import closing
 from types import SimpleNamespace
 
 import pytest
 
 from evoring.model.search import Fork
 from evoring.peer.membership import peerset
-from evoring.peer.quorum.folder_versions import FolderVersions, Version
-from evoring.peer.quorum.imports import Imports
+from evoring.peer.quorum.owed import Imports
 from evoring.proving.faults import FullDisk
 from evoring.proving.sim.disk import Medium
 from evoring.proving.sim.old_run import OldFolders
 from evoring.proving.sim.world import _World
-from evoring.results.fork.results import OldResults
-from tests.peer.test_imports import follow, fork, hide, obstacles
+from tests.peer.test_imports import follow, fork, hide, members_of, obstacles
 from tests.peer.test_recover import insist
 from tests.peer.watched import events, evolving, watch
 
@@ -30,10 +27,7 @@ def test_the_copies_make_up_for_a_disk_that_was_full(is_shared, monkeypatch):
     def look(stage, machines):
         if stage.old:
             islands.update({id: node.state.islands for id, node in evolving(machines[4:]).items()})
-            for holder in (1, 2, 3) if not members else ():
-                with closing(Medium(stage.old.images[holder]).connection) as connection:
-                    old = OldResults(connection, stage.run.fork, holder, copy_of=0)
-                    members.update(item.id for item in old.items if item.island is not None)
+            members.update(members or members_of(stage, 0, holders=(1, 2, 3)))
 
     async def fill_a_disk(world):
         await begin(world)
@@ -47,19 +41,16 @@ def test_the_copies_make_up_for_a_disk_that_was_full(is_shared, monkeypatch):
     assert members and all(id in islands[0] for id in members)
 
 
-def test_a_newer_copy_is_owed_in_whatever_order_the_folders_are_read():
-    def read(folder, made, copied):
-        ids, copies = peerset.pack(peerset.of([folder])), tuple((folder, owner) for owner, _ in copied)
-        newest = tuple((owner, Version(0, 1, count)) for owner, count in copied)
+def test_the_folder_that_an_id_moved_to_is_owed_in_whatever_order_the_folders_are_read():
+    def read(id, name, *starts):
         members = 1, peerset.pack(peerset.of(range(3)))
-        return Imports(
-            members, read=ids, copies=copies, versions=FolderVersions(((folder, Version(0, 1, made)),), newest)
-        )
+        return Imports(members, read=peerset.pack(peerset.of([id])), starts=starts, folders=((id, name),))
 
-    for order in itertools.permutations([read(0, 5, ((1, 7),)), read(1, 7, ((0, 5), (2, 1))), read(2, 9, ((0, 6),))]):
+    parts = read(0, 100, (1, (1, 1, 1, 101))), read(1, 101, (0, (1, 1, 1, 100))), read(2, 102, (0, (2, 2, 2, 200)))
+    for order in itertools.permutations(parts):
         merged = order[0].merge(order[1]).merge(order[2])
-        assert list(peerset.unpack(merged.damaged)) == [0] and (2, 0) in merged.needed_copies(Fork("old", 3))
-        assert merged.versions == FolderVersions()
+        assert list(merged.owed(Fork("old", 3))) == [0]
+        assert not merged.merge(read(0, 200)).is_open(Fork("old", 3))
 
 
 @pytest.mark.parametrize("turns_up", [True, False])
@@ -80,9 +71,9 @@ def test_an_abandoned_folder_does_not_settle_its_id(turns_up, monkeypatch):
         folders = {source._place: str(source._place)}
         return folders | ({0: LIVE} if source._place == 0 and LIVE in images else {}), [source._place]
 
-    def open_either(source, folder, copy_of):
-        old = SimpleNamespace(images=[images[folder]]) if folder in images else source._old
-        return open(OldFolders(old, source._fork, 0), "0" if folder in images else folder, copy_of)
+    def open_either(source, id):
+        old = source._old if id else SimpleNamespace(images=[images.get(LIVE, images["0"])])
+        return open(OldFolders(old, source._run, 0), id)
 
     async def script(stage, machines):
         await asyncio.sleep(15)
@@ -99,12 +90,3 @@ def test_an_abandoned_folder_does_not_settle_its_id(turns_up, monkeypatch):
     monkeypatch.setattr(OldFolders, "open", open_either)
     run = follow(fork(4, 4, duration_s=50), script)
     assert (LIVE in {each.fields["folder"] for each in events(run, "import_read")}) == turns_up
-
-
-def test_a_backup_from_before_a_plain_restart_is_stale_and_not_abandoned():
-    versions = FolderVersions(((0, Version(0, 1, 50)),), ((0, Version(0, 2, 60)),))
-    assert (list(versions.stale), versions.awaited) == ([0], {})
-
-
-def test_a_folder_that_was_started_again_after_it_was_abandoned_is_stale():
-    assert list(FolderVersions(((0, Version(0, 3, 20)),), ((0, Version(0, 2, 60)),)).stale) == [0]

@@ -4,8 +4,8 @@ import asyncio
 
 import pytest
 
-from evoring.results.fork.reading import Reader
-from evoring.results.fork.results import OldResults
+from evoring.results.fork.part import Part
+from evoring.results.fork.scoring import Scoring
 from tests.peer.test_imports import follow, fork, hide, obstacles
 from tests.peer.watched import events, watch
 
@@ -13,19 +13,19 @@ from tests.peer.watched import events, watch
 @pytest.fixture
 def only_folder_2_shows_it(monkeypatch):
     """The fitness has changed, but not for the samples of the other folders."""
-    probes, score_again = OldResults.probes, Reader._score_again
+    probes, score = Part.probes, Scoring.score
 
     class Unchanged(tuple):
         pass
 
-    def probes_of(old):
-        return probes(old) if 2 not in old.copies else list(map(Unchanged, probes(old)))
+    def probes_of(part, snapshot):
+        return probes(part, snapshot) if part.id == 2 else list(map(Unchanged, probes(part, snapshot)))
 
-    async def scored(reader, old, is_probe=False):
-        return old[0] if isinstance(old, Unchanged) else await score_again(reader, old, is_probe)
+    async def scored(scoring, old, is_probe=False):
+        return old[0] if isinstance(old, Unchanged) else await score(scoring, old, is_probe)
 
-    monkeypatch.setattr(OldResults, "probes", probes_of)
-    monkeypatch.setattr(Reader, "_score_again", scored)
+    monkeypatch.setattr(Part, "probes", probes_of)
+    monkeypatch.setattr(Scoring, "score", scored)
 
 
 @pytest.mark.parametrize("peers", [1, 3])

@@ -19,7 +19,7 @@ from evoring.model.search import Fork
 from evoring.peer.saved.store import read_everything
 from evoring.peer.storage import archive, blobs
 from evoring.results.collect import from_disks
-from evoring.results.fork.results import opened
+from evoring.results.fork.source import opened
 from tests.ring.harness import Ring, contents, evoring, refusal, until
 
 PROBLEM = """\
@@ -181,8 +181,9 @@ def test_what_one_peer_or_one_version_of_the_code_made_can_be_dropped(old, tmp_p
     assert dropped and not dropped & everything(new, 3).keys()
     assert entries(old).keys() - dropped <= entries(new).keys()
     (code,) = {each.origin.code for each in entries(old).values()}
-    with opened(old.data(0), replace(load_run(out).fork, drop_peers=(), drop_code=(code,))) as results:
-        assert all(results.is_dropped(results.read(item.id)) for item in results.items) and not results.probes()
+    run = replace(load_run(out), fork=replace(load_run(out).fork, drop_peers=(), drop_code=(code,)))
+    with opened(run, 0, [old.data(0)]) as part:
+        assert all(part.is_dropped(part.read(item)) for item in part.items) and not part.probes(run.snapshot)
 
 
 def test_a_peer_imports_a_folder_that_0_2_0_wrote(tmp_path):
@@ -214,14 +215,12 @@ def test_a_peer_imports_a_folder_that_0_2_0_wrote(tmp_path):
 
 
 def test_a_lost_folder_is_made_up_for_by_its_copies_and_a_damaged_one_gives_what_it_can(old, tmp_path):
-    ring, fork = RingFolder(shutil.copytree(old.path, tmp_path / "old")), Fork(old.load_run().run_id, 3, 40)
-    lost = {each.id for each in members(ring, 2)}
+    ring, run = RingFolder(shutil.copytree(old.path, tmp_path / "old")), old.load_run()
+    run, lost = replace(run, fork=Fork(run.run_id, 3, 40)), {each.id for each in members(ring, 2)}
     shutil.rmtree(ring.data(2))
-    with opened(ring.data(0), fork) as results:
-        whole = {item.id for item in results.items}
-        assert 2 in results.copies
-    with opened(ring.data(0), fork, copy_of=2) as results:
-        assert len(lost - {item.id.hex() for item in results.items if item.island is not None}) <= 3  # late migrants
+    with opened(run, 0, [ring.data(0)]) as part:
+        whole = {item.id for item in part.items}
+        assert len(lost - {item.id.hex() for item in part.items if item.homes}) <= 3  # late migrants
     with untouched(ring.data(0) / DATABASE) as connection:
         ((page,), (size,)) = (
             connection.execute(query).fetchone()
@@ -230,8 +229,8 @@ def test_a_lost_folder_is_made_up_for_by_its_copies_and_a_damaged_one_gives_what
     with (ring.data(0) / DATABASE).open("r+b") as file:
         file.seek((page - 1) * size)
         file.write(b"\xff" * size)
-    with opened(ring.data(0), fork) as results:
-        assert {item.id for item in results.items if results.read(item.id)} == whole
+    with opened(run, 0, [ring.data(0)]) as part:
+        assert {item.id for item in part.items if part.read(item)} == whole
 
 
 def test_a_wrong_folder_is_refused_before_anything_is_made(old, tmp_path):

@@ -5,19 +5,22 @@ import sqlite3
 from contextlib import closing
 
 import pytest
-from msgspec.structs import replace
 
 from evoring.host.folder import DATABASE
 from evoring.launch.folder import RingFolder
 from evoring.model.errors import InvalidInput
 from evoring.model.files import load_run
-from evoring.peer.saved.manifest import Head
 from evoring.peer.storage import meta
-from evoring.peer.termination import progress
-from evoring.results.collect import NOT_IMPORTED, from_disks, from_ring, is_half_imported
+from evoring.results.collect import NOT_IMPORTED, from_disks, from_ring
 from evoring.results.fork import folders
+from evoring.results.seal.folders import Folders
 from tests.ring.harness import events, evoring, refusal, until
 from tests.ring.test_forks import write_search
+
+
+def is_half_imported(run, disks):
+    with Folders(run, disks) as source:
+        return source.seal.is_half_imported
 
 
 def test_its_export_is_incomplete_and_it_is_not_forked_until_the_import_has_ended(tmp_path, launch):
@@ -99,6 +102,7 @@ def upgraded_after_a_drain(tmp_path, release, launch, monkeypatch):
 def test_a_whole_fork_of_the_last_release_stays_whole_though_a_peer_has_left(tmp_path, release, launch, monkeypatch):
     ring = upgraded_after_a_drain(tmp_path, release, launch, monkeypatch)
     assert NOT_IMPORTED not in from_disks(load_run(ring.run_file), ring.all_data(), 1).notes
+    assert NOT_IMPORTED not in from_disks(load_run(ring.run_file), [ring.data(id) for id in range(3)], 1).notes
 
 
 @pytest.mark.parametrize(("age_s", "shows"), [(60, False), (0, True)])
@@ -108,11 +112,11 @@ def test_a_copy_from_the_middle_of_an_import_counts_unless_it_is_stale(tmp_path,
     evoring("run", search, "--from", old, "--peers", 1, "--dir", new, env=release("ec17ae2"))
     ring = RingFolder(new)
     with closing(sqlite3.connect(ring.data(0) / DATABASE)) as connection, connection:
-        (head,) = meta.items(connection, "head/", Head).values()
-        meta.put(connection, "head/7/1", replace(head, imports={"7": (5, b"")}))
-        table = meta.get(connection, progress.KEY, progress.ProgressSnapshot)
-        row = replace(table.rows[0], peer=7, time=int(head.stamp.time) + age_s)
-        meta.put(connection, progress.KEY, replace(table, rows=[*table.rows, row]))
+        (head,) = meta.items(connection, "head/", list).values()
+        meta.put(connection, "head/7/1", [*head[:13], {"7": (5, b"")}])
+        rows, *rest = meta.get(connection, "ledger", list)
+        row = [7, *rows[0][1:5], int(head[0][1]) + age_s, *rows[0][6:]]
+        meta.put(connection, "ledger", [[*rows, row], *rest])
     assert is_half_imported(load_run(ring.run_file), ring.all_data()) == shows
 
 
@@ -126,6 +130,7 @@ def fork_of_the_last_release_without_a_folder(tmp_path, release):
 
 def test_an_upgraded_fork_owes_the_folder_that_the_last_release_did_without(tmp_path, release):
     ring = fork_of_the_last_release_without_a_folder(tmp_path, release)
+    assert NOT_IMPORTED in from_disks(load_run(ring.run_file), ring.all_data(), 1).notes
     evoring("run", "--dir", ring.path)
     assert is_half_imported(load_run(ring.run_file), ring.all_data())
 

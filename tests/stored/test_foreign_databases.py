@@ -6,7 +6,7 @@ import pytest
 
 from evoring.model.errors import InvalidInput
 from evoring.model.files import load_run, write_run
-from evoring.results.fork.results import opened
+from evoring.results.fork.source import opened
 from tests.ring.harness import events, evoring, refusal, write_search
 
 
@@ -21,7 +21,7 @@ def test_a_peer_an_export_and_a_fork_refuse_it(tmp_path, sample, format, name):
     assert "another run" in refusal("export", "--dir", ring, "--out", tmp_path / "export")
 
     evoring("fork", ring / "run.toml", "--out", tmp_path / "fork.toml")
-    with pytest.raises(InvalidInput, match="another run"), opened(data, load_run(tmp_path / "fork.toml").fork):
+    with pytest.raises(InvalidInput, match="another run"), opened(load_run(tmp_path / "fork.toml"), 0, [data]):
         pass
 
     boots = events(data / "events.jsonl", "boot")

@@ -17,13 +17,15 @@ RENAMED = {
     "Presence": "MemberState", "term": "rules_version", "period": "continuation",
     "Sheet": "ProgressSnapshot", "boot": "incarnation", "horizon": "watermark", "life": "session", "lineage": "vector",
     "Course": "IslandStats", "courses": "island_stats", "carried": "transferred", "outsiders": "other_refs",
+    "moved_in": "folder",
 }  # fmt: skip
 MIGRATED_AWAY = {
     ("ProgressSnapshot", "bar_sample"),
     ("Row", "fill_percent"),
     ("Coverage", "ancestry"),
+    *(("Imports", field) for field in ("damaged", "copies", "copied", "versions", "heirs")),
 }  # each by a step of the migrator, with a test
-NO_LONGER_READ = set()  # keys in `meta`, and structs that only they held
+NO_LONGER_READ = {"FolderVersions", "Reach", "Version"}  # keys in `meta`, and structs that only they held
 STORED_IN_FORMAT_1 = {
     "Best", "Body", "Head", "MemberState", "ProgressSnapshot", "Record", "Row", "Sample", "Session", "Stamp",
     "VersionVector", "Waiting", "Watermark",

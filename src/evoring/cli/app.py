@@ -40,6 +40,7 @@ command("submit", "archive:submit", "Have a structure of your own evaluated and 
 command("export", "export:export", "Write the best candidates and the archive's table.")
 command("history", "history:history", "Write every evaluation to a CSV or Parquet file.")
 command("backup", "backup:backup", "Copy a live or stopped run to a folder, or add what is new to such a copy.")
+command("restore", "backup:restore", "Make a folder from which a backed-up run goes on, on any number of machines.")
 command("failures", "history:failures", "Show why evaluations fail, by cause.")
 command("reevaluate", "reevaluate:reevaluate", "Rank the leaders by repeated evaluation, for a noisy fitness.")
 command("predict", "predict:predict", "Apply an exported pitch network to a flight log.")

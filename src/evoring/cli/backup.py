@@ -1,13 +1,15 @@
 """`evoring backup` and `evoring restore`."""
 
+import time
 from pathlib import Path
 
 from evoring.cli import words
 from evoring.cli.export import Disks, stopped_source
 from evoring.cli.target import ANY, Json, RunFile, Target
+from evoring.launch.folder import RingFolder
 from evoring.model.errors import Unsure
-from evoring.results.backup import taking
-from evoring.results.backup.folder import WHOLE
+from evoring.results.backup import restoring, taking
+from evoring.results.backup.folder import INCOMPLETE, WHOLE
 from evoring.results.backup.writer import writing
 from evoring.system.terminal import print_json, say, warn
 
@@ -52,3 +54,30 @@ def backup(
             f"{words.named(seal.unread)} could not be read. Every acknowledged entry is in the backup, but their "
             "islands and history come from copies, which may lack some"
         )
+
+
+def restore(backup: Path, /, *, dir: Path, peers: int | None = None, partial: bool = False) -> None:
+    """
+    Parameters
+    ----------
+    backup
+        The folder that `evoring backup` wrote. It is only read.
+    dir
+        A new folder for the ring. It gets a run file with new keys, and its own copy of the backup.
+    peers
+        How many ids to set aside. Without it, peers get their ids when they join, or from `evoring run`.
+    partial
+        Take what is left of a damaged backup, and the latest backup even if it is incomplete.
+    """
+    restored, faults = restoring.restore(backup, folder := RingFolder(dir), peers, partial)
+    seal, taken = restored.seal, time.strftime("%Y-%m-%d %H:%M:%S", time.localtime(restored.contents.began))
+    say(
+        f"Wrote {dir} from the backup of {taken}: {len(seal.results):,} results, after "
+        f"{seal.progress.totals.evaluations:,} evaluations. The run has a new id and new keys.\n"
+        f"`evoring run --dir {dir}` goes on with it here. On a cluster, launch {folder.run_file} on every machine, "
+        f"with `--dir {dir}` on this one, and start it."
+    )
+    for fault in faults:
+        warn(f"the restored run lacks some of the old one: {fault}")
+    if not partial and (backup / INCOMPLETE).exists():
+        warn(f"{backup} also holds a later backup that is incomplete; --partial restores that one")

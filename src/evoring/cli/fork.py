@@ -1,8 +1,6 @@
 """`evoring fork`."""
 
-import sqlite3
 from collections.abc import Sequence
-from contextlib import suppress
 from pathlib import Path
 from typing import Annotated
 
@@ -13,11 +11,15 @@ from evoring.cli.init import new_run
 from evoring.evaluate.seeding import without_seeds
 from evoring.launch.folder import RingFolder
 from evoring.launch.resume import as_written
+from evoring.launch.share import local_peers
 from evoring.model.errors import InvalidInput
 from evoring.model.files import is_run_file, load_run, load_search, refuse_existing, write_run
 from evoring.model.search import SLOW_REFERENCE_S, Fork, Run, Search
+from evoring.results.backup.folder import Backup
+from evoring.results.backup.mark import is_backup
 from evoring.results.fork import folders
-from evoring.results.fork.results import PROBES, opened
+from evoring.results.fork.cost import cost_of
+from evoring.results.fork.part import PROBES
 from evoring.results.nearby import is_any_edited
 from evoring.system.terminal import say
 
@@ -42,7 +44,7 @@ def fork(
     Parameters
     ----------
     run_file
-        The old run's file.
+        The old run's file, or its backup.
     out
         Where to write the new run file, which has new keys. An existing file is never replaced.
     search
@@ -56,9 +58,9 @@ def fork(
     drop_code
         Leave out the results of this version of the problem's code, the `code` of their origin. Repeat it for more.
     folders_in
-        The old run's folder, to count the evaluations that the fork will spend.
+        The old run's folder or backup, to count the evaluations that the fork will spend.
     """
-    old = load_run(run_file)
+    old = Backup.open(run_file).load_run() if is_backup(run_file) else load_run(run_file)
     settings = load_search(search) if search else old
     if wrong := [code for code in drop_code if len(code) != CODE_DIGITS or code.strip("0123456789abcdef")]:
         raise InvalidInput(f"--drop-code takes a hash of {CODE_DIGITS} hex digits, not {wrong[0]!r}")
@@ -70,8 +72,9 @@ def fork(
     run = replace(
         run, fork=replace(run.fork, rescore=rescore or run.fork.rescore, drop_peers=drop_peer, drop_code=drop_code)
     )
+    cost = describe(run, folders_in or (run_file if is_backup(run_file) else None))
     write_run(run, out)
-    say(f"Wrote {out}: run {run.run_id}, a fork of {old.run_id}. Keep it private. {describe(run, folders_in)}")
+    say(f"Wrote {out}: run {run.run_id}, a fork of {old.run_id}. Keep it private. {cost}")
     if drop_peer and old.fork.run_id and not old.fork.rescore:
         say(
             "An origin names no run, so --drop-peer also leaves out what was inherited from an earlier peer of that id."
@@ -95,10 +98,10 @@ def for_local_ring(file: Path | None, old: Path, new: RingFolder, peers: int | N
     """From a search file, a fork's run file, or neither."""
     if file and is_run_file(file):
         run = load_run(file)
-        run = replace(run, peers=peers or run.peers or len(folders.data_folders(old)))
+        run = replace(run, peers=peers or run.peers or len(folders.data_folders(old)) or local_peers(run))
     else:
-        before = RingFolder(old).load_run()
-        count = len(folders.data_folders(old)) or None if peers is None else peers
+        before = Backup.open(old).load_run() if is_backup(old) else RingFolder(old).load_run()
+        count = len(folders.data_folders(old)) or local_peers(before) if peers is None else peers
         run = _forked(before, load_search(file) if file else before, count)
     folders.check(run, old, new.path)
     say(describe(run, old))
@@ -106,21 +109,19 @@ def for_local_ring(file: Path | None, old: Path, new: RingFolder, peers: int | N
 
 
 def describe(run: Run, old: Path | None) -> str:
-    cost = f"{_count_results(run, old):,} evaluations" if old else "one evaluation each; --from OLD_DIR counts them"
-    if run.fork.rescore:
-        return f"Every old result will be scored again: {cost}."
+    """What the import will cost."""
+    results, again = cost_of(run, old) if old else (0, 0)
+    cost = f"{results:,} evaluations" if old else "one evaluation each; --from OLD_DIR counts them"
+    over = " That is more than `stop.evaluations`, and the import is never cut short for it." * (
+        again > (run.stop.evaluations or again)
+    )
+    if run.fork.rescore or 0 < results == again:
+        return f"Every old result will be scored again: {cost}.{over}"
+    others = f" {again:,} results of other snapshots, or in doubt, will be scored again.{over}" * bool(again)
     return (
         f"Old scores will be kept, after up to {PROBES} evaluations for each old peer. If any of those "
-        f"comes out differently, all are scored again: {cost}."
+        f"comes out differently, all are scored again: {cost}.{others}"
     )
-
-
-def _count_results(run: Run, old: Path) -> int:
-    ids: set[bytes] = set()
-    for folder in folders.data_folders(old):
-        with suppress(OSError, sqlite3.Error), opened(folder, run.fork) as results:  # the import waits for such a one
-            ids.update(item.id for item in results.items)
-    return len(ids)
 
 
 def _forked(old: Run, search: Search, peers: int | None) -> Run:

@@ -16,12 +16,13 @@ from evoring.client import Client, dashboard_link
 from evoring.evaluate.hashing import lacks_hashes
 from evoring.host.footprint import describe
 from evoring.launch import resume
+from evoring.launch.creation import create_run
 from evoring.launch.folder import RingFolder
 from evoring.launch.local import LocalRing
 from evoring.launch.share import local_peers, room_for
 from evoring.launch.supervisor import Plan, Supervisor
 from evoring.model.errors import EvoringError, InvalidInput, NotFound
-from evoring.model.files import write_run
+from evoring.model.files import load_run_as_written, write_run
 from evoring.model.health import health
 from evoring.model.search import ArchiveSettings, IslandSettings, ProblemSettings, Run, Search, StopRules
 from evoring.model.views import Status
@@ -78,6 +79,10 @@ def run(
     resuming = folder.run_file.exists()
     if resuming:
         the_run = folder.load_run()
+        if the_run.fork.restores and not the_run.peers and not folder.all_data():  # it has no size until it first runs
+            the_run = replace(the_run, peers=create_run(the_run, peers, {}).peers or local_peers(the_run))
+            room_for(the_run, folder, list(range(the_run.peers)), evaluators)
+            write_run(replace(load_run_as_written(folder.run_file), peers=the_run.peers), folder.run_file, update=True)
         resume.refuse_changes(folder, the_run, search, peers)
     else:
         forked = old and fork.for_local_ring(search_file, old, folder, peers)

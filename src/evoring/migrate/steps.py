@@ -4,7 +4,7 @@ Each comes with the latest format that needs it. Damage can hide which of format
 up to format 3 run for all three, and each value shows by its own shape whether it needs them.
 """
 
-from evoring.migrate import digests, format1, format2, index
+from evoring.migrate import digests, format1, format2, imports, index
 from evoring.migrate.step import Step
 
 STEPS: list[tuple[int, Step]] = [
@@ -15,6 +15,8 @@ STEPS: list[tuple[int, Step]] = [
     (3, format2.move_retries),
     # From here on, the database has the tables and values of format 3.
     (3, digests.make_room),
+    (3, imports.name_folders),
+    (3, imports.account),
     (3, index.gather),
     # This one writes today's structs, so it stays the last.
     (3, format1.split_facts),

@@ -26,11 +26,12 @@ from evoring.model import causes
 from evoring.model.candidate import Metrics
 from evoring.model.errors import NotFound, Unsure
 from evoring.model.gaps import NO_SESSION, Count, Coverage, Descent
+from evoring.model.search import Restored
 
 A = TypeVar("A")
 T = TypeVar("T")
 Outcome = Literal["ok", "failed", "infeasible", "pruned"]
-Purpose = Literal["search", "submit", "check", "import"]
+Purpose = Literal["search", "submit", "check", "import", "inherited"]
 
 SEGMENT, FAILURES, DESCENT, ROTATED = ".jsonl.gz", ".failures.json", ".descent.json", ".rotated"
 NAME = re.compile(r"([0-9]{1,10})-[0-9]{1,16}(\.jsonl\.gz|\.failures\.json|\.descent\.json|\.rotated)")
@@ -73,10 +74,16 @@ class History:
     """Every row that can be read, peer by peer. Once it has been iterated, `notes` says what is missing."""
 
     def __init__(
-        self, stores: Iterable[Store], counts: Mapping[int, Count], total: int, format_at_init: int = 0
+        self,
+        stores: Iterable[Store],
+        counts: Mapping[int, Count],
+        total: int,
+        format_at_init: int = 0,
+        restored: Restored | None = None,
     ) -> None:
         """`counts` are the members' evaluations. `total` includes those of peers that have left."""
         self._or_never_kept = history_never_kept(format_at_init)
+        self._restored_until_ms = restored.history_until_ms if restored else -1
         self.rows = self.missing = 0
         self.notes: list[str] = []
         self._stores, self._counts, self._total = list(stores), counts, total
@@ -100,13 +107,18 @@ class History:
                 counted = (row for row in batch if row.number)
                 for (peer, session), group in itertools.groupby(counted, key=lambda row: (row.peer, row.session)):
                     rows = list(group)
-                    coverage[peer].add_rows(session, [row.number for row in rows], [row.place for row in rows])
+                    numbers, places = [row.number for row in rows], [row.place for row in rows]
+                    coverage[self._writer(name, peer)].add_rows(session, numbers, places)
                 yield batch
         descents = (name for name in holders if name.endswith(DESCENT))
         for name, descent in _ahead(lambda name: _fetch(name, holders[name], _decode_descent), descents):
             if descent:
-                coverage[_numbers_in(name)[0]].add_descent(descent)
+                coverage[self._writer(name, _numbers_in(name)[0])].add_descent(descent)
         self._account(coverage, rotated={_numbers_in(name)[0] for name in holders if name.endswith(ROTATED)})
+
+    def _writer(self, name: str, peer: int) -> int:
+        """A peer from before a restore counts as a former member, though a present one may have its id."""
+        return -1 - peer if order_of(name)[0] <= self._restored_until_ms else peer
 
     def _account(self, coverage: Mapping[int, Coverage], rotated: set[int]) -> None:
         gaps: dict[str, dict[int, int]] = defaultdict(dict)
@@ -160,6 +172,17 @@ def catalogue(stores: Iterable[Store]) -> Catalogue:
         each.sort(key=lambda copy: -copy[0])
     holders = {name: [store for _, store in each] for name, each in copies.items()}
     return Catalogue(holders, {name: each[0][0] for name, each in copies.items()}, silent)
+
+
+def inherited(segment: bytes, keeps_its_score: Callable[[Evaluation], bool]) -> bytes:
+    """An old segment as a fork keeps it. Its rows count for no peer, and a score that may not hold is set apart."""
+
+    def line(row: Evaluation) -> bytes:
+        if row.fitness is not None and not keeps_its_score(row):
+            row = msgspec.structs.replace(row, fitness=None, metrics={**row.metrics, "old_fitness": row.fitness})
+        return msgspec.json.encode(msgspec.structs.replace(row, purpose="inherited", number=0, place=0)) + b"\n"
+
+    return gzip.compress(b"".join(map(line, _decode(gzip.decompress(segment)))), 6, mtime=0)
 
 
 def size_of(name: str, content: bytes) -> int:

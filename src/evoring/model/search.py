@@ -120,6 +120,14 @@ class Search(Section, frozen=True):
     stop: StopRules = field(default_factory=StopRules)
 
 
+class Restored(Section, frozen=True, kw_only=False):
+    """What a run had behind it when its backup was taken."""
+
+    totals: tuple[int, ...]  # as in `peer/membership/totals.py`
+    elapsed_s: float
+    history_until_ms: int  # files of the history that were begun later are this ring's
+
+
 class Fork(Section, frozen=True, omit_defaults=True, kw_only=False):
     """The run whose results this one imports. The first four are that run's, which its folders do not say."""
 
@@ -137,6 +145,7 @@ class Fork(Section, frozen=True, omit_defaults=True, kw_only=False):
     without: tuple[Annotated[int, Meta(ge=0, lt=limits.IDS)], ...] = ()  # old peers whose folders have been given up
     earlier_run_id: str = ""  # these two are the old run's `run_id` and `without`, if that is a fork too
     earlier_without: tuple[int, ...] = ()
+    restores: Restored | None = None  # if this run goes on from a backup of that one
 
 
 class Reference(Section, frozen=True, omit_defaults=True, kw_only=False):

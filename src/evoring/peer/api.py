@@ -112,6 +112,14 @@ class PeerApi:
             raise Unsure("this peer knows of no started ring; if the run is new, `evoring start` begins it")
         return self.node
 
+    def _restored(self, partial: bool = False) -> Node:
+        """Raises Unsure while a backup is being restored, since acknowledged entries would seem not to exist."""
+        node = self.member
+        is_restoring = node.ctx.run.fork.restores and node.register.owes_imports
+        if is_restoring and not partial and not node.register.run_state.stop_asked:
+            raise Unsure("the run is being restored from its backup; `evoring status` shows how that is going")
+        return node
+
     @_in_the_node
     async def ticket(self, min_peers: int | None = None) -> views.Ticket:
         """Changes nothing. Whoever keeps the first, and starts only with that, founds one ring at most."""
@@ -200,7 +208,7 @@ class PeerApi:
 
     @_in_the_node
     async def best(self) -> views.Best:
-        best = await self.member.best.best()
+        best = await self._restored().best.best()
         if best is None:
             raise NotFound("the archive is empty")
         return views.Best(best.id.hex(), self._fitness(best.score), msgspec.json.decode(best.structure))
@@ -208,15 +216,16 @@ class PeerApi:
     @_in_the_node
     async def top(self, k: int, partial: bool = False) -> views.Top:
         check_k(k, self.node.ctx.run)
-        top = await self.member.leaderboard.top(k, partial)
+        top = await self._restored(partial).leaderboard.top(k, partial)
         listed = [views.Listed(each.id.hex(), self._fitness(each.score), each.is_archived) for each in top.labels]
-        return views.Top(listed, top.unreachable, top.exact_to)
+        is_restoring = self.node.ctx.run.fork.restores and self.node.register.owes_imports
+        return views.Top(listed, top.unreachable, 0 if is_restoring else top.exact_to)
 
     @_sheddable
     @_in_the_node
     async def lineages(self, k: int) -> views.Lineages:
         check_k(k, self.node.ctx.run)
-        if (best := await self.member.best.best()) is None:
+        if (best := await self._restored().best.best()) is None:
             return views.Lineages([], 0)
         try:
             origin = (await self.node.lookup.find(best.id)).summary.origin
@@ -231,13 +240,17 @@ class PeerApi:
     @_sheddable
     @_in_the_node
     async def page(self, after: str | None, partial: bool = False) -> views.Page:
-        entries, has_more, unreachable = await self.member.listing.page(parse_id(after) if after else b"", partial)
+        entries, has_more, unreachable = await self._restored(partial).listing.page(
+            parse_id(after) if after else b"", partial
+        )
         return views.Page(self._listed(entries), unreachable, entries[-1].id.hex() if has_more else None)
 
     @_sheddable
     @_in_the_node
     async def full_page(self, after: str | None, partial: bool = False) -> views.FullPage:
-        entries, has_more, unreachable = await self.member.listing.page(parse_id(after) if after else b"", partial)
+        entries, has_more, unreachable = await self._restored(partial).listing.page(
+            parse_id(after) if after else b"", partial
+        )
         summaries = await self.node.lookup.summaries([entry[:2] for entry in entries])
         read = list(zip(entries, summaries, strict=False))
         for id in (entry.id for entry, summary in read if entry.archived and not summary):  # these are never displaced
@@ -248,7 +261,7 @@ class PeerApi:
         )
 
     async def get(self, id: str, local: bool = False) -> views.Entry:
-        key, node = parse_id(id), self.member
+        key, node = parse_id(id), self._restored(local)
         found = None if local else node.lookup.remembered(key, node.index.get(key))
         found = found or await self._find(key, local)
         return views.Entry(*_fields(key, found.archived, found.summary), sorted(found.holders))
@@ -262,7 +275,7 @@ class PeerApi:
     @_sheddable
     @_in_the_node
     async def weights(self, id: str, local: bool = False) -> bytes:
-        key, lookup = parse_id(id), self.member.lookup
+        key, lookup = parse_id(id), self._restored(local).lookup
         record = await lookup.fetch_found(key, await (lookup.find_here(key) if local else lookup.find(key)))
         return record.open().weights
 

@@ -1,9 +1,10 @@
 """Assembles the parts of one node. All the wiring is here."""
 
 import math
-from collections.abc import Sequence
+from collections.abc import Callable, Sequence
 
 from evoring.model.search import Run
+from evoring.model.views import Obstacle
 from evoring.peer.archive.index import Index
 from evoring.peer.archive.index_heirs import IndexHeirs
 from evoring.peer.archive.leaderboard import Leaderboard
@@ -53,7 +54,6 @@ from evoring.peer.search.recent import RecentResults
 from evoring.peer.search.state import State
 from evoring.peer.search.tallies import account_in
 from evoring.peer.termination.finish import Termination
-from evoring.peer.termination.importers import Importers
 from evoring.peer.termination.last_counts import LastCounts
 from evoring.peer.termination.progress import ProgressTable
 from evoring.peer.termination.reporter import ProgressReporter
@@ -109,6 +109,7 @@ class Node:
         self._wire_the_reports(scatter)
         self.inventories = Inventories(ctx, self.register)
 
+        self.import_obstacle: Callable[[], Obstacle] | None = None  # of a fork's importer, once that has begun
         self.loaded = False
         self.serving = False
         self.evolving = False
@@ -215,9 +216,6 @@ class Node:
             self.watchdog,
             self.history,
         )
-
-    def importers(self) -> Importers:
-        return Importers(self.ctx, self.register, self.progress, self.state.reach)
 
     def _adopt(self, owner: int, snapshot: SavedState) -> None:
         self.progress.note_former([(owner, account_in(snapshot.manifest.head))])

@@ -13,7 +13,6 @@ from evoring.peer.node import Node
 from evoring.peer.quorum.register import ACCEPT_THE_LOSS, BRING_BACK
 from evoring.peer.rpc.calls import ANYONE
 from evoring.peer.termination.finish import EXHAUSTED
-from evoring.peer.termination.importers import MIXED_SCORES
 from evoring.peer.termination.progress import OUTCOMES
 from evoring.peer.waiting import now
 
@@ -22,6 +21,13 @@ THIN_MARGIN = 0.1  # of the voters
 STATES: tuple[Literal["waiting", "running", "finished"], ...] = ("waiting", "running", "finished")
 OTHER_RING_SHOWN_S = 120.0
 FORK_SHOWN_S = 3600.0
+IMPORTING = views.Obstacle("importing", "The run has yet to import the old one.", [], "Wait, and keep the old folders.")
+MIXED_SCORES = views.Obstacle(
+    "mixed_scores",
+    "Old scores were kept, but a later sample has scored differently. Some results may have a wrong score.",
+    [],
+    "Let any import end first. Then end the peers, and fork this run with `evoring fork --rescore`.",
+)
 RESTART = "Start their ids on any machine, with `evoring launch --ids`."
 LET_IN = (
     "That needs a majority. If most members are gone for good, run `evoring recover` at one that is left, "
@@ -262,7 +268,7 @@ def _obstacles(node: Node, best_refused: bool) -> Iterator[views.Obstacle]:
     if node.register.run_state.imports.has_mixed_scores:
         yield MIXED_SCORES
     if node.register.owes_imports:
-        yield from node.importers().obstacles()
+        yield node.import_obstacle() if node.import_obstacle else IMPORTING
     if not node.register.finished:
         yield from _obstacles_to_finishing(node, down, unnamed)
 

@@ -1,9 +1,7 @@
 """Gathering the archive and the leaderboard: from a running ring, or from the disks of one that has stopped."""
 
-import functools
 import heapq
 import itertools
-import math
 import sqlite3
 import time
 from collections.abc import Callable, Iterable, Iterator, Mapping, Sequence
@@ -15,28 +13,23 @@ from typing import Any, Literal, NamedTuple
 from msgspec.structs import replace
 
 from evoring.client import Client
-from evoring.host.folder import id_in
 from evoring.host.stopped import untouched
 from evoring.model import limits
 from evoring.model.candidate import Candidate
 from evoring.model.errors import NotFound, Unsure
 from evoring.model.record import Record
-from evoring.model.search import Run, configured
+from evoring.model.search import Run
 from evoring.model.views import Described, Listed, Top
-from evoring.peer.membership import peerset
 from evoring.peer.membership.config import Config
 from evoring.peer.quorum import stored
-from evoring.peer.quorum.imports import Imports
-from evoring.peer.quorum.run_state import Floor, RunState
+from evoring.peer.quorum.run_state import RunState
 from evoring.peer.saved.manifest import Head
 from evoring.peer.search.lineages import LineageBest, best_of_each
 from evoring.peer.storage import blobs, meta
-from evoring.peer.termination import progress
-from evoring.results.seal.folders import Folders, databases_in
+from evoring.results.seal.folders import Folders
 from evoring.results.seal.seal import NOT_IMPORTED, Seal, Sealed
 
 _REPORT_EVERY_S = 5.0
-_COPY_LAG_S = 15.0  # as in P2
 _DAMAGE = (OSError, sqlite3.Error, UnicodeDecodeError)
 LINEAGES = 32  # that an export of pitch may average
 
@@ -96,36 +89,6 @@ def _is_importing(client: Client) -> bool:
     return any(each.kind in ("importing", "not_imported") for each in obstacles)
 
 
-def is_half_imported(run: Run, folders: Sequence[Path]) -> bool:
-    """By these disks."""
-    if not run.fork.run_id:
-        return False
-    databases = databases_in(run, folders)
-    imports = functools.reduce(Imports.merge, (agreed_on(run, each)[0].imports for each in databases))
-    fork = configured(run, _agreed(run, databases)[1].settings).fork
-    if run.format_at_init > 1:
-        return imports.is_open(fork)
-    return bool(imports.merge(_imports_by_islands(databases)).owed(fork))
-
-
-def _imports_by_islands(databases: Sequence[Path]) -> Imports:
-    """Earlier releases kept no account of an import but each peer's own, beside its islands.
-
-    A copy is stale if its owner has been heard from much later.
-    """
-    seen, read = set[int](), set[int]()
-    heard = dict(sorted((row.peer, row.time) for table in _progress_tables(databases) for row in table.rows))
-    for database in databases:
-        with suppress(*_DAMAGE), untouched(database) as connection:
-            for key, head in meta.items(connection, "head/", Head).items():
-                folders = {int(name): left for name, (left, _) in head.imports.items() if name.isdigit()}
-                read.update(folder for folder, left in folders.items() if not left)
-                owner = int(key.split("/")[1])
-                if owner == id_in(database.parent) or heard.get(owner, math.inf) < head.stamp.time + _COPY_LAG_S:
-                    seen.update(folders)
-    return Imports(seen=peerset.pack(peerset.of(seen)), read=peerset.pack(peerset.of(read)))
-
-
 def _with_weights(
     client: Client, ids: list[str], found: dict[str, Candidate]
 ) -> tuple[list[Candidate], int, list[str]]:
@@ -152,7 +115,6 @@ def _with_weights(
 def from_disks(run: Run, folders: Sequence[Path], top: int) -> Collected:
     """The union of the peers' entries and outboxes. Their folders are left exactly as they are."""
     with Folders(run, folders) as source:
-        source.seal = replace(source.seal, is_half_imported=is_half_imported(run, folders))
         return from_seal(run, source, top)
 
 
@@ -207,20 +169,8 @@ def agreed_on(run: Run, database: Path) -> tuple[RunState, Config | None]:
     return RunState(), None
 
 
-def _progress_tables(databases: Sequence[Path]) -> Iterator[progress.ProgressSnapshot]:
-    for database in databases:
-        with suppress(*_DAMAGE), untouched(database) as connection:
-            yield from filter(None, [meta.get(connection, progress.KEY, progress.ProgressSnapshot)])
-
-
 def _candidate(entry: Described) -> Candidate:
     return Candidate(entry.id, entry.structure, entry.fitness, b"", entry.metrics, tuple(entry.parents), entry.origin)
-
-
-def _agreed(run: Run, databases: Sequence[Path]) -> tuple[Floor, Config]:
-    states = [agreed_on(run, database) for database in databases]
-    configs = (config or Config.of_roster(run.peers) for _, config in states)
-    return max(facts.floor for facts, _ in states), max(configs, key=lambda config: config.version)
 
 
 def saved_records(database: Path, part: Literal["outbox", "lineage_bests"]) -> Iterator[Record]:

@@ -43,7 +43,7 @@ def history_of_disks(run: Run, folders: Sequence[Path]) -> History:
 
 def history_of(run: Run, source: Sealed) -> History:
     made = source.seal.progress
-    return History(source.history(), made.counts, made.totals.evaluations, run.format_at_init)
+    return History(source.history(), made.counts, made.totals.evaluations, run.format_at_init, run.fork.restores)
 
 
 def failures_of(source: Sealed) -> Failures:

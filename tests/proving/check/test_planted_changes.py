@@ -13,14 +13,14 @@ from evoring.peer.change.founding import AskFounder, Founding
 from evoring.peer.change.standing_order import StandingOrder
 from evoring.peer.lifecycle import Lifecycle
 from evoring.peer.quorum import register
-from evoring.peer.quorum.imports import Imports
+from evoring.peer.quorum.owed import Imports
 from evoring.peer.quorum.register import Register
 from evoring.peer.search.breeder import Breeder
-from evoring.peer.termination.importers import Importers
 from evoring.peer.termination.stall import Stall
 from evoring.proving.faults import BadNetwork, Drain, Join
 from evoring.proving.scenario import RingSettings, load
 from evoring.results.fork import reading
+from evoring.results.fork.importer import _Importer
 from evoring.results.fork.intake import Intake
 from tests.proving.check.planted import Bugs
 
@@ -68,7 +68,7 @@ def importing_nothing_of_a_folder(patch):
 
 @bug("fork", "fork", "had not been imported")
 def importing_no_further_folder(patch):
-    patch(Importers, "share", lambda *_: ())
+    patch(_Importer, "_share", lambda *_: ())
     patch(Imports, "is_open", lambda *_: False)
 
 

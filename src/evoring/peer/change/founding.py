@@ -15,9 +15,11 @@ from collections.abc import Callable, Iterable, Sequence
 from msgspec.structs import replace
 
 from evoring.model.errors import Conflict, InvalidInput, Unsure
+from evoring.model.search import Restored
 from evoring.peer.context import Context
 from evoring.peer.membership import peerset
 from evoring.peer.membership.config import Config, Member
+from evoring.peer.membership.totals import FormerTotals, Totals
 from evoring.peer.rpc.calls import ANYONE, Message, Reply, Request
 from evoring.peer.waiting import AutoResetEvent, now
 
@@ -83,7 +85,7 @@ def distinct(applicants: Iterable[Applicant]) -> list[Applicant]:
     return list({(each.id, each.seat if each.id is None else 0): each for each in applicants}.values())
 
 
-def first_config(roster: int, founders: Sequence[Applicant], ring: int) -> Config:
+def first_config(roster: int, founders: Sequence[Applicant], ring: int, restored: Restored | None = None) -> Config:
     """Founders keep the ids that they have. The rest of the roster stays reserved."""
     given = {each.id for each in founders if each.id is not None}
     first_free = max([roster - 1, *given]) + 1
@@ -98,6 +100,9 @@ def first_config(roster: int, founders: Sequence[Applicant], ring: int) -> Confi
         reserved=peerset.pack(peerset.of(set(range(roster)) - given)),
         founded_on_islands=any(each.has_islands for each in founders),
     )
+    if restored:  # the old ring's work counts as that of former members, and the clock goes on from its time
+        former = FormerTotals(earlier=Totals(*restored.totals))
+        config = replace(config, former=former, finished_after_s=restored.elapsed_s)
     return config.succeeding(Config.unstarted(roster))
 
 
@@ -214,7 +219,8 @@ class Founding:
                 refusal=there + f"; peers {','.join(map(str, absent[:ABSENT_NAMED]))} are not" * bool(absent)
             )
         if request.ticket:
-            self._announce(first_config(ctx.run.peers, founders, ctx.rng.randrange(1, 1 << 32)), founders)
+            ring = ctx.rng.randrange(1, 1 << 32)
+            self._announce(first_config(ctx.run.peers, founders, ring, ctx.run.fork.restores), founders)
         elif not (is_whole_roster or self._reports or self._seeds == [me.address]):
             return TicketOffer(
                 refusal="no peer at this one's join addresses has answered, and the run may have been started there; "

@@ -17,7 +17,7 @@ from evoring.peer.membership import peerset
 from evoring.peer.membership.config import Config, Phase
 from evoring.peer.membership.peerset import NOBODY, PeerSet
 from evoring.peer.quorum.agreement import Agreement
-from evoring.peer.quorum.imports import Imports
+from evoring.peer.quorum.owed import Imports
 from evoring.peer.rpc.calls import Message
 
 STOPS_KEPT = 16

@@ -73,8 +73,8 @@ class Restart:
         own = self._snapshots.of(self._ctx.me)
         self.evidence.on_disk = [manifest.head.stamp for manifest in own]
         self.evidence.disk_was_damaged = disk_was_damaged
-        if not self._register.began_on_a_copy:
-            self._state.residence.note_own_disk(self.evidence.on_disk)
+        if own and not self._register.began_on_a_copy:
+            self._state.folder = max(stamp.trace for stamp in self.evidence.on_disk).folder
         on_disk = self._ctx.spawn(self._read_disk(own))
         asking_nearby = self._ctx.spawn(self._ask_likely_holders())
         surveying = self._ctx.spawn(self._survey_until_sure())

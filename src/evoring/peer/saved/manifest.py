@@ -136,22 +136,17 @@ class Stamp(Message, frozen=True):
     holders: tuple[int, ...]  # who it was being copied to
     losses: Losses = Losses()
     reported: Watermark = Watermark()  # whatever the state lacks of the sessions beyond this has been reported as lost
-    moved_in: int | None = None  # Unix seconds; see `residence`
-
-    @property
-    def last_move(self) -> int:
-        """In an earlier format, any start that reported a loss may have been one."""
-        return self.losses.last if self.moved_in is None else self.moved_in
+    folder: int = 0  # a name of the folder that the peer ran in. A copy of a folder gets another when it is started
 
     @property
     def trace(self) -> Trace:
         current = self.vector.current
-        return Trace(current.began, current.incarnation, current.session, self.last_move)
+        return Trace(current.began, current.incarnation, current.session, self.folder)
 
     def stands_for(self, start: Trace) -> bool:
         """Whether the folder with this state is the one of that start, or has taken over from it."""
         session = Session(start.session, start.incarnation, 0, 0, start.began)
-        return self.trace.folder == start.folder or self.vector.is_past(session)
+        return self.folder == start.folder or self.vector.is_past(session)
 
     def is_ahead_of(self, other: "Stamp") -> bool:
         version = other.vector.current

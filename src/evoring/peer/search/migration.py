@@ -60,6 +60,7 @@ class Migration:
     ) -> None:
         self.on_delivered = on_delivered
         self.takes_migrants = False
+        self.imported: set[bytes] = set()  # ids that an import puts on their own islands, so they are no migrants
         self.deliveries = 0
         self._ctx = ctx
         self._state = state
@@ -182,7 +183,7 @@ class Migration:
         return self._state.islands.sheltered_group(self._ctx.me, self._cores, len(self._ctx.config.members))
 
     def _take_in(self, record: Record) -> None:
-        if self.takes_migrants:
+        if self.takes_migrants and record.id not in self.imported:
             self._state.islands.add_migrant(record)
 
     async def _fill_from(self, group: range | None) -> None:

@@ -15,7 +15,6 @@ from evoring.model.record import Record
 from evoring.peer.archive.outbox import Outbox
 from evoring.peer.context import Context
 from evoring.peer.ports import Evaluated, Failed, Spooled
-from evoring.peer.quorum.imports import Reach
 from evoring.peer.saved.manifest import (
     Head,
     IslandStats,
@@ -28,7 +27,6 @@ from evoring.peer.saved.manifest import (
     Waiting,
     Watermark,
 )
-from evoring.peer.saved.residence import Residence
 from evoring.peer.search.islands import OPEN, Islands
 from evoring.peer.search.retries import Retries
 from evoring.peer.search.tallies import Tallies, Tally
@@ -57,7 +55,6 @@ class State:
         self.is_restored = False
         self.imports: dict[str, tuple[int, bytes]] = {}
         self.is_importing = False
-        self.reach: Reach | None = None  # once a fork's peer has looked for the old folders
         self.reserved = 0  # evaluations that an import is about to submit, and that the budget must leave room for
         self.failures = 0
         self.infeasible = self.pruned = 0
@@ -65,7 +62,7 @@ class State:
         self.made = 0  # in this session
         self.losses = Losses()
         self.reported = Watermark()
-        self.residence = Residence(ctx.began)
+        self.folder = ctx.session  # names the folder that it runs in, unless that already has a name
         self._ctx = ctx
         self._tallies = Tallies()
         self._vector = VersionVector(Session(ctx.session, 0, 0, 0))
@@ -118,7 +115,7 @@ class State:
                 if ref not in members:
                     other_refs[ref] = child.parents[child.waiting.parents.index(ref)]
         waiting = tuple([child.waiting for child in sorted(self.children.values(), key=lambda child: child.turn)])
-        stamp = Stamp(self.vector, self._ctx.wall_clock(), holders, self.losses, self.reported, self.residence.since)
+        stamp = Stamp(self.vector, self._ctx.wall_clock(), holders, self.losses, self.reported, self.folder)
         head = Head(
             stamp,
             self.failures,
@@ -149,7 +146,6 @@ class State:
         head = snapshot.manifest.head
         self.failures, self.infeasible, self.pruned = self._tallies.merge(self._tally, self._vector, head)
         self._descend_from(head.stamp.vector)
-        self.residence.note_merged(head.stamp)
         self.imports |= {name: min(left, self.imports.get(name, left)) for name, left in head.imports.items()}
         self._next_number = max(self._next_number, head.last_job + self._job_offset)
         self.adopt(snapshot)

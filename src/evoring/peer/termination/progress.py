@@ -17,7 +17,6 @@ from evoring.peer.membership import peerset
 from evoring.peer.membership.config import Config
 from evoring.peer.membership.peerset import PeerSet
 from evoring.peer.membership.totals import Account, Totals
-from evoring.peer.quorum.imports import Reach
 from evoring.peer.restart.survey import Heard
 from evoring.peer.rpc.calls import Message
 from evoring.peer.saved.manifest import Losses, Session
@@ -71,7 +70,7 @@ class Row(Message, frozen=True, gc=False):
     in_flight: tuple[InFlight, ...] = ()
     advanced: int = 0  # evaluations that a restart would take up again
     done_under: int = -1  # this version of the rules, so that these counts are its last
-    reach: Reach | None = None
+    reach: object = None  # no longer used
     lacks: int = 0  # see `watchdog`
     missing_files: int = 0  # of the history
 

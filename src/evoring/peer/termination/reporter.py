@@ -144,7 +144,6 @@ class ProgressReporter:
             state_time=int(report.state_time or 0) if report.outcome == "recovered" else 0,
             lost_evaluations=self._reporter.lost_evaluations,
             pruned=state.pruned,
-            reach=state.reach,
             lacks=int(self._watchdog.lacks),
             done_under=-1 if ctx.me in self._register.awaited else ctx.config.rules_version,
             advanced=0 if self._termination.reason() else breeder.advanced,

@@ -36,7 +36,7 @@ def unfinished_imports(history: History, folders: int) -> set[int]:
 
 
 def _left_out(facts: Facts, audit: float) -> Iterator[Breach]:
-    read = {int(event.fields["folder"]) for event in facts.events("import_read") if event.fields["copy_of"] is None}
+    read = {int(event.fields["folder"]) for event in facts.events("import_read")}
     for folder in sorted(set(range(facts.setup.old_folders)) - read):
         yield Breach(audit, (), f"the run finished though old folder {folder} had not been imported")
     if len(read) < facts.setup.old_folders or may_have_lost_all_copies(facts, audit):

@@ -1,18 +1,24 @@
 """The run that a simulated fork imports from: its disks after a power cut."""
 
 import asyncio
-from collections.abc import Callable, Iterator, Sequence
+import sqlite3
+from collections.abc import Callable, Iterable, Iterator, Sequence
 from contextlib import closing, contextmanager
 from typing import TypeVar
 
 from msgspec.structs import replace
 
-from evoring.model.search import ArchiveSettings, Fork, IslandSettings, Search
+from evoring.model.history import Store
+from evoring.model.record import Record
+from evoring.model.search import ArchiveSettings, Fork, IslandSettings, Run, Search
+from evoring.peer import inventory
 from evoring.proving.check.leaders import BEHIND_S
 from evoring.proving.history import Evaluation, Event, History, Inherited
 from evoring.proving.scenario import Load, RingSettings, Scenario
 from evoring.proving.sim.disk import Medium
-from evoring.results.fork.results import OldResults
+from evoring.results.fork.folders import run_before
+from evoring.results.fork.part import Part
+from evoring.results.seal.merge import Merge
 
 T = TypeVar("T")
 
@@ -61,9 +67,9 @@ class OldFolders:
 
     where = ""
 
-    def __init__(self, old: OldRun, fork: Fork, place: int) -> None:
+    def __init__(self, old: OldRun, run: Run, place: int) -> None:
         self._old = old
-        self._fork = fork
+        self._run = run
         self._place = place
 
     def call(self, work: Callable[[], T]) -> asyncio.Future[T]:
@@ -77,6 +83,22 @@ class OldFolders:
         return folders, [self._place] if self._place in folders else []
 
     @contextmanager
-    def open(self, folder: str, copy_of: int | None) -> Iterator[OldResults]:
-        with closing(Medium(self._old.images[int(folder)]).connection) as connection:
-            yield OldResults(connection, self._fork, int(folder), copy_of)
+    def open(self, id: int) -> Iterator[Part]:
+        with closing(Medium(self._old.images[id]).connection) as connection:
+            disk = _Disk(self._run, connection, id)
+            yield Part(disk, self._run.fork, id, disk.merge)
+
+
+class _Disk:
+    """The seal of one simulated disk, which has no history."""
+
+    def __init__(self, run: Run, connection: sqlite3.Connection, id: int) -> None:
+        self.merge = Merge(run_before(run))
+        self.merge.add(str(id), inventory.take(connection, id))
+        self.seal, self.notes, self._connection = self.merge.seal(), list[str](), connection
+
+    def records(self, refs: Iterable[bytes]) -> Iterator[Record]:
+        return inventory.read_records(self._connection, refs)
+
+    def history(self) -> list[Store]:
+        return []

@@ -87,7 +87,7 @@ class Process:
             check.network, self._disk, evaluator, rng, place.wall_clock, self._log, seat, lambda: self.medium.mark
         )
         if stage.old and self.address in stage.places:  # a stranger has no place, and so no folder
-            source = OldFolders(stage.old, stage.run.fork, place.id)
+            source = OldFolders(stage.old, stage.run, place.id)
             ports = dataclasses.replace(ports, on_evolving=functools.partial(begin_importing, source, evaluator.works))
         peer = self.peer = Peer(stage.run, self._id, ports, self.join)
         self._api = PeerApi(peer)

@@ -33,6 +33,7 @@ from evoring.results.seal.seal import Seal
 WHOLE, INCOMPLETE, COPY = "seal", "incomplete", ".copy"
 PACKS, FILES = "packs", "files"
 THREADS = 8
+TAKE_WHAT_IS_LEFT = "`evoring restore --partial` goes on from what is left"
 _DIGEST_BYTES = 32
 
 
@@ -82,6 +83,15 @@ class Backup:
             if (path / name).exists() or (path / (name + COPY)).exists():
                 damaged.append(_damage(path / name))
         raise InvalidInput("; ".join(damaged) or f"{path} holds no backup that came to its end")
+
+    @classmethod
+    def of_run(cls, path: Path, run_id: str) -> "Backup":
+        """For an import, which must lack nothing. Raises InvalidInput."""
+        if (backup := cls.open(path)).contents.run_id != run_id:
+            raise InvalidInput(f"{path} belongs to run {backup.contents.run_id}, but this run goes on from {run_id}")
+        if lacks := backup.contents.lacks:
+            raise InvalidInput(f"the backup in {path} is incomplete: {'; '.join(lacks)}. {TAKE_WHAT_IS_LEFT}")
+        return backup
 
     def load_run(self) -> Run:
         """Its keys are placeholders."""

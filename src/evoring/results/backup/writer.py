@@ -124,8 +124,9 @@ class Writer:
         return contents
 
     def _reuse(self, backup: Backup) -> None:
-        contents = backup.contents
-        if contents.run_id != self._run.run_id:
+        """A restored run may go on in the folder that it came from."""
+        contents, fork = backup.contents, self._run.fork
+        if contents.run_id not in (self._run.run_id, fork.restores and fork.run_id):
             raise InvalidInput(f"{self._path} holds a backup of another run, {contents.run_id}; give another --out")
         self.damaged |= (damaged := backup.damaged())
         for ref, (pack, offset, length) in contents.places.items():

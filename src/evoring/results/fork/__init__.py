@@ -1,1 +1,1 @@
-"""Forks: a new run that imports the results of an old one from its peers' folders, which it never changes."""
+"""Forks and restores: a new ring imports what the seals of an old one list, and never changes their source."""

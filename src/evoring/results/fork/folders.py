@@ -1,4 +1,4 @@
-"""The old run's folders that `--from` leads to: one peer's folder, or a launcher's folder with many."""
+"""The old run's folders that `--from` leads to: one peer's folder, a launcher's folder with many, or a backup."""
 
 import fcntl
 import os
@@ -13,6 +13,7 @@ from evoring.launch.folder import RingFolder
 from evoring.model.errors import InvalidInput
 from evoring.model.files import write_private
 from evoring.model.search import Fork, Run
+from evoring.results.backup.mark import is_backup
 
 REMEMBERED = "from"
 
@@ -28,6 +29,11 @@ def check(run: Run, old: Path, new: Path) -> None:
         raise InvalidInput("--from is for a run that `evoring fork` has made, and this one is no fork")
     if new.resolve().is_relative_to(old.resolve()):
         raise InvalidInput(f"{old} is to be left as it is; give the new run a folder outside it")
+    if is_backup(old):
+        from evoring.results.backup.folder import Backup  # slow to import, and a launcher should stay small
+
+        Backup.of_run(old, run.fork.run_id)
+        return
     if not (folders := data_folders(old)):
         raise InvalidInput(f"{old} holds no peer's data; a peer that has nothing to import needs no --from")
     for folder in folders:
@@ -35,23 +41,28 @@ def check(run: Run, old: Path, new: Path) -> None:
             raise InvalidInput(f"{folder} belongs to run {found}, but this run is a fork of {run.fork.run_id}")
         with at_rest(folder):
             pass
-    refuse_half_an_import(_before(run), old)
+    refuse_half_an_import(run_before(run), old)
 
 
-def _before(run: Run) -> Run:
+def run_before(run: Run) -> Run:
     """The old run, as far as is needed to read its folders. Its own file may be on another machine, or gone."""
     fork = run.fork
     earlier = Fork(fork.earlier_run_id, without=fork.earlier_without)
+    problem = replace(run.problem, direction="maximize" if fork.sign > 0 else "minimize")
+    run = replace(run, problem=problem, islands=replace(run.islands, population=fork.population))
     return replace(run, run_id=fork.run_id, peers=fork.peers, format_at_init=fork.format_at_init, fork=earlier)
 
 
 def refuse_half_an_import(before: Run, old: Path | None) -> None:
-    """By the folders that are here. If they stopped before the import ended, they cannot show that it has."""
+    """Only if the folders here can tell. A few may be from before the import ended, as a former member's is, and the
+    new ring then judges by all of them."""
     if not (folders := [each for each in data_folders(old) if before.fork.run_id and run_in(each) == before.run_id]):
         return
-    from evoring.results.collect import is_half_imported  # slow to import, and a launcher should stay small
+    from evoring.results.seal.folders import Folders  # slow to import too
 
-    if is_half_imported(before, folders):
+    with Folders(before, folders) as source:
+        seal = source.seal
+    if seal.is_half_imported and 2 * seal.read >= len(seal.members):
         raise InvalidInput(
             f"the run in {old} is a fork that has not imported all of its old run, as far as these folders show, so a "
             "fork of it would lack the rest. Resume it on all its machines, or `continue` it if it was stopped, until "
@@ -75,7 +86,7 @@ def at_rest(folder: Path) -> Iterator[None]:
 
 def remember(run: Run, old: Path | None, folder: RingFolder) -> None:
     """For a launcher, whose peers read it. Raises InvalidInput."""
-    if old is not None and old.absolute() != remembered(folder):
+    if old is not None and old.absolute() != remembered(RingFolder(folder.path.absolute())):
         check(run, old, folder.path)
         folder.create()
         write_private(folder.path / REMEMBERED, os.fsencode(old.absolute()), overwrite=True)
@@ -83,17 +94,17 @@ def remember(run: Run, old: Path | None, folder: RingFolder) -> None:
 
 def remembered(folder: RingFolder) -> Path | None:
     with suppress(FileNotFoundError, NotADirectoryError):
-        return Path(os.fsdecode((folder.path / REMEMBERED).read_bytes()))
+        return folder.path / os.fsdecode((folder.path / REMEMBERED).read_bytes())
     return None
 
 
 def of_the_old_run(run: Run, old: Path) -> dict[int, list[Path]]:
-    """By id, the last written first: an id that was given to another machine has two.
+    """By id: an id that was given to another machine has two.
 
     Raises InvalidInput if there is none: the path may be away, or have gone to another run.
     """
     found: dict[int, list[Path]] = {}
-    for folder in sorted(data_folders(old), key=_written_at, reverse=True):
+    for folder in data_folders(old):
         if run_in(folder) == run.fork.run_id and (id := id_in(folder)) is not None:
             found.setdefault(id, []).append(folder)
     if not found:
@@ -111,10 +122,6 @@ def own(old: Path, new: Path) -> list[Path]:
         others = [each for each in folders if _name(each) not in names and _name(each).removeprefix("peer-").isdigit()]
         found += others[names.index(_name(new)) :: len(names)] if _name(new) in names else []
     return found
-
-
-def _written_at(folder: Path) -> float:
-    return max(each.stat().st_mtime for each in folder.glob(f"{DATABASE}*"))
 
 
 def _name(data: Path) -> str:

@@ -67,10 +67,10 @@ async def _take(intake: Intake, name: str, share: list[Given], known: list[bytes
         intake.note_known([id])
         if given.fitness is not None:
             await intake.add(
-                seal(id, structure, (), Result(given.fitness, given.weights, given.metrics)), 0, False, None
+                seal(id, structure, (), Result(given.fitness, given.weights, given.metrics)), [(None, 0)], False, None
             )
         elif isinstance(record := await intake.evaluate(id, structure, reserved=True), Record):
-            await intake.add(record, 0, False, None)
+            await intake.add(record, [(None, 0)], False, None)
 
     if left := len(share):
         intake.note_known(known)

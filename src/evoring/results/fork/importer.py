@@ -1,269 +1,208 @@
-"""Decides which old folders a peer imports, and when they may be deleted.
+"""Decides which parts of the old run a peer imports, and when they may be deleted.
 
-The ring knows which folders it owes (`peer/quorum/imports.py`), and shares them out (`peer/termination/importers.py`).
-A peer begins with its own, so that it keeps its islands. A folder also holds copies of other old peers' islands. Such a
-copy is imported once no member can read that peer's own folder, or that has proved to be damaged or older.
+The ring knows which parts it owes (`peer/quorum/owed.py`), and a hub shares them out (`sharing.py`). A peer imports all
+that a part's seal lists, the copies of other peers' islands included. Importing a result twice changes nothing. So it
+does not matter which folders are stale, damaged or missing, or in which order they are read.
 """
 
 import asyncio
-import math
-from collections.abc import Awaitable, Callable
-from contextlib import suppress
-from typing import NamedTuple
+from collections import Counter
+from collections.abc import AsyncIterator, Awaitable, Callable
+from contextlib import ExitStack, asynccontextmanager, suppress
 
 from evoring.peer.membership import peerset
 from evoring.peer.membership.peerset import NOBODY, PeerSet
 from evoring.peer.node import Node
-from evoring.peer.quorum.folder_versions import FolderVersions, Version
-from evoring.peer.quorum.imports import Imports, Reach
+from evoring.peer.quorum.owed import Imports
 from evoring.peer.waiting import now, within
 from evoring.results.fork.intake import Intake
-from evoring.results.fork.reading import COUNTED, MAY_PASS, Reader, Source
-from evoring.results.fork.reservation import Reservation
-from evoring.results.fork.results import PROBES, OldResults
+from evoring.results.fork.part import MAY_PASS, Part, Source
+from evoring.results.fork.reading import COUNTED, Reader
+from evoring.results.fork.reservation import reservation
+from evoring.results.fork.scoring import Scoring
+from evoring.results.fork.sharing import REPORT_S, ReportParts, Sharing
 
-IDLE_S = 0.5
+MEETING_S = 5.0  # for the other peers to be ready to score and to inherit
 SAMPLES_S = 20.0  # for the next of the others' samples, beyond three times what its own took
 LOOK_AGAIN_S = (1.0, 30.0)  # at first, and at the most
 UNBEGUN = (1, b"")
-NONE = dict.fromkeys(COUNTED, 0)
-
-
-class Part(NamedTuple):
-    """An old folder, or the copy in it of another peer's islands."""
-
-    folder: int
-    copy_of: int | None = None
-
-    @classmethod
-    def named(cls, name: str) -> "Part":
-        return cls(*map(int, name.split("/")))
-
-    @property
-    def name(self) -> str:
-        return str(self.folder) if self.copy_of is None else f"{self.folder}/{self.copy_of}"
 
 
 def begin_importing(source: Source, evaluation_works: Callable[[], Awaitable[bool]], node: Node) -> None:
     """For `Ports.on_evolving`."""
     intake = Intake(node)
-    intake.begin(_Importer(source, intake, Reader(source, intake, evaluation_works)).run)
+    importer = _Importer(source, intake, Scoring(intake, evaluation_works))
+    node.import_obstacle = importer.sharing.obstacle
+    intake.reserve_exactly(reservation(intake, 0.0))
+    intake.spawn(importer.keep_the_reservation())
+    intake.begin(importer.run)
 
 
 class _Importer:
-    def __init__(self, source: Source, intake: Intake, reader: Reader) -> None:
-        self._source = source
-        self._intake = intake
-        self._reader = reader
-        self._reservation = Reservation(intake)
-        self._folders: dict[int, str] = {}  # that it can read, with where each is
+    def __init__(self, source: Source, intake: Intake, scoring: Scoring) -> None:
+        self.sharing = Sharing(intake)
+        self._source, self._intake, self._scoring = source, intake, scoring
+        self._reader = Reader(source, intake, scoring)
+        self._parts: dict[int, str] = {}  # that it can read, with where each is
         self._own: list[int] = []
         self._seen = NOBODY  # by this process
         self._look_at, self._look_every_s = 0.0, LOOK_AGAIN_S[0]
-        self._counts: dict[str, dict[str, int]] = {}  # by where the folder is
-        self._versions: dict[str, Version] = {}  # likewise, of those that it has opened
+        self._counts: dict[str, Counter[str]] = {}  # by where the part is
+        self._current = NOBODY  # the part that it is importing
         self._has_said_imported = False
 
     async def run(self) -> None:
-        """Once the import has ended, no later start touches the old folders."""
+        """Once the import has ended, no later start touches the old run."""
         intake = self._intake
-        if intake.is_open or not self._parts(done=True) or self._unfinished():
+        if intake.is_open or not self._with_progress(done=True) or self._with_progress(done=False) or self._unnoted():
             await self._look()
-        await self._learn_the_old_members()
+        intake.spawn(self.sharing.run(self._report))
         while True:
             intake.set_importing(True)
-            await self._report()
-            if part := await self._next_folder() or await self._next_copy():
-                await self._import(part)
+            if due := self._taken() or self._share():
+                await self._import(min(due))
                 continue
-            is_undecided = self._is_undecided()
-            intake.set_importing(is_undecided)
-            if not is_undecided:
-                self._reservation.shrink_to(0)
-            self._say_if_imported(is_undecided)
-            change = intake.until_it_opens_or_ends()
-            await (within(IDLE_S, change) if intake.is_open or is_undecided else change)
-            if now() >= self._look_at and intake.is_open and not (self._folders and intake.owed == self._unread()):
+            if intake.imports.starts and not intake.imports.owed(intake.ctx.run_file.fork):
+                intake.note(Imports(is_settled=True))
+            intake.set_importing(False)
+            self._say_if_imported()
+            if intake.is_open:
+                await within(REPORT_S, intake.until_it_opens_or_ends())
+            else:
+                intake.spawn(self._scoring.forget())
+                await intake.until_it_opens_or_ends()
+            if now() >= self._look_at and intake.is_open and not (self._parts and intake.owed == self._in_reach()):
                 await self._look()
+
+    async def keep_the_reservation(self) -> None:
+        intake, began = self._intake, now()
+        while True:
+            intake.reserve_exactly(reservation(intake, now() - began))
+            await within(REPORT_S if intake.is_open else 3600, intake.until_it_opens_or_ends())
 
     async def _look(self) -> None:
         try:
-            self._folders, self._own = await self._source.call(self._source.look)
+            self._parts, self._own = await self._source.call(self._source.look)
         except MAY_PASS as error:
-            self._folders = {}
+            self._parts = {}
             if self._intake.is_open:
                 self._intake.log("import_waits", error=str(error))
-        self._seen |= peerset.of(self._folders)
+        self._seen |= peerset.of(self._parts)
         self._intake.note(Imports(seen=peerset.pack(self._seen)))
+        for id in self._unnoted():
+            await self._note_again(id)
         self._look_at, self._look_every_s = now() + self._look_every_s, min(2 * self._look_every_s, LOOK_AGAIN_S[1])
 
-    async def _learn_the_old_members(self) -> None:
-        """An earlier release did not note them. A peer that it had let finish would open no folder to find out.
+    def _with_progress(self, done: bool) -> PeerSet:
+        return peerset.of(int(name) for name, (left, _) in self._intake.progress.items() if done == (not left))
 
-        The folder of a peer that had left names the members of its day, so it takes all of them to find the latest.
-        """
-        if self._parts(done=True) and not self._intake.knows_the_old_members:
-            latest = Imports().members
-            for where in self._folders.values():
-                with suppress(*MAY_PASS):
-                    async with self._reader.opened(where, None) as old:
-                        latest = max(latest, old.members)
-            self._intake.note(Imports(latest))
+    def _unnoted(self) -> PeerSet:
+        """The parts that this peer has imported, and that the ring still owes or knows nothing of."""
+        done = self._with_progress(done=True)
+        return done & self._intake.owed | done - peerset.unpack(self._intake.imports.sampled)
 
-    async def _report(self) -> None:
-        """A folder counts as read once what it gave is saved. The ring may also have forgotten that it was."""
-        intake = self._intake
-        if done := peerset.of(part.folder for part in self._parts(done=True) if part.copy_of is None) - intake.read:
+    async def _note_again(self, id: int) -> None:
+        """This peer may have crashed before the ring heard of it. Or the folder that the id moved to is there now."""
+        intake, only = self._intake, peerset.pack(peerset.of([id]))
+        was_read = id in peerset.unpack(intake.imports.read)
+        if not was_read:
             await intake.save()
-            intake.note(Imports(read=peerset.pack(done)))
-            for where in (self._folders.get(folder, str(folder)) for folder in done):
-                if where not in self._counts:  # an earlier process read it
-                    intake.log("import_read", folder=where, copy_of=None, **NONE)
-        copied = peerset.of(part.copy_of for part in self._parts(done=True) if part.copy_of is not None)
-        if copied - intake.copied:
-            await intake.save()
-            intake.note(Imports(copied=peerset.pack(copied)))
-        for part in self._parts(done=False):
-            if part.copy_of is not None and part.copy_of in intake.read_whole:
-                del intake.progress[part.name]
-        self._tell_reach(self._taken())
+        if id in self._parts:
+            with suppress(*MAY_PASS):
+                async with self._opened(id) as part:
+                    if id in intake.imports.moved and part.digest != intake.progress[str(id)][1]:
+                        intake.progress[str(id)] = UNBEGUN
+                        return
+                    intake.note(Imports(sampled=only, folders=part.folders(intake.imports)))
+        elif not intake.run.fork.peers:  # nothing here can name the other members
+            intake.note(Imports(members=(0, only)))
+        intake.note(Imports(read=only))
+        if not was_read:
+            intake.log("import_read", folder=self._parts.get(id, str(id)), **dict.fromkeys(COUNTED, 0))
 
-    def _tell_reach(self, taken: PeerSet) -> None:
-        """A folder with copies to come stays taken once it has been read, as it may be owed again."""
-        unread, with_copies = self._unread(), peerset.of(part.folder for part in self._copies()) & self._intake.read
-        self._intake.set_reach(Reach(peerset.pack(unread), peerset.pack(unread & taken | with_copies)))
-
-    def _parts(self, done: bool) -> list[Part]:
-        return [Part.named(name) for name, (left, _) in self._intake.progress.items() if done == (not left)]
-
-    def _unfinished(self) -> list[Part]:
-        """Without the copies that are not needed."""
-        read = self._intake.read_whole
-        return [part for part in self._parts(done=False) if part.copy_of is None or part.copy_of not in read]
-
-    def _unread(self) -> PeerSet:
-        """An abandoned folder is no way to the one that is owed."""
-        awaited, opened = self._intake.awaited, self._versions
-        abandoned = (
-            id for id, at in self._folders.items() if at in opened and opened[at].moved_in < awaited.get(id, 0)
-        )
-        return (peerset.of(self._folders) - peerset.of(abandoned)) & self._intake.owed
+    def _in_reach(self) -> PeerSet:
+        return (peerset.of(self._parts) & self._intake.owed) - (self._with_progress(done=True) - self._current)
 
     def _taken(self) -> PeerSet:
-        """Even if the ring has them as read: this peer may have come late, or lost its state."""
-        own = [folder for folder in self._own if str(folder) not in self._intake.progress]
-        begun = [part.folder for part in self._unfinished() if part.copy_of is None]
-        return (peerset.of(own + begun) & peerset.of(self._folders)) - self._intake.given_up
+        """Even if the ring has them as read: this peer may have come late with another folder of that id."""
+        own = peerset.of(id for id in self._own if str(id) not in self._intake.progress)
+        begun = self._with_progress(done=False) | self._current
+        return ((own | begun) & peerset.of(self._parts)) - peerset.of(self._intake.ctx.run.fork.without)
 
-    async def _next_folder(self) -> Part | None:
-        """A peer that has read a folder no longer names it, and that news may be ahead of the run state."""
-        if taken := self._taken():
-            return Part(min(taken))
-        if self._share():
-            await self._intake.catch_up()
-        for folder in self._share():
-            if folder not in self._intake.read or folder in self._intake.awaited:
-                self._tell_reach(peerset.of([folder]))
-                return Part(folder)
-            for part in (Part(*each) for each in self._intake.needed_copies if each[0] == folder):
-                self._intake.progress.setdefault(part.name, UNBEGUN)  # its reader has gone
-        return None
+    def _share(self) -> PeerSet:
+        return peerset.unpack(self.sharing.share.parts) & self._in_reach()
 
-    def _share(self) -> list[int]:
-        return list(self._intake.importers().share(unread)) if (unread := self._unread()) else []
+    def _report(self) -> ReportParts:
+        done = self._with_progress(done=True) - self._intake.owed
+        in_reach, taken, known = map(peerset.pack, (self._in_reach(), self._taken(), done))
+        return ReportParts(in_reach, taken, known, self._intake.needs_disk_mb, self._scoring.is_failing)
 
-    def _copies(self) -> list[Part]:
-        return [part for part in self._unfinished() if part.copy_of is not None and part.folder in self._folders]
-
-    async def _next_copy(self) -> Part | None:
-        """It catches up first, as `_next_folder` does."""
-
-        def needed() -> Part | None:
-            importers = self._intake.importers()
-            awaited = set(importers.in_reach - self._intake.given_up - self._intake.read)
-            return next(
-                (each for each in self._copies() if importers.have_looked and each.copy_of not in awaited), None
-            )
-
-        return needed() if self._copies() and needed() and await self._intake.catch_up() else None
-
-    def _is_undecided(self) -> bool:
-        """Whether work may be about to fall to this peer."""
-        copies = self._copies()
-        if not (copies or self._unread()):
-            return False
-        return not self._intake.importers().have_looked or bool(copies and not self._intake.is_open)
-
-    async def _import(self, part: Part) -> None:
-        intake, where = self._intake, self._folders[part.folder]
+    @asynccontextmanager
+    async def _opened(self, id: int) -> AsyncIterator[Part]:
+        held = ExitStack()
         try:
-            async with self._reader.opened(where, part.copy_of) as old:
-                done = 0, old.digest
-                if part.folder in intake.read - intake.owed and (part.name, done) in intake.earlier_progress:
-                    intake.progress[part.name] = done
-                    return
-                copies = [(part.folder, owner) for owner in old.copies if part.copy_of is None]
-                version = self._versions[where] = old.versions.get(part.folder, Version())
-                own, newest = ((part.folder, version),), tuple((owner, old.versions[owner]) for owner in old.copies)
-                intake.note(Imports(old.members, copies=tuple(copies), versions=FolderVersions(own, newest)))
-                if part.copy_of is None:
-                    intake.note(Imports(heirs=((part.folder, intake.peer),)))
-                for each in copies:
-                    intake.progress.setdefault(Part(*each).name, UNBEGUN)
-                self._reserve_for(old, part)
-                await intake.await_room(old.archive_bytes)
-                await self._await_the_samples(old, part.folder)
-                counts = await self._reader.take_in(old, part.name, where)
-                if part.copy_of is None and (old.is_damaged or counts["unreadable"]):
-                    intake.note(Imports(damaged=peerset.pack(peerset.of([part.folder]))))
+            part = await self._source.call(lambda: held.enter_context(self._source.open(id)))
+            self._intake.note(part.facts())
+            yield part
+        finally:
+            self._source.call(held.close)
+
+    async def _import(self, id: int) -> None:
+        """A part counts as read once what it gave is saved."""
+        intake, where, counts = self._intake, self._parts[id], Counter[str]()
+        self._current, only = peerset.of([id]), peerset.pack(peerset.of([id]))
+        try:
+            async with self._opened(id) as part:
+                done = 0, part.digest
+                if id in intake.owed or (str(id), done) not in intake.earlier_progress:
+                    intake.progress.setdefault(str(id), UNBEGUN)
+                    await intake.make_room(part.seal, part.archive_bytes)
+                    await self._await_the_samples(part)
+                    counts = await self._reader.take_in(part, where, len(self.sharing.share.busy))
+            intake.progress[str(id)] = done
+            await intake.save()
         except MAY_PASS as error:
             intake.log("import_waits", error=f"{where}: {error}")
-            del self._folders[part.folder]
-            return
-        before = self._counts.get(where, NONE)
-        self._counts[where] = {kind: counts[kind] + before[kind] for kind in COUNTED}
-        self._has_said_imported = False
-        await intake.save()
-        if part.copy_of is None:
-            intake.note(Imports(versions=FolderVersions(read=own)))
-        intake.log("import_read", folder=where, copy_of=part.copy_of, **{kind: counts[kind] for kind in COUNTED})
+            del self._parts[id]
+        else:
+            intake.note(Imports(read=only, sampled=only, folders=part.folders(intake.imports)))
+            intake.log("import_read", folder=where, **{kind: counts[kind] for kind in COUNTED})
+            self._counts[where], self._has_said_imported = counts, False
+        self._current = NOBODY
 
-    def _reserve_for(self, old: OldResults, part: Part) -> None:
-        """It takes its other folders to be as large. A result that fails is tried twice."""
-        if part.copy_of is None:
-            mine = self._taken() | peerset.of([part.folder, *self._share()])
-            even_share = math.ceil(len(self._unread()) / self._intake.ring_size)  # they may not be shared out yet
-            self._reservation.shrink_to(2 * (len(old.items) + PROBES) * max(len(mine), even_share))
-
-    async def _await_the_samples(self, old: OldResults, folder: int) -> None:
-        """A score that has been kept cannot be taken back. So first every folder in reach is sampled, by whoever will
+    async def _await_the_samples(self, part: Part) -> None:
+        """A score that has been kept cannot be taken back. So first every part in reach is sampled, by whoever will
         read it. The wait for others ends if no sample comes in: one of them may hang on its file server."""
-        intake, began = self._intake, now()
-        await self._reader.sample(old, self._folders[folder])
-        intake.note(Imports(sampled=peerset.pack(peerset.of([folder]))))
-        patience_s, unsampled = SAMPLES_S + 3 * (now() - began), NOBODY
-        while not (intake.run.fork.rescore or intake.scores_differ):
-            importers = intake.importers()
-            if importers.have_looked and not importers.unsampled:
+        intake, sharing, began = self._intake, self.sharing, now()
+        while not sharing.share.have_looked and now() < began + MEETING_S:
+            await asyncio.sleep(REPORT_S / 2)
+        began = now()
+        await self._reader.sample(part)
+        intake.note(Imports(sampled=peerset.pack(peerset.of([part.id]))))
+        patience_s, before = SAMPLES_S + 3 * (now() - began), NOBODY
+        while self._reader.needs_samples:
+            unsampled = peerset.unpack(sharing.share.in_live_reach) | self._in_reach()
+            unsampled -= peerset.unpack(intake.imports.sampled)
+            if sharing.share.have_looked and not unsampled:
                 break
-            if importers.unsampled != unsampled:
-                unsampled, began = importers.unsampled, now()
-            if mine := unsampled & (self._taken() | peerset.of(self._share())):
+            if unsampled != before:
+                before, began = unsampled, now()
+            if mine := unsampled & (self._taken() | self._share()):
                 with suppress(*MAY_PASS):  # it is sampled when it is read
-                    async with self._reader.opened(where := self._folders[min(mine)], None) as other:
-                        await self._reader.sample(other, where)
+                    async with self._opened(min(mine)) as other:
+                        await self._reader.sample(other)
                 intake.note(Imports(sampled=peerset.pack(peerset.of([min(mine)]))))
             elif now() > began + patience_s:
                 break
             else:
-                await asyncio.sleep(IDLE_S)
+                await asyncio.sleep(REPORT_S)
 
-    def _say_if_imported(self, is_undecided: bool) -> None:
+    def _say_if_imported(self) -> None:
         """Only once this peer needs no old folder any more, for it tells an operator that they may go."""
         intake = self._intake
-        has_no_more = self._seen and not self._seen & intake.owed and not self._unfinished()
-        if not self._has_said_imported and not is_undecided and (has_no_more or not intake.is_open):
+        has_no_more = self._seen and not self._seen & intake.owed and not self._with_progress(done=False)
+        if not self._has_said_imported and (has_no_more or not intake.is_open):
             self._has_said_imported = True
-            for where, counts in (self._counts or {self._source.where: NONE}).items():
-                intake.log("imported", folder=where, no_room=0, **counts)
+            for where, counts in (self._counts or {self._source.where: Counter[str]()}).items():
+                intake.log("imported", folder=where, no_room=0, **{kind: counts[kind] for kind in COUNTED})
             self._counts = {}

@@ -4,11 +4,11 @@ They take the paths of the peer's own results, so every promise covers them from
 """
 
 import asyncio
+import bisect
+import hashlib
 import math
-from collections.abc import Awaitable, Callable, Iterable, Mapping
+from collections.abc import Awaitable, Callable, Iterable, Sequence
 from typing import Literal
-
-from msgspec.structs import replace
 
 from evoring.model.record import Record
 from evoring.peer.archive.budget import LEADERS_SHARE, budget_of
@@ -16,11 +16,12 @@ from evoring.peer.membership import peerset
 from evoring.peer.membership.peerset import PeerSet
 from evoring.peer.node import Node
 from evoring.peer.ports import WITHDRAWN, Failed
-from evoring.peer.quorum.imports import Imports, Reach
+from evoring.peer.quorum.owed import Imports
 from evoring.peer.quorum.run_state import RunState
 from evoring.peer.rpc.calls import Request, transfer_timeout_s
-from evoring.peer.termination.importers import Importers
+from evoring.peer.storage.leaders import Coverage
 from evoring.peer.waiting import until
+from evoring.results.seal.seal import Seal
 
 LOOK_S = 0.1
 RETRY_S = 2.0
@@ -30,20 +31,32 @@ Outcome = Literal["known", "added", "failed"]
 
 
 class Inherit(Request[bool], frozen=True):
-    """A member of a copy, for the peer that has imported the same islands. The answer says that it is saved."""
+    """A member for the heir of an old peer's islands. The answer says that it is saved."""
 
     traffic = "repair"
     island: int
     record: Record
 
 
+class HasMember(Request[bool], frozen=True):
+    id: bytes
+
+
+class InheritHistory(Request[bool], frozen=True):
+    traffic = "repair"
+    name: str
+    content: bytes
+
+
 class Intake:
     def __init__(self, node: Node) -> None:
-        self.run, self.log, self.spawn = node.ctx.run, node.ctx.log, node.ctx.spawn
+        self.ctx, self.run, self.log, self.spawn = node.ctx, node.ctx.run, node.ctx.log, node.ctx.spawn
         self.peer = node.ctx.me
         self.slots = node.breeder.slots
-        # By old folder: how many results are left, and a digest of their order. It is saved with the islands, so a
-        # restart from any disk or copy goes on from where that state was saved.
+        self.scored_here = node.migration.imported
+        self.needs_disk_mb = 0  # while it waits for room
+        # By part: how many items are left, and a digest of their order. It is saved with the islands, so a restart
+        # from any disk or copy goes on from where that state was saved.
         self.progress = node.state.imports
         # That of the peers whose islands are on this disk, such as this machine's under the id with which it left.
         heads = (each.head for owner in node.snapshots.manifests for each in node.snapshots.of(owner))
@@ -54,6 +67,8 @@ class Intake:
         self._submitted: dict[bytes, None] = {}
         node.register.listeners += [self._changed.set, self._heed_a_stop]
         node.ctx.rpc.serve(Inherit, self._on_inherit)
+        node.ctx.rpc.serve(HasMember, lambda request, _: request.id in node.state.islands)
+        node.ctx.rpc.serve(InheritHistory, self._on_inherit_history)
 
     def begin(self, work: Callable[[], Awaitable[object]]) -> None:
         """The peer is not done, and does not leave, until the work has ended."""
@@ -76,83 +91,49 @@ class Intake:
         return self.run.reference.record() is not None or self._results() > self._results_before
 
     @property
-    def ring_size(self) -> int:
-        return max(1, len(self._node.ctx.config.members))
+    def members(self) -> PeerSet:
+        return self._node.register.unretired
 
     @property
     def is_open(self) -> bool:
         return self._node.register.owes_imports
 
     @property
-    def knows_the_old_members(self) -> bool:
-        return bool(self._node.register.run_state.imports.members[1])
+    def is_stopped(self) -> bool:
+        return self._node.register.run_state.stop_asked
+
+    @property
+    def imports(self) -> Imports:
+        return self._node.register.run_state.imports
 
     @property
     def owed(self) -> PeerSet:
-        return self._node.register.run_state.imports.owed(self._node.ctx.run.fork)
-
-    @property
-    def read(self) -> PeerSet:
-        return peerset.unpack(self._node.register.run_state.imports.read)
-
-    @property
-    def awaited(self) -> Mapping[int, int]:
-        return self._node.register.run_state.imports.versions.awaited
-
-    @property
-    def read_whole(self) -> PeerSet:
-        return self.read - peerset.unpack(self._node.register.run_state.imports.damaged)
-
-    @property
-    def copied(self) -> PeerSet:
-        return peerset.unpack(self._node.register.run_state.imports.copied)
-
-    @property
-    def needed_copies(self) -> list[tuple[int, int]]:
-        return self._node.register.run_state.imports.needed_copies(self._node.ctx.run.fork)
-
-    @property
-    def scores_differ(self) -> bool:
-        return self._node.register.run_state.imports.differs
-
-    @property
-    def given_up(self) -> PeerSet:
-        return peerset.of(self._node.ctx.run.fork.without)
+        return self.imports.owed(self.ctx.run.fork)
 
     def note(self, imports: Imports) -> None:
         self._node.register.merge(RunState(imports=imports))
-
-    def set_reach(self, reach: Reach) -> None:
-        self._node.state.reach = reach
-
-    def set_failing(self, is_failing: bool) -> None:
-        if (reach := self._node.state.reach) and reach.is_failing != is_failing:
-            self.set_reach(replace(reach, is_failing=is_failing))
-
-    def importers(self) -> Importers:
-        return self._node.importers()
 
     async def until_it_opens_or_ends(self) -> None:
         was_open = self.is_open
         await until(self._node.register.listeners, lambda: self.is_open != was_open)
 
-    async def await_room(self, archive_bytes: float) -> None:
-        """For an old archive of this size. It was acknowledged, so no part of it may be left out."""
-        ctx, state = self._node.ctx, self._node.state
+    async def make_room(self, seal: Seal, archive_bytes: float) -> None:
+        """For an old archive of this size. It was acknowledged, so no part of it may be left out.
+
+        A fork waits for an operator to allow that. A restored run keeps what it had, as a ring does that has shrunk.
+        """
+        ctx, index = self.ctx, self._node.index
 
         def budgets() -> float:
             return archive_bytes / len(ctx.config.spans) / budget_of(ctx).segment_bytes
 
-        if budgets() > OLD_ARCHIVE_SHARE and (reach := state.reach):
-            needs_mb = math.ceil(2 * budgets() * ctx.run.archive.disk_mb)  # and as much for the new run
+        if self.run.fork.restores:
+            index.coverage = index.coverage.merge(Coverage(gap=seal.board.gap, most_segments=len(seal.members)))
+        elif budgets() > OLD_ARCHIVE_SHARE:
+            self.needs_disk_mb = needs_mb = math.ceil(2 * budgets() * ctx.run.archive.disk_mb)  # as much for the new
             self.log("import_waits", error=f"the old archive needs `evoring configure archive.disk_mb={needs_mb}`")
-            state.reach = replace(reach, needs_disk_mb=needs_mb)
             await until(self._node.register.listeners, lambda: budgets() <= OLD_ARCHIVE_SHARE)
-            state.reach = reach
-
-    async def catch_up(self) -> bool:
-        """With the run state of every live peer. False without a majority."""
-        return await self._node.register.read_with_writeback(thorough=True) is not None
+            self.needs_disk_mb = 0
 
     def note_known(self, ids: Iterable[bytes]) -> None:
         """So that no peer is granted them by this one."""
@@ -163,12 +144,17 @@ class Intake:
         """Keeps that much of the budget from the search, for calls of `evaluate` with `reserved`."""
         self._node.state.reserved += evaluations
 
+    def reserve_exactly(self, evaluations: int) -> None:
+        if self._node.state.reserved != evaluations:
+            self._node.state.reserved = evaluations
+            self._node.termination.look()
+
     async def evaluate(
         self, id: bytes, structure: bytes, old: tuple[Record, ...] = (), *, reserved: bool = False
     ) -> Record | Failed:
         """`old` is an earlier result to score again, and its parents."""
         while True:
-            await self._await_a_turn()
+            await self.await_a_turn()
             self.reserve(-reserved)  # the submit counts in its place
             self._submitted[id] = None
             result = await self._node.breeder.submit(id, structure, old)
@@ -181,30 +167,33 @@ class Intake:
     async def add(
         self,
         old: Record,
-        island: int | None,
+        homes: Sequence[tuple[int | None, int]],
         archived: bool,
         rescore: Callable[[], Awaitable[Record | None]] | None,
-        copy_of: int | None = None,
     ) -> Outcome:
-        """Without `rescore` it keeps its old score. A saved outbox forgets which results are for the archive, so such
-        a one is added only once it is there."""
+        """Without `rescore` it keeps its old score. A saved outbox forgets which results are for the archive, so one
+        is added only once it is there. Each of its `homes` is an old peer (None: this one) and an island."""
         node, record = self._node, old
-        await self._await_a_turn()
-        found = await node.lookup.find_nearby(old.id) if island is None or rescore else None
-        if found and island is None and (found.archived or not archived):
+        await self.await_a_turn()
+        found = await node.lookup.find_nearby(old.id) if not homes or rescore else None
+        is_as_good = found and (rescore or found.summary.fitness * self.ctx.sign >= old.fitness * self.ctx.sign)
+        if found and is_as_good and not homes and (found.archived or not archived):
             return "known"
         if rescore:  # another peer may have scored it, or this one before a crash
             scored = self._held(old.id) or (found and await node.lookup.fetch(old.id, found.holders)) or await rescore()
             if scored is None:
                 return "failed"
             record = scored
-        if island is None or copy_of is None or not await self._pass_on(copy_of, Inherit(island, record)):
-            node.state.islands.inherit(island, record)
+        for owner, island in homes:
+            if not await self._pass_on(self._heir(owner), Inherit(island, record), len(record.body)):
+                node.state.islands.inherit(island, record)
+        if not homes:
+            node.state.islands.inherit(None, record)
         if archived:
             await asyncio.shield(node.migration.send_with_receipt(record))
             return "added"
-        node.outbox.post(record, late=True)
-        while island is None and record.id in node.outbox.records:
+        node.outbox.post(record, late=rescore is None)  # a new score has its usual time to get its copies
+        while not homes and record.id in node.outbox.records:
             await asyncio.sleep(LOOK_S)
         return "added"
 
@@ -212,12 +201,31 @@ class Intake:
         self._node.replicator.changed()
         await self._node.replicator.flush()
 
-    async def _pass_on(self, owner: int, request: Inherit) -> bool:
-        """Here it would displace a member of another old peer's islands."""
-        ctx, heir = self._node.ctx, dict(self._node.register.run_state.imports.heirs).get(owner)
-        if heir is None or heir == ctx.me or not ctx.members.is_alive(heir):
+    async def heir_has(self, owner: int, id: bytes) -> bool:
+        if (heir := self._heir(owner)) == self.peer:
+            return id in self._node.state.islands
+        return await self._pass_on(heir, HasMember(id), 0)
+
+    async def add_history(self, name: str, content: bytes) -> None:
+        """The files are spread over the ring, since each peer has room for only its share. Raises Unsure."""
+        holder = self.ctx.members.owner_of(hashlib.blake2b(name.encode()).digest())
+        if not await self._pass_on(holder, InheritHistory(name, content), len(content)):
+            await self.ctx.history.keep(name, 0, content)
+
+    def _heir(self, owner: int | None) -> int:
+        """Each old peer's islands stay together, on the peer that has the same place among the new members."""
+        if owner is None or not (new := list(self.ctx.config.staying)):
+            return self.peer
+        return new[bisect.bisect_left(list(peerset.unpack(self.imports.members[1])), owner) % len(new)]
+
+    async def _pass_on(self, peer: int, request: Request[bool], size_bytes: int) -> bool:
+        if peer == self.peer or not self.ctx.members.is_alive(peer):
             return False
-        return bool(await ctx.rpc.call(heir, request, transfer_timeout_s(len(request.record.body)), tries=2))
+        return bool(await self.ctx.rpc.call(peer, request, transfer_timeout_s(size_bytes), tries=2))
+
+    async def _on_inherit_history(self, request: InheritHistory, sender: int) -> bool:
+        is_staying = self.ctx.members.stays(self.peer) and not self._node.register.exiting
+        return is_staying and await self.ctx.history.keep(request.name, 0, request.content) > 0
 
     async def _on_inherit(self, request: Inherit, sender: int) -> bool:
         node = self._node
@@ -240,7 +248,7 @@ class Intake:
         for id in list(self._submitted) if self._node.register.run_state.stop_asked else ():
             self._node.breeder.withdraw_submit(id)
 
-    async def _await_a_turn(self) -> None:
+    async def await_a_turn(self) -> None:
         """An operator's stop puts the rest off until the run is continued."""
         register, replicator = self._node.register, self._node.replicator
         while register.puts_imports_off:

@@ -1,11 +1,11 @@
-"""The old run's folders on a real file system, for one process of the new run."""
+"""The old run's folders or its backup on a real file system, for one process of the new run."""
 
 import asyncio
 import dataclasses
 import functools
 from collections.abc import Callable, Iterator
 from concurrent.futures import ThreadPoolExecutor
-from contextlib import ExitStack, contextmanager
+from contextlib import AbstractContextManager, ExitStack, contextmanager, nullcontext
 from pathlib import Path
 from typing import TypeVar
 
@@ -13,9 +13,12 @@ from evoring.host.folder import DATABASE
 from evoring.launch.folder import RingFolder
 from evoring.model.search import Run
 from evoring.peer.ports import Ports
+from evoring.results.backup.folder import Backup
+from evoring.results.backup.mark import is_backup
 from evoring.results.fork import folders
 from evoring.results.fork.importer import begin_importing
-from evoring.results.fork.results import OldResults, opened
+from evoring.results.fork.part import Part
+from evoring.results.seal.folders import Folders
 
 T = TypeVar("T")
 
@@ -27,7 +30,7 @@ def importing(run: Run, old: Path | None, data: Path) -> Callable[[Ports], Ports
     """
     if old is not None and not (run.fork.run_id and (data / DATABASE).exists()):
         folders.check(run, old, data)
-    source = _Folders(run, old.absolute() if old else folders.remembered(RingFolder(data.absolute().parent)), data)
+    source = _OldRun(run, old.absolute() if old else folders.remembered(RingFolder(data.absolute().parent)), data)
 
     def adapt(ports: Ports) -> Ports:
         return dataclasses.replace(ports, on_evolving=functools.partial(begin_importing, source, ports.evaluator.works))
@@ -35,26 +38,39 @@ def importing(run: Run, old: Path | None, data: Path) -> Callable[[Ports], Ports
     return adapt
 
 
-class _Folders:
+@contextmanager
+def opened(run: Run, id: int, paths: list[Path]) -> Iterator[Part]:
+    """The part that is these folders of one old id. Raises what MAY_PASS."""
+    with ExitStack() as held:
+        for path in paths:
+            held.enter_context(folders.at_rest(path))
+        source = held.enter_context(Folders(folders.run_before(run), paths, is_strict=True))
+        yield Part(source, run.fork, id, source.merge)
+
+
+class _OldRun:
     def __init__(self, run: Run, old: Path | None, new: Path) -> None:
         self.where = str(old or "")
         self._run, self._old, self._new = run, old, new
-        self._twins: dict[str, list[Path]] = {}  # the earlier folders with the id of each
+        self._folders: dict[int, list[Path]] = {}
+        self._backup: Backup | None = None
         self._thread = ThreadPoolExecutor(1)  # an SQLite connection keeps to one
 
     def call(self, work: Callable[[], T]) -> asyncio.Future[T]:
         return asyncio.get_running_loop().run_in_executor(self._thread, work)
 
     def look(self) -> tuple[dict[int, str], list[int]]:
+        self._backup = None
         if not self._old:
             return {}, []
+        if is_backup(self._old):
+            self._backup = Backup.of_run(self._old, self._run.fork.run_id)
+            return dict.fromkeys(self._backup.seal.members or [0], self.where), []
         found, own = folders.of_the_old_run(self._run, self._old), set(folders.own(self._old, self._new))
-        self._twins = {str(latest): twins for latest, *twins in found.values()}
+        self._folders = found
         return {id: str(each[0]) for id, each in found.items()}, [id for id in found if own.intersection(found[id])]
 
-    @contextmanager
-    def open(self, folder: str, copy_of: int | None) -> Iterator[OldResults]:
-        with opened(Path(folder), self._run.fork, copy_of) as results, ExitStack() as held:
-            for twin in self._twins[folder]:
-                results.add_twin(held.enter_context(opened(twin, self._run.fork, copy_of)))
-            yield results
+    def open(self, id: int) -> AbstractContextManager[Part]:
+        if self._backup:
+            return nullcontext(Part(self._backup, self._run.fork, id))
+        return opened(self._run, id, self._folders[id])

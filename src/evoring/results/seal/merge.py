@@ -17,9 +17,9 @@ from evoring.model.search import Run, configured
 from evoring.peer.archive.store import Label
 from evoring.peer.inventory import Inventory
 from evoring.peer.membership import peerset, placement
-from evoring.peer.membership.config import Config, Phase
-from evoring.peer.quorum.imports import Imports
-from evoring.peer.quorum.run_state import Floor
+from evoring.peer.membership.config import KEYS, Config, Version
+from evoring.peer.quorum.owed import Imports
+from evoring.peer.quorum.run_state import Floor, RunState
 from evoring.peer.saved.manifest import EMPTY_SLOT, Manifest, Stamp, Trace
 from evoring.peer.storage.archive import Retention
 from evoring.peer.storage.leaders import Coverage
@@ -33,23 +33,31 @@ class Merge:
         self._run = run
         self._disks: dict[str, Inventory] = {}  # by name, with only their own peer's islands
         self._versions: dict[int, list[Manifest]] = defaultdict(list)
-        self._config: Config | None = None
-        self._retired = b""  # since that config
-        self._floor, self._coverage, self._imports = Floor(), Coverage(), Imports()
+        self._configs: dict[Version, Config] = {}
+        self._agreed: dict[Version | None, RunState] = {}  # the floor and the retired members, under each config
+        self._coverage, self._imports = Coverage(), Imports()
         self._leaders: set[Label] = set()
 
     @property
     def config(self) -> Config:
-        return self._config or Config.of_roster(self._run.peers)
+        """The latest. If a `recover` has split the history, the side that the live ring would follow: one that has a
+        majority on these disks. The other side gives only results."""
+        tips = list({each.generation: each for _, each in sorted(self._configs.items())}.values())
+        tips = [tip for tip in tips if all(other is tip or other.descends_from(tip) is False for other in tips)]
+
+        def has_a_majority(tip: Config) -> bool:
+            disks = (each for each in self._disks.values() if each.config and each.config.generation == tip.generation)
+            return peerset.is_majority(peerset.of(each.peer for each in disks if each.peer is not None), [tip.voters])
+
+        return max(tips, key=lambda tip: (has_a_majority(tip), tip.version), default=Config.of_roster(self._run.peers))
 
     def add(self, name: str, disk: Inventory) -> None:
         """A disk may be added again, as it is later."""
         run_state, config = disk.run_state, disk.config
-        if config and (self._config is None or config.version > self._config.version):
-            self._config, self._retired = config, b""
-        if config and config.version == self.config.version:
-            self._retired = peerset.union((self._retired, run_state.retired))
-        self._floor, self._imports = max(self._floor, run_state.floor), self._imports.merge(run_state.imports)
+        config, version = (self._configs.setdefault(config.version, config), config.version) if config else (None, None)
+        agreed = RunState(floor=run_state.floor, retired=run_state.retired)
+        self._agreed[version] = agreed.merge(self._agreed.get(version, agreed))
+        self._imports = self._imports.merge(run_state.imports)
         self._coverage = self._coverage.merge(disk.index[0])
         self._leaders.update(Label(score, id, 0, retention) for score, id, _, retention in disk.index[1])
         self._leaders.update([Label(*run_state.best_rank, 0, Retention.LEADER)] if run_state.best else [])
@@ -61,7 +69,7 @@ class Merge:
             if owner != disk.peer:
                 self.latest[owner] = max(trace := manifest.head.stamp.trace, self.latest.get(owner, trace))
         own = [(owner, replace(each, slots=b"")) for owner, each in disk.states if owner == disk.peer]
-        self._disks[name] = Inventory(disk.peer, config=config and self.config, states=own, is_sound=disk.is_sound)
+        self._disks[name] = Inventory(disk.peer, config=config, states=own, is_sound=disk.is_sound)
 
     def add_doubted(self, record: Record) -> None:
         self.held.setdefault(record.ref, Listed(record.fitness, len(record.body), is_doubted=True))
@@ -69,6 +77,12 @@ class Merge:
     def own_stamps(self) -> list[Stamp]:
         """Of the islands of each disk's own peer."""
         return [manifest.head.stamp for disk in self._disks.values() for _, manifest in disk.states]
+
+    def share_of_keys(self) -> float:
+        """Of the segments in which these disks hold entries. Ids are hashes, so those are a fair sample."""
+        config = self.config
+        spans = {config.span_of(ref) for ref, each in self.held.items() if (each.retention or 0) > Retention.LEADER}
+        return sum((end - first - 1) % KEYS + 1 for first, end in spans) / KEYS or 1.0
 
     def abandoned(self) -> list[str]:
         """The disks whose peer is known to have gone on in another folder."""
@@ -83,16 +97,19 @@ class Merge:
     def seal(self) -> Seal:
         config = self.config
         run = configured(self._run, config.settings)
-        members = [each.id for each in config.members if each.id not in peerset.unpack(self._retired)]
+        retired = peerset.unpack(self._agreed.get(config.version, RunState()).retired)
+        members = [each.id for each in config.members if each.id not in retired]
+        line = (at for at in self._agreed if at is None or config.descends_from(self._configs[at]) is not False)
+        floor = max((self._floor_under(version, config, run) for version in line), default=Floor())
         versions = [(owner, each) for owner in sorted(self._versions) for each in self._versions[owner]]
         islands = [_islands(owner, each, self._run.islands.population) for owner, each in versions]
-        leaders = sorted(each for each in self._leaders if each >= self._floor.rank or each.is_archived)
+        leaders = sorted(each for each in self._leaders if each >= floor.rank or each.is_archived)
         read, unread, may_lack_entries = self._unread(members, run.archive.copies)
         seal = Seal(
             run.problem.sign,
-            self._results(islands, leaders, (ref for _, each in versions for ref in each.head.outbox)),
+            self._results(islands, leaders, floor, (ref for _, each in versions for ref in each.head.outbox)),
             islands,
-            Board(leaders, self._floor.rank, self._floor.indexed, self._coverage.gap, run.archive.size),
+            Board(leaders, floor.rank, floor.indexed, self._coverage.gap, run.archive.size),
             config.epoch,
             members,
             config.stop,
@@ -100,17 +117,23 @@ class Merge:
             read,
             unread,
             may_lack_entries,
-            config.phase == Phase.FINISHED,
             self._imports.is_open(run.fork),
         )
         return replace(seal, board=replace(seal.board, gap=self._coverage.settled(seal.ranking()).gap))
+
+    def _floor_under(self, version: Version | None, config: Config, run: Run) -> Floor:
+        """A disk from before the leaderboard was given more room has too high a floor."""
+        floor = self._agreed[version].floor
+        return floor.under(run.archive) if version and self._configs[version].settings != config.settings else floor
 
     def _add_version(self, owner: int, new: Manifest) -> None:
         versions = self._versions[owner]
         if not any(each.dominates(new.version) for each in versions):
             versions[:] = [*(each for each in versions if not new.dominates(each.version)), new]
 
-    def _results(self, islands: list[Islands], leaders: list[Label], unsent: Iterable[bytes]) -> dict[bytes, Listed]:
+    def _results(
+        self, islands: list[Islands], leaders: list[Label], floor: Floor, unsent: Iterable[bytes]
+    ) -> dict[bytes, Listed]:
         """A leader whose entries are lost or not yet written is taken from an island or an outbox."""
         members = {ref for each in islands for refs in (*each.members, each.lineage_bests) for ref in refs}
         indexed, outboxes, results = {each[:2]: each.retention for each in leaders}, set(unsent), {}
@@ -119,7 +142,7 @@ class Merge:
             rank = each.fitness * self._run.problem.sign + 0.0, ref[:ID_BYTES]
             claims = each.retention, indexed.get(rank), Retention.LEADER if ref in outboxes else None
             retention = max(filter(None, claims), default=None)
-            if retention == Retention.LEADER and rank < self._floor.rank and rank[1] not in pinned:
+            if retention == Retention.LEADER and rank < floor.rank and rank[1] not in pinned:
                 retention = None
             if retention or ref in members or ref in outboxes or each.is_doubted:
                 results[ref] = each if retention == each.retention else replace(each, retention=retention)
@@ -132,7 +155,7 @@ class Merge:
         """
         abandoned = self.abandoned()
         disks = [disk for name, disk in self._disks.items() if name not in abandoned]
-        disks = [disk for disk in disks if disk.config or not self._config or not disk.is_sound]
+        disks = [disk for disk in disks if disk.config or not self._configs or not disk.is_sound]
         unnamed = [disk for disk in disks if disk.peer is None]  # each stands for some member
         read = len({disk.peer for disk in disks}.intersection(members)) + len(unnamed)
         sound = {disk.peer for disk in disks if disk.is_sound}

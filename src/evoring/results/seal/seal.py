@@ -16,6 +16,7 @@ from evoring.model.history import Store
 from evoring.model.record import Record
 from evoring.model.search import StopRules
 from evoring.model.views import Cause, Sample
+from evoring.peer.archive.budget import charge
 from evoring.peer.archive.leaderboard import exact_ranks
 from evoring.peer.archive.store import Label, Rank
 from evoring.peer.membership.totals import Totals
@@ -70,7 +71,6 @@ class Seal(msgspec.Struct, frozen=True):
     read: int  # how many members' disks it was made from
     unread: list[int]  # the members whose disks were not read, or were damaged
     may_lack_entries: bool  # those members may have held all the copies of some
-    is_finished: bool = False
     is_half_imported: bool = False  # the run is a fork, and has yet to import some of the run before it
     progress: Progress = Progress()
     history: dict[str, int] = {}  # the size of each file
@@ -81,6 +81,12 @@ class Seal(msgspec.Struct, frozen=True):
     def entries(self) -> list[bytes]:
         """The refs of the leaders and the archive. An id that was evaluated twice may have two."""
         return [ref for ref, each in self.results.items() if each.retention]
+
+    def archive_bytes(self) -> int:
+        """As the disk budget counts them."""
+        return sum(
+            charge(each.size_bytes) for each in self.results.values() if (each.retention or 0) > Retention.LEADER
+        )
 
     def members_of_islands(self) -> set[bytes]:
         return {ref for each in self.islands for island in each.members for ref in island}

@@ -1,0 +1,85 @@
+"""Makes a ring's folder from a backup.
+
+A backup has no keys, so the run goes on under a new id with new ones. No disk of the old ring can then talk to the new
+one, or undo anything in it. Its first config carries the old counts, and its peers import the backup as a fork would,
+with every score kept. So it needs no particular number of machines.
+"""
+
+import os
+from pathlib import Path
+
+from msgspec.structs import astuple, replace
+
+from evoring.launch.creation import create_run
+from evoring.launch.folder import RingFolder
+from evoring.model.errors import InvalidInput
+from evoring.model.files import write_private, write_run
+from evoring.model.history import catalogue, order_of
+from evoring.model.search import Fork, Restored, Run, configured
+from evoring.results.backup.folder import TAKE_WHAT_IS_LEFT, Backup, locked
+from evoring.results.backup.mark import is_backup
+from evoring.results.backup.writer import writing
+from evoring.results.fork.folders import REMEMBERED
+from evoring.results.seal.seal import Seal
+
+RESTORED = "restored"  # in the ring's folder: its own copy of the backup, since the original may go on changing
+NAMED = 10
+
+
+def restore(path: Path, folder: RingFolder, peers: int | None, partial: bool) -> tuple[Backup, list[str]]:
+    """Gives what was restored, and what it lacks. The run file comes last, so a restore that is killed leaves none."""
+    if not is_backup(path):
+        raise InvalidInput(f"{path} is not a folder that `evoring backup` has written")
+    try:
+        if folder.path.exists() and set(os.listdir(folder.path)) - {RESTORED, REMEMBERED, "lost+found"}:
+            raise InvalidInput(f"{folder.path} is not empty, and a restore never replaces anything; give a new --dir")
+        with locked(path, to_write=False):
+            backup = Backup.open(path, latest=partial)
+            faults = faults_of(backup) if partial else require_whole(backup)
+            old = backup.load_run()
+            run = _going_on(old, backup.seal, peers)
+            folder.create()
+            with writing(folder.path / RESTORED, old) as writer:
+                writer.add(backup.records([ref for ref in backup.seal.results if ref not in writer]))
+                writer.add_history(catalogue(backup.history()))
+                seal = _without_the_lost(backup.seal, [ref for ref in backup.seal.entries() if ref in writer], faults)
+                backup.seal = writer.commit(seal, []).seal
+        write_private(folder.path / REMEMBERED, RESTORED.encode(), overwrite=True)
+    except OSError as error:
+        raise InvalidInput(f"cannot restore {path} to {folder.path}: {error}") from None
+    write_run(run, folder.run_file)
+    return backup, faults
+
+
+def faults_of(backup: Backup) -> list[str]:
+    """Reads all of it."""
+    damaged = list(backup.damaged().values())
+    return [*backup.notes, *damaged[:NAMED], *[f"so are {len(damaged) - NAMED:,} more files"] * (len(damaged) > NAMED)]
+
+
+def require_whole(backup: Backup) -> list[str]:
+    if faults := faults_of(backup):
+        raise InvalidInput(f"the backup is not whole: {'; '.join(faults)}. {TAKE_WHAT_IS_LEFT}")
+    return faults
+
+
+def _going_on(old: Run, seal: Seal, peers: int | None) -> Run:
+    fresh, made = create_run(old, peers, old.identity), seal.progress
+    until_ms = max((order_of(name)[0] for name in seal.history), default=0)
+    restores = Restored(astuple(made.totals), made.elapsed_s, until_ms)
+    return replace(
+        configured(old, seal.settings),
+        stop=old.stop if seal.stop is None else seal.stop,
+        fork=Fork(old.run_id, sign=old.problem.sign, restores=restores),
+        **{name: getattr(fresh, name) for name in ("run_id", "secret", "api_token", "certificate", "peers")},
+    )
+
+
+def _without_the_lost(seal: Seal, held: list[bytes], faults: list[str]) -> Seal:
+    """The restored ring calls no rank exact at or below a leader that is lost.
+
+    A whole backup may name leaders that were found while it was taken. The run goes on from before those.
+    """
+    lost = [each[:2] for each in seal.unheld(seal.scores(held)) if faults and each >= seal.board.floor]
+    board = replace(seal.board, gap=max([seal.board.gap, *lost]))
+    return replace(seal, board=board, is_half_imported=False)

@@ -1,0 +1,159 @@
+"""One part of an old run, as the importer reads it: a seal's results in an order that is the same at every start."""
+
+import asyncio
+import hashlib
+import sqlite3
+import zlib
+from collections.abc import Callable, Iterable, Mapping, Sequence
+from contextlib import AbstractContextManager
+from typing import NamedTuple, Protocol, TypeVar
+
+from evoring.model.candidate import ID_BYTES
+from evoring.model.errors import InvalidInput, Unsure
+from evoring.model.record import Record
+from evoring.model.search import Fork
+from evoring.peer.membership import peerset
+from evoring.peer.quorum.owed import Earlier, Imports
+from evoring.peer.saved.manifest import Stamp, Trace
+from evoring.peer.storage.archive import Retention
+from evoring.results.seal.merge import Merge
+from evoring.results.seal.seal import Seal, Sealed
+
+T = TypeVar("T")
+
+PROBES = 3
+MAY_PASS = (OSError, sqlite3.Error, InvalidInput, Unsure)  # the source may be on a file server that is away
+
+
+class Item(NamedTuple):
+    refs: tuple[bytes, ...]  # of each evaluation of one id, the best first
+    homes: tuple[tuple[int, int], ...] = ()  # each old peer that had it as a member, and on which island
+    archived: bool = False
+    is_only_a_member: bool = False
+
+    @property
+    def id(self) -> bytes:
+        return self.refs[0][:ID_BYTES]
+
+
+class Part:
+    def __init__(self, source: Sealed, fork: Fork, id: int, merge: Merge | None = None) -> None:
+        """With the `merge` that made it, the seal is of one peer's folders, and the part is all that it lists.
+
+        Otherwise it is of a backup, which the old members' parts share out. Nothing else then has a copy of a result.
+        """
+        self.source, self.seal, self.id = source, source.seal, id
+        self.has_copies = merge is not None
+        self._fork = fork
+        self._starts: Mapping[int, Trace] = merge.latest if merge else {}
+        self._stamps: Sequence[Stamp] = merge.own_stamps() if merge else ()
+        # A parent that is only kept for a child may have the score of an earlier run, so it is never an item.
+        self._parents = {ref[:ID_BYTES]: ref for ref in (*(merge.held if merge else ()), *self.seal.results)}
+        self.items = _items(self.seal, id)
+        self.files = sorted(self.seal.history)
+        self.archive_bytes = self.seal.archive_bytes() / (merge.share_of_keys() if merge else 1)
+        if not merge:
+            self.items = [each for each in self.items if self._is_mine(each.id, each.homes)]
+            self.files = [name for name in self.files if self._is_mine(name.encode())]
+
+    @property
+    def digest(self) -> bytes:
+        return hashlib.blake2b(b"".join(item.id for item in self.items), digest_size=4).digest()
+
+    def facts(self) -> Imports:
+        """What its seal says of the whole old run."""
+        return Imports(
+            (self.seal.epoch, peerset.pack(peerset.of(self.seal.members or [self.id]))),
+            starts=tuple(sorted(self._starts.items())),
+            largest=len(self.items),
+            earlier=Earlier.HALF if self.seal.is_half_imported else Earlier.WHOLE,
+        )
+
+    def folders(self, known: Imports) -> tuple[tuple[int, int], ...]:
+        """Those that it stands for: its own, and the last known one of its id if it has taken over from that."""
+        starts = [Trace(*start) for id, start in known.starts if id == self.id]
+        names = {start.folder for start in starts if any(stamp.stands_for(start) for stamp in self._stamps)}
+        return tuple((self.id, name) for name in sorted(names.union(stamp.folder for stamp in self._stamps)))
+
+    def read(self, item: Item) -> Record | None:
+        """None if it is damaged, and other parts may have it. Raises InvalidInput if none can."""
+        if (record := self._first(item.refs)) is None and not self.has_copies:
+            raise InvalidInput("; ".join(self.source.notes))
+        return record
+
+    def is_doubted(self, record: Record) -> bool:
+        return self.seal.results[record.ref].is_doubted
+
+    def is_dropped(self, record: Record) -> bool:
+        origin = record.open().origin
+        return origin is not None and (origin.peer in self._fork.drop_peers or origin.code in self._fork.drop_code)
+
+    def with_parents(self, record: Record) -> tuple[Record, ...]:
+        """Those that are still here."""
+        refs = [self._parents[id] for id in record.open().parents if id in self._parents]
+        return record, *filter(None, (self._first([ref]) for ref in refs))
+
+    def probes(self, snapshot: str) -> list[tuple[Record, ...]]:
+        """A few results that should come out the same under that snapshot, so with all their parents if possible."""
+        complete: list[tuple[Record, ...]] = []
+        any_one = complete[:]
+        for record in filter(None, map(self.read, self.items)):
+            if record.snapshot == snapshot and not self.is_dropped(record) and not self.is_doubted(record):
+                any_one = [probe := self.with_parents(record)]
+                complete += [probe] * (len(probe) > len(record.open().parents))
+            if len(complete) == PROBES:
+                break
+        return complete or any_one
+
+    def _first(self, refs: Iterable[bytes]) -> Record | None:
+        return next((record for ref in refs for record in self.source.records([ref])), None)
+
+    def _is_mine(self, name: bytes, homes: Sequence[tuple[int, int]] = ()) -> bool:
+        members = self.seal.members or [self.id]
+        able = [owner for owner, _ in homes if owner in members] or members
+        return self.id == able[zlib.crc32(name) % len(able)]
+
+
+class Source(Protocol):
+    """The parts that one process can read. The simulator has its own.
+
+    Only `call` is used on the event loop. The rest may raise what MAY_PASS.
+    """
+
+    where: str
+
+    def call(self, work: Callable[[], T]) -> asyncio.Future[T]:
+        """Work runs in the order of the calls, whether or not the future is awaited."""
+
+    def look(self) -> tuple[dict[int, str], list[int]]:
+        """Where each part is, by its id, and which of them are this peer's own."""
+
+    def open(self, id: int) -> AbstractContextManager[Part]: ...
+
+
+def _items(seal: Seal, first: int) -> list[Item]:
+    """That peer's islands come first, and its copies of others' last, when their own parts have brought most of them.
+
+    Each part begins the entries at another place, so that their holders seldom import one at the same moment.
+    """
+    refs: dict[bytes, list[bytes]] = {}
+    for ref in sorted(seal.results, key=lambda ref: (seal.results[ref].is_doubted, -seal.score(ref), ref)):
+        refs.setdefault(ref[:ID_BYTES], []).append(ref)
+    homes: dict[bytes, dict[int, int]] = {}
+    for islands in seal.islands:
+        for island, members in enumerate(islands.members):
+            for ref in members:
+                homes.setdefault(ref[:ID_BYTES], {})[islands.owner] = island
+    bests = {ref for islands in seal.islands for ref in islands.lineage_bests}
+
+    def item(id: bytes) -> Item:
+        retention = max(seal.results[ref].retention or 0 for ref in refs[id])
+        is_only_a_member = id in homes and not retention and bests.isdisjoint(refs[id])
+        return Item(tuple(refs[id]), tuple(homes.get(id, {}).items()), retention > Retention.LEADER, is_only_a_member)
+
+    def turn(each: Item) -> tuple[int, bytes]:
+        if first in dict(each.homes):
+            return 0, b""
+        return 1 + each.is_only_a_member, hashlib.blake2b(each.id + first.to_bytes(4), digest_size=4).digest()
+
+    return sorted(map(item, refs), key=turn)
