@@ -6,17 +6,18 @@ from unittest.mock import Mock
 
 import pytest
 
-from evoring.host.network import handshake, streams
+from evoring.host.network import connections, handshake
 from evoring.host.network.addresses import parse_address
 from evoring.host.network.envelope import Kind, StreamCipher
 from evoring.host.network.handshake import Refused
+from evoring.host.network.pieces import FRAME_BYTES, Pieces, encode
 from evoring.host.network.sockets import check_reach, open_endpoint
 from evoring.host.network.transport import open_network
 from evoring.launch.addresses import reserve
 from evoring.model import limits
 from evoring.model.errors import InvalidInput
 from evoring.model.search import IslandSettings, ProblemSettings
-from evoring.peer.ports import DATAGRAM_PAYLOAD_BYTES
+from evoring.peer.ports import DATAGRAM_PAYLOAD_BYTES, QUEUE_BYTES
 from evoring.system.framing import LENGTH
 from tests.host.support import a_run, on_uvloop, until
 
@@ -150,7 +151,7 @@ async def test_only_the_dialer_closes_an_idle_connection_and_nobody_is_alarmed()
         await until(lambda: other.got)
         for _ in range(1000):
             other.listener.sweep()
-        for _ in range(int(30 / streams.SWEEP_S) + 1):
+        for _ in range(int(30 / connections.SWEEP_S) + 1):
             one._dialer.sweep()
         assert one._dialer.links and other.listener.accepted
         for _ in range(100):
@@ -161,13 +162,13 @@ async def test_only_the_dialer_closes_an_idle_connection_and_nobody_is_alarmed()
 
 @on_uvloop
 async def test_a_stalled_peer_takes_bounded_memory_and_holds_up_nobody(monkeypatch):
-    monkeypatch.setattr(streams, "UNACKNOWLEDGED_S", 1.0)
+    monkeypatch.setattr(connections, "UNACKNOWLEDGED_S", 1.0)
     with deaf_peer() as deaf:
         async with node() as one, node() as other:
             for _ in range(100):
                 one.send(str(deaf.advertised), bytes(1_000_000))
                 await asyncio.sleep(0)
-                assert sum(link.queued_bytes for link in one._dialer.links.values()) < streams.QUEUE_BYTES + 1_001_000
+                assert one.sender.queued_bytes < QUEUE_BYTES + 1_000_000
             one.send(other.address, b"heartbeat")
             one.send(other.address, LARGE)
             await until(lambda: len(other.got) == 2)
@@ -177,7 +178,7 @@ async def test_a_stalled_peer_takes_bounded_memory_and_holds_up_nobody(monkeypat
 
 @on_uvloop
 async def test_the_pool_is_bounded(monkeypatch):
-    monkeypatch.setattr(streams, "DIALED", 2)
+    monkeypatch.setattr(connections, "DIALED", 2)
     async with node() as one, node() as a, node() as b, node() as c:
         for other in (a, b, a, c):
             other.got.clear()
@@ -196,7 +197,7 @@ async def test_replays_are_not_delivered():
             for copy in (datagram, datagram, b"", b"\1", one._postmaster.seal(other.address, b"end")):
                 tap.sendto(copy, target)
         await until(lambda: b"end" in other.got)
-        frame = StreamCipher(key := os.urandom(32)).seal(b"frame")
+        frame = StreamCipher(key := os.urandom(32)).seal(encode(Pieces(b"channel", 0, 5, 0, b"frame")))
         recording = one._postmaster.seal(other.address, key, kind=Kind.HELLO) + (LENGTH.pack(len(frame)) + frame) * 2
         for _ in range(2):
             reader, writer = await asyncio.open_connection(*target)
@@ -208,8 +209,7 @@ async def test_replays_are_not_delivered():
 
 @on_uvloop
 async def test_bad_and_slow_connections_are_dropped(monkeypatch):
-    monkeypatch.setattr(streams, "UNAUTHENTICATED", 4)
-    monkeypatch.setattr(streams, "ALL_PARTIAL_FRAMES_BYTES", 10_000)
+    monkeypatch.setattr(connections, "UNAUTHENTICATED", 4)
     async with node() as one, node() as other, contextlib.AsyncExitStack() as opened:
 
         async def connect(data, hello=False):
@@ -220,7 +220,7 @@ async def test_bad_and_slow_connections_are_dropped(monkeypatch):
 
         assert await is_dropped(await connect(b"GET / HTTP/1.1\r\n" * 9))
         assert await is_dropped(await connect(LENGTH.pack(2**31), hello=True))
-        assert await is_dropped(await connect(LENGTH.pack(50_000) + bytes(20_000), hello=True))
+        assert await is_dropped(await connect(LENGTH.pack(FRAME_BYTES + 1) + bytes(20_000), hello=True))
         stalled = await connect(LENGTH.pack(100) + b"half", hello=True)
         await until(lambda: other.listener.accepted)
         silent = [await connect(b"hel") for _ in range(10)]
@@ -230,7 +230,7 @@ async def test_bad_and_slow_connections_are_dropped(monkeypatch):
         for _ in range(11):
             other.listener.sweep()
         assert await is_dropped(stalled) and await is_dropped(silent[-1])
-        assert other.listener.partial_bytes == 0 and len(other.listener.accepted) == 1
+        assert other.receiver.partial_bytes == 0 and len(other.listener.accepted) == 1
 
 
 @pytest.mark.parametrize(

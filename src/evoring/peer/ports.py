@@ -24,6 +24,7 @@ from evoring.model.vitals import Build, Vitals
 T = TypeVar("T")
 
 DATAGRAM_PAYLOAD_BYTES = 1100
+SHORT_PAYLOAD_BYTES = 128 * 1024
 QUEUE_BYTES = 32 * 1024 * 1024  # the network refuses large payloads for an address while this much waits for it
 TICK_S = 0.25
 
@@ -49,7 +50,8 @@ class Network(Protocol):
     A payload of up to DATAGRAM_PAYLOAD_BYTES goes as a datagram and never waits behind a larger one. What is
     delivered is whole and comes from a peer of this run.
 
-    A larger payload waits in a queue. Once accepted, it reaches a live receiver in spite of lost packets.
+    A larger payload waits in a queue, where one of up to SHORT_PAYLOAD_BYTES overtakes longer ones. Once accepted, it
+    reaches a live receiver in spite of lost packets.
     """
 
     address: str  # HOST:PORT at which others reach this peer

@@ -273,3 +273,10 @@ def test_every_large_payload_arrives_though_two_packets_in_five_are_lost_each_wa
     assert len(heard) < 1000, "what is sent again takes bandwidth too"
     world.run(3)
     assert len(heard) == 1000
+
+
+def test_a_short_payload_overtakes_a_full_queue_of_long_ones(world):
+    (socket, _), (_, heard) = world.socket(0), world.socket(1)
+    assert [socket.send("at1", bytes(size)) for size in (40_000_000, 1_000_000, 5000)] == [True, False, True]
+    world.run(1)
+    assert list(map(len, heard)) == [5000]

@@ -44,11 +44,11 @@ class Kind(enum.IntEnum):
     HELLO = 5
     SEED_DATAGRAM = 6
     SEED_HELLO = 7
-    PARCEL = 8
-    SEED_PARCEL = 9
+    RELIABLE = 8
+    SEED_RELIABLE = 9
 
 
-_UNBOUND = {Kind.DATAGRAM: Kind.SEED_DATAGRAM, Kind.HELLO: Kind.SEED_HELLO, Kind.PARCEL: Kind.SEED_PARCEL}
+_UNBOUND = {Kind.DATAGRAM: Kind.SEED_DATAGRAM, Kind.HELLO: Kind.SEED_HELLO, Kind.RELIABLE: Kind.SEED_RELIABLE}
 
 
 def derive(key: bytes, purpose: bytes, salt: bytes | None = None) -> bytes:

@@ -36,9 +36,7 @@ class _Host:
     refresh_at: float = 0.0  # infinite during a look-up
     is_still_there: bool = False
     first_heard: dict[bytes, float] = field(default_factory=dict)  # by process, at `ip`
-    waiters: deque[tuple[int, Callable[[Target], object]]] = field(
-        default_factory=lambda: deque(maxlen=WAITERS_PER_HOST)
-    )
+    waiters: deque[tuple[int, Callable[[Target], None]]] = field(default_factory=lambda: deque(maxlen=WAITERS_PER_HOST))
 
 
 class Resolver:
@@ -56,7 +54,7 @@ class Resolver:
     def known(self, address: str) -> Target | None:
         return self._literals.get(address) or self._known_name(address)
 
-    def when_known(self, address: str, use: Callable[[Target], object]) -> None:
+    def when_known(self, address: str, use: Callable[[Target], None]) -> None:
         """After `known` gave None. `use` is never called if the address is wrong or its look-up fails."""
         if address in self._named:
             host, port = self._named[address]

@@ -1,4 +1,4 @@
-"""The Network port: small payloads as datagrams, large ones over `streams`, or as `parcels` where those stall."""
+"""The Network port: small payloads as datagrams, and large ones by the reliable transport of `pieces`."""
 
 import asyncio
 import contextlib
@@ -8,12 +8,14 @@ from collections.abc import AsyncIterator, Callable
 from functools import partial
 from typing import Any, cast
 
+from evoring.host.network.connections import SWEEP_S, Dialer, Listener
 from evoring.host.network.envelope import SALT, Kind, Postmaster, derive
 from evoring.host.network.handshake import Handshake
-from evoring.host.network.parcels import Parcels
+from evoring.host.network.pieces import Pieces, Poll, decode, encode
+from evoring.host.network.receiver import Receiver
 from evoring.host.network.resolver import Resolver, Target
+from evoring.host.network.sender import Sender
 from evoring.host.network.sockets import BACKLOG, Endpoint
-from evoring.host.network.streams import SWEEP_S, Dialer, Listener
 from evoring.host.network.terms import terms_of
 from evoring.model import limits
 from evoring.model.search import Run
@@ -41,10 +43,10 @@ class SocketNetwork(asyncio.DatagramProtocol):
         self._family = endpoint.datagrams.family
         self._detours = 0
         self._resolver = Resolver(self._family)
-        self.parcels = Parcels(self.address, self._send_small, self._deliver)
         local_ip = endpoint.listener.getsockname()[0]
-        self._dialer = Dialer(local_ip, self._postmaster, self._report_hang_up, self.parcels.take_over)
-        self.listener = Listener(self._postmaster, self._deliver)
+        self._dialer = Dialer(local_ip, self._postmaster, self._resolver, self._on_writable, self._on_disconnect)
+        self.sender, self.receiver = Sender(self.address, self._dialer, self._send_small), Receiver()
+        self.listener = Listener(self._postmaster, self._hear)
         others = [seed for seed in endpoint.seeds if seed != self.address]
         self.handshake = Handshake(run, others, self._send_datagram, lambda: self._postmaster.has_heard_another_peer)
         self._sweeper = self._loop.call_later(SWEEP_S, self._sweep)
@@ -55,14 +57,9 @@ class SocketNetwork(asyncio.DatagramProtocol):
 
     def send(self, address: str, payload: bytes) -> bool:
         if len(payload) <= DATAGRAM_PAYLOAD_BYTES:
-            self._send_small(address, payload, self.parcels.copies_for(address), Kind.DATAGRAM)
-        elif len(payload) > limits.MESSAGE_BYTES or self._is_closed:
-            return False
-        elif (target := self._resolver.known(address)) is not None:
-            return self._send_large(address, payload, target)
-        else:
-            self._resolver.when_known(address, partial(self._send_large, address, payload))
-        return True
+            self._send_small(address, payload, self.sender.copies_for(address), Kind.DATAGRAM)
+            return True
+        return len(payload) <= limits.MESSAGE_BYTES and not self._is_closed and self.sender.send(address, payload)
 
     def connection_made(self, transport: asyncio.BaseTransport) -> None:
         self._datagrams = cast(asyncio.DatagramTransport, transport)
@@ -75,15 +72,15 @@ class SocketNetwork(asyncio.DatagramProtocol):
             self._resolver.heard(addr[0], data[SALT])
             self.handshake.last_caller = addr
             self._deliver(payload)
-        elif (payload := self._postmaster.open(data, Kind.PARCEL)) is not None:
-            self.parcels.hear(payload)
+        elif (payload := self._postmaster.open(data, Kind.RELIABLE)) is not None:
+            self._hear(payload)
 
     def close(self) -> None:
         self._is_closed = True
         self._sweeper.cancel()
         self._resolver.close()
+        self.sender.close()
         self._dialer.close()
-        self.parcels.close()
         self.listener.close()
 
     def _deliver(self, payload: bytes) -> None:
@@ -95,20 +92,29 @@ class SocketNetwork(asyncio.DatagramProtocol):
                 {"message": "a message handler failed", "exception": error, "protocol": self}
             )
 
-    def _report_hang_up(self, address: str) -> None:
-        self._hung_up(address)
+    def _hear(self, encoded: bytes) -> None:
+        """Takes a message of the reliable transport, from either carrier."""
+        message = decode(encoded)
+        if isinstance(message, Pieces):
+            if (payload := self.receiver.take(message)) is not None:
+                self._deliver(payload)
+        elif isinstance(message, Poll):
+            if message.is_lossy:
+                self.sender.lossy[message.reply_to] = 0
+            answer = encode(self.receiver.answer(message))
+            self._send_small(message.reply_to, answer, self.sender.copies_for(message.reply_to))
+        else:
+            self.sender.on_acknowledgement(message)
 
-    def _send_large(self, address: str, payload: bytes, target: Target) -> bool:
-        link = self._dialer.link_to(address, target)
-        if self.parcels.is_needed_for(address, has_tcp=link.is_connected):
-            return self.parcels.send(address, payload)
-        for accepted in self.parcels.give_back(address):
-            link.send(accepted)
-        if has_room := self._dialer.has_room(link, len(payload)):
-            link.send(payload)
-        return has_room
+    def _on_writable(self, address: str) -> None:
+        self.sender.on_writable(address)
 
-    def _send_small(self, address: str, payload: bytes, copies: int, kind: Kind = Kind.PARCEL) -> None:
+    def _on_disconnect(self, address: str, has_hung_up: bool) -> None:
+        self.sender.on_disconnect(address)
+        if has_hung_up:
+            self._hung_up(address)
+
+    def _send_small(self, address: str, payload: bytes, copies: int, kind: Kind = Kind.RELIABLE) -> None:
         """The receiver opens one of the copies, and takes the others for replays."""
         datagram = self._postmaster.seal(address, payload, kind)
         for _ in range(copies):
@@ -146,7 +152,8 @@ class SocketNetwork(asyncio.DatagramProtocol):
         self._sweeper = self._loop.call_later(until_tick(time.time(), SWEEP_S, 1.0), self._sweep)
         self._detours = 0
         self._dialer.sweep()
-        self.parcels.sweep()
+        self.sender.sweep()
+        self.receiver.sweep()
         self.listener.sweep()
 
 

@@ -2,7 +2,8 @@
 
 A datagram takes its latency and may be lost, repeated or overtaken. A larger payload goes by stream: it queues for
 the sender's bandwidth, and is refused if too much waits for its receiver. Loss makes it late instead of losing it: the
-lost pieces are sent again, in rounds, as the real transport does. A stream needs its link in both directions.
+lost pieces are sent again, in rounds, as the real transport does. A short payload overtakes long ones, but for
+what the kernel would have taken of them. A stream needs its link in both directions.
 Across a cut it is sent again for a while, so a short partition ends in a burst of stale messages.
 """
 
@@ -11,14 +12,16 @@ from collections import deque
 from collections.abc import Callable
 from random import Random
 
-from evoring.peer.ports import DATAGRAM_PAYLOAD_BYTES, QUEUE_BYTES
+from evoring.host.network.connections import UNSENT_BYTES
+from evoring.host.network.pieces import pieces_in
+from evoring.host.network.sender import MOST_BURST
+from evoring.peer.ports import DATAGRAM_PAYLOAD_BYTES, QUEUE_BYTES, SHORT_PAYLOAD_BYTES
 from evoring.proving.faults import BadNetwork
 from evoring.proving.scenario import Machines, RingSettings
 from evoring.proving.sim.cpu import BYTE_S, MESSAGE_S
 from evoring.proving.sim.loop import Clock, Loop
 
 RETRANSMIT_S = 0.01  # beyond a round trip
-ROUND_PIECES = 256
 STREAM_GIVES_UP_S = 10.0
 STREAM_IDLE_S = 60.0  # then the dialer closes it, and would not hear of a death
 RECEIVE_BUFFER = 256  # datagrams that a socket holds for a process that is paused or behind
@@ -63,8 +66,9 @@ class Socket:
         self._loop = loop
         self._receive: Callable[[bytes], None] = _ignore
         self._hung_up: Callable[[str], None] = _ignore
-        self._dialers: dict[Socket, float] = {}  # when the last stream payload from each arrives
-        self._link_free_at = 0.0
+        self._dialers: dict[Socket, float] = {}  # when each last used its stream, or its last short payload arrives
+        self._link_free_at = self._short_free_at = 0.0  # when all payloads will have left, and all short ones
+        self._rounds_end_at: dict[int, float] = {}  # by receiver, under loss
         self._queued: deque[tuple[float, Socket, int]] = deque()  # when each payload has left, its receiver, its bytes
         network.sockets[address] = self
 
@@ -83,7 +87,7 @@ class Socket:
         target = network.sockets.get(address)
         if len(payload) > DATAGRAM_PAYLOAD_BYTES:
             give_up_at = network.clock.now + STREAM_GIVES_UP_S
-            fate = self._stream(target, payload, give_up_at) if self._has_room_for(target) else "queue full"
+            fate = self._stream(target, payload, give_up_at) if self._has_room_for(target, payload) else "queue full"
         elif target is None or not target.open:
             fate = "nobody there"
         elif network.cuts[self.peer] and network.is_cut(self.peer, target.peer):
@@ -94,11 +98,12 @@ class Socket:
             network.tap(network.clock.now, self.peer, target.peer if target else None, payload, fate)
         return fate != "queue full"
 
-    def _has_room_for(self, target: "Socket | None") -> bool:
+    def _has_room_for(self, target: "Socket | None", payload: bytes) -> bool:
         network = self._network
         while self._queued and self._queued[0][0] <= network.clock.now:
             self._queued.popleft()
-        all_bytes = (self._link_free_at - network.clock.now) * 1e6 * network.machines.bandwidth_mb_s
+        free_at = self._short_free_at if len(payload) <= SHORT_PAYLOAD_BYTES else self._link_free_at
+        all_bytes = (free_at - network.clock.now) * 1e6 * network.machines.bandwidth_mb_s
         return all_bytes < QUEUE_BYTES or sum(size for _, to, size in self._queued if to is target) < QUEUE_BYTES
 
     def _datagram(self, target: "Socket", payload: bytes) -> str:
@@ -135,23 +140,38 @@ class Socket:
         answered = math.prod(1 - bad.loss for bad in network.conditions[target.peer])
         if not arriving * answered:
             return "lost"
-        sending_s = len(payload) / arriving / (1e6 * network.machines.bandwidth_mb_s)
-        self._link_free_at = max(self._link_free_at, now) + sending_s
-        self._queued.append((self._link_free_at, target, len(payload)))
         one_way_s = network.latency_s(self.peer, target.peer)
         one_way_s += sum(bad.delay_s + bad.jitter_s * network.random() for bad in conditions)
-        at = self._link_free_at + one_way_s
+        at = self._depart(target, len(payload), arriving) + one_way_s
         if arriving * answered < 1:
-            rounds = self._further_rounds(math.ceil(len(payload) / DATAGRAM_PAYLOAD_BYTES), arriving, answered)
-            at += rounds * (2 * one_way_s + RETRANSMIT_S)
-        at = target._dialers[self] = max(at, target._dialers.get(self, 0.0))
+            pieces = pieces_in(len(payload))
+            at += self._further_rounds(pieces, arriving, answered) * (2 * one_way_s + RETRANSMIT_S)
+            if len(payload) > SHORT_PAYLOAD_BYTES:  # all payloads for one receiver share one burst each round trip
+                rounds_begin_at = max(self._rounds_end_at.get(target.peer, now), now)
+                self._rounds_end_at[target.peer] = rounds_begin_at + pieces / arriving / MOST_BURST * 2 * one_way_s
+                at = max(at, self._rounds_end_at[target.peer])
+        if len(payload) <= SHORT_PAYLOAD_BYTES:
+            at = target._dialers[self] = max(at, target._dialers.get(self, 0.0))
+        else:
+            target._dialers[self] = max(now, target._dialers.get(self, 0.0))
         network.clock.post(at, target._loop, target._take_stream, self, payload)
         return "stream"
+
+    def _depart(self, target: "Socket", size_bytes: int, arriving: float) -> float:
+        """Queues a payload for the sender's bandwidth, and gives the time when it has left."""
+        now, bytes_per_s = self._network.clock.now, 1e6 * self._network.machines.bandwidth_mb_s * arriving
+        begins_at = max(self._link_free_at, now)
+        left_at = self._link_free_at = begins_at + size_bytes / bytes_per_s
+        if size_bytes <= SHORT_PAYLOAD_BYTES:
+            begins_at = max(self._short_free_at, min(begins_at, now + UNSENT_BYTES / bytes_per_s))
+            left_at = self._short_free_at = begins_at + size_bytes / bytes_per_s
+        self._queued.append((left_at, target, size_bytes))
+        return left_at
 
     def _further_rounds(self, pieces: int, arriving: float, answered: float) -> int:
         """Each round sends pieces that are lacking, and is over once an acknowledgement of it has come back."""
         random, rounds = self._network.random, 0
-        while pieces := pieces - int(min(pieces, ROUND_PIECES) * arriving + random()):
+        while pieces := pieces - int(min(pieces, MOST_BURST) * arriving + random()):
             rounds += 1
             while random() >= answered:
                 rounds += 1
