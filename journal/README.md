@@ -30,6 +30,8 @@ pitch search through crashes and passed every check. `evoring bench` prints its 
 | | [Forks](forks.md) | Old results enter a running peer as its own do |
 | | [Seals, backups and restores](seals.md) | One merged list of what a run holds, which backups, exports, forks and restores all read |
 | | [What a fork owes](what-a-fork-owes.md) | Every old folder is read or given up before the finish |
+| | [One reliable transport](one-transport.md) | One queue and one acknowledgement, over TCP or datagrams; QUIC was too slow |
+| | [Reads beside syncs](reads-beside-syncs.md) | A second connection, under the same lock |
 | | [Congestion](congestion.md) | A window of bytes on archive entries |
 | | [Overload](overload.md) | Timeouts follow measured round trips; no fall-back costs O(N) for every peer |
 | | [Aged disks](aged-disks.md) | A poll passes on only what can rank |
