@@ -1,4 +1,4 @@
-"""Runs that real processes of 0.2.0 began. They need that release's source, from the repository's history."""
+"""Runs that real processes of a release began. They need that release's source, from the repository's history."""
 
 import pytest
 
@@ -60,3 +60,33 @@ def test_a_run_of_the_last_release_opens_whole_and_then_grows(tmp_path, old, fin
     assert all(ring.anyone.get(id) for id in kept)
     evoring("stop", *ring.at)
     ring.await_finish(0, 2, 3, 5)
+
+
+def test_a_killed_ring_that_had_skipped_epochs_needs_no_recover_and_a_late_disk_undoes_nothing(
+    tmp_path, release, request
+):
+    ring = Ring(tmp_path, write_search(tmp_path, stop="duration_s = 5000"), 3, env=(old := release("c58b34c")))
+    request.addfinalizer(ring.close)
+
+    def before(*arguments):
+        return ask(arguments[0], *ring.at, *arguments[1:], "--wait", 60, env=old)
+
+    ring.boot(*ring.ids, env=old)
+    before("start")
+    kept = {before("submit", f'{{"x": {100 + n}}}')["id"] for n in range(3)}
+    ring.kill(0)
+    for size in (30, 31):
+        before("configure", f"archive.size={size}")
+    ring.kill(1, 2)
+    ring.boot(0, env=old)
+    before("recover", "--confirm")
+    before("configure", "archive.size=40")
+    best = before("best")
+    ring.kill(0)
+
+    ring.boot(0, 1)
+    until(lambda: ring.clients[0].status().members == (0, 3), "the late disk to join")
+    assert until(ring.clients[0].best, "the best").fitness >= best["fitness"]
+    assert kept <= {entry.id for entry in ring.clients[0].archive()}
+    assert ring.clients[0].status().settings == {"archive.size": 40}
+    assert ring.events(0, "disk_error") == ring.events(1, "disk_error") == []
