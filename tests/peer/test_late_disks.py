@@ -9,7 +9,7 @@ from evoring.proving.history import Evaluation
 from tests.peer.test_founding import play
 from tests.peer.test_no_member_left import MEMBERS, after_a_change_of_all_members
 from tests.peer.test_recover import insist
-from tests.peer.watched import calm, events
+from tests.peer.watched import calm, events, watch
 
 SIZE = "archive.size"
 KEPT = [(200, 2)] * 2  # both have the size that was set after the `recover`, and both vote
@@ -101,6 +101,14 @@ def test_every_evaluation_counts_once_though_both_sides_of_a_mistaken_recover_ga
     run, status = play(scenario, script, must_pass=False)  # the record lacks the script's calls
     assert (status.state, len(status.members), status.settings) == ("finished", 7, {SIZE: 107})
     assert status.evaluations == len(run.history.all(Evaluation))
+
+
+def test_a_member_that_crosses_back_after_a_mistaken_recover_keeps_its_id_and_all_its_work():
+    changes = [Configure(at_s=6 + step, to={SIZE: 100 + step}) for step in range(5)]
+    mistake = Partition(at_s=2, for_s=18, victims=(0,)), Recover(at_s=14, victims=(0,))
+    run = watch(calm(3, warm_up=0, duration_s=30, faults=(*changes, *mistake, Kill(at_s=25, for_s=1, victims=(0,)))))
+    assert len(events(run, "crossing", 0)) == 1
+    assert [each.fields["outcome"] for each in events(run, "restart", 0)] == ["new", "resumed", "resumed"]
 
 
 @pytest.mark.parametrize("restarts", [False, True])

@@ -168,7 +168,8 @@ class Lifecycle:
         is_rolled_back = witness.shows_a_rollback(node.snapshots.of(ctx.me), ctx.me, await ctx.store.last_note())
         if is_rolled_back or (admitted and admitted.stands_in):
             node.register.distrust_the_disk()
-        if admitted and admitted.crosses_over:
+        if admitted and admitted.crosses_from:
+            node.register.merge(*admitted.crosses_from)  # which the disk may not have taken
             await self._leave_the_generation(admitted)
         elif admitted:
             node.register.merge(admitted.run_state, admitted.config)
@@ -192,8 +193,9 @@ class Lifecycle:
         """This node ends in its own generation, so nothing that it has in memory reaches the other."""
         ctx = self._ctx
         if not self.is_over.is_set():
-            granted = ctx.members.mine.granted
-            self._go_on_as(Admitted(ctx.me, granted, offer.run_state, offer.config, offer.rows, crosses_over=True))
+            ctx.log("crossing", epoch=offer.config.epoch)
+            granted, own = ctx.members.mine.granted, (self._node.register.run_state, ctx.config)
+            self._go_on_as(Admitted(ctx.me, granted, offer.run_state, offer.config, offer.rows, crosses_from=own))
 
     async def _leave_the_generation(self, admitted: Admitted) -> None:
         """The peer stays where it is if its own epoch has passed the other's meanwhile."""
@@ -220,7 +222,7 @@ class Lifecycle:
             self.give_way()
             return False
         for part in (node.archive, node.index, node.progress, node.claims, node.recent):
-            if not (part is node.progress and self._admitted and self._admitted.crosses_over):  # the disk may be full
+            if not (part is node.progress and self._admitted and self._admitted.crosses_from):  # the disk may be full
                 await until_readable(part.load)
         if self._admitted and self._admitted.stands_in and not node.index.coverage.is_built:
             # It cannot know how many leaders there were, so no list is exact until it is full again (P8).

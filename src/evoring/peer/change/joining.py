@@ -78,7 +78,7 @@ class Admitted:
     is_new: bool = False  # it was granted to this very process
     stands_in: bool = False
     taken: tuple[int, ...] = ()  # ids that it has had to leave to other peers
-    crosses_over: bool = False  # the config is of another generation; see `quorum.generations`
+    crosses_from: tuple[RunState, Config] | None = None  # in another generation; see `quorum.generations`
 
 
 def id_of(applicant: Applicant, config: Config) -> int | None:

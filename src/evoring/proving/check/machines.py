@@ -123,7 +123,8 @@ def _split_at_new_ids(process: Process) -> Iterator[Process]:
             < later.time
             < process.first("disk_rebuilt", since=earlier.time)
         )
-        if earlier.fields.get("peer") != later.fields.get("peer") or was_removed:
+        has_crossed = process.first("crossing", since=earlier.time) < later.time  # and starts again under its id
+        if earlier.fields.get("peer") != later.fields.get("peer") or was_removed or has_crossed:
             before, process = _split(process, later.time - 1e-6, "intact")
             # It knew the config that gave it the id.
             process.events["epoch"] = before.events.get("epoch", [])[-1:] + process.events.get("epoch", [])
