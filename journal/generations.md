@@ -25,6 +25,9 @@ Epochs still decide among the generations that pass that test, and a ring that m
 We first feared that two live sides could each lose their majority to the other, when a confirmation fails by chance and both overtake. We drafted a rule that let a peer return
 to a generation that it had just left. That would have let a second late disk pull the first one back out. It is also needless: the latest config that was ever confirmed always keeps its majority.
 
+At first a peer followed any config that descended from its own. A majority that had changed nothing since a mistaken `recover` then followed that side even after it had died, and stopped.
+So a ring that works asks for proof in that case too.
+
 A disk that was a ring of one after an earlier `recover` is a majority by itself. It loses only because a ring that has wholly restarted listens for 3.5 s before it votes,
 and now also waits while it hears a generation that has a majority. If it hears nobody in that time, there are two live rings, as after a mistaken `recover`.
 
@@ -41,7 +44,8 @@ A peer that crosses over loses the evaluations under way, as it does when it get
 ## Checks
 
 Five simulated tests in `tests/peer/test_late_disks.py` fail without the change. One of them found a further case: a `stop` that only the late disk knew of ended the recovered run.
-Of 109 random scenarios with a `recover` and at most 12 peers (`--elastic`, seeds 5000 to 5999), none failed.
+Of 109 random scenarios with a `recover` and at most 12 peers (`--elastic`, seeds 5000 to 5999), none failed. Those seldom make two histories meet, so we generated 160 in which they always do, with joins and changes on both sides.
+Five failed. In one, an applicant crossed over without logging `forked`, since it had not synced its config. In four, the checker did not know that a crossing is a restart. With both mended, none of 370 failed.
 
 `tests/agreement/generations.py` enumerates recoveries, changes and meetings with the real moves and configs. It takes Paxos as given, and leaves out joins.
 

@@ -67,7 +67,8 @@ class Model:
     def _meetings(self, state: State) -> Iterator[tuple[str, State]]:
         for (peer, version), offered in itertools.product(enumerate(state.held), sorted(state.decided)):
             mine, theirs = self.configs[version], self.configs[offered]
-            moves = {generations.move_for(mine, theirs, each) for each in {False, offered in state.confirmed}}
+            outcomes = itertools.product({False, offered in state.confirmed}, {False, version in state.confirmed})
+            moves = {generations.move_for(mine, theirs, *each) for each in outcomes}
             if moves & {Move.FOLLOW, Move.CROSS_OVER} or (theirs.generation == mine.generation and offered > version):
                 yield self._take(state, peer, offered, f"takes {offered}")
             if Move.OVERTAKE in moves and state.left.overtakes and self._can_decide(state, mine):

@@ -20,9 +20,9 @@ def instead(move, other):
     return lambda *offer: other if move_for(*offer) == move else move_for(*offer)
 
 
-def crossing_to_any_majority(mine, theirs, is_confirmed):
+def crossing_to_any_majority(mine, theirs, is_confirmed, mine_is_confirmed):
     is_rival = is_confirmed and mine.generation != theirs.generation and not mine.descends_from(theirs)
-    return Move.CROSS_OVER if is_rival else move_for(mine, theirs, is_confirmed)
+    return Move.CROSS_OVER if is_rival else move_for(mine, theirs, is_confirmed, mine_is_confirmed)
 
 
 def inheriting_every_epoch(config, generation, epoch):

@@ -111,6 +111,16 @@ def test_a_member_that_crosses_back_after_a_mistaken_recover_keeps_its_id_and_al
     assert [each.fields["outcome"] for each in events(run, "restart", 0)] == ["new", "resumed", "resumed"]
 
 
+def test_a_ring_that_has_changed_nothing_outlasts_a_mistaken_recover_that_has_lost_its_majority():
+    async def script(ask, machines):
+        await asyncio.sleep(30)
+        await ask(0, "best")
+        return (await ask(0, "status")).members
+
+    faults = Partition(at_s=2, for_s=20, victims=(0, 1)), Recover(at_s=10, victims=(0,)), Leave(at_s=17, victims=(1,))
+    assert play(calm(5, warm_up=0, duration_s=32, faults=faults), script)[1] == (0, 1, 2, 3, 4)
+
+
 @pytest.mark.parametrize("restarts", [False, True])
 def test_the_member_whose_id_was_taken_joins_as_a_new_one(restarts):
     async def script(_, machines):

@@ -8,12 +8,13 @@ more, since two recoveries may each know nothing of the other. So what decides i
 Peers drop the messages of another generation (`rpc.calls`), and ask its peers to `Meet`. A config is *confirmed* if a
 quorum of its caught-up voters has just been read. A peer changes its generation in only two ways:
 
-1. It *follows* a config that descends from its own. It has then decided nothing that the other generation lacks.
+1. It *follows* a config that descends from its own, so it gives up nothing that it had decided. While its own config
+   can be confirmed, the other must be confirmed too.
 2. It *crosses over* to a confirmed config of a later epoch. It gives up its own history, and starts again with only
    its results, so nothing that it knew by a peer's id is mistaken for that id's holder in the other generation.
 
 A ring that meets a later epoch which cannot be confirmed *overtakes* it: it decides, by an ordinary quorum, an
-unchanged config with a still later epoch. The second rule then brings the other peers over.
+unchanged config with a still later epoch. One of the two rules then brings the other peers over.
 
 These rules give three guarantees, and none rests on a clock.
 
@@ -61,6 +62,7 @@ class Offer(Message, frozen=True):
 class Meet(Request[Offer], frozen=True):
     generation: int
     epoch: int
+    may_have_majority: bool
 
     spans_generations = True
 
@@ -72,10 +74,10 @@ class Move(enum.Enum):
     OVERTAKE = enum.auto()
 
 
-def move_for(mine: Config, theirs: Config, is_confirmed: bool) -> Move:
+def move_for(mine: Config, theirs: Config, is_confirmed: bool, mine_is_confirmed: bool) -> Move:
     if theirs.generation == mine.generation or theirs.version < mine.version:
         return Move.STAY
-    if theirs.has_inherited(mine.generation, mine.epoch):
+    if theirs.has_inherited(mine.generation, mine.epoch) and (is_confirmed or not mine_is_confirmed):
         return Move.FOLLOW
     return Move.CROSS_OVER if is_confirmed else Move.OVERTAKE
 
@@ -100,9 +102,9 @@ class Generations:
             if not others:
                 await ctx.rpc.heard_another_generation.wait(3600)
             for generation, address in list(others.items()):
-                request = Meet(ctx.config.generation, ctx.config.epoch)
+                request = Meet(ctx.config.generation, ctx.config.epoch, register.caught_up and self._can_ask_the_voters)
                 offer = await ctx.rpc.call(ANYONE, request, ASK_S, ASK_TRIES, address)
-                move = move_for(ctx.config, offer.config, offer.is_confirmed) if offer else Move.STAY
+                move = await self._move_for(offer, request.may_have_majority) if offer else Move.STAY
                 if offer and move == Move.CROSS_OVER:
                     return cross_over(offer)
                 if offer and move == Move.FOLLOW:
@@ -112,6 +114,14 @@ class Generations:
                 if offer and move == Move.OVERTAKE:
                     await self._overtake(offer.config.version)
             await asyncio.sleep(AGAIN_S * (1 + ctx.members.size / 100))
+
+    async def _move_for(self, offer: Offer, may_have_majority: bool) -> Move:
+        """This peer's own config is confirmed only where that could change the move, since it costs a quorum round."""
+        move = move_for(self._ctx.config, offer.config, offer.is_confirmed, False)
+        if move == Move.FOLLOW and may_have_majority and not offer.is_confirmed:
+            mine_is_confirmed = await self._reads.join(None) is not None
+            return move_for(self._ctx.config, offer.config, False, mine_is_confirmed)
+        return move
 
     def _note(self, generation: int, offer: Offer | None) -> None:
         """A peer that has not caught up keeps asking a generation with a majority, which is about to overtake it."""
@@ -140,7 +150,8 @@ class Generations:
 
     async def _on_meet(self, request: Meet, sender: int) -> Offer:
         members, committed = self._ctx.members, None
-        if self._can_ask_the_voters and not members.config.has_inherited(request.generation, request.epoch):
+        needs_proof = request.may_have_majority or not members.config.has_inherited(request.generation, request.epoch)
+        if self._can_ask_the_voters and needs_proof:
             committed = await self._reads.join(None)
         rows = [members.mine, *(members.rows[peer] for peer in members.others(ROWS_OFFERED))]
         rows = [] if self._ctx.is_applicant else rows
