@@ -9,8 +9,6 @@ import asyncio
 import contextlib
 import itertools
 
-from msgspec.structs import replace
-
 from evoring.model.errors import Unsure
 from evoring.peer.change.coordinator import Coordinator
 from evoring.peer.context import Context
@@ -58,8 +56,8 @@ class StandingOrder:
                 acting = ctx.spawn(self._act(ctx.run.members.retire_after_s))
 
     def _count(self, rows: list[MemberState], seconds: float) -> None:
-        """To the rows as they were before those seconds: an account that has come since may include them."""
-        self._ctx.members.merge(replace(row, down_s=row.down_s + seconds) for row in rows if not row.up)
+        """A peer that is only silent for this one gains no time."""
+        self._ctx.members.add_downtime((row for row in rows if not row.up), seconds)
 
     async def _act(self, after_s: float) -> None:
         ctx, register, members = self._ctx, self._register, self._ctx.members

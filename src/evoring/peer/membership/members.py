@@ -10,7 +10,6 @@ count, and this peer if it is no member.
 
 import enum
 import hashlib
-import heapq
 import itertools
 import struct
 from collections import deque
@@ -21,7 +20,7 @@ from typing import Any
 import msgspec
 
 from evoring.peer.membership import peerset, placement
-from evoring.peer.membership.config import Config, Member, Span
+from evoring.peer.membership.config import KEYS, Config, Member, Span
 from evoring.peer.membership.peerset import NOBODY, PeerSet
 from evoring.peer.waiting import now
 
@@ -29,6 +28,8 @@ TIE_BREAK_BITS = 24
 BUCKETS = 32
 GIVEN_UP_KEPT = 16
 NEWS_ROWS = 10  # what fits in a datagram beside a quorum round
+
+Stamp = tuple[int, int, int]
 
 
 class Wish(enum.IntEnum):
@@ -60,6 +61,11 @@ class MemberState(msgspec.Struct, array_like=True, frozen=True, gc=False):
     def up(self) -> bool:
         return self.version % 2 == 0
 
+    @property
+    def stamp(self) -> Stamp:
+        """Two rows with one stamp differ at most in `down_s`."""
+        return self.peer, self.incarnation, self.version
+
     def declared_down(self) -> "MemberState":
         return msgspec.structs.replace(self, version=self.version | 1)
 
@@ -67,7 +73,6 @@ class MemberState(msgspec.Struct, array_like=True, frozen=True, gc=False):
 class Members:
     def __init__(self, config: Config, me: int, address: str, host: str, rng: Random, copies: int) -> None:
         self.me = me
-        self.up = NOBODY  # the live peers
         self.rows: dict[int, MemberState] = {}
         self.counted = NOBODY  # the members, and the previous voters while their votes count
         self.digest = 0  # of their rows
@@ -82,10 +87,12 @@ class Members:
         self._rng = rng
         self._copies = copies
         self._is_alive: set[int] = set()
-        self._holds: set[int] = set()  # alive, and not leaving
+        self._holds: dict[int, str] = {}  # the host of each peer that is alive, and not leaving
+        self._holders_elsewhere = 0  # how many of those are on other hosts than this peer
+        self._up = NOBODY
+        self._flipped: set[int] = set()  # the peers that have come or gone since `_up` was right
         self._alive: list[int] | None = None
         self._distant_holders: dict[int, int] | None = None
-        self._many_hosts: bool | None = None
         self._new_incarnations: deque[tuple[float, int]] = deque(maxlen=NEWS_ROWS)
         self._by_peer: list[dict[int, Any]] = []
         self.mine = MemberState(me, 0, 0, address, host)
@@ -94,29 +101,33 @@ class Members:
         self.follow(config, (config.voters,))
 
     def follow(self, config: Config, electorates: tuple[PeerSet, ...]) -> None:
+        """Looks only at the rows of peers that the change concerns."""
         for listener in self.config_listeners:
             listener(self.config, config)
-        self.config = config
+        before, self.config = self.config, config
         self.electorates = electorates
         counted_before, self.counted = self.counted, config.everyone | electorates[-1]
         self.order = list(dict.fromkeys([*config.by_id, *self.counted - config.everyone, self.me]))
-        self.positions = {peer: at for at, peer in enumerate(self.order)}
+        self.positions = dict(zip(self.order, itertools.count()))
         self.size = len(self.order)
-        known, self.rows = self.rows, {}
-        for peer, row in known.items():
-            if peer == self.me or self._is_counted(row):
-                self.rows[peer] = row
-            elif config.is_retired(peer):
-                self.given_up.append(row.address)
-            is_in_digests = peer in self.rows and peer in self.counted
-            if is_in_digests != (peer in counted_before):
+        changed = set(self.counted ^ counted_before | before.everyone - config.everyone)
+        if config is not before:
+            changed.update(peer for peer, _ in config.by_id.items() ^ before.by_id.items())
+        concerned = [row for peer, row in self.rows.items() if peer in changed]
+        for row in concerned:
+            if row.peer != self.me and not self._is_counted(row):
+                del self.rows[row.peer]
+                self.silent.pop(row.peer, None)
+            if (row.peer in self.rows and row.peer in self.counted) != (row.peer in counted_before):
                 self._toggle(row)
-        self.silent = {peer: None for peer in self.silent if peer in self.rows}
+        if gone := [row for row in concerned if row.peer not in self.rows]:
+            retired = peerset.of(config.retired) | peerset.unpack(config.retired_earlier)
+            self.given_up.extend(row.address for row in gone if row.peer in retired)
         for table in self._by_peer:
-            for peer in table.keys() - self.positions.keys():
+            for peer in [peer for peer in table if peer not in self.positions]:
                 del table[peer]
         self._forget_what_is_derived()
-        for peer in [peer for peer in known if self._update(peer)]:
+        for peer in [row.peer for row in concerned if self._update(row.peer)]:
             self._tell_listeners(peer)
 
     def by_peer(self) -> dict[int, Any]:
@@ -129,6 +140,13 @@ class Members:
         """Whether this peer's id was granted in a history that the ring has given up."""
         member, granted = self.config.by_id.get(self.me), self.mine.granted
         return bool(granted) and (member.nonce != granted if member else not self.config.is_former(self.me))
+
+    @property
+    def up(self) -> PeerSet:
+        """The live peers."""
+        if self._flipped:
+            self._up, self._flipped = self._up ^ peerset.of(self._flipped), set()
+        return self._up
 
     def is_alive(self, peer: int) -> bool:
         return peer in self._is_alive
@@ -188,15 +206,19 @@ class Members:
 
     def spans_held(self, copies: int) -> list[Span]:
         """This peer's segment, and the ones before it of which it is a usual holder."""
-        spans, here = self.config.spans, self.positions[self.me]
-        nearest = heapq.nsmallest(copies, spans, key=lambda span: (here - spans[span]) % self.size)
-        return nearest if self.stays(self.me) else []
+        if not self.stays(self.me):
+            return []
+        spans, key = [], self.config.by_id[self.me].first_key
+        for _ in range(min(copies, len(self.config.spans))):
+            spans.append(self.config.span_of(key.to_bytes(8)))
+            key = (spans[-1][0] - 1) % KEYS
+        return spans
 
     def holders(self, position: int) -> Iterator[int]:
         """The successor list: live peers clockwise, but among the nearest few those on a new host come first."""
         walk = self.staying(position)
         first = list(itertools.islice(walk, self._copies + placement.LOOK_AHEAD))
-        if len(first) > 1 and self._has_many_hosts():
+        if len(first) > 1 and self._holders_elsewhere:
             first = placement.hosts_first(first, self._host)
             if self._host(first[0]) == self._host(first[1]):
                 if self._distant_holders is None:
@@ -262,6 +284,13 @@ class Members:
                 for listener in self.own_row_listeners:
                     listener(row)
 
+    def add_downtime(self, rows: Iterable[MemberState], seconds: float) -> None:
+        """To rows as they were before those seconds, since an account that has come meanwhile may include them."""
+        for row in rows:
+            known = self.rows.get(row.peer)
+            if known and known.stamp == row.stamp and known.down_s < row.down_s + seconds:
+                self.rows[row.peer] = msgspec.structs.replace(row, down_s=row.down_s + seconds)
+
     def set_silent(self, peer: int, silent: bool) -> None:
         if silent != (peer in self.silent) and peer in self.rows:
             if silent:
@@ -282,18 +311,16 @@ class Members:
     def _host(self, peer: int) -> str:
         return self.rows[peer].host
 
-    def _has_many_hosts(self) -> bool:
-        if self._many_hosts is None:
-            self._many_hosts = any(self._host(peer) != self.mine.host for peer in self._holds)
-        return self._many_hosts
-
     def _replace(self, row: MemberState) -> None:
         old, self.rows[row.peer] = self.rows.get(row.peer), row
-        for each in filter(None, (old, row)) if row.peer in self.counted else ():
-            self._toggle(each)
+        if row.peer != self.me or row.peer in self.counted:
+            self._toggle(row)
+            if old:
+                self._toggle(old)
         if restarted := old is None or old.incarnation != row.incarnation:
             self.silent.pop(row.peer, None)
-            self._new_incarnations.extend([(now(), row.peer)] if row.incarnation >> TIE_BREAK_BITS else [])
+            if row.incarnation >> TIE_BREAK_BITS:
+                self._new_incarnations.append((now(), row.peer))
             self._forget_what_is_derived()
         if self._update(row.peer) or restarted or row.peer == self.me:
             self._tell_listeners(row.peer)
@@ -307,18 +334,23 @@ class Members:
 
     def _update(self, peer: int) -> bool:
         """Whether it has changed."""
-        alive = peer in self.rows and self.rows[peer].up and peer not in self.silent
-        holds = alive and self.stays(peer)
-        if (alive, holds) == (peer in self._is_alive, peer in self._holds):
+        row, member = self.rows.get(peer), self.config.by_id.get(peer)
+        is_alive = row is not None and row.up and peer not in self.silent
+        held_at = self._holds.pop(peer, None)
+        self._holders_elsewhere -= held_at not in (None, self.mine.host)
+        if is_alive and row and member and not member.leaving:
+            self._holds[peer] = row.host
+            self._holders_elsewhere += row.host != self.mine.host
+        if is_alive != (peer in self._is_alive):
+            self._is_alive ^= {peer}
+            self._flipped ^= {peer}
+        elif (held_at is not None) == (peer in self._holds):
             return False
-        for peers, is_in in ((self._is_alive, alive), (self._holds, holds)):
-            (peers.add if is_in else peers.discard)(peer)
-        self.up = self.up | peerset.of([peer]) if alive else self.up - peerset.of([peer])
         self._forget_what_is_derived()
         return True
 
     def _forget_what_is_derived(self) -> None:
-        self._alive = self._distant_holders = self._many_hosts = None
+        self._alive = self._distant_holders = None
 
     def _tell_listeners(self, peer: int) -> None:
         for listener in self.listeners:

@@ -47,6 +47,9 @@ class PeerSet:
     def __or__(self, other: "PeerSet") -> "PeerSet":
         return PeerSet(self._masks | {at: mask | self._masks.get(at, 0) for at, mask in other._masks.items()})
 
+    def __xor__(self, other: "PeerSet") -> "PeerSet":
+        return self - other | other - self
+
     def __eq__(self, other: object) -> bool:
         return isinstance(other, PeerSet) and self._masks == other._masks
 
