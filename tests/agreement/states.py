@@ -11,6 +11,7 @@ from evoring.peer.membership import peerset
 from evoring.peer.membership.config import Config
 from evoring.peer.membership.peerset import PeerSet
 from evoring.peer.quorum.agreement import Agreement
+from evoring.peer.quorum.differences import Difference
 from evoring.peer.quorum.run_state import Best, RunState
 
 
@@ -82,11 +83,13 @@ class States:
         config, name = self.configs[agreement.version], f"proposer {count}"
         if agreement.is_at_rest and name in config.settings:
             return None
-        following = agreement.advance((count, 0), lambda: change.of(config, name).succeeding(config))
+        following = agreement.advance(
+            (count, 0), lambda: Difference.between(config, change.of(config, name).succeeding(config))
+        )
         if following is None:
             return None
         if following.accepted:
-            self.configs[following.accepted.config.version] = following.accepted.config
+            self.configs[following.accepted.difference.version] = following.accepted.difference.applied_to(config)
         return self.merge(committed, self.number(RunState(following)))
 
     def _choices(self, known: int, written: frozenset[int], proposes: bool) -> list[int]:
@@ -113,7 +116,8 @@ class States:
             agreement.promised
         )
         if agreement.accepted:
-            words.append(f"proposal {agreement.accepted.number[0]} {self._voters(agreement.accepted.config)}")
+            proposed = self.configs[agreement.accepted.difference.version]
+            words.append(f"proposal {agreement.accepted.number[0]} {self._voters(proposed)}")
         words += ["the best"] * bool(state.best)
         words += [f"{peer} retired" for peer in peerset.unpack(state.retired)]
         return f"[{', '.join(words)}]"

@@ -11,6 +11,7 @@ from evoring.model.record import REF_BYTES
 from evoring.peer.membership import peerset
 from evoring.peer.membership.config import Config
 from evoring.peer.quorum.agreement import Agreement, Proposal
+from evoring.peer.quorum.differences import Difference
 from evoring.peer.quorum.run_state import Best, Floor, RunState
 from evoring.peer.saved.manifest import EMPTY_SLOT, SESSIONS_KEPT, Head, Manifest, Session, Stamp, VersionVector
 from evoring.peer.saved.store import SavedStateStore
@@ -28,7 +29,10 @@ facts = st.builds(
         st.tuples(small, small),
         st.booleans(),
         st.tuples(small, small),
-        st.none() | st.builds(lambda count: Proposal((count, 0), Config.of_roster(count)), small),
+        st.none()
+        | st.builds(
+            lambda count: Proposal((count, 0), Difference.between(Config.of_roster(3), Config.of_roster(count))), small
+        ),
     ),
     best=st.none() | st.builds(lambda score, n: Best(score, an_id(n), b"%d" % n), st.floats(-1, 1), small),
     floor=st.builds(Floor, st.floats(-1, 1), st.just(b"id"), small),

@@ -22,6 +22,7 @@ RENAMED = {
 MIGRATED_AWAY = {
     ("ProgressSnapshot", "bar_sample"),
     ("Row", "fill_percent"),
+    ("Proposal", "config"),
     ("Coverage", "ancestry"),
     *(("Imports", field) for field in ("damaged", "copies", "copied", "versions", "heirs")),
 }  # each by a step of the migrator, with a test

@@ -4,7 +4,7 @@ Each comes with the latest format that needs it. Damage can hide which of format
 up to format 3 run for all three, and each value shows by its own shape whether it needs them.
 """
 
-from evoring.migrate import digests, format1, format2, imports, index
+from evoring.migrate import digests, format1, format2, imports, index, proposals
 from evoring.migrate.step import Step
 
 STEPS: list[tuple[int, Step]] = [
@@ -18,6 +18,7 @@ STEPS: list[tuple[int, Step]] = [
     (3, imports.name_folders),
     (3, imports.account),
     (3, index.gather),
+    (3, proposals.to_difference),
     # This one writes today's structs, so it stays the last.
     (3, format1.split_facts),
 ]

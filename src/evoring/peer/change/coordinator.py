@@ -13,6 +13,7 @@ from evoring.peer.membership import peerset
 from evoring.peer.membership.config import Config, Version
 from evoring.peer.membership.members import MemberState, Wish
 from evoring.peer.membership.totals import Account
+from evoring.peer.quorum.differences import Update
 from evoring.peer.quorum.reconfigure import ABANDONED_S, Reconfigurer
 from evoring.peer.quorum.register import Committed, Register
 from evoring.peer.quorum.run_state import RunState
@@ -28,7 +29,7 @@ class Settled(Message, frozen=True):
     """The agreed state, which the previous voters are not needed for any more."""
 
     run_state: RunState
-    config: Config | None  # if later than the asker's
+    update: Update | None  # if the asker's config is behind
 
 
 class Settle(Request[Settled], frozen=True):
@@ -54,7 +55,7 @@ class Coordinator:
         """Whether the ring answered. The config then shows what came of it."""
         request = Settle(self._ctx.members.mine, self._ctx.config.version, application)
         if settled := await ask_hub(self._ctx, Hub.MEMBERS, request, hedge_s=4.0, timeout_s=8.0):
-            self._register.merge(settled.run_state, settled.config)
+            self._register.merge(settled.run_state, self._register.config_after(settled.update))
         return settled is not None
 
     async def on_heartbeat(self) -> None:
@@ -69,12 +70,7 @@ class Coordinator:
         is_settled = await self._batcher.join(None)
         for application in applications:
             self._applications.remove(application)
-        config = self._ctx.config
-        return (
-            Settled(self._register.run_state, config if config.version > request.version else None)
-            if is_settled
-            else None
-        )
+        return Settled(self._register.run_state, self._register.update_for(request.version)) if is_settled else None
 
     async def _settle(self, askers: list[None]) -> bool:
         """Every epoch costs each member time that grows with the ring, so a large ring lets wishes gather."""

@@ -22,13 +22,14 @@ from msgspec.structs import replace
 from evoring.peer.membership import peerset
 from evoring.peer.membership.config import Config, Version
 from evoring.peer.membership.peerset import NOBODY, PeerSet
+from evoring.peer.quorum.differences import Difference
 
 Number = tuple[int, int]  # a count, and a random part: a proposer's disk may roll back, so no counter is unique
 
 
 class Proposal(msgspec.Struct, array_like=True, frozen=True):
     number: Number
-    config: Config
+    difference: Difference  # from the config of the agreement that holds this proposal
 
 
 class Agreement(msgspec.Struct, array_like=True, frozen=True):
@@ -53,15 +54,16 @@ class Agreement(msgspec.Struct, array_like=True, frozen=True):
             self.version, self.transferred or other.transferred, max(self.promised, other.promised), accepted
         )
 
-    def advance(self, number: Number, propose: Callable[[], Config]) -> "Agreement | None":
+    def advance(self, number: Number, propose: Callable[[], Difference]) -> "Agreement | None":
         """What the proposer with this number writes next, given that this state is settled. None if it is outbid."""
         if not self.transferred:
             return replace(self, transferred=True)
         if self.promised != number:
             return replace(self, promised=number) if self.promised < number else None
         if self.accepted is None or self.accepted.number != number:
-            return replace(self, accepted=Proposal(number, self.accepted.config if self.accepted else propose()))
-        return Agreement.on(self.accepted.config)
+            return replace(self, accepted=Proposal(number, self.accepted.difference if self.accepted else propose()))
+        decided = self.accepted.difference
+        return Agreement(decided.version, transferred=not decided.toggled_votes)
 
     def electorates(self, config: Config) -> tuple[PeerSet, ...]:
         """A quorum is a majority of each of these sets."""

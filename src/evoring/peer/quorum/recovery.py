@@ -23,10 +23,11 @@ import math
 
 from evoring.peer.context import Context
 from evoring.peer.membership import peerset
-from evoring.peer.membership.config import Config, Version
+from evoring.peer.membership.config import Version
 from evoring.peer.membership.failure_detector import FailureDetector
 from evoring.peer.membership.members import TIE_BREAK_BITS, MemberState
 from evoring.peer.membership.peerset import NOBODY, PeerSet
+from evoring.peer.quorum.differences import Update
 from evoring.peer.quorum.register import Register, Votes
 from evoring.peer.quorum.run_state import RunState
 from evoring.peer.rpc.calls import Message, Request
@@ -44,7 +45,7 @@ class RecoveryReply(Message, frozen=True):
     agreed: bytes
     has_quorum: bool  # among caught-up peers
     run_state: RunState
-    config: Config | None  # if later than the asker's
+    update: Update | None  # if the asker's config is behind
     members: list[MemberState]  # where the asker's table differs
     incarnation: int  # the asker's, as the hub knew it
     lost: bytes
@@ -140,7 +141,7 @@ class Recovery:
         members = self._ctx.members
         request = Recover(members.mine, members.config.version, list(members.digests))
         if reply := await ask_hub(self._ctx, Hub.RECOVERY, request, 1.0 + members.size / 300, timeout_s=6.0):
-            self._register.merge(reply.run_state, reply.config)
+            self._register.merge(reply.run_state, self._register.config_after(reply.update))
             members.merge(reply.members)
             self._register.note_lost_disks(peerset.unpack(reply.answered), reply.lost)
         return (
@@ -152,11 +153,11 @@ class Recovery:
         members.merge([request.mine])
         incarnation = members.incarnation_of(sender)
         replies, has_quorum = await self._batcher.join(None)
-        config = members.config if members.config.version > request.version else None
+        update = self._register.update_for(request.version)
         run_state, rows = self._register.run_state, members.differences(request.digests)
         votes, answered = replies.answer, peerset.pack(replies.answered)
         return RecoveryReply(
-            answered, votes.agreed, has_quorum, run_state, config, rows, incarnation, votes.lost, not votes.caught_up
+            answered, votes.agreed, has_quorum, run_state, update, rows, incarnation, votes.lost, not votes.caught_up
         )
 
     async def _hold_round(self, wishes: list[None]) -> tuple[Replies[Votes], bool]:

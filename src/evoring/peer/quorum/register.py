@@ -39,6 +39,7 @@ from evoring.peer.membership.members import NEWS_ROWS, MemberState
 from evoring.peer.membership.peerset import NOBODY, PeerSet
 from evoring.peer.quorum import stored
 from evoring.peer.quorum.committee import committee, meets_every_read_quorum, read_quorum
+from evoring.peer.quorum.differences import RecentDifferences, Update
 from evoring.peer.quorum.run_state import RunState
 from evoring.peer.rpc.calls import ANYONE, Message
 from evoring.peer.rpc.scatter_gather import Query, Replies, ScatterGather
@@ -61,7 +62,7 @@ class Votes(Message, frozen=True):
     busy: bytes = b""  # peers with results that are not archived yet
     exiting: bytes = b""
     run_state: RunState | None = None  # if other than the quorum round's
-    config: Config | None = None  # if later than the quorum round's
+    update: Update | None = None  # to a later config than the quorum round's
     news: list[MemberState] = msgspec.field(default_factory=list)
     lost: bytes = b""  # their disks
 
@@ -88,7 +89,7 @@ class QuorumRound(Query[Votes], frozen=True):
             peerset.union(answer.busy for answer in answers),
             peerset.union(answer.exiting for answer in answers),
             run_state,
-            max((answer.config for answer in answers if answer.config), key=lambda each: each.version, default=None),
+            max((answer.update for answer in answers if answer.update), key=lambda each: each.version, default=None),
             list(dict.fromkeys(row for answer in answers for row in answer.news))[:NEWS_ROWS],
             peerset.union(answer.lost for answer in answers),
         )
@@ -117,6 +118,7 @@ class Register:
         self._scatter = scatter
         self._gossip = gossip
         self._is_busy = is_busy
+        self._differences = RecentDifferences()
         self._caught_up_incarnation: int | None = None
         self._saved = self.run_state
         self._saved_config: Config | None = None
@@ -214,9 +216,9 @@ class Register:
             if run_state.agreement.version < before.version and run_state.floor > self.run_state.floor:
                 run_state = replace(run_state, floor=run_state.floor.under(ctx.run.archive))  # an index names no epoch
         elif config is None or config.version != run_state.agreement.version:
-            config = before.accepted.config if before.accepted else None
-            if config is None or config.version != run_state.agreement.version:
+            if before.accepted is None or before.accepted.difference.version != run_state.agreement.version:
                 return
+            config = self._differences.apply([before.accepted.difference], ctx.config)
         if config is ctx.config:
             merged = self.run_state.merge_across_epochs(run_state)
         else:
@@ -238,6 +240,13 @@ class Register:
         self.run_state = self._trimmed(merged)
         self._derive()
         self._tell_listeners()
+
+    def update_for(self, version: Version) -> Update | None:
+        """For a peer that has this version of the config. None if it is not behind."""
+        return self._differences.update(version, self._ctx.config)
+
+    def config_after(self, update: Update | None) -> Config | None:
+        return (update.whole or self._differences.apply(update.differences, self._ctx.config)) if update else None
 
     def has_saved(self, digest: bytes) -> bool:
         """That run state, and no later one is known."""
@@ -353,12 +362,12 @@ class Register:
             is_over = not thorough and (
                 self.has_quorum(replies, caught_up) or (hopeless and not registers_incarnations)
             )
-            return is_over or replies.answer.config is not None
+            return is_over or replies.answer.update is not None
 
         replies = await self._scatter.poll(
             quorum_round, enough, hasty=by_digest, for_readers=caught_up and not thorough
         )
-        self.merge(replies.answer.run_state or self.run_state, replies.answer.config)
+        self.merge(replies.answer.run_state or self.run_state, self.config_after(replies.answer.update))
         members.merge(replies.answer.news)
         self.note_lost_disks(replies.answered, replies.answer.lost)
         if electorates is not members.electorates:
@@ -374,7 +383,7 @@ class Register:
         )
         votes = await self._ctx.rpc.call(peer, quorum_round, 0.5, tries, address)
         if votes is not None and votes.run_state is not None:
-            self.merge(votes.run_state, votes.config)
+            self.merge(votes.run_state, self.config_after(votes.update))
             members.merge(votes.news)
         if votes is not None and peer != ANYONE:
             self.note_lost_disks(peerset.of([peer]), votes.lost)
@@ -420,7 +429,7 @@ class Register:
         config = self._ctx.config
         self.awaited = self.run_state.awaited(config)
         accepted = self.run_state.agreement.accepted
-        self._ctx.rpc.proposed_generation = accepted.config.generation if accepted else None
+        self._ctx.rpc.proposed_generation = accepted.difference.new_value("generation") if accepted else None
         self.unretired = config.everyone - peerset.unpack(self.run_state.retired)
         self.copies = max(1, min(self._ctx.run.archive.copies, len(self.unretired & config.staying)))  # of an entry
 
@@ -468,7 +477,7 @@ class Register:
         same_incarnations = quorum_round.incarnations_digest == members.incarnations_digest
         agrees = same_incarnations and quorum_round.version == members.config.version
         news = [] if same_incarnations else members.new_incarnations(float("inf"))[-4:]
-        if is_ahead := members.config.version > quorum_round.version:  # the asker may have no member's address
+        if members.config.version > quorum_round.version:  # the asker may have no member's address
             news = [members.mine, *(members.rows[peer] for peer in members.others(3))]
         return Votes(
             me if agrees and (synced or quorum_round.registers_incarnations) else b"",
@@ -476,7 +485,7 @@ class Register:
             me if self._is_busy() else b"",
             me if self.exiting else b"",
             None if same_run_state else self.run_state,
-            members.config if is_ahead else None,
+            self.update_for(quorum_round.version),
             news,
             me if self.disk_is_lost else b"",
         )
