@@ -67,10 +67,10 @@ class Node:
     def __init__(self, run: Run, me: int, ports: Ports, seeds: Sequence[str]) -> None:
         """A few parts need one that is made after them, and look it up when they call it."""
         ctx = self.ctx = Context(run, me, ports)
-        self.gossip = Gossip(ctx)
+        scatter = ScatterGather(ctx)
+        self.gossip = Gossip(ctx, scatter)
         self.detector = FailureDetector(ctx, self.gossip, seeds)
 
-        scatter = ScatterGather(ctx)
         self.register = Register(ctx, scatter, self.gossip, lambda: self._is_busy())
         self.recovery = Recovery(ctx, self.register, self.detector)
         self.best = BestReader(ctx, self.register)

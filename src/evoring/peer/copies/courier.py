@@ -57,7 +57,8 @@ class Courier:
         self._addresses = [successor, *(row.address for row in node.ctx.members.table() if row.peer != node.ctx.me)]
         self._id = node.ctx.me
         self._latest = node.state.snapshot(()) if node.evolving else None
-        self._register = Register(ctx, ScatterGather(ctx), Gossip(ctx), lambda: False)
+        scatter = ScatterGather(ctx)
+        self._register = Register(ctx, scatter, Gossip(ctx, scatter), lambda: False)
         self._register.merge(node.register.run_state, node.ctx.config)
         self._archive = ArchiveStore(ctx, self._register)
         writer = Writer(ctx, self._archive, Index(ctx, self._register), self._register)

@@ -37,6 +37,7 @@ SEEDS_ASKED = 16
 SEEDS_EVERY_TURNS = 3
 FIRST_TURNS = 6  # a peer that is launched with this one may not be listening yet
 CHECKS_WHEN_CROWDED = 2
+NEWS_PER_PEER_S = 0.001  # so that comparing tables takes the same share of a peer's time in a ring of any size
 
 
 class Pong(Message, frozen=True):
@@ -220,10 +221,9 @@ class FailureDetector:
 
     async def _sync(self, peer: int, at_once: bool) -> None:
         if not at_once:  # most differences are news that is still on its way
-            await asyncio.sleep(HEARTBEAT_S / 2 + self._ctx.health.slack_s)
-            pong = await self._ctx.rpc.call(peer, Ping(self._members.mine, None), 3 * PING_S)
-            at_once = pong is not None and pong.digest != self._members.digest
-        if at_once and await self._gossip.sync_with(peer) and not self.joined.is_set():
+            await asyncio.sleep(max(HEARTBEAT_S / 2, NEWS_PER_PEER_S * self._members.size) + self._ctx.health.slack_s)
+            await self._gossip.sync_if_different(peer)
+        elif await self._gossip.sync_with(peer, self._members.table()) and not self.joined.is_set():
             self.joined.set()
             self._gossip.announce(self._members.mine)
         self._syncing = False
