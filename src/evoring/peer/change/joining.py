@@ -6,10 +6,14 @@ nobody knows of a ring, the applicants can found one (`founding`). Where no memb
 `recover` has one of them *stand in*: it starts an absent member's id, as any machine may, and its disk counts as lost.
 
 An applicant passes on the rows of the members that answer it, since it may be the only join address that they share.
+
+A welcome holds the config and the whole table, and all applicants ask the same few join addresses. So a member sends
+only so many rows a second, and refers further applicants to other members. The first welcome goes out through a tree.
 """
 
 import asyncio
 import hashlib
+import math
 from collections import deque
 from collections.abc import Sequence
 from dataclasses import dataclass
@@ -32,6 +36,7 @@ from evoring.peer.quorum.generations import Meet
 from evoring.peer.quorum.register import Register
 from evoring.peer.quorum.run_state import RunState
 from evoring.peer.rpc.calls import ANYONE, Message, Request
+from evoring.peer.rpc.scatter_gather import DIRECT_PEERS
 from evoring.peer.waiting import AutoResetEvent, now, until, within
 
 SEEDS_AT_ONCE = 3
@@ -39,6 +44,7 @@ ROWS_PASSED_ON = 4
 SEATS = limits.PEERS + 1  # of one machine and folder: each member that moves away takes one with it
 GRANT_S = 3.0
 FIRST_ROUND_S = 0.05
+WELCOME_ROWS_PER_S = 10_000
 
 
 class Welcome(Request[bool], frozen=True):
@@ -48,6 +54,7 @@ class Welcome(Request[bool], frozen=True):
     config: Config
     rows: list[MemberState]
     is_latest: bool = False  # a majority has just confirmed the config
+    onward: Sequence[str] = ()  # the addresses of founders to which the receiver passes it on
 
 
 class ApplyReply(Message, frozen=True):
@@ -55,6 +62,7 @@ class ApplyReply(Message, frozen=True):
     election: Election | None = None  # from one that knows of no ring
     mine: MemberState | None = None  # from a member
     lacks_holders: bool = False  # it reaches too few members for the copies of its entries
+    referral: str = ""  # the address of another member, from one that is too busy to send a welcome
 
 
 class Apply(Request[ApplyReply], frozen=True):
@@ -83,11 +91,9 @@ class Admitted:
 
 def id_of(applicant: Applicant, config: Config) -> int | None:
     """The one that was granted to it, or else the one that it came with, or else that of its machine and folder."""
-    granted = next((member for member in config.members if member.nonce == applicant.nonce), None)
-    named = next(
-        (each for each in config.members if each.id == applicant.id and applicant.granted in (0, each.nonce)), None
-    )
-    member = granted or named or config.by_seat.get(applicant.seat)
+    named = None if applicant.id is None else config.by_id.get(applicant.id)
+    named = named if named and applicant.granted in (0, named.nonce) else None
+    member = config.by_nonce.get(applicant.nonce) or named or config.by_seat.get(applicant.seat)
     return member.id if member else None
 
 
@@ -111,13 +117,14 @@ class Joining:
         self._unnamed_seats = _seats_from(_hashed(unnamed_seat)) if unnamed_seat else range(0)
         self._seeds = [seed for seed in seeds if seed != address]
         self._me = Applicant(True, ctx.session, address, host, None if ctx.me == ANYONE else ctx.me, seat_hash)
-        self._is_applying = False
+        self._is_applying = self._has_relayed = False
         self._rows: list[MemberState] = []
         self._heard: deque[MemberState] = deque(maxlen=ROWS_PASSED_ON)
         self._asking: set[str] = set()
         self._taken: set[int] = set()  # ids of this process's seats, with which other processes run
         self._stands_in_for: int | None = None
         self._informants: list[str] = []  # the last member to answer, or the last to show a later config
+        self._welcomes_paid_at = -math.inf  # when the rows that it has sent so far will be within its rate
         self._wake = AutoResetEvent()
         self.founding = Founding(ctx, self._me, seeds, self._wake, self._announce)
         register.listeners.append(self._on_run_state)
@@ -147,7 +154,10 @@ class Joining:
 
     @property
     def id(self) -> int | None:
-        if (id := id_of(self._seated(), config := self._ctx.config)) is not None:
+        config = self._ctx.config
+        if granted := config.by_nonce.get(self._me.nonce):  # which spares the search for its seat
+            return granted.id
+        if (id := id_of(self._seated(), config)) is not None:
             return id
         return self._stands_in_for if self._stands_in_for in config.by_id.keys() - self._taken else None
 
@@ -160,6 +170,8 @@ class Joining:
         while addresses := sorted({*self._addresses(), *(row.address for row in self._heard)} - asked):
             asked.update(addresses)
             for answer in await asyncio.gather(*(ctx.rpc.call(ANYONE, request, ASK_S, 3, each) for each in addresses)):
+                if answer and answer.referral:
+                    raise Unsure("a peer that may be a member is too busy to say so; try again")
                 if answer and answer.welcome and answer.welcome.config.ring == ctx.config.ring:
                     self._on_welcome(answer.welcome)
                     rows += [answer.mine] if answer.mine else []
@@ -230,6 +242,8 @@ class Joining:
         self.founding.on_answer(address, answer.election)
         if answer.mine and answer.mine not in self._heard:
             self._heard.append(answer.mine)
+        if answer.referral:
+            self._informants = [answer.referral]
         if welcome := answer.welcome:
             self._on_welcome(welcome)
             if welcome.is_latest and _is_unknown(me, self._ctx.config):
@@ -245,6 +259,11 @@ class Joining:
         if self._ctx.config.ring in (0, welcome.config.ring):  # two rings may have answered at once
             self._rows = welcome.rows or self._rows
             self._register.merge(welcome.run_state, welcome.config)
+        if welcome.onward and not self._has_relayed:  # a repeat must not multiply on its way down the tree
+            self._has_relayed, count = True, len(welcome.onward)
+            groups = count if count <= DIRECT_PEERS else math.isqrt(count)
+            for relay, *onward in (welcome.onward[first::groups] for first in range(groups)):
+                self._ctx.rpc.call(ANYONE, replace(welcome, onward=onward), 2 * ASK_S, 2, relay)
         return True
 
     def _announce(self, config: Config, founders: list[Applicant]) -> None:
@@ -254,9 +273,8 @@ class Joining:
         rows = [
             MemberState.first(each, by_nonce[each.nonce].address, by_nonce[each.nonce].host) for each in config.members
         ]
-        self._on_welcome(welcome := Welcome(RunState(Agreement.on(config)), config, rows))
-        for founder in [each for each in founders if each.nonce != self._me.nonce]:
-            self._ctx.rpc.call(ANYONE, welcome, 2 * ASK_S, 2, founder.address)
+        others = [each.address for each in founders if each.nonce != self._me.nonce]
+        self._on_welcome(Welcome(RunState(Agreement.on(config)), config, rows, onward=others))
 
     async def _on_apply(self, request: Apply, sender: int) -> ApplyReply:
         ctx, applicant = self._ctx, request.election.applicant
@@ -273,7 +291,10 @@ class Joining:
                 await within(GRANT_S, until(self._register.listeners, lambda: applicant.seat in ctx.config.by_seat))
             elif _is_unknown(applicant, ctx.config):
                 is_latest = await self._register.read_with_writeback(caught_up=True) is not None
-        rows = max(ctx.members.table(), self._rows, key=len)
+        rows = ctx.members.table() if len(ctx.members.rows) >= len(self._rows) else self._rows
+        if self._welcomes_paid_at > now() + 1.0:
+            return ApplyReply(referral=ctx.rng.choice(rows).address)
+        self._welcomes_paid_at = max(self._welcomes_paid_at, now()) + len(rows) / WELCOME_ROWS_PER_S
         return ApplyReply(
             Welcome(self._register.run_state, ctx.config, rows, is_latest),
             mine=None if ctx.is_applicant else ctx.members.mine,

@@ -127,6 +127,10 @@ class Config(msgspec.Struct, array_like=True, frozen=True, dict=True):
         return {member.seat: member for member in self.members}
 
     @functools.cached_property
+    def by_nonce(self) -> dict[int, Member]:
+        return {member.nonce: member for member in self.members}
+
+    @functools.cached_property
     def everyone(self) -> PeerSet:
         return peerset.of(self.by_id)
 
