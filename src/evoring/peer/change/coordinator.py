@@ -1,9 +1,15 @@
 """Has the ring agree on `next_config`. Whoever waits for a change keeps asking a hub, which does so once for all.
 
 The token's holder does it too when nobody else has for a while, so a change outlives those who asked for it.
+
+Every epoch costs each member a few rounds, so a wave of wishes should make one epoch. A hub therefore waits until no
+new asker has come for a moment, and until the agreement has been still for a while, which also keeps it from outbidding
+another hub that impatient askers have turned to. Both waits grow with the ring, and a stream of askers delays a change
+only so long.
 """
 
 import asyncio
+import math
 from collections.abc import Callable, Mapping
 
 from evoring.model.errors import Unsure
@@ -23,6 +29,8 @@ from evoring.peer.waiting import Batcher, now
 
 SPACING_S = 0.05
 SPACING_PER_PEER_S = 0.001
+LULL_PER_PEER_S = 0.0005
+LONGEST_WAIT_SPACINGS = 3
 
 
 class Settled(Message, frozen=True):
@@ -47,9 +55,20 @@ class Coordinator:
         self._reconfigurer = reconfigurer
         self.totals = totals
         self._applications: list[Application] = []  # whose askers are waiting
-        self._batcher = Batcher(ctx.spawn, self._settle, lambda: SPACING_S)
+        self._batcher = Batcher(ctx.spawn, self._settle, lambda: max(SPACING_S, self._lull_s / 2))
+        self._askers: set[tuple[int, int]] = set()  # since this peer's last change, each with its wish or nonce
+        self._new_asker_at = -math.inf
         self._turn = asyncio.Lock()
         ctx.rpc.serve(Settle, self._on_request)
+
+    @property
+    def _lull_s(self) -> float:
+        return LULL_PER_PEER_S * self._ctx.members.size
+
+    @property
+    def _is_settled(self) -> bool:
+        committed = self._register.last_committed.agreement
+        return committed.transferred and committed.version == self._ctx.config.version
 
     async def ask(self, application: Application | None = None) -> bool:
         """Whether the ring answered. The config then shows what came of it."""
@@ -67,23 +86,39 @@ class Coordinator:
         self._ctx.members.merge([request.mine])
         applications = [request.application] if request.application else []
         self._applications += applications
-        is_settled = await self._batcher.join(None)
+        # A peer that has been removed only waits to hear that it may exit, which the next change must not delay.
+        is_settled = not applications and self._is_settled and self._ctx.config.is_former(request.mine.peer)
+        if not is_settled:
+            asker = sender, request.application.nonce if request.application else request.mine.wish
+            if asker not in self._askers:
+                self._askers.add(asker)
+                self._new_asker_at = now()
+            is_settled = await self._batcher.join(None)
         for application in applications:
             self._applications.remove(application)
         return Settled(self._register.run_state, self._register.update_for(request.version)) if is_settled else None
 
     async def _settle(self, askers: list[None]) -> bool:
-        """Every epoch costs each member time that grows with the ring, so a large ring lets wishes gather."""
-        register, size = self._register, self._ctx.members.size
         async with self._turn:
-            committed = register.last_committed.agreement
-            if not (committed.transferred and committed.version == self._ctx.config.version) or self._seems_due():
-                await asyncio.sleep(register.agreement_changed_at + SPACING_S + size * SPACING_PER_PEER_S - now())
+            if not self._is_settled or self._seems_due():
+                await self._await_a_lull()
+                self._askers.clear()
                 try:
                     await self._reconfigurer.change(self._propose)
                 except Unsure:
                     return False
         return True
+
+    async def _await_a_lull(self) -> None:
+        spacing_s = SPACING_S + self._ctx.members.size * SPACING_PER_PEER_S
+        deadline = now() + LONGEST_WAIT_SPACINGS * spacing_s
+        while True:
+            ends = min(
+                max(self._register.agreement_changed_at + spacing_s, self._new_asker_at + self._lull_s), deadline
+            )
+            if ends <= now():
+                return
+            await asyncio.sleep(ends - now())
 
     def _seems_due(self) -> bool:
         """By gossip alone, which costs no round."""
