@@ -103,9 +103,12 @@ class Lifecycle:
 
     def _ends_with_the_ring(self) -> bool:
         """The run has finished, and every other member has said that it has notice too. A silent one may be staying."""
+        return self._node.register.finished and self._ctx.members.stays(self._ctx.me) and not self._without_notice()
+
+    def _without_notice(self) -> peerset.PeerSet:
         members = self._ctx.members
         noticed = peerset.of(row.peer for row in members.table() if row.wish >= Wish.LEAVE or row.peer == members.me)
-        return self._node.register.finished and members.stays(members.me) and not self._ctx.config.staying - noticed
+        return self._ctx.config.staying - noticed
 
     def note_not_left(self, why: str) -> None:
         self._ctx.log("not_left", message=f"this peer could not leave the ring, since {why}")
@@ -124,7 +127,7 @@ class Lifecycle:
         if not members.is_majority(able) or not (able & self._ctx.config.staying or members.stays(members.me)):
             return "too many disks are full or fail; what it holds may be only in its folder"
         if members.stays(members.me):
-            return "no other member stays"
+            return "the ring did not agree on it in time" if self._without_notice() & able else "no other member stays"
         work = "work" if self._node.history.has_handed_over(self._node.evaluates_until) else "work and its history"
         return f"it had too little time to hand over its {work}; the rest is in its folder"
 

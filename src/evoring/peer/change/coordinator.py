@@ -1,11 +1,12 @@
 """Has the ring agree on `next_config`. Whoever waits for a change keeps asking a hub, which does so once for all.
 
-The token's holder does it too when nobody else has for a while, so a change outlives those who asked for it.
+The token's holder asks too when nothing has happened for a while, so a change outlives those who asked for it.
 
 Every epoch costs each member a few rounds, so a wave of wishes should make one epoch. A hub therefore waits until no
-new asker has come for a moment, and until the agreement has been still for a while, which also keeps it from outbidding
-another hub that impatient askers have turned to. Both waits grow with the ring, and a stream of askers delays a change
-only so long.
+new asker has come for a moment, and until the agreement has been still for a while. Both waits grow with the ring.
+
+An asker that hears nothing turns to the next hub, and two hubs outbid each other. On slow disks or full cores a change
+takes longer than any asker waits, so a hub says in time that it is still at work. It falls silent only if it has failed.
 """
 
 import asyncio
@@ -31,11 +32,11 @@ SPACING_S = 0.05
 SPACING_PER_PEER_S = 0.001
 LULL_PER_PEER_S = 0.0005
 LONGEST_WAIT_SPACINGS = 3
+ANSWER_S = 1.5
 
 
 class Settled(Message, frozen=True):
-    """The agreed state, which the previous voters are not needed for any more."""
-
+    is_complete: bool  # the previous voters are not needed for this state any more; or else the hub is still at work
     run_state: RunState
     update: Update | None  # if the asker's config is behind
 
@@ -58,6 +59,8 @@ class Coordinator:
         self._batcher = Batcher(ctx.spawn, self._settle, lambda: max(SPACING_S, self._lull_s / 2))
         self._askers: set[tuple[int, int]] = set()  # since this peer's last change, each with its wish or nonce
         self._new_asker_at = -math.inf
+        self._has_failed = False  # in its last attempt at a change
+        self._asking: set[Application | None] = set()  # in the background
         self._turn = asyncio.Lock()
         ctx.rpc.serve(Settle, self._on_request)
 
@@ -71,32 +74,50 @@ class Coordinator:
         return committed.transferred and committed.version == self._ctx.config.version
 
     async def ask(self, application: Application | None = None) -> bool:
-        """Whether the ring answered. The config then shows what came of it."""
-        request = Settle(self._ctx.members.mine, self._ctx.config.version, application)
-        if settled := await ask_hub(self._ctx, Hub.MEMBERS, request, hedge_s=4.0, timeout_s=8.0):
-            self._register.merge(settled.run_state, self._register.config_after(settled.update))
-        return settled is not None
+        """Whether the ring has settled the matter. The config then shows what came of it."""
+        settled = await self._call_a_hub(application)
+        return settled is not None and settled.is_complete
+
+    async def ask_once(self, application: Application | None = None) -> None:
+        """Does nothing while the same question is on its way."""
+        if application not in self._asking:
+            self._asking.add(application)
+            await self._call_a_hub(application)
+            self._asking.remove(application)
 
     async def on_heartbeat(self) -> None:
         is_quiet = now() - self._register.agreement_changed_at > ABANDONED_S
         if is_quiet and not self._reconfigurer.is_under_way and self._seems_due():
-            await self._batcher.join(None)
+            await self.ask_once()
+
+    async def _call_a_hub(self, application: Application | None) -> Settled | None:
+        request = Settle(self._ctx.members.mine, self._ctx.config.version, application)
+        if settled := await ask_hub(self._ctx, Hub.MEMBERS, request, hedge_s=4.0, timeout_s=8.0):
+            self._register.merge(settled.run_state, self._register.config_after(settled.update))
+        return settled
 
     async def _on_request(self, request: Settle, sender: int) -> Settled | None:
+        register = self._register
         self._ctx.members.merge([request.mine])
-        applications = [request.application] if request.application else []
-        self._applications += applications
         # A peer that has been removed only waits to hear that it may exit, which the next change must not delay.
-        is_settled = not applications and self._is_settled and self._ctx.config.is_former(request.mine.peer)
-        if not is_settled:
-            asker = sender, request.application.nonce if request.application else request.mine.wish
-            if asker not in self._askers:
-                self._askers.add(asker)
-                self._new_asker_at = now()
-            is_settled = await self._batcher.join(None)
-        for application in applications:
-            self._applications.remove(application)
-        return Settled(self._register.run_state, self._register.update_for(request.version)) if is_settled else None
+        is_complete = not request.application and self._is_settled and self._ctx.config.is_former(request.mine.peer)
+        if not is_complete:
+            outcome = self._join(request)
+            await asyncio.wait([outcome], timeout=None if self._has_failed else ANSWER_S)
+            if (is_complete := outcome.done()) and not outcome.result():
+                return None
+        return Settled(is_complete, register.run_state, register.update_for(request.version))
+
+    def _join(self, request: Settle) -> asyncio.Future[bool]:
+        asker = request.mine.peer, request.application.nonce if request.application else request.mine.wish
+        if asker not in self._askers:
+            self._askers.add(asker)
+            self._new_asker_at = now()
+        outcome = self._batcher.join(None)
+        if application := request.application:
+            self._applications.append(application)
+            outcome.add_done_callback(lambda _: self._applications.remove(application))
+        return outcome
 
     async def _settle(self, askers: list[None]) -> bool:
         async with self._turn:
@@ -106,19 +127,19 @@ class Coordinator:
                 try:
                     await self._reconfigurer.change(self._propose)
                 except Unsure:
+                    self._has_failed = True
                     return False
+            self._has_failed = False
         return True
 
     async def _await_a_lull(self) -> None:
-        spacing_s = SPACING_S + self._ctx.members.size * SPACING_PER_PEER_S
-        deadline = now() + LONGEST_WAIT_SPACINGS * spacing_s
+        began = now()
         while True:
-            ends = min(
-                max(self._register.agreement_changed_at + spacing_s, self._new_asker_at + self._lull_s), deadline
-            )
-            if ends <= now():
+            spacing_s = SPACING_S + self._ctx.members.size * SPACING_PER_PEER_S + self._reconfigurer.next_step_s
+            lull_at = max(self._register.agreement_changed_at + spacing_s, self._new_asker_at + self._lull_s)
+            if (left_s := min(lull_at, began + LONGEST_WAIT_SPACINGS * spacing_s) - now()) <= 0:
                 return
-            await asyncio.sleep(ends - now())
+            await asyncio.sleep(min(left_s, SPACING_S))
 
     def _seems_due(self) -> bool:
         """By gossip alone, which costs no round."""

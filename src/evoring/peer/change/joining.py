@@ -287,7 +287,7 @@ class Joining:
         ctx.members.merge(() if ctx.is_applicant else request.heard)
         if not ctx.is_applicant and id_of(applicant, ctx.config) is None:
             if request.application:
-                ctx.spawn(self._coordinator.ask(request.application))
+                ctx.spawn(self._coordinator.ask_once(request.application))
                 await within(GRANT_S, until(self._register.listeners, lambda: applicant.seat in ctx.config.by_seat))
             elif _is_unknown(applicant, ctx.config):
                 is_latest = await self._register.read_with_writeback(caught_up=True) is not None

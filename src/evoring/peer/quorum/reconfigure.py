@@ -14,7 +14,7 @@ from evoring.peer.quorum.agreement import Number
 from evoring.peer.quorum.differences import Difference
 from evoring.peer.quorum.register import Committed, Register
 from evoring.peer.quorum.run_state import RunState
-from evoring.peer.waiting import now
+from evoring.peer.waiting import now, until, within
 
 CHANGE_S = 12.0
 CHANGE_WRITES = 4  # one after another
@@ -35,9 +35,18 @@ class Reconfigurer:
     @property
     def is_under_way(self) -> bool:
         """Here or elsewhere. A change that can wait should not outbid it."""
-        agreement, quiet_s = self._register.run_state.agreement, now() - self._register.agreement_changed_at
-        has_begun = not agreement.is_at_rest or agreement.promised > (0, 0)
-        return self._turn.locked() or (has_begun and quiet_s < ABANDONED_S + 2 * self._delay_s)
+        quiet_s = now() - self._register.agreement_changed_at
+        return self._turn.locked() or (self._has_begun and quiet_s < ABANDONED_S + self.next_step_s)
+
+    @property
+    def next_step_s(self) -> float:
+        """How long load and slow disks may put off the next step of a change. It is 0 if none has begun."""
+        return 2 * self._delay_s if self._has_begun else 0.0
+
+    @property
+    def _has_begun(self) -> bool:
+        agreement = self._register.run_state.agreement
+        return not agreement.is_at_rest or agreement.promised > (0, 0)
 
     @property
     def _delay_s(self) -> float:
@@ -59,6 +68,7 @@ class Reconfigurer:
             while now() < deadline + CHANGE_WRITES * self._ctx.store.patience_s:
                 is_decided = mine is not None and self._ctx.config.descends_from(mine)
                 thorough = bool(present) or (register.run_state.agreement.is_at_rest and not is_decided)
+                began = now()
                 committed = await register.read_with_writeback(thorough, caught_up=True, present=present)
                 self._had_a_quorum = committed is not None
                 if committed is None:
@@ -78,9 +88,14 @@ class Reconfigurer:
                     agreed = RunState(following, floor=register.run_state.floor)  # which new settings do not lower
                     register.merge(agreed, config)
                 else:
-                    await asyncio.sleep((back_off_s + 2 * self._delay_s) * (1 + self._ctx.rng.random()))
+                    rest_s = max(2 * self._delay_s, (CHANGE_WRITES - 1) * min(now() - began, CHANGE_S))
+                    await self._give_way((back_off_s + rest_s) * (1 + self._ctx.rng.random()))
                     number, back_off_s = self._promise(), min(1.5 * back_off_s, ABANDONED_S)
         raise Unsure("other changes kept coming first; try again")
+
+    async def _give_way(self, longest_s: float) -> None:
+        """To the proposer that has outbid this one, whose remaining steps take as long as this one's did."""
+        await within(longest_s, until(self._register.listeners, lambda: not self._has_begun))
 
     def _promise(self) -> Number:
         """Without a quorum it is written only after a round has had one, or each vain try would outbid a `recover`."""

@@ -22,6 +22,7 @@ that holds across epochs. `read_with_writeback` reads and then writes back, so w
 anything that any peer returned before.
 """
 
+import asyncio
 import sqlite3
 from collections.abc import Awaitable, Callable
 from dataclasses import dataclass
@@ -123,6 +124,7 @@ class Register:
         self._saved = self.run_state
         self._saved_config: Config | None = None
         self._saved_as_lost: bool | None = None
+        self._saving: tuple[tuple[RunState, bool], asyncio.Task[bool]] | None = None
         self._said_lost = self._said_sound = NOBODY
         self._saved_digest = self.run_state.digest()
         self._only_me = peerset.pack(peerset.of([ctx.me])) if ctx.me != ANYONE else b""
@@ -253,21 +255,34 @@ class Register:
         return digest == self._saved_digest and self.run_state == self._saved
 
     async def sync(self) -> bool:
-        """Whether all that was known at the call is now on this disk."""
-        saved, config, is_lost = self.run_state, self._ctx.config, self.disk_is_lost
+        """Whether all that was known at the call is now on this disk.
+
+        A slow disk is asked for its vote again and again, so callers that want the same state share one write.
+        """
+        wanted = self.run_state, self.disk_is_lost
+        if wanted[0] == self._saved and not self._must_mark:
+            return True
+        if self._saving is None or self._saving[0] != wanted or self._saving[1].done():
+            self._saving = wanted, self._ctx.spawn(self._save())
+        return await asyncio.shield(self._saving[1])
+
+    @property
+    def _must_mark(self) -> bool:
+        return self._ctx.config.is_started and self.disk_is_lost != self._saved_as_lost
+
+    async def _save(self) -> bool:
+        saved, config, is_lost, marks = self.run_state, self._ctx.config, self.disk_is_lost, self._must_mark
         changed = config if config is not self._saved_config and config.epoch else None
-        marks = config.is_started and is_lost != self._saved_as_lost
 
         def write(connection: sqlite3.Connection) -> bool:
             if marks:
                 stored.write_mark(connection, NO_MARK if is_lost else self._ctx.mark())
             return stored.write(connection, saved, changed)
 
-        if saved != self._saved or marks:
-            if not await self._ctx.store.write(write):
-                return False
-            self._saved, self._saved_digest, self._saved_config = saved, saved.digest(), config
-            self._saved_as_lost = is_lost if marks else self._saved_as_lost
+        if not await self._ctx.store.write(write):
+            return False
+        self._saved, self._saved_digest, self._saved_config = saved, saved.digest(), config
+        self._saved_as_lost = is_lost if marks else self._saved_as_lost
         return True
 
     async def decide(self, decision: RunState | None = None) -> RunState:

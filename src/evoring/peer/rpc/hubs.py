@@ -16,6 +16,7 @@ from evoring.peer.rpc.calls import Reply, Request
 from evoring.peer.waiting import first_successes
 
 RETRY_S = 0.2  # where packets are lost. Asking the same hub again starts no more work, as a hedge would
+TRIES_PER_HEDGE = 8  # at most
 HUBS_ASKED = 3
 MOST_HUBS_TRIED = 12
 SMALL_RING = 32
@@ -33,7 +34,7 @@ class Hub(enum.IntEnum):
 
 async def ask_hub(ctx: Context, hub: Hub, request: Request[Reply], hedge_s: float, timeout_s: float) -> Reply | None:
     health, usual = ctx.health, next(_trusted(ctx, hub), ctx.me)
-    tries = round(timeout_s / RETRY_S) if health.loss_s and not health.is_crowded else 1
+    tries = round(timeout_s / max(RETRY_S, hedge_s / TRIES_PER_HEDGE)) if health.loss_s and not health.is_crowded else 1
     calls = (ctx.rpc.call(peer, request, timeout_s / tries, tries) for peer in _in_turn(ctx, hub))
 
     def slack_s() -> float:
