@@ -11,7 +11,6 @@ from evoring.peer.membership import peerset
 from evoring.peer.membership.config import Config
 from evoring.peer.membership.peerset import PeerSet
 from evoring.peer.quorum.agreement import Agreement
-from evoring.peer.quorum.differences import Difference
 from evoring.peer.quorum.run_state import Best, RunState
 
 
@@ -83,9 +82,7 @@ class States:
         config, name = self.configs[agreement.version], f"proposer {count}"
         if agreement.is_at_rest and name in config.settings:
             return None
-        following = agreement.advance(
-            (count, 0), lambda: Difference.between(config, change.of(config, name).succeeding(config))
-        )
+        following = agreement.advance((count, 0), config, lambda: change.of(config, name).succeeding(config))
         if following is None:
             return None
         if following.accepted:

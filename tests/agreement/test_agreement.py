@@ -20,13 +20,13 @@ def test_no_state_has_a_breach(name):
     assert outcome.epochs == len(SHORT[name].changes), "every change can be made"
 
 
-def ignoring_the_accepted(self, number, propose):
+def ignoring_the_accepted(self, number, config, propose):
     is_mine = self.accepted is not None and self.accepted.number == number
-    return ADVANCE(self if is_mine else replace(self, accepted=None), number, propose)
+    return ADVANCE(self if is_mine else replace(self, accepted=None), number, config, propose)
 
 
-def ignoring_higher_promises(self, number, propose):
-    return ADVANCE(replace(self, promised=min(self.promised, number)), number, propose)
+def ignoring_higher_promises(self, number, config, propose):
+    return ADVANCE(replace(self, promised=min(self.promised, number)), number, config, propose)
 
 
 def hearing_a_majority(self, config):

@@ -6,7 +6,7 @@ Every epoch costs each member a few rounds, so a wave of wishes should make one 
 new asker has come for a moment, and until the agreement has been still for a while. Both waits grow with the ring.
 
 An asker that hears nothing turns to the next hub, and two hubs outbid each other. On slow disks or full cores a change
-takes longer than any asker waits, so a hub says in time that it is still at work. It falls silent only if it has failed.
+takes longer than any asker waits, so a hub says in time that it is still at work. It is silent only if it has failed.
 """
 
 import asyncio

@@ -54,16 +54,16 @@ class Agreement(msgspec.Struct, array_like=True, frozen=True):
             self.version, self.transferred or other.transferred, max(self.promised, other.promised), accepted
         )
 
-    def advance(self, number: Number, propose: Callable[[], Difference]) -> "Agreement | None":
+    def advance(self, number: Number, config: Config, propose: Callable[[], Config]) -> "Agreement | None":
         """What the proposer with this number writes next, given that this state is settled. None if it is outbid."""
         if not self.transferred:
             return replace(self, transferred=True)
         if self.promised != number:
             return replace(self, promised=number) if self.promised < number else None
         if self.accepted is None or self.accepted.number != number:
-            return replace(self, accepted=Proposal(number, self.accepted.difference if self.accepted else propose()))
-        decided = self.accepted.difference
-        return Agreement(decided.version, transferred=not decided.toggled_votes)
+            difference = self.accepted.difference if self.accepted else Difference.between(config, propose())
+            return replace(self, accepted=Proposal(number, difference))
+        return Agreement.on(self.accepted.difference.applied_to(config))
 
     def electorates(self, config: Config) -> tuple[PeerSet, ...]:
         """A quorum is a majority of each of these sets."""

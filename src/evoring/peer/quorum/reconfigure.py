@@ -11,7 +11,6 @@ from evoring.peer.membership import peerset
 from evoring.peer.membership.config import Config, Version
 from evoring.peer.membership.peerset import NOBODY, PeerSet
 from evoring.peer.quorum.agreement import Number
-from evoring.peer.quorum.differences import Difference
 from evoring.peer.quorum.register import Committed, Register
 from evoring.peer.quorum.run_state import RunState
 from evoring.peer.waiting import now, until, within
@@ -63,7 +62,6 @@ class Reconfigurer:
         register, deadline = self._register, now() + CHANGE_S
         async with self._turn:
             mine: Config | None = None
-            proposal: Difference | None = None
             number, back_off_s = self._promise(), BACK_OFF_S * (1 + self._ctx.members.size / 100)
             while now() < deadline + CHANGE_WRITES * self._ctx.store.patience_s:
                 is_decided = mine is not None and self._ctx.config.descends_from(mine)
@@ -80,8 +78,7 @@ class Reconfigurer:
                     if (wanted := propose(committed)) == config:
                         return config
                     mine = _viable(wanted.succeeding(config), committed)
-                    proposal = Difference.between(config, mine)
-                if following := state.advance(number, lambda proposal=proposal: proposal):  # type: ignore[misc]
+                if following := state.advance(number, config, lambda mine=mine: mine):  # type: ignore[misc]
                     if state.accepted and following.version != state.version:
                         self.last_decided, config = following.version, state.accepted.difference.applied_to(config)
                         self._ctx.log("decided", config=config)
