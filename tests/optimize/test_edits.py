@@ -51,7 +51,7 @@ def test_a_structure_is_found_again_from_its_value():
     [
         ({"points": {"x": 0.5}}, "points is a list"),
         ({"points": [{"x": 0.5}, {"x": 2}]}, r"points\[1\] is not in the space: space.x must be in"),
-        ({"points": [{"y": 0.5}]}, "a dict with the keys"),
+        ({"points": [{"y": 0.5}]}, "space has no key 'y'"),
         ({"points": [{"x": 0.5}] * 21}, "21 points, and only 20 evaluations"),
         ({"start_from": "nowhere"}, "nowhere holds no search"),
         ({"defaults": {"x": 1}}, "start_from"),

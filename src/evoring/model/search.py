@@ -196,7 +196,7 @@ class Run(Search, frozen=True, kw_only=True):
 
     def with_founders(self) -> "Run":
         """Pitch's random networks are cheap, and its average needs their variety. Seeds all need a place."""
-        default = self.islands.population if self.is_pitch or self.problem.seed_from else FOUNDERS
+        default = self.islands.population if PITCH in self.identity or self.problem.seed_from else FOUNDERS
         islands = msgspec.structs.replace(self.islands, founders=self.islands.founders or default)
         return msgspec.structs.replace(self, islands=islands)
 
