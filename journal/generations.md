@@ -51,9 +51,9 @@ Five failed. In one, an applicant crossed over without logging `forked`, since i
 
 | Peers | Recoveries, changes, overtakes | States |
 |---|---|---|
-| 3 | 2, 1, 1 | 4,815 |
-| 3 | 1, 2, 3 | 1,877 |
-| 3 | 3, 2, 2 | 594,002 |
-| 4 | 2, 1, 2 | 251,691 |
+| 3 | 2, 1, 1 | 9,361 |
+| 3 | 1, 2, 3 | 6,093 |
+| 3 | 3, 2, 2 | 1,419,152 |
+| 4 | 2, 1, 2 | 648,617 |
 
 None has a breach. It finds each of four planted bugs, one of which is the old rule.

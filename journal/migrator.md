@@ -34,3 +34,6 @@ Three fields of the config keep their places although nothing sets them now. A c
 
 `tests/stored/test_migration.py` takes a database that each release wrote. It kills the process with 8 MB of the transaction in the log, fills the database before each step, and damages an index, the format number and each value in turn.
 A peer and a tool must end with the same rows. The tests run whatever steps are listed, so a new step needs none of its own for these faults.
+
+Once, on real processes: a database of 0.3.0 with 8,000 entries (202 MB, in the page cache) took 0.16 s for a peer and 0.21 s for a tool, before any step rewrote entries. Twelve SIGKILLs spread over that time left format 3 eleven times and format 4 once,
+and no entry was missing. A peer whose tmpfs was full said so, stayed up, and reported `resumed` once there was room.

@@ -171,6 +171,7 @@ One file for each bug, worst kind first. [An earlier list](../bugs.md) has those
 - [A large typical loss let other code pass the check](large-typical-loss-hides-a-wrong-machine.md)
 - [A large typical loss kept minimize from refusing a noisy function](large-typical-loss-hides-noise.md)
 - [A late disk hid the progress of a newcomer](late-disk-hides-a-newcomers-progress.md)
+- [A command that was refused again and again held up the finish](refused-commands-hold-up-the-finish.md)
 - [A leaver took the last index of the leaders with it, and ranks were then called exact without some](leaver-takes-the-index-with-it.md)
 - [`lineages` left out submitted candidates](lineages-leave-out-submits.md)
 - [Marks, units and copies of other shapes were still misread in silence](logs-still-misread-in-silence.md)

@@ -18,11 +18,10 @@ def test_a_ring_whose_start_fills_its_one_core_has_exact_ranks_after_10_seconds(
     demand(run.passed, run.failure)
 
 
-@known("a late removal, an uneven share, a stranded peer that is retired, and a finish during `recover`", strict=False)
+@known("an uneven share, a stranded peer that is retired, and a finish during `recover`", strict=False)
 @pytest.mark.parametrize(
     ("make", "seed"),
     [
-        (generate_elastic, 131009879),
         (generate, 130001357),
         (generate_elastic, 133001346),
         (generate_elastic, 135002202),

@@ -86,7 +86,7 @@ class Coordinator:
             self._asking.remove(application)
 
     async def on_heartbeat(self) -> None:
-        is_quiet = now() - self._register.agreement_changed_at > ABANDONED_S
+        is_quiet = now() - self._register.agreement_changed_at > ABANDONED_S or self._reconfigurer.promises_lead_nowhere
         if is_quiet and not self._reconfigurer.is_under_way and self._seems_due():
             await self.ask_once()
 

@@ -30,6 +30,24 @@ class Reconfigurer:
         self._register = register
         self._turn = asyncio.Lock()
         self._had_a_quorum = True  # in its last round
+        self._promised: Number = (0, 0)
+        self._promised_at = self._promised_since = now()  # the latest promise, and the first since a pause
+        register.listeners.append(self._note_a_promise)
+
+    def _note_a_promise(self) -> None:
+        if (promised := self._register.run_state.agreement.promised) != self._promised:
+            if self._promised == (0, 0) or promised < self._promised or now() - self._promised_at > CHANGE_S:
+                self._promised_since = now()
+            self._promised, self._promised_at = promised, now()
+
+    @property
+    def promises_lead_nowhere(self) -> bool:
+        """Whether promises have kept coming for longer than a change takes, and no proposal has.
+
+        A change that is refused leaves only its promise, so a stream of those would hold up the others for ever.
+        """
+        longest_s = CHANGE_S + CHANGE_WRITES * self._ctx.store.patience_s
+        return self._register.run_state.agreement.is_at_rest and self._promised_at - self._promised_since > longest_s
 
     @property
     def is_under_way(self) -> bool:
@@ -45,7 +63,7 @@ class Reconfigurer:
     @property
     def _has_begun(self) -> bool:
         agreement = self._register.run_state.agreement
-        return not agreement.is_at_rest or agreement.promised > (0, 0)
+        return not agreement.is_at_rest or (agreement.promised > (0, 0) and not self.promises_lead_nowhere)
 
     @property
     def _delay_s(self) -> float:
