@@ -37,3 +37,6 @@ A peer and a tool must end with the same rows. The tests run whatever steps are 
 
 Once, on real processes: a database of 0.3.0 with 8,000 entries (202 MB, in the page cache) took 0.16 s for a peer and 0.21 s for a tool, before any step rewrote entries. Twelve SIGKILLs spread over that time left format 3 eleven times and format 4 once,
 and no entry was missing. A peer whose tmpfs was full said so, stayed up, and reported `resumed` once there was room.
+
+A structure test keeps the names of earlier formats out of all other code, and lists the few exceptions. It reads words, so it cannot see the code that allows for a field being unset.
+That stays where no step could fill the field in: a result's origin, the nonce of a member's grant, and the session of a row of history.

@@ -184,3 +184,18 @@ def test_functions_are_short():
         if isinstance(node, ast.FunctionDef | ast.AsyncFunctionDef) and node.end_lineno - node.lineno >= FUNCTION_LINES
     ]
     assert long == []
+
+
+EARLIER_FORMAT = re.compile(
+    r"formats?[ _]\d|(earlier|older|previous) (release|format)|\b0\.[1-9]\.0\b|format_at_init *(==|<|>)", re.I
+)
+# Pitch has formats of its own: networks, and the rules for logs. A function's old hash needs the live function.
+KNOW_EARLIER_FORMATS = ["migrate", "pitch", "optimize.fingerprint", "optimize.identities", "peer.termination.stall"]
+
+
+def test_only_the_migrator_knows_an_earlier_format():
+    exempt = [f"evoring.{name}" for name in KNOW_EARLIER_FORMATS]
+    paths = (path for path in ROOT.rglob("*.py") if EARLIER_FORMAT.search(path.read_text()))
+    names = [".".join(path.relative_to(ROOT.parent).with_suffix("").parts) for path in paths]
+    assert "evoring.migrate.format1" in names
+    assert [name for name in names if not innermost(name, exempt)] == []

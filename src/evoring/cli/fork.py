@@ -12,6 +12,7 @@ from evoring.evaluate.seeding import without_seeds
 from evoring.launch.folder import RingFolder
 from evoring.launch.resume import as_written
 from evoring.launch.share import local_peers
+from evoring.migrate.documents import recorded_hashes_at_init
 from evoring.model.errors import InvalidInput
 from evoring.model.files import is_run_file, load_run, load_search, refuse_existing, write_run
 from evoring.model.search import SLOW_REFERENCE_S, Fork, Run, Search
@@ -134,9 +135,8 @@ def _forked(old: Run, search: Search, peers: int | None) -> Run:
 
 
 def _is_known_to_score_alike(run: Run, old: Run) -> bool:
-    """Earlier releases recorded no hashes, and any that were added later say nothing of the results before. `init` sees
-    only what an evaluation reads in its first seconds, and with a noisy fitness no sample can make up for that."""
-    if old.format_at_init == 1:
+    """`init` sees only what an evaluation reads in its first seconds. With noise, no sample makes up for that."""
+    if not recorded_hashes_at_init(old.format_at_init):
         return False
     is_unseen = run.problem.noisy and max(run.reference.seconds, old.reference.seconds) >= SLOW_REFERENCE_S
     has_same_hash = bool(run.reference.all_files) and not set(run.reference.hashes).isdisjoint(old.reference.hashes)

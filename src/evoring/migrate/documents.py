@@ -36,3 +36,8 @@ def clamp_settings(document: Document) -> None:
 def history_never_kept(format_at_init: int) -> str:
     """One more reason why the first rows of a run's history may be missing, as the end of a sentence about them."""
     return ", or date from evoring 0.2.0, which kept none" if format_at_init == 1 else ""
+
+
+def recorded_hashes_at_init(format_at_init: int) -> bool:
+    """Formats 1 and 2 recorded none, and any that were added later say nothing of the results before."""
+    return format_at_init > 2

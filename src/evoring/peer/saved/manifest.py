@@ -165,7 +165,7 @@ class Head(Message, frozen=True):
     other_refs: tuple[bytes, ...]  # the other refs in this head, if they are on no island
     last_job: int = 0  # a job with a higher number began after this version
     infeasible: int = 0
-    references: tuple[tuple[bytes, ...], ...] = ()  # this and the next hold their places in format 2, and are not read
+    references: tuple[tuple[bytes, ...], ...] = ()  # this and the next only hold their places
     accepted: tuple[bytes, ...] = ()
     population: int = 0  # slots for each island; 0: the run file's
     cut: Floor | None = None  # of the outbox

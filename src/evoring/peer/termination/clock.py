@@ -47,7 +47,7 @@ class RunClock:
         self._read_at = now()
 
     def follow(self, config: Config) -> None:
-        """A finish of format 1 or 2 has fixed no count."""
+        """A stored finish may have fixed no count."""
         self.tick()
         self._is_finished, fixed_s = config.phase == Phase.FINISHED, config.finished_after_s
         if is_other := fixed_s != self.counts_from_s:
