@@ -84,8 +84,8 @@ class Clients:
     async def load(self, for_s: float) -> None:
         """Send requests for this long, without waiting for earlier answers, and then wait for the last ones."""
         load = self._scenario.clients
-        operations: tuple[Operation, ...] = ("best", "get", "top", "submit")
-        weights = list(accumulate((load.best, load.get, load.top, load.submit)))
+        operations: tuple[Operation, ...] = ("best", "get", "top", "submit", "status")
+        weights = list(accumulate((load.best, load.get, load.top, load.submit, load.status)))
         loop = asyncio.get_running_loop()
         next_at = loop.time()
         until = next_at + for_s

@@ -35,6 +35,7 @@ def setup(scenario: Scenario, cost: history.Cost, skew_s: float = 0.0) -> histor
         retire_after_s=scenario.search.members.retire_after_s,
         old_folders=scenario.fork.peers,
         restores_show=cost != "simulated" or machines.backups == "files",
+        targets=scenario.targets,
     )
 
 

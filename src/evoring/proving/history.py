@@ -23,6 +23,7 @@ import msgspec
 from evoring.model import errors, views
 from evoring.model.candidate import structure_id
 from evoring.model.search import StopRules
+from evoring.proving.faults import Time
 
 VERSION = 1
 SUFFIX = ".history.jsonl"
@@ -47,6 +48,13 @@ _READS = ("best", "top", "page", "get", "weights", "status", "peer", "islands")
 
 class Item(msgspec.Struct, array_like=True, frozen=True, gc=False, tag=str.lower):
     pass
+
+
+class Targets(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
+    """What a scenario demands beyond the promises. 0 demands nothing."""
+
+    drain_s: Time = 0.0  # from a `drain` until its peers have left and exited
+    count_age_s: Time = 0.0  # of the evaluations that any status counts
 
 
 class Setup(Item, frozen=True, kw_only=True):
@@ -74,6 +82,7 @@ class Setup(Item, frozen=True, kw_only=True):
     space: int = 0  # how many structures there are; 0: no end
     old_folders: int = 0  # that a fork imports
     restores_show: bool = True  # old disks are copies of files, which a peer can tell
+    targets: Targets = Targets()
 
 
 class Mark(Item, frozen=True):

@@ -25,6 +25,7 @@ from evoring.model.errors import InvalidInput
 from evoring.model.files import load_toml
 from evoring.model.search import ProblemSettings, Search, Section
 from evoring.proving.faults import Choice, Fault, PeerCount, Share, Span, Time
+from evoring.proving.history import Targets
 from evoring.proving.workload import Shape
 
 SHIPPED = resources.files("evoring.proving") / "scenarios"
@@ -109,20 +110,21 @@ class Machines(Section, frozen=True):
 
 
 class Load(Section, frozen=True):
-    """Requests arrive at random moments, at Zipf-chosen peers and keys. The four shares are weights."""
+    """Requests arrive at random moments, at Zipf-chosen peers and keys. The five shares are weights."""
 
     per_second: Annotated[float, Meta(ge=0, le=1e6)] = 2.0
     best: Share = 0.5
     get: Share = 0.39
     top: Share = 0.1
     submit: Share = 0.01
+    status: Share = 0.0
     zipf: Annotated[float, Meta(ge=0, le=10)] = 1.0  # the exponent; 0 is uniform
     top_k: Annotated[int, Meta(ge=1, le=limits.TOP_K)] = 10
     timeout_s: Span = 10.0
 
     def __post_init__(self) -> None:
-        if self.best + self.get + self.top + self.submit == 0:
-            raise ValueError("the shares of best, get, top and submit are all 0")
+        if self.best + self.get + self.top + self.submit + self.status == 0:
+            raise ValueError("the shares of best, get, top, submit and status are all 0")
 
 
 class ForkSettings(Section, frozen=True):
@@ -148,6 +150,7 @@ class Scenario(Section, frozen=True):
     real_problem: bool = False  # a drill runs `search.problem` in place of the workload
     clients: Load = field(default_factory=Load)
     fork: ForkSettings = field(default_factory=ForkSettings)
+    targets: Targets = field(default_factory=Targets)
     faults: tuple[Fault, ...] = ()
 
     def __post_init__(self) -> None:

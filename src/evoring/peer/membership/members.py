@@ -9,6 +9,7 @@ count, and this peer if it is no member.
 """
 
 import enum
+import functools
 import hashlib
 import itertools
 import struct
@@ -19,6 +20,7 @@ from typing import Any
 
 import msgspec
 
+from evoring.model import limits
 from evoring.peer.membership import peerset, placement
 from evoring.peer.membership.config import KEYS, Config, Member, Span
 from evoring.peer.membership.peerset import NOBODY, PeerSet
@@ -84,6 +86,9 @@ class Members:
         self.suspects: set[int] = set()  # alive as far as anyone knows, but being checked
         self.listeners: list[Callable[[int], None]] = []  # told of a peer that came, went, restarted or began to leave
         self.own_row_listeners: list[Callable[[MemberState], None]] = []  # told of another row for this very peer
+        self.on_merged: Callable[[int], None] = lambda rows: (
+            None
+        )  # told how many were new; the simulator charges for it
         self._rng = rng
         self._copies = copies
         self._is_alive: set[int] = set()
@@ -274,15 +279,18 @@ class Members:
         self._replace(self.mine)
 
     def merge(self, rows: Iterable[MemberState]) -> None:
+        new = 0
         for row in rows:
             known = self.rows.get(row.peer)
             if row == known or not self._is_counted(row):
                 continue
             if row.peer != self.me and (known is None or _age(row) > _age(known)):
                 self._replace(row)
+                new += 1
             elif row.peer == self.me and row.granted in (0, self.mine.granted or row.granted):  # a twin's, not a fork's
                 for listener in self.own_row_listeners:
                     listener(row)
+        self.on_merged(new)
 
     def add_downtime(self, rows: Iterable[MemberState], seconds: float) -> None:
         """To rows as they were before those seconds, since an account that has come meanwhile may include them."""
@@ -361,5 +369,6 @@ def _age(row: MemberState) -> tuple[int, int, float]:
     return row.incarnation, row.version, row.down_s
 
 
+@functools.lru_cache(maxsize=limits.PEERS)  # every new version of a row needs it twice
 def _mark(peer: int, incarnation: int) -> int:
     return int.from_bytes(hashlib.blake2b(struct.pack("<QQ", peer, incarnation), digest_size=8).digest())

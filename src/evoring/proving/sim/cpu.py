@@ -2,7 +2,7 @@
 
 Processes take turns on the cores, a slice at a time. In its turn a peer runs the timers that are due and then some of
 its input, as libuv does, and pays for that before it runs again. So a starved loop lags, its input queues, and its
-socket overflows. journal/overload.md has the measurements behind the costs.
+socket overflows. journal/overload.md and journal/mass-drain.md have the measurements behind the costs.
 """
 
 import asyncio
@@ -16,7 +16,9 @@ from evoring.proving.sim.loop import Event, Loop
 WAKE_S = 100e-6
 CALLBACK_S = 20e-6
 MESSAGE_S = 30e-6  # at each end
-BYTE_S = 20e-9  # at each end
+BYTE_S = 20e-9  # at each end, with its encoding or decoding
+ROW_S = 12e-6  # of a table of members, that is merged
+MEMBER_S = 9e-6  # of a config that is applied
 COMMIT_S = 600e-6
 REQUEST_S = 300e-6  # a client's, over HTTP
 SLICE_S = 0.004

@@ -12,10 +12,11 @@ from evoring.evaluate.check import Check, Passes
 from evoring.evaluate.samples import Samples
 from evoring.model.errors import EvoringError
 from evoring.peer.api import PeerApi
+from evoring.peer.membership.members import Members
 from evoring.peer.peer import Peer
 from evoring.peer.ports import PeerStopped, Ports
 from evoring.proving import history
-from evoring.proving.sim.cpu import REQUEST_S, Thread
+from evoring.proving.sim.cpu import MEMBER_S, REQUEST_S, ROW_S, Thread
 from evoring.proving.sim.disk import Disk, Health, Medium
 from evoring.proving.sim.evaluator import Checked, Evaluator, FitnessLog, Installation
 from evoring.proving.sim.network import Socket
@@ -111,6 +112,13 @@ class Process:
         if not self.loop.dead:
             stage = self._stage
             self._place.record(history.Event(stage.now(), self._place.id, self.pid, event, msgspec.to_builtins(fields)))
+            if event == "boot" and self.peer and self.loop.thread:
+                self._charge_for(self.peer.node.ctx.members)
+
+    def _charge_for(self, members: Members) -> None:
+        """The work on this table grows with the ring, even where the messages that cause it do not."""
+        members.config_listeners.append(lambda _, config: self.loop.spend(MEMBER_S * len(config.members)))
+        members.on_merged = lambda rows: self.loop.spend(ROW_S * rows)
 
     def _fail(self, error: BaseException) -> None:
         self._stage.fail(f"peer {self._place.id}", error)

@@ -48,6 +48,7 @@ STORM_EVENTS_PER_PEER = 500
 STORM_LOOKS = 10
 EVENTS_PER_EVALUATION = 100
 GC_THRESHOLD = 100_000
+GC_THRESHOLD_PER_PEER = 1000
 
 
 @dataclass
@@ -100,7 +101,8 @@ def simulate(scenario: Scenario, problem: Problem | None = None, *, tap: Tap | N
     workload's `cost_s` of virtual time. `tap` sees every message.
     """
     thresholds = gc.get_threshold()
-    gc.set_threshold(GC_THRESHOLD)  # timers live just long enough to make the default collect all the time
+    # Timers live just long enough to make the default collect all the time.
+    gc.set_threshold(max(GC_THRESHOLD, GC_THRESHOLD_PER_PEER * scenario.ring.places))
     try:
         old = _World(Stage(old_scenario(scenario), None, None)).leave_to(scenario) if scenario.fork.peers else None
         return _World(Stage(scenario, problem, tap, old)).play()
