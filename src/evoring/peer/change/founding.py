@@ -10,6 +10,7 @@ All founders vote in the first config. Each is named there by its nonce, so it k
 """
 
 import asyncio
+import math
 from collections.abc import Callable, Iterable, Sequence
 
 from msgspec.structs import replace
@@ -31,6 +32,8 @@ ABSENT_NAMED = 40
 USED_UP = "0@"
 UNCHECKED = "this peer has yet to show that its machine reproduces the run's results"
 FINDING = "the peers are still finding each other"
+REFERRED = "the run has been started, and this peer is waiting for a busy member to let it in"
+REFERRAL_LASTS_S = 30.0  # that ring may be gone afterwards
 STARTED_BEFORE = (
     "this run was started before, and this peer can reach nobody who knows of it. Start its peers on their folders. "
     "If those are gone, `evoring start --anew` begins again from whatever islands are left"
@@ -116,6 +119,7 @@ class Founding:
         found: Callable[[Config, list[Applicant]], None],
     ) -> None:
         self.view = Election(me, me)
+        self.referred_at = -math.inf  # by a peer that knows of a ring, and was too busy to send its config
         self._ctx = ctx
         self._seeds = sorted(set(seeds)) or [me.address]
         self._wake = wake
@@ -130,6 +134,10 @@ class Founding:
     @property
     def round_s(self) -> float:
         return ASK_S + self.view.waiting / 100 + self._ctx.health.slack_s
+
+    @property
+    def _was_referred(self) -> bool:
+        return now() < self.referred_at + REFERRAL_LASTS_S
 
     async def ticket(self, least_peers: int) -> TicketOffer:
         """Changes nothing. Raises Unsure until the run could be started."""
@@ -202,6 +210,8 @@ class Founding:
         ctx, me = self._ctx, self.view.applicant
         if ctx.config.is_started:
             return TicketOffer(USED_UP)
+        if self._was_referred:
+            return TicketOffer(refusal=REFERRED)
         if request.ticket not in ("", me.ticket):
             return TicketOffer(refusal=STARTED_BEFORE)
         if request.ticket and me.lacks_ticket:
@@ -250,6 +260,8 @@ class Founding:
     def _ask(self, address: str, request: Request[Reply], tries: int) -> asyncio.Future[Reply | None]:
         if not self._ctx.has_passed.is_set():
             raise Unsure(UNCHECKED)
+        if self._was_referred:
+            raise Unsure(REFERRED)
         if address == self.view.applicant.address:
             return self._ctx.rpc.call(self._ctx.me, request, ASK_S)
         return self._ctx.rpc.call(ANYONE, request, ASK_S, tries, address)

@@ -244,6 +244,7 @@ class Joining:
             self._heard.append(answer.mine)
         if answer.referral:
             self._informants = [answer.referral]
+            self.founding.referred_at = now()
         if welcome := answer.welcome:
             self._on_welcome(welcome)
             if welcome.is_latest and _is_unknown(me, self._ctx.config):
