@@ -3,15 +3,17 @@
 from collections import Counter
 
 import pytest
-from msgspec.structs import replace
 
+from evoring.model.errors import NotFound, Unsure
 from evoring.model.search import ArchiveSettings, IslandSettings
 from evoring.peer.change import joining
 from evoring.peer.membership.gossip import SyncTable
 from evoring.peer.quorum import stored
 from evoring.peer.rpc import calls
+from evoring.peer.rpc.scatter_gather import ScatterGather
 from evoring.proving.faults import Join, SlowDisk, Terminate
 from evoring.proving.sim import simulate
+from evoring.proving.sim.nemesis import Nemesis
 from evoring.proving.workload import Shape
 from tests.peer.watched import calm, events, evolving, watch
 
@@ -64,6 +66,52 @@ def test_a_join_address_refers_applicants_to_other_members_once_it_has_sent_its_
     run = watch(light(6, spare=12, duration_s=12, settle_s=1, faults=(Join(at_s=2, victims=tuple(range(6, 18))),)))
     assert len(events(run, "joined")) == 18
     assert any(referrals) and max(welcomes.values()) <= 5
+
+
+def test_applicants_that_have_only_been_referred_found_no_second_ring(monkeypatch):
+    answer, offers = joining.Joining._on_apply, []
+
+    async def busy(member, request, sender):
+        reply = await answer(member, request, sender)
+        is_referred = reply.welcome and request.election.applicant.id is None and member._ctx.wall_clock() < 14
+        return joining.ApplyReply(referral=member._me.address) if is_referred else reply
+
+    async def ask_for_a_ticket(machine):
+        try:
+            offers.append(await machine.request("ticket", 2))
+        except Unsure:
+            offers.append(None)
+
+    def look(stage, machines):
+        for machine in machines[3:] if 8.5 < stage.now() < 13.5 else ():
+            stage.loop.create_task(ask_for_a_ticket(machine))
+
+    monkeypatch.setattr(joining.Joining, "_on_apply", busy)
+    monkeypatch.setattr(Nemesis, "join_list", lambda nemesis: [nemesis._machines[at].address for at in (0, 3)])
+    run = watch(light(3, spare=2, duration_s=14, settle_s=1, faults=(Join(at_s=1, victims=(3, 4)),)), look)
+    assert offers == [None] * 10
+    assert len(events(run, "joined")) == 5
+
+
+def test_peers_of_a_large_ring_that_look_for_absent_candidates_at_once_share_their_polls(monkeypatch):
+    poll, polls, searches = ScatterGather.poll, Counter(), []
+
+    def counted(scatter, query, *arguments, **options):
+        polls[type(query).__name__] += 1
+        return poll(scatter, query, *arguments, **options)
+
+    async def search(machine):
+        with pytest.raises(NotFound):
+            await machine.request("get", f"{machine.id:032x}")
+        searches.append(machine.id)
+
+    def look(stage, machines):
+        for machine in machines if round(stage.now()) == 6 else ():
+            stage.loop.create_task(search(machine))
+
+    monkeypatch.setattr(ScatterGather, "poll", counted)
+    watch(light(36, duration_s=3, settle_s=1), look)
+    assert len(searches) == 36 and 0 < polls["WhoHolds"] + polls["Questions"] <= 3
 
 
 @pytest.fixture(scope="module")

@@ -40,6 +40,7 @@ from evoring.peer.restart.restore import Restart
 from evoring.peer.restart.survey import Surveyor
 from evoring.peer.rpc.heartbeat import Heartbeat
 from evoring.peer.rpc.scatter_gather import ScatterGather
+from evoring.peer.rpc.shared_polls import SharedPolls
 from evoring.peer.saved.manifest import SavedState
 from evoring.peer.saved.replica import SavedStateReplica
 from evoring.peer.saved.replicator import Replicator
@@ -126,9 +127,10 @@ class Node:
         self.repair = Repair(ctx, self.archive, self.register, self.writer)
         self.state = State(ctx, self.outbox)
         self.lineages = Lineages(ctx, self.state.islands, scatter)
-        self.lookup = Lookup(ctx, self.archive, self.register, scatter, self.repair, self.lineages.kept)
+        polls = SharedPolls(ctx, scatter)
+        self.lookup = Lookup(ctx, self.archive, self.register, polls, self.repair, self.lineages.kept)
         self.room = Room(ctx, self.archive, self.index, self.writer, scatter)
-        self.earlier = EarlierResults(ctx, self.state, self.archive, self.index, scatter)
+        self.earlier = EarlierResults(ctx, self.state, self.archive, self.index, polls)
         self.listing = Listing(ctx, self.archive, self.register, scatter)
         self.leader_poll = LeaderPoll(
             ctx,

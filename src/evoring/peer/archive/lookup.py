@@ -21,7 +21,8 @@ from evoring.peer.context import Context
 from evoring.peer.membership import peerset
 from evoring.peer.quorum.register import BRING_BACK, Register
 from evoring.peer.rpc.calls import Message, Request, transfer_timeout_s
-from evoring.peer.rpc.scatter_gather import DIRECT_PEERS, Query, ScatterGather
+from evoring.peer.rpc.scatter_gather import DIRECT_PEERS, Query
+from evoring.peer.rpc.shared_polls import SharedPolls
 from evoring.peer.storage.archive import Retention
 from evoring.peer.waiting import AutoResetEvent, first_successes, now
 
@@ -106,7 +107,7 @@ class Lookup:
         ctx: Context,
         archive: ArchiveStore,
         register: Register,
-        scatter: ScatterGather,
+        polls: SharedPolls,
         repair: Repair,
         lineage_best: Callable[[bytes], list[Record]],
     ) -> None:
@@ -114,7 +115,7 @@ class Lookup:
         self._ctx = ctx
         self._archive = archive
         self._register = register
-        self._scatter = scatter
+        self._polls = polls
         self._repair = repair
         self._lineage_best = lineage_best
         self._summaries: dict[bytes, Summary] = {}  # least recently read first
@@ -123,7 +124,7 @@ class Lookup:
         ctx.rpc.serve(Describe, self._on_describe)
         ctx.rpc.serve(DescribeBatch, self._on_describe_batch)
         ctx.rpc.serve(Fetch, self._on_fetch)
-        ctx.rpc.serve(WhoHolds, self._on_who_holds)
+        polls.serve(WhoHolds, self._on_who_holds)
 
     async def mend(self) -> None:
         """Neighbours believe that this peer still has a damaged entry, so only their audit would bring it."""
@@ -151,7 +152,7 @@ class Lookup:
         segment = members.position_of(id)
         absent = (peer for peer in members.order[segment:] + members.order[:segment] if not members.is_alive(peer))
         among_the_absent = self._ctx.spawn(self._describe(id, list(itertools.islice(absent, DIRECT_PEERS)), tries=2))
-        replies = await self._scatter.search(WhoHolds(id), lambda replies: bool(replies.answer.holders))
+        replies = await self._polls.search(WhoHolds(id), lambda replies: bool(replies.answer.holders))
         if holders := list(peerset.unpack(replies.answer.holders)):
             if found := await self._describe(id, holders[:8], tries=8):
                 return found

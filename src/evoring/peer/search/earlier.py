@@ -12,7 +12,8 @@ from evoring.peer.archive.index import Index
 from evoring.peer.archive.store import ArchiveStore
 from evoring.peer.context import Context
 from evoring.peer.rpc.calls import Request, transfer_timeout_s
-from evoring.peer.rpc.scatter_gather import Query, ScatterGather
+from evoring.peer.rpc.scatter_gather import Query
+from evoring.peer.rpc.shared_polls import SharedPolls
 from evoring.peer.search.state import State
 
 KEEPERS = 3
@@ -34,14 +35,14 @@ class FetchKept(Request[list[Record]], frozen=True):
 
 
 class EarlierResults:
-    def __init__(self, ctx: Context, state: State, archive: ArchiveStore, index: Index, scatter: ScatterGather) -> None:
+    def __init__(self, ctx: Context, state: State, archive: ArchiveStore, index: Index, polls: SharedPolls) -> None:
         self._ctx = ctx
         self._state = state
         self._archive = archive
         self._index = index
-        self._scatter = scatter
+        self._polls = polls
         self._refused: dict[bytes, Record] = {}  # by id, oldest first
-        ctx.rpc.serve(WhoKeeps, self._on_who_keeps)
+        polls.serve(WhoKeeps, self._on_who_keeps)
         ctx.rpc.serve(FetchKept, self._on_fetch)
 
     def keep_refused(self, record: Record) -> None:
@@ -53,7 +54,7 @@ class EarlierResults:
 
     async def find(self, id: bytes) -> Record | None:
         """Raises Unsure if a result is known of that cannot be fetched now."""
-        replies = await self._scatter.search(WhoKeeps(id), lambda _: False)
+        replies = await self._polls.search(WhoKeeps(id), lambda _: False)
         scores = [score for score, *_ in replies.answer]
         if replies.silent and (leader := self._index.get(id)):
             scores.append(leader.score)
