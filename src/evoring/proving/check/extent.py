@@ -25,6 +25,9 @@ def overshot_budgets(facts: Facts) -> Iterator[Breach]:
     The share of a peer that is out of reach goes to the others, since they must keep evolving (P7). A lost disk
     may take its own peer's count with it, and a majority of them any count.
     """
+    rules = (facts.setup.stop, *(each.config.stop for each in facts.epochs.decided.values()))
+    if not any(each and each.evaluations for each in rules):
+        return
     forgotten_at = min([first_loss(facts), *facts.started_anew])
     lost = set(facts.disks_lost(facts.began, facts.ended))
     kept = ((each, process) for process, count in facts.kept.items() for each in process.evaluations[:count])

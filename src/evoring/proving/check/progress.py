@@ -149,15 +149,16 @@ def _one_token(facts: Facts, audit: float) -> Iterator[Breach]:
 
 
 def _left_behind(facts: Facts, audit: float) -> Iterator[Breach]:
+    is_readable = can_read(facts, audit)
     # A ring that has lost every disk rightly waits for the rest of its roster.
-    is_wiped = facts.epochs.decided and not facts.epochs.at(audit).is_started and not can_read(facts, audit)
+    is_wiped = facts.epochs.decided and not facts.epochs.at(audit).is_started and not is_readable
     expected = ["restart"] if facts.events("started") and not is_wiped else []
-    expected += ["sure"] if expected and can_read(facts, audit) else []
-    is_forgotten = facts.epochs.at(audit).phase != Phase.FINISHED and not can_read(facts, audit)
+    expected += ["sure"] if expected and is_readable else []
+    is_forgotten = facts.epochs.at(audit).phase != Phase.FINISHED and not is_readable
     expected += ["finished"] if facts.finished_at < audit and not is_forgotten else []
     for peer in range(facts.peers):
         process = facts.machines.running(peer, audit - SETTLE_S, audit)
-        if process is None or not (can_read(facts, audit) or facts.serving(peer, audit, audit)):
+        if process is None or not (is_readable or facts.serving(peer, audit, audit)):
             continue
         lapsed = [] if has_earned(facts, process, "sure", audit) else ["sure"]
         if missing := [name for name in expected if name not in process.events or name in lapsed]:
@@ -182,7 +183,7 @@ def _retirements(facts: Facts, audit: float) -> Iterator[Breach]:
 
 
 def service(facts: Facts, audit: float) -> Iterator[Breach]:
-    listings = facts.history.all(Listing)
+    listings, is_readable = facts.history.all(Listing), can_read(facts, audit)
     if not listings:
         yield Breach(audit, (), "the archive could not be listed")
     listed = {id: fitness * facts.sign for listing in listings for id, fitness in listing.candidates}
@@ -194,7 +195,7 @@ def service(facts: Facts, audit: float) -> Iterator[Breach]:
             message = f"gave {call.candidates[0]} as the best; the archive lists {top * facts.sign}"
             yield facts.breach(call.end, call.peer, message)
         nothing_to_give = call.status == 404 and not (call.argument in listed if call.argument else listed)
-        may_refuse = call.operation in ("best", "top") and not can_read(facts, audit)
+        may_refuse = call.operation in ("best", "top") and not is_readable
         # A command that is still being retried may name peers of a ring that has been started anew since.
         may_refuse |= call.operation in ("retire", "drain") and call.status == 400 and bool(facts.started_anew)
         if call.status != OK and not nothing_to_give and not may_refuse:
