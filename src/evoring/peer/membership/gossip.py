@@ -13,7 +13,7 @@ from evoring.peer.context import Context
 from evoring.peer.membership.members import MemberState, Stamp
 from evoring.peer.rpc.calls import Message, Request
 from evoring.peer.rpc.hubs import Hub, ask_hub
-from evoring.peer.rpc.scatter_gather import ScatterGather
+from evoring.peer.rpc.scatter_gather import DIRECT_PEERS, ScatterGather
 from evoring.peer.waiting import AutoResetEvent, now
 
 BATCH_S = 0.1
@@ -135,6 +135,8 @@ class Gossip:
         # After a split each side's table has the other's peers as down, and they would be slow to hear of it.
         declared_down = [row for row in rows if not row.up and self._members.is_alive(row.peer)]
         self._members.merge(rows)
+        if len(declared_down) > DIRECT_PEERS:  # every peer of this side may be doing the same
+            declared_down = self._ctx.rng.sample(declared_down, DIRECT_PEERS)
         for row in declared_down:
             if self._members.rows.get(row.peer) == row:
                 self._ctx.rpc.tell([row.peer], News([row]))

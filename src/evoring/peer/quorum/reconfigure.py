@@ -81,7 +81,7 @@ class Reconfigurer:
         async with self._turn:
             mine: Config | None = None
             number, back_off_s = self._promise(), BACK_OFF_S * (1 + self._ctx.members.size / 100)
-            while now() < deadline + CHANGE_WRITES * self._ctx.store.patience_s:
+            while now() < deadline + CHANGE_WRITES * (self._ctx.store.patience_s + 2 * self._ctx.health.slack_s):
                 is_decided = mine is not None and self._ctx.config.descends_from(mine)
                 thorough = bool(present) or (register.run_state.agreement.is_at_rest and not is_decided)
                 began = now()
