@@ -34,6 +34,7 @@ pitch search through crashes and passed every check. `evoring bench` prints its 
 | | [Reads beside syncs](reads-beside-syncs.md) | A second connection, under the same lock |
 | | [Congestion](congestion.md) | A window of bytes on archive entries |
 | | [Overload](overload.md) | Timeouts follow measured round trips; no fall-back costs O(N) for every peer |
+| | [A drain that collapsed the ring](mass-drain.md) | Configs travel as differences; a wave is one epoch; hubs share polls and say that they are at work |
 | | [Aged disks](aged-disks.md) | A poll passes on only what can rank |
 | | [Many readers, and lost packets](many-readers.md) | Close unopened what has waited; retry a hub before asking another |
 | | [Token termination](token-termination.md) | Durable done reports, gathered by the token's holder |
