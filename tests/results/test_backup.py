@@ -5,8 +5,12 @@ import os
 import shutil
 
 import pytest
+from msgspec.structs import replace
 
 from evoring.model.errors import Conflict, InvalidInput
+from evoring.peer.membership.config import Config
+from evoring.peer.quorum import stored
+from evoring.peer.quorum.run_state import RunState
 from evoring.results.backup import taking, writer
 from evoring.results.backup.folder import Backup
 from evoring.results.collect import from_seal
@@ -105,11 +109,34 @@ def test_a_failure_at_any_sync_leaves_the_last_backup_or_the_new_one(tmp_path, m
         except InvalidInput as error:
             assert "No space left" in str(error)
             outcomes.append(read(run, tmp_path).candidates)
+            assert sorted(os.listdir(tmp_path / "backup" / "packs")) == Backup.open(tmp_path / "backup").contents.packs
         else:
             break
     assert outcomes[0] == ENTRIES and all(each in (ENTRIES, ENTRIES + more) for each in outcomes)
     assert read(run, tmp_path).candidates == ENTRIES + more
     assert len(os.listdir(tmp_path / "backup" / "packs")) == len(Backup.open(tmp_path / "backup").contents.packs)
+
+
+def test_old_disks_do_not_replace_a_later_backup(tmp_path):
+    run = hill_ring(tmp_path, [ENTRIES])
+    for elapsed_s in (9000.0, 1000.0):
+        with disk(tmp_path) as connection:
+            stored.write(connection, RunState(), replace(Config.of_roster(1), epoch=1, finished_after_s=elapsed_s))
+        back_up(run, tmp_path)
+    assert Backup.open(tmp_path / "backup").seal.progress.elapsed_s == 9000
+    assert "has gone back" in Backup.open(tmp_path / "backup", latest=True).contents.lacks[0]
+
+
+def test_a_dead_disk_from_before_a_recover_brings_results_and_no_settings(tmp_path):
+    run = hill_ring(tmp_path, [ENTRIES[1:], ENTRIES[:1]])
+    recovered = replace(Config.of_roster(1), epoch=2, generation=7, settings={"archive.size": 50})
+    dead = replace(Config.of_roster(3), epoch=9, settings={"archive.size": 2})
+    for peer, config in enumerate((recovered, dead)):
+        (tmp_path / "ring" / f"peer-{peer}" / f"evoring-v4.peer-{peer}.run-{run.run_id}").touch()
+        with disk(tmp_path, peer) as connection:
+            stored.write(connection, RunState(), config)
+    back_up(run, tmp_path)
+    assert (read(run, tmp_path).candidates, read(run, tmp_path).settings) == (ENTRIES, recovered.settings)
 
 
 def test_it_writes_into_no_folder_that_is_in_other_use(tmp_path):

@@ -18,7 +18,7 @@ from collections.abc import Iterable, Iterator
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import contextmanager, suppress
 from pathlib import Path
-from typing import NamedTuple
+from typing import NamedTuple, TypeVar
 
 import msgspec
 
@@ -29,6 +29,8 @@ from evoring.model.record import Record
 from evoring.model.search import Run
 from evoring.results.backup.mark import FORMAT, MARK
 from evoring.results.seal.seal import Seal
+
+T = TypeVar("T")
 
 WHOLE, INCOMPLETE, COPY = "seal", "incomplete", ".copy"
 PACKS, FILES = "packs", "files"
@@ -43,20 +45,22 @@ class Place(NamedTuple):
     length: int
 
 
-class Contents(msgspec.Struct, frozen=True):
+class _Files(msgspec.Struct, frozen=True):
+    packs: list[str]
+    history: dict[str, str]  # the hash of each file, by name
+
+    def paths(self) -> set[str]:
+        return {*(f"{PACKS}/{each}" for each in self.packs), *(f"{FILES}/{each}" for each in self.history.values())}
+
+
+class Contents(_Files, frozen=True):
     format: int
     run_id: str
     run_file: bytes  # without its keys
     began: float  # Unix seconds
     seal: Seal
-    packs: list[str]
     places: dict[bytes, Place]  # by ref
-    history: dict[str, str]  # the hash of each file, by name
     lacks: list[str]  # in words; empty if it is whole
-
-    def paths(self) -> set[str]:
-        files = self.history.values()
-        return {*(f"{PACKS}/{each}" for each in self.packs), *(f"{FILES}/{each}" for each in files)}
 
 
 class _Format(msgspec.Struct):
@@ -135,6 +139,15 @@ class Backup:
 
 
 def read_contents(path: Path) -> Contents | None:
+    return _read(path, Contents)
+
+
+def paths_in(path: Path) -> set[str] | None:
+    """Of the packs and files that a seal names."""
+    return files.paths() if (files := _read(path, _Files)) else None
+
+
+def _read(path: Path, shape: type[T]) -> T | None:
     """None if the file is missing or damaged."""
     try:
         content = memoryview(path.read_bytes())
@@ -146,7 +159,7 @@ def read_contents(path: Path) -> Contents | None:
         return None
     if (found := msgspec.msgpack.decode(body, type=_Format).format) > FORMAT:
         raise InvalidInput(f"{path} has format {found}, and this evoring reads formats up to {FORMAT}; upgrade evoring")
-    return msgspec.msgpack.decode(body, type=Contents)
+    return msgspec.msgpack.decode(body, type=shape)
 
 
 def encode_contents(contents: Contents) -> bytes:

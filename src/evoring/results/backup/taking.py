@@ -43,6 +43,7 @@ BATCH_RECORDS = 2000  # whose refs fit the body of a request
 OTHER_WAYS = 3  # peers that are asked to fetch from one that the client cannot reach itself
 ANSWER_S = 30.0
 PAUSE_S = 1.0
+STALE_COUNTS_S = 60.0  # a killed peer's saved counts may be a third of this old
 NAMED = 12
 
 
@@ -72,11 +73,12 @@ def from_ring(
             ring.look()  # before the history is read, so that each evaluation which is counted has its row
             files = writer.add_history(found := catalogue([peer.history_files() for peer in offers]))
             if turn:
+                seal = replace(seal, progress=ring.progress)
                 lacks = list(_lacks(seal, writer, listed, [*files, *found.silent]))
                 deadline = deadline or time.monotonic() + patience_s
                 if not lacks or time.monotonic() >= deadline:
                     unread = set(seal.members).difference(peer.id for peer in offers).union(seal.unread)
-                    return replace(seal, progress=ring.progress, unread=sorted(unread)), lacks
+                    return replace(seal, unread=sorted(unread)), lacks
                 if told != (told := lacks):
                     report(f"still trying: {'; '.join(lacks)}")
                 time.sleep(PAUSE_S)
@@ -195,6 +197,8 @@ def _lacks(seal: Seal, writer: Writer, due: set[bytes] | None, files: list[str])
         yield f"{count:,} members of islands have no intact copy in reach"
     if files:
         yield f"some of the history could not be read: {_some(files)}"
+    if any(seal.progress.elapsed_s < each.progress.elapsed_s - STALE_COUNTS_S for each in writer.earlier):
+        yield "the run has gone back to before the last backup, as on old disks; if that is meant, give a new --out"
     if seal.is_half_imported:
         yield "the run has yet to import some results of the run before it"
 

@@ -2,6 +2,7 @@
 
 import hashlib
 import os
+import shutil
 import tempfile
 import threading
 import time
@@ -32,12 +33,14 @@ from evoring.results.backup.folder import (
     Place,
     encode_contents,
     locked,
+    paths_in,
     read_contents,
 )
 from evoring.results.backup.mark import FORMAT, MARK, is_backup
 from evoring.results.seal.seal import Seal
 
 PACK_BYTES = 16_000_000
+WRITE_BYTES = 500_000
 LEAST_USED_SHARE = 0.5  # a pack of which less is still listed is written again
 NO_KEY = "none"  # a run file must have a token
 
@@ -57,7 +60,11 @@ def writing(path: Path, run: Run) -> Iterator["Writer"]:
         with locked(path, to_write=True):
             if not (path / MARK).stat().st_size:
                 (path / MARK).write_text('{"holds": "a backup of an evoring run; see `evoring restore --help`"}\n')
-            yield Writer(path, run)
+            _sweep(path)  # what a killed backup has left may fill the disk
+            try:
+                yield Writer(path, run)
+            finally:
+                _sweep(path)
     except OSError as error:
         kept = ". The last backup there is as it was" * (path / WHOLE).exists()
         raise InvalidInput(f"cannot write {path}: {error.strerror}{kept}") from None
@@ -93,7 +100,7 @@ class Writer:
 
         def copy(name: str) -> None:
             if (content := found.read(name)) is not None and (size := size_of(name, content)) > self._size_of(name):
-                self.history[name] = size, self._put(FILES, content)
+                self.history[name] = size, self._put(FILES, [content])
 
         due = [name for name, size in found.sizes.items() if size > self._size_of(name)]
         with ThreadPoolExecutor(THREADS) as threads:
@@ -116,11 +123,12 @@ class Writer:
         places = {ref: Place(packs[self._places[ref][0]], *self._places[ref][1:]) for ref in held}
         history = {name: digest for name, (_, digest) in self.history.items()}
         about = FORMAT, self._run.run_id, _without_keys(self._run), self._began
-        contents = Contents(*about, seal, list(packs), places, history, lacks)
+        contents = Contents(list(packs), history, *about, seal, places, lacks)
         for folder in (PACKS, FILES):
             sync(self._path / folder)
-        write_seal(self._path, contents)
-        self._sweep(contents)
+        _write_seal(self._path, contents)
+        for name in () if lacks else (INCOMPLETE + COPY, INCOMPLETE):
+            (self._path / name).unlink(missing_ok=True)
         return contents
 
     def _reuse(self, backup: Backup) -> None:
@@ -152,7 +160,7 @@ class Writer:
         self._write_pack(full)
 
     def _write_pack(self, records: dict[bytes, bytes]) -> None:
-        pack, offset = self._put(PACKS, b"".join(records.values())) if records else "", 0
+        pack, offset = self._put(PACKS, records.values()) if records else "", 0
         for ref, encoded in records.items():
             self._places[ref] = pack, offset, len(encoded)
             offset += len(encoded)
@@ -168,35 +176,41 @@ class Writer:
                 with (self._path / PACKS / pack).open("rb", buffering=0) as file:
                     self._add(ref, os.pread(file.fileno(), length, offset), self._snapshots[ref])
 
-    def _put(self, folder: str, content: bytes) -> str:
-        digest = hashlib.sha256(content).hexdigest()
+    def _put(self, folder: str, parts: Collection[bytes]) -> str:
+        hashed = hashlib.sha256()
         draft = self._path / folder / f"draft-{threading.get_ident()}"
         try:
-            with draft.open("wb") as file:
-                file.write(content)
+            with draft.open("wb", buffering=WRITE_BYTES) as file:
+                for part in parts:
+                    hashed.update(part)
+                    file.write(part)
                 file.flush()
                 os.fsync(file.fileno())
-            draft.replace(draft.with_name(digest))
+            draft.replace(draft.with_name(digest := hashed.hexdigest()))
         finally:
             draft.unlink(missing_ok=True)
         with self._lock:
-            self.added_bytes += len(content)
+            self.added_bytes += sum(map(len, parts))
         return digest
 
-    def _sweep(self, latest: Contents) -> None:
-        named = latest.paths()
-        for name in (WHOLE, WHOLE + COPY) if latest.lacks else ():
-            named |= whole.paths() if (whole := read_contents(self._path / name)) else set()
-        for name in () if latest.lacks else (INCOMPLETE + COPY, INCOMPLETE):
-            (self._path / name).unlink(missing_ok=True)
-        sync(self._path)
-        for folder in (PACKS, FILES):
-            for name in os.listdir(self._path / folder):
-                if f"{folder}/{name}" not in named:
-                    (self._path / folder / name).unlink()
+
+def _sweep(path: Path) -> None:
+    """Deletes the files that no seal names. If a seal is damaged, nobody can tell which those are."""
+    named: set[str] = set()
+    for seal in (path / (name + suffix) for name in (WHOLE, INCOMPLETE) for suffix in ("", COPY)):
+        if (paths := paths_in(seal)) is None and seal.exists():
+            return
+        named |= paths or set()
+    sync(path)
+    for folder in (PACKS, FILES):
+        for name in os.listdir(path / folder):
+            if f"{folder}/{name}" not in named:
+                (path / folder / name).unlink()
+    for drafts in path.glob(".evoring-*"):
+        shutil.rmtree(drafts)
 
 
-def write_seal(path: Path, contents: Contents) -> None:
+def _write_seal(path: Path, contents: Contents) -> None:
     """Twice, since the packs say nothing of what they are without it."""
     name, encoded = INCOMPLETE if contents.lacks else WHOLE, encode_contents(contents)
     for each in (name, name + COPY):
