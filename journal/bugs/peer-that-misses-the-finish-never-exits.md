@@ -20,6 +20,10 @@ With five real peers and a problem that took 75 s to load, the late peer still w
 
 At first a loading process knocked only at its seeds. A model that tested the fix restarted the first machine, which has no seed but itself, and it was left behind. The ring keeps probing its absent members, so the process learns an address without opening its disk.
 
+## With local disks and a shared project
+
+Machines that keep their data on local disks often share the problem's folder. So peers now leave an empty file there at a finish that somebody may have missed, and another if the run is continued (`host/missed_finish.py`). A peer that is to exit at the finish, reaches no majority and finds the first file without the second, lingers and exits. The second file answers the objection above. It fails only if no peer of the continued ring can write there, and then a peer that is cut off exits early, with its state saved.
+
 ## What is left
 
 A peer that is started after all others have exited, with no shared folder, has the same disk and hears the same silence as one whose ring is down for a while. That ring needs it: after a power cut, reads wait for every voter. So it may not exit. Only the others could leave it word, by staying, and they cannot tell a member that will return from one whose machine has gone for good. One of the two sides has to wait without a limit. It is the late peer, since that holds one machine, and only if it comes.

@@ -24,7 +24,7 @@ A command that changes nothing makes an epoch too. Otherwise "keep it at 50,000"
 
 The command is also dropped if a hang-up has reached the machine. The peer sends nothing before the answer.
 
-**Test.** `tests/host/test_plain_commands.py`. What is left has its tests in `tests/known_issues/test_clients.py`.
+**Test.** `tests/host/test_plain_commands.py`.
 
 **Cost.** Of two that are sent at once, one may get 503, and so does one at a peer that has not heard of the last. None did among 28 in a row, each at another of seven real peers, with each of curl, urllib, http.client, aiohttp and LWP. That was with the `100 Continue` described below, and before commands were dated from the last answer. A client that keeps a connection now gets one 503 if the run has had a command or a finish since it last used that. Both releases say to try again after a 503.
 

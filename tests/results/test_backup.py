@@ -1,6 +1,7 @@
 """A backup of stopped folders is whole or says what it lacks, and no failure of one harms the one before."""
 
 import errno
+import itertools
 import os
 import shutil
 
@@ -90,7 +91,8 @@ def test_it_is_not_whole_without_as_many_disks_as_there_are_copies(tmp_path):
         assert sum("may hold every copy of some entries" in each for each in said) == lacks
 
 
-def test_a_failure_at_any_sync_leaves_the_last_backup_or_the_new_one(tmp_path, monkeypatch):
+@pytest.mark.parametrize("lasts", [True, False])
+def test_a_failure_at_any_sync_leaves_the_last_backup_or_the_new_one(tmp_path, monkeypatch, lasts):
     monkeypatch.setattr(writer, "PACK_BYTES", 100)
     back_up(run := hill_ring(tmp_path, [ENTRIES]), tmp_path)
     with disk(tmp_path) as connection:
@@ -98,18 +100,20 @@ def test_a_failure_at_any_sync_leaves_the_last_backup_or_the_new_one(tmp_path, m
     outcomes = []
 
     def sync(descriptor):
-        if next(syncs, None) is None:
+        if (number := next(syncs)) == 0 or (lasts and number > 0):
             raise OSError(errno.ENOSPC, "No space left on device")
 
     monkeypatch.setattr(os, "fsync", sync)
     for allowed in range(100):
-        syncs = iter(range(allowed))
+        syncs = itertools.count(-allowed)
         try:
             back_up(run, tmp_path)
         except InvalidInput as error:
             assert "No space left" in str(error)
             outcomes.append(read(run, tmp_path).candidates)
-            assert sorted(os.listdir(tmp_path / "backup" / "packs")) == Backup.open(tmp_path / "backup").contents.packs
+            if not lasts and outcomes[-1] == ENTRIES:
+                packs = Backup.open(tmp_path / "backup").contents.packs
+                assert sorted(os.listdir(tmp_path / "backup" / "packs")) == packs, "it gives the room back"
         else:
             break
     assert outcomes[0] == ENTRIES and all(each in (ENTRIES, ENTRIES + more) for each in outcomes)

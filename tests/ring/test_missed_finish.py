@@ -124,3 +124,34 @@ def test_one_that_has_no_seed_says_so_to_a_peer_that_calls_it(tmp_path, new_ring
 def test_the_others_stay_for_it(knocks_until_s, down_until_s, exits_s):
     lingering, times = Lingering(5), itertools.count(0, 0.25)
     assert next(s for s in times if lingering.is_over(s, [3] * (s < down_until_s), min(s, knocks_until_s))) == exits_s
+
+
+def test_a_peer_that_returns_after_the_others_have_exited_exits_too(tmp_path, new_ring):
+    ring = new_ring(write_search(tmp_path), 3)
+    ring.start()
+    ring.kill(2)
+    until(lambda: all(2 in client.status().down for client in ring.clients[:2]), "its absence")
+    evoring("retire", *ring.at, 2, "--wait", 60)
+    evoring("stop", *ring.at, "--wait", 60)
+    until(lambda: list(tmp_path.glob("finished-*.ticket")), "word of the finish")
+    ring.kill(0, 1)
+    process = ring.spawn(replace(ring.command(2), options=("--exit-when-finished",)), "late")
+    until(lambda: process.poll() == 0 or ring.clients[2].status(), "it to listen")
+    assert process.wait(15) == 0
+
+
+def test_a_peer_that_returns_alone_stays_if_the_run_has_been_continued(tmp_path, new_ring):
+    ring = new_ring(write_search(tmp_path), 3)
+    ring.start()
+    ring.kill(2)
+    until(lambda: all(2 in client.status().down for client in ring.clients[:2]), "its absence")
+    evoring("retire", *ring.at, 2, "--wait", 60)
+    evoring("stop", *ring.at, "--wait", 60)
+    until(lambda: list(tmp_path.glob("finished-*.ticket")), "word of the finish")
+    evoring("continue", *ring.at, "--wait", 60)
+    until(lambda: list(tmp_path.glob("continued-*.ticket")), "word that the run goes on")
+    ring.kill(0, 1)
+    process = ring.spawn(replace(ring.command(2), options=("--exit-when-finished",)), "late")
+    until(ring.clients[2].status, "it to listen")
+    with pytest.raises(subprocess.TimeoutExpired):
+        process.wait(15)

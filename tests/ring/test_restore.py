@@ -63,12 +63,13 @@ def test_it_goes_on_with_its_entries_counts_and_history(old, tmp_path):
     assert ask("backup", "--dir", new.path, "--out", backup)["evaluations"] == 150
 
 
-def test_it_denies_no_entry_while_it_is_being_restored(old, tmp_path, launch):
+def test_it_denies_no_entry_while_it_is_being_restored_even_after_a_stop(old, tmp_path, launch):
     evoring("restore", old[0], "--dir", new := tmp_path / "ring", "--peers", 1)
     (pack := next((new / "restored" / "packs").iterdir())).rename(away := tmp_path / "away")
     ring = launch("run", "--keep-serving", dir=new)
     assert f"{pack} is missing" in until(lambda: ring.events(0, "import_waits"), "the import to wait")[0]["error"]
     best = max(old[1].values(), key=lambda each: each.fitness)
+    until(lambda: ring.ask(0, Client.stop) or True, "the stop")
     for read in (Client.best, Client.top, lambda client: client.get(best.id)):
         with pytest.raises(Unsure, match="being restored"):
             ring.ask(0, read)

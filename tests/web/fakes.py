@@ -210,6 +210,10 @@ class FakeApi:
         await self._note("history", peer, pattern)
         return {"failures": msgspec.json.encode(self.failed)} if peer == 1 and self.failed else {}
 
+    async def holdings(self, peer, refs):
+        await self._note("holdings", peer, refs)
+        return msgspec.msgpack.encode([])
+
     async def ring(self, of_a_member=False):
         await self._note("ring")
         return views.Ring(self.members, self.samples)

@@ -26,6 +26,7 @@ _LINES = {
     "voting": "Caught up with the ring.",
     "restart": "{message}",
     "started": "The run has been started.",
+    "missed_finish": "The run has finished without this peer, and the others have exited.",
     "importing": "Importing {results:,} results from {folder}.",
     "import_read": "Has read {folder}: {kept:,} kept, {rescored:,} scored again, {failed:,} failed, {dropped:,} "
     "dropped, {unreadable:,} unreadable.",

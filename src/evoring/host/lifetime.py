@@ -24,6 +24,7 @@ from evoring.host.events import EventFile, Listener
 from evoring.host.folder import DATABASE, EVENTS, SPOOL, WRONG_PATH
 from evoring.host.history import HISTORY, HistoryLog
 from evoring.host.lingering import Lingering
+from evoring.host.missed_finish import FinishNotes
 from evoring.host.network.addresses import Address, parse_address
 from evoring.host.network.handshake import Handshake, Refused
 from evoring.host.network.transport import SocketNetwork, open_network
@@ -197,6 +198,7 @@ class Lifetime:
                 self._serve_http(peer),
                 self._heed_late_refusals(network.handshake),
                 self._linger_after_finish(peer, network.handshake),
+                self._share_word_of_the_finish(peer),
                 sweeper.run(),
             )
             if self._told_to_exit.is_set():
@@ -241,6 +243,15 @@ class Lifetime:
             if self._setup.folder.is_fresh:
                 raise
         await _forever()
+
+    async def _share_word_of_the_finish(self, peer: Peer) -> None:
+        """Returns if this peer has missed the finish, and is to exit at it. A local ring has a launcher for that."""
+        options, notes = self._options, FinishNotes(self._run, peer)
+        if options.is_local or not self._run.problem.directory:
+            await _forever()
+        missed = notes.until_found(max(options.linger_s, LINGER_S)) if options.exit_when_finished else _forever()
+        await _first_of(notes.leave(), missed)
+        self._log("missed_finish")
 
     async def _linger_after_finish(self, peer: Peer, handshake: Handshake) -> None:
         if not self._options.exit_when_finished:

@@ -115,8 +115,7 @@ class PeerApi:
     def _restored(self, partial: bool = False) -> Node:
         """Raises Unsure while a backup is being restored, since acknowledged entries would seem not to exist."""
         node = self.member
-        is_restoring = node.ctx.run.fork.restores and node.register.owes_imports
-        if is_restoring and not partial and not node.register.run_state.stop_asked:
+        if node.ctx.run.fork.restores and node.register.owes_imports and not partial:
             raise Unsure("the run is being restored from its backup; `evoring status` shows how that is going")
         return node
 

@@ -72,11 +72,16 @@ class Imports(Message, frozen=True):
     def owed(self, fork: Fork) -> PeerSet:
         """A ring that has read parts without noting their members owes those that the old run file named."""
         members = peerset.unpack(self.members[1]) or peerset.of(range(fork.peers if self.read else 0))
-        settled = (peerset.unpack(self.read) - self.moved) | peerset.of(fork.without)
+        settled = (peerset.unpack(self.read) - self.moved) | _given_up(fork)
         return (members | peerset.unpack(self.seen)) - settled
 
     def is_open(self, fork: Fork) -> bool:
         """An operator who gives up any part also accepts what cannot be known without it."""
         knows_the_members = self.members[1] or (self.read and fork.peers)
         is_unsure = not knows_the_members or self.earlier == Earlier.HALF
-        return bool(fork.run_id) and (bool(self.owed(fork)) or (is_unsure and not fork.without))
+        return bool(fork.run_id) and (bool(self.owed(fork)) or (is_unsure and not _given_up(fork)))
+
+
+def _given_up(fork: Fork) -> PeerSet:
+    """A restore cannot do without a part, since no other has copies of it."""
+    return peerset.of(() if fork.restores else fork.without)

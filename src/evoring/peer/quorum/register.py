@@ -144,8 +144,13 @@ class Register:
         return self.run_state.imports.is_open(self._ctx.run.fork)
 
     @property
+    def cuts_imports_short(self) -> bool:
+        """A restore goes on to its end, since it costs no evaluations and its entries were acknowledged by this run."""
+        return self.run_state.stop_asked and not self._ctx.run.fork.restores
+
+    @property
     def puts_imports_off(self) -> bool:
-        return self.run_state.stop_asked or self.finished or self.exiting
+        return self.cuts_imports_short or self.finished or self.exiting
 
     @property
     def required_voters(self) -> PeerSet:

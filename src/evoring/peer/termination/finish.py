@@ -195,7 +195,7 @@ class Termination:
     def is_busy(self) -> bool:
         is_importing = (
             self._state.is_importing or self._register.owes_imports
-        ) and not self._register.run_state.stop_asked
+        ) and not self._register.cuts_imports_short
         return self._state.outbox.holds_up_the_finish or self._breeder.in_flight or is_importing
 
     def may_work(self) -> bool:

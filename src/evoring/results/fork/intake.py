@@ -100,7 +100,7 @@ class Intake:
 
     @property
     def is_stopped(self) -> bool:
-        return self._node.register.run_state.stop_asked
+        return self._node.register.cuts_imports_short
 
     @property
     def imports(self) -> Imports:
@@ -245,7 +245,7 @@ class Intake:
         return next((record for record in members if record.id == id), state.outbox.records.get(id))
 
     def _heed_a_stop(self) -> None:
-        for id in list(self._submitted) if self._node.register.run_state.stop_asked else ():
+        for id in list(self._submitted) if self._node.register.cuts_imports_short else ():
             self._node.breeder.withdraw_submit(id)
 
     async def await_a_turn(self) -> None:

@@ -70,6 +70,12 @@ class Sharing:
         owed = intake.owed
         missing = owed - peerset.unpack(share.in_reach)
         give_up = f"`evoring configure 'fork.without=[{_listed(missing | peerset.of(fork.without)) or 0}]'`"
+        if fork.restores and share.have_looked and (missing or not share.in_reach):
+            message = "No peer can read the backup that is being restored."
+            remedy = "Launch the folder that `evoring restore` wrote, or mend what the event `import_waits` names."
+            return Obstacle("not_imported", message, [], remedy)
+        if fork.restores:
+            return Obstacle("importing", "The run is being restored from its backup.", list(share.busy), "Wait.")
         if intake.is_stopped:
             message = f"The import was cut short, without {_folders(owed)}."
             return Obstacle("not_imported", message, [], "Keep the old folders. `evoring continue` takes it up.")
@@ -95,8 +101,6 @@ class Sharing:
                 message += f" For {_listed(moved)} a folder was read, but the peer had moved from it to another."
             remedy = f"{GIVE_FROM} If they are gone, do with the copies in the other folders: {give_up}."
             return Obstacle("not_imported", message, [], remedy)
-        if fork.restores:
-            return Obstacle("importing", "The run is being restored from its backup.", list(share.busy), "Wait.")
         message = f"The run has yet to import {_folders(owed)}."
         return Obstacle("importing", message, list(share.busy), "Wait, and keep the old folders.")
 
