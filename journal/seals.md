@@ -21,6 +21,20 @@ A live ring does not stand still, so it is read in at least two rounds; `results
 
 An incomplete backup gets its own seal beside the last whole one. Otherwise an hourly job would replace a good backup with a bad one in the very outage that it is for.
 
+Measured with `tests/ring/backup_at_scale.py` and variants of it, once each. Evaluations slept, and the peers and the client shared 3 cores. Times include about 1 s to start the command.
+
+| Peers | Results | Limit | Backup | CPU of each peer |
+|---|---|---|---|---|
+| 6 | 4,301 of 100 KB | Loopback shaped to 1 Gbit/s | 84 MB/s, 67% of the link | 0.29 s |
+| 4 | 70 of 8 MB | The same | 78 MB/s, 62% | 0.40 s |
+| 8 | 5,765 of 100 KB | A disk of 1,450 MB/s | 134 MB/s, 9% | 0.34 s |
+| 24 | 16,668 of 25 KB | A disk of 1,360 MB/s | 82 MB/s, 6% | 0.14 s |
+| 24 | The same again, 8 MB new | | 3.8 s | 0.10 s |
+
+So it keeps up with an ordinary link, and not with a fast local disk. There the 3 cores were the limit: a megabyte cost the client 5.5 ms and the peers 4.7. An hourly backup costs a one-core peer about 0.003 points. While the first one runs, it takes 3 to 8% of that core.
+
+The 24 peers were also backed up four times while one was killed every 2 s, one in four with its disk. Each backup was whole, after 6 to 16 s. The last was restored on 5 peers in 25 s, with all 63 acknowledged submits and an exact top 1,000.
+
 ## The restore
 
 | Option | Verdict |
@@ -34,13 +48,16 @@ An incomplete backup gets its own seal beside the last whole one. Otherwise an h
 With local disks no process sees every folder, so there is a seal for each old id, and the run state merges what they say of the whole (`peer/quorum/owed.py`).
 
 - **All that a seal lists is imported, copies included.** The old importer took a copy only once it had judged the owner's folder stale, damaged or lost. That judgement is gone. Before it sends a member, a reader asks the heir whether it has it, so a copy costs one small message.
-- **The owner of an id scores it, and keeps the verdict on its disk.** Before, each holder scored its own copy unless the new ring had kept another's result. This also spreads the work when only one machine has the backup. A result that raises an error is still tried twice, because one outage of a millisecond would otherwise lose it.
+- **The owner of an id scores it, and keeps the verdict on its disk.** Before, each holder scored its own copy unless the new ring had kept another's result. A real fork of three peers made 124 evaluations for 124 results, where 0.3.0 made 168. It was no quicker for that with evaluations of 50 ms: 8.9 s against 7.4, in one run each. This also spreads the work when only one machine has the backup. A result that raises an error is still tried twice, because one outage of a millisecond would otherwise lose it.
 - **A hub shares out the folders.** They used to ride in each peer's row on the token. One coordinator for all results was rejected: it would hold the whole run's list, and its progress would need a home.
 - **A folder has a name, and not a time.** An earlier fix had rejected names because they have no order. They need none: the other peers' copies say in which folder the id last ran, and the version vector says whether a folder has taken over from that start. A copy that is started alone gets a new name and convinces nobody.
 - **The budget keeps room for each folder that is still owed,** however late it comes. An import that needs more than the whole budget is still made, and the command says so beforehand. Cutting it short would lose acknowledged entries.
 
-Two guesses were wrong, and old tests caught both. A result that was a member on two old peers went to only one heir. And a result's new owner took it as a migrant onto its open island while the verdict was being synced, so it could no longer enter its own island.
+Three guesses were wrong. One of 160 random simulated forks called too few ranks exact, because a reader counted a score as overdue that another peer had only just made. Old tests caught the other two. A result that was a member on two old peers went to only one heir. And a result's new owner took it as a migrant onto its open island while the verdict was being synced, so it could no longer enter its own island.
 
 ## What is left
 
-A fork takes the members from the folder with the highest epoch. If it is also given a disk from the other side of a `recover`, with a higher epoch, it owes that side's members, and those folders of the true side that some peer sees. It would not miss the folder of a machine that joined after the `recover` and never turns up.
+- Each peer scores an equal share of the ids, so the narrowest machine sets the pace of a fork.
+- A peer that is paused as a backup begins holds it up for 30 s.
+- A restored run's plot of progress begins at the restore.
+- The simulator runs forks from folders. Backups and restores are tested only on real processes.

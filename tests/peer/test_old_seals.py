@@ -2,14 +2,17 @@
 
 import asyncio
 import itertools
+from types import SimpleNamespace
 
 import pytest
 from msgspec.structs import replace
 
+from evoring.model.search import Fork, Run
 from evoring.peer.membership import peerset
 from evoring.peer.quorum.owed import Earlier, Imports
 from evoring.results.fork.importer import _Importer
 from evoring.results.fork.part import Part
+from evoring.results.seal.merge import Merge
 from tests.peer.test_imports import follow, fork, hide, obstacles
 from tests.peer.test_recover import insist
 
@@ -48,3 +51,12 @@ def test_an_upgraded_fork_learns_of_a_member_that_the_first_folder_does_not_name
     monkeypatch.setattr(_Importer, "run", as_upgraded)
     hide(monkeypatch, set(itertools.permutations(range(4), 2)))
     follow(fork(3, 4, duration_s=15), script)
+
+
+def test_a_disk_that_a_recover_gave_up_does_not_hide_a_later_member():
+    def part(id, epoch, members, recoveries):
+        seal = replace(Merge(Run(run_id="old", api_token="t")).seal(), epoch=epoch, members=members)
+        facts = Part(SimpleNamespace(seal=replace(seal, recoveries=recoveries)), Fork("old"), id).facts()
+        return replace(facts, read=peerset.pack(peerset.of([id])))
+
+    assert list(part(0, 9, [0, 1], 0).merge(part(1, 4, [1, 5], 1)).owed(Fork("old"))) == [5]

@@ -41,6 +41,8 @@ class Imports(Message, frozen=True):
     is_settled: bool = False  # every id's last folder has been read, so the two tables are dropped
     largest: int = 0  # the results of the largest part so far
     earlier: Earlier = Earlier.UNKNOWN
+    # The latest members after the most recoveries. A disk that a `recover` gave up may have a higher epoch than those.
+    recovered: tuple[int, int, bytes] = (0, 0, b"")
 
     def merge(self, other: "Imports") -> "Imports":
         is_settled = self.is_settled or other.is_settled
@@ -56,6 +58,7 @@ class Imports(Message, frozen=True):
             is_settled,
             max(self.largest, other.largest),
             max(self.earlier, other.earlier),
+            max(self.recovered, other.recovered),
         )
 
     @property
@@ -73,7 +76,7 @@ class Imports(Message, frozen=True):
         """A ring that has read parts without noting their members owes those that the old run file named."""
         members = peerset.unpack(self.members[1]) or peerset.of(range(fork.peers if self.read else 0))
         settled = (peerset.unpack(self.read) - self.moved) | _given_up(fork)
-        return (members | peerset.unpack(self.seen)) - settled
+        return (members | peerset.unpack(self.recovered[2]) | peerset.unpack(self.seen)) - settled
 
     def is_open(self, fork: Fork) -> bool:
         """An operator who gives up any part also accepts what cannot be known without it."""

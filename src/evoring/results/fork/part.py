@@ -62,8 +62,10 @@ class Part:
 
     def facts(self) -> Imports:
         """What its seal says of the whole old run."""
+        members = self.seal.epoch, peerset.pack(peerset.of(self.seal.members or [self.id]))
         return Imports(
-            (self.seal.epoch, peerset.pack(peerset.of(self.seal.members or [self.id]))),
+            members,
+            recovered=(self.seal.recoveries, *members) if self.seal.recoveries else Imports().recovered,
             starts=tuple(sorted(self._starts.items())),
             largest=len(self.items),
             earlier=Earlier.HALF if self.seal.is_half_imported else Earlier.WHOLE,

@@ -118,6 +118,7 @@ class Merge:
             unread,
             may_lack_entries,
             self._imports.is_open(run.fork),
+            len(config.origins),
         )
         return replace(seal, board=replace(seal.board, gap=self._coverage.settled(seal.ranking()).gap))
 

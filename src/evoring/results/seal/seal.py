@@ -72,6 +72,7 @@ class Seal(msgspec.Struct, frozen=True):
     unread: list[int]  # the members whose disks were not read, or were damaged
     may_lack_entries: bool  # those members may have held all the copies of some
     is_half_imported: bool = False  # the run is a fork, and has yet to import some of the run before it
+    recoveries: int = 0  # that led to its config
     progress: Progress = Progress()
     history: dict[str, int] = {}  # the size of each file
 
