@@ -89,7 +89,13 @@ def damage_folder(monkeypatch, id):
 
 def draw_out(monkeypatch):
     """No part is done within 3 s, so that an earlier fault meets it half imported."""
-    monkeypatch.setattr(Reader, "_take_history", lambda *_: asyncio.sleep(3))
+    take = Reader._take
+
+    async def last_is_slow(reader, part, item):
+        await asyncio.sleep(3 * (item == part.items[-1]))
+        return await take(reader, part, item)
+
+    monkeypatch.setattr(Reader, "_take", last_is_slow)
 
 
 def read_before_the_finish(run):

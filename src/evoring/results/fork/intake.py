@@ -208,6 +208,7 @@ class Intake:
 
     async def add_history(self, name: str, content: bytes) -> None:
         """The files are spread over the ring, since each peer has room for only its share. Raises Unsure."""
+        await self.await_a_turn()
         holder = self.ctx.members.owner_of(hashlib.blake2b(name.encode()).digest())
         if not await self._pass_on(holder, InheritHistory(name, content), len(content)):
             await self.ctx.history.keep(name, 0, content)
