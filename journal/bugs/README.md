@@ -71,6 +71,7 @@ One file for each bug, worst kind first. [An earlier list](../bugs.md) has those
 - [One history file that was cut short stopped all copying of the history](one-torn-history-file-stops-all-copying.md)
 - [A short outage fails, for good, the results that a fork is scoring again](outage-fails-results-that-a-fork-scores-again.md)
 - [A machine that was wiped after the upgrade was not known again](peer-wiped-after-the-upgrade-starts-over.md)
+- [The holder of a worse evaluation counted as a holder of the better one](worse-evaluation-counts-as-a-copy.md)
 - [Repair took time in the square of the number of missing entries](repair-is-quadratic.md)
 - [Under 20% packet loss, holders that died 35 s apart lost an acknowledged entry](repair-too-slow-under-packet-loss.md)
 - [The peers of a replaced machine counted each other as copies](replaced-machine-claims-a-hand-over.md)

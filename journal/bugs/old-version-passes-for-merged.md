@@ -12,8 +12,11 @@ Only the counts and the report of losses still take such a session for settled (
 
 **Test.** `tests/peer/test_old_versions.py`, with the old disk and with a holder. `test_a_long_line_of_lives_stays_short_and_keeps_its_count` had demanded the wrong rule, and now asks `is_past`.
 
-**Cost.** A field is appended to the stored vector. A holder's cached copy is fetched once more when it is 16 sessions old. The evaluations of a version that is merged so late are not added to the peer's count.
+**Cost.** A field is appended to the stored vector. The evaluations of a version that is merged so late are not added to the peer's count.
 
 **A bug that the fix brought out.** A model that tested the core saw a peer that had `resumed` report a loss, when an old holder returned to a ring that had grown. The late merge weighed the start's answers again, against the new voters. A proof now stands (`test_an_old_copy_that_turns_up_in_a_ring_that_has_grown_is_no_loss`).
+
+**What it broke.** A former fallback keeps its copy as a cache, and shows it to each new session. At the 17th it was merged again, with its old members and waiting children, and the restart report named a fork that never was.
+A holder now discards a cache that its owner has confirmed once that owner has restarted 8 times. One that is away for all the next 8 restarts still has its copy merged again.
 
 **Rejected without a trial.** A longer vector only moves the limit, and travels with every change of a state.

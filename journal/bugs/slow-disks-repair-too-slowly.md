@@ -28,8 +28,6 @@ On seven real peers, with a sleep in each sync, the first holders were killed an
 
 ## What is left
 
-A copy still takes a read and a write, and each waits for the syncs before it, up to three in a trace. So with syncs of 6 s entries were still lost, in the one run that was made. Reads have since moved to a second connection.
-
-`Rescue`, and `GetRecords` for another peer's islands, still wait for a sync every few entries.
+That fix still lost entries with syncs of 6 s, since a copy took a read and a write, and each waited for up to three syncs. [Sets of blobs](../sets-of-blobs.md#syncs-in-a-row) have replaced it, and keep the promise with syncs of 12 s.
 
 A drain is still slow. With syncs of 2.5 s it took 107 s. Before the fix the command gave up after 174 s, with "other changes kept coming first". Each was one run, and other fixes lie between them.

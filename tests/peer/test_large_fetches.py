@@ -3,7 +3,8 @@
 import asyncio
 
 from evoring.model.search import ArchiveSettings, IslandSettings
-from evoring.peer.archive.lookup import Fetch
+from evoring.peer.archive.lookup import FOUND
+from evoring.peer.copies.transfer import Pull
 from evoring.proving.faults import Stop
 from evoring.proving.workload import Shape
 from tests.peer.watched import calm, evolving, watch
@@ -15,18 +16,19 @@ def test_a_holder_has_few_large_records_in_memory_however_many_are_asked_for():
     async def fetch_many(node):
         get, id = node.archive.get, node.register.run_state.best.id
 
-        async def counted(ids):
+        async def counted(ids, *room):
             reading.append(ids)
             most.append(len(reading))
             await asyncio.sleep(0.01)
-            records = await get(ids)
+            records = await get(ids, *room)
             reading.pop()
             return records
 
         node.archive.get = counted
-        answers = await asyncio.gather(*(node.lookup._on_fetch(Fetch(id), 1) for _ in range(30)))
+        pulls = {number: Pull(number, (FOUND, 0), [id], 0, 1000) for number in range(30)}
+        answers = await asyncio.gather(*(node.transfer._on_pull(pull, 100 + number) for number, pull in pulls.items()))
         node.archive.get = get
-        return [records[0].id for records in answers] == [id] * 30
+        return [batch.blobs[0].name for batch in answers] == [id] * 30
 
     def look(stage, machines):
         if (node := evolving(machines).get(0)) and node.register.finished and not tasks:

@@ -1,4 +1,4 @@
-"""Repair of many megabytes where only datagrams get through, and a fifth of those are lost."""
+"""Repair of many megabytes where 40% of the packets are lost."""
 
 import asyncio
 
@@ -6,14 +6,14 @@ from evoring.model.candidate import structure_id
 from evoring.model.search import ArchiveSettings
 from evoring.proving.faults import BadNetwork, Leave
 from tests.peer.test_configure import follow
-from tests.peer.test_poor_links import acknowledged, delay_large_messages
+from tests.peer.test_poor_links import acknowledged
 from tests.peer.test_submits import ISLANDS, QUICK, Inheriting, poor, submit_all
 from tests.peer.watched import calm, evolving
 
 
-def test_large_entries_get_their_copies_within_30_s_at_20_percent_loss(monkeypatch):
-    """Each peer has about 30 MB to fetch, and TCP carries nothing."""
-    is_lossy, large = [], poor(40, size=3_000_000)
+def test_large_entries_get_their_copies_within_30_s_at_40_percent_loss():
+    """Each peer has about 30 MB to fetch."""
+    large = poor(40, size=3_000_000)
 
     async def script(stage, machines):
         for structure in large:
@@ -22,13 +22,10 @@ def test_large_entries_get_their_copies_within_30_s_at_20_percent_loss(monkeypat
         assert len(evolving(machines)) == 4
         while len(evolving(machines)) == 4:
             await asyncio.sleep(0.1)
-        is_lossy.append(True)
         await asyncio.sleep(30)
-        is_lossy.clear()
         return [len(owed - acknowledged(node)) for node in evolving(machines).values()]
 
-    delay_large_messages(monkeypatch, lambda *_: None if is_lossy else 0)
-    faults = BadNetwork(at_s=20, for_s=30, loss=0.2), Leave(at_s=20, victims=(3,))
+    faults = BadNetwork(at_s=20, for_s=30, loss=0.4), Leave(at_s=20, victims=(3,))
     scenario = calm(4, ISLANDS, ArchiveSettings(size=5), workload=QUICK, warm_up=0, duration_s=52, faults=faults)
     _, missing = follow(scenario, script, Inheriting())
     assert missing == [0, 0, 0]

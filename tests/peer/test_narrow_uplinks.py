@@ -6,9 +6,7 @@ import pytest
 from msgspec.structs import replace
 
 from evoring.model.search import ArchiveSettings, IslandSettings
-from evoring.peer.archive import pull
 from evoring.peer.archive.outbox import Outbox
-from evoring.peer.archive.rescue import Rescue
 from evoring.peer.membership.placement import ring_order
 from evoring.proving.faults import Join, Leave, Partition, SlowDisk, Stop
 from evoring.proving.history import Evaluation
@@ -25,9 +23,7 @@ def narrow(machines, mb_s):
     network.machines = replace(network.machines, bandwidth_mb_s=mb_s)
 
 
-def test_the_last_holder_gives_every_entry_a_second_copy_before_a_third(monkeypatch):
-    monkeypatch.setattr(Rescue, "begin", lambda *_: None)  # simulated datagrams take no bandwidth
-    monkeypatch.setattr(pull, "PULL_BYTES", 200_000)  # the link is a quarter of 20 Mbit/s, and so are the entries
+def test_the_last_holder_gives_every_entry_a_second_copy_before_a_third():
     *dying, last = ring_order(7)[:3]
 
     async def script(stage, machines):

@@ -6,9 +6,9 @@ import pytest
 from msgspec.structs import replace
 
 from evoring.model.search import ArchiveSettings
-from evoring.peer.archive.pull import Puller
 from evoring.peer.archive.repair import Repair
 from evoring.peer.change.coordinator import Coordinator
+from evoring.peer.copies.transfer import Transfer
 from evoring.proving.faults import Drain, Join, Kill, Terminate, UnreadableDisk
 from evoring.proving.history import OK, Call
 from evoring.proving.workload import Shape
@@ -78,12 +78,12 @@ def test_a_request_that_is_never_answered_keeps_nobody_from_leaving(monkeypatch)
 
 @pytest.mark.parametrize("seed", range(4))
 def test_a_lost_reply_to_a_small_pull_keeps_nobody_from_leaving(monkeypatch, seed):
-    pull, lost = Puller._on_pull, set()
+    pull, lost = Transfer._on_pull, set()
 
-    def lose_the_first(puller, request, sender):
-        return pull(puller, request, sender) if sender in lost else lost.add(sender)
+    def lose_the_first(transfer, request, sender):
+        return pull(transfer, request, sender) if sender in lost else lost.add(sender)
 
-    monkeypatch.setattr(Puller, "_on_pull", lose_the_first)
+    monkeypatch.setattr(Transfer, "_on_pull", lose_the_first)
     archive, workload = ArchiveSettings(size=20), Shape(weights_bytes=40)
     run = watch(calm(6, archive=archive, workload=workload, duration_s=16, faults=(notice([0]),), seed=seed))
     assert lost and events(run, "left")[0].time < run.zero_s + 3 + 5

@@ -49,3 +49,13 @@ def test_an_old_copy_that_turns_up_in_a_ring_that_has_grown_is_no_loss():
     run = watch(calm(peers=5, spare=4, duration_s=BACK_S + 50, faults=faults))
     last = events(run, "restart", owner)[-1].fields
     assert (last["outcome"], "merged in" in last["message"]) == ("resumed", True)
+
+
+def test_a_cached_copy_is_not_merged_again_once_its_session_is_forgotten():
+    """Two fallbacks stand in for the holders for a while, and then keep their copies as a cache."""
+    owner, *holders = ring_order(5)[:3]
+    away = Kill(at_s=3, for_s=12, victims=tuple(holders))
+    restarts = Kill(at_s=25, for_s=0.1, victims=(owner,), repeat=RESTARTS, every_s=4)
+    run = watch(calm(peers=5, duration_s=30 + 4 * RESTARTS, faults=(away, restarts)))
+    reports = [each.fields["message"] for each in events(run, "restart", owner)]
+    assert len(reports) > RESTARTS and [each for each in reports if "merged in" in each] == []

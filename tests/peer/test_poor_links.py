@@ -36,7 +36,7 @@ def delay_large_messages(monkeypatch, delay_s):
     monkeypatch.setattr(Socket, "send", send_late)
 
 
-def test_acknowledged_entries_get_their_copies_in_time_when_only_some_datagrams_get_through(monkeypatch):
+def test_acknowledged_entries_get_their_copies_in_time_at_40_percent_loss():
     seen = {}
 
     def look(stage, machines):
@@ -45,11 +45,8 @@ def test_acknowledged_entries_get_their_copies_in_time_when_only_some_datagrams_
             seen["all"] = set().union(*map(acknowledged, nodes.values()))
         elif "all" in seen and stage.now() < seen.setdefault("failed", stage.now()) + 25:
             seen["copies"] = [sum(id in acknowledged(node) for node in nodes.values()) for id in seen["all"]]
-        else:
-            seen["is_healed"] = "all" in seen
 
-    delay_large_messages(monkeypatch, lambda *_: None if "failed" in seen and not seen["is_healed"] else 0)
-    faults = BadNetwork(at_s=15, for_s=26, loss=0.2), Leave(at_s=15, victims=(2, 3))
+    faults = BadNetwork(at_s=15, for_s=26, loss=0.4), Leave(at_s=15, victims=(2, 3))
     watch(with_submits(calm(7, SMALL, workload=SHAPE, duration_s=42, faults=faults)), look, 0.2, must_pass=False)
     assert len(seen["copies"]) > 10 and min(seen["copies"]) >= 3
 

@@ -5,7 +5,6 @@ import asyncio
 import pytest
 
 from evoring.model.search import ArchiveSettings
-from evoring.peer.archive.rescue import Rescue
 from evoring.peer.membership.placement import ring_order
 from evoring.proving.faults import Leave, SlowDisk, StalledDisk
 from tests.peer.test_configure import follow
@@ -41,8 +40,7 @@ def test_entries_get_a_third_copy_within_30_s_on_slow_disks(sync_s, count, size)
 
 
 @pytest.mark.parametrize("seed", range(3))
-def test_a_holder_whose_disk_hangs_does_not_hold_up_repair_from_one_that_works(monkeypatch, seed):
-    monkeypatch.setattr(Rescue, "begin", lambda *_: None)  # as on a full core
+def test_a_holder_whose_disk_hangs_does_not_hold_up_repair_from_one_that_works(seed):
     dying, stalled, _, heir = ring_order(4)
 
     async def script(stage, machines):

@@ -3,26 +3,32 @@
 import asyncio
 
 from evoring.model.search import IslandSettings
-from evoring.peer.saved import transfer
+from evoring.peer.copies import transfer
+from evoring.peer.saved.messages import ISLANDS
 from evoring.proving.faults import Kill
 from evoring.proving.workload import Shape
 from tests.peer.test_lost_work import outcomes
 from tests.peer.watched import calm, watch
 
 
-def test_what_has_arrived_is_kept_and_the_peer_waits_while_more_does(monkeypatch):
-    get_records, calls = transfer._get_records, []
+def in_batches_of(count, monkeypatch):
+    monkeypatch.setattr(transfer, "FIRST_NAMES", count)
+    monkeypatch.setattr(transfer, "MOST_NAMES", count)
 
-    async def in_fits(ctx, source, request):
+
+def test_what_has_arrived_is_kept_and_the_peer_waits_while_more_does(monkeypatch):
+    ask, calls = transfer.Transfer._ask, []
+
+    async def in_fits(self, source, set, *rest):
         """One batch in four arrives. The others take as long as a timeout does."""
-        if ctx.me == request.owner == 1:
+        if self._ctx.me == 1 and set == (ISLANDS, 1):
             calls.append(source)
             if len(calls) % 4:
                 return await asyncio.sleep(7)
-        return await get_records(ctx, source, request)
+        return await ask(self, source, set, *rest)
 
-    monkeypatch.setattr(transfer, "_get_records", in_fits)
-    monkeypatch.setattr(transfer, "PULL_REFS", 8)
+    monkeypatch.setattr(transfer.Transfer, "_ask", in_fits)
+    in_batches_of(8, monkeypatch)
     islands, shape = IslandSettings(count=1, population=40, founders=40), Shape(cost_s=0.5, weights_bytes=2000)
     faults = (Kill(at_s=20, for_s=1, victims=(1,), disk="empty"),)
     run = watch(calm(5, islands, workload=shape, duration_s=200, faults=faults), must_pass=False)
@@ -31,16 +37,16 @@ def test_what_has_arrived_is_kept_and_the_peer_waits_while_more_does(monkeypatch
 
 
 def test_its_own_state_comes_before_the_copies_that_it_keeps_for_others(monkeypatch):
-    get_records, owners = transfer._get_records, []
+    ask, owners = transfer.Transfer._ask, []
 
-    async def slowly(ctx, source, request):
-        if ctx.me == 1 and ctx.members.mine.incarnation >> 24:
-            owners.append(request.owner)
+    async def slowly(self, source, set, *rest):
+        if set[0] == ISLANDS and self._ctx.me == 1 and self._ctx.members.mine.incarnation >> 24:
+            owners.append(set[1])
             await asyncio.sleep(1)
-        return await get_records(ctx, source, request)
+        return await ask(self, source, set, *rest)
 
-    monkeypatch.setattr(transfer, "_get_records", slowly)
-    monkeypatch.setattr(transfer, "PULL_REFS", 2)
+    monkeypatch.setattr(transfer.Transfer, "_ask", slowly)
+    in_batches_of(2, monkeypatch)
     islands, shape = IslandSettings(count=1, population=40, founders=40), Shape(cost_s=0.5, weights_bytes=2000)
     faults = (Kill(at_s=20, for_s=1, victims=(1,), disk="empty"),)
     watch(calm(5, islands, workload=shape, duration_s=60, faults=faults), must_pass=False)

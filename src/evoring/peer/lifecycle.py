@@ -67,7 +67,8 @@ class Lifecycle:
         for early in (node.register, node.detector, node.gossip, node.recovery):
             ctx.spawn(early.run())
         await within(JOIN_S, node.detector.joined.wait())
-        for part in (node.repair, node.replica, node.token, node.promoter, node.history, node.standing_order):
+        keepers = node.repair, node.replica, node.index_heirs, node.history
+        for part in (*keepers, node.token, node.promoter, node.standing_order):
             ctx.spawn(part.run())
         for work in (
             node.archive.scrub(),
@@ -128,7 +129,8 @@ class Lifecycle:
             return "too many disks are full or fail; what it holds may be only in its folder"
         if members.stays(members.me):
             return "the ring did not agree on it in time" if self._without_notice() & able else "no other member stays"
-        work = "work" if self._node.history.has_handed_over(self._node.evaluates_until) else "work and its history"
+        has_rows_handed_over = self._node.history.has_handed_over(members.config.staying, self._node.evaluates_until)
+        work = "work" if has_rows_handed_over else "work and its history"
         return f"it had too little time to hand over its {work}; the rest is in its folder"
 
     async def wind_down(self) -> None:
@@ -263,7 +265,7 @@ class Lifecycle:
 
     async def _hand_late_rows_over(self) -> None:
         """With notice, a peer does not wait for every evaluation before it goes."""
-        while not self._node.history.has_handed_over():
+        while not self._node.history.has_handed_over(self._ctx.config.staying):
             self._node.history.hurry.set()
             await asyncio.sleep(ANSWERS_S)
 

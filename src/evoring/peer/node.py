@@ -24,7 +24,10 @@ from evoring.peer.change.operator import Operator
 from evoring.peer.change.standing_order import StandingOrder
 from evoring.peer.change.wishes import Wishes
 from evoring.peer.context import Context
+from evoring.peer.copies import hand_over
 from evoring.peer.copies.history import HistoryCopies
+from evoring.peer.copies.offers import Offers
+from evoring.peer.copies.transfer import Transfer
 from evoring.peer.inventory import Inventories
 from evoring.peer.membership import peerset
 from evoring.peer.membership.failure_detector import FailureDetector
@@ -77,6 +80,7 @@ class Node:
         self.best = BestReader(ctx, self.register)
         self.reconfigurer = Reconfigurer(ctx, self.register)
 
+        self.offers, self.transfer = Offers(ctx), Transfer(ctx)
         self._wire_the_archive(scatter)
         self.progress: ProgressTable = ProgressTable(
             ctx, lambda: self.progress_reporter.own_row(), self._on_progress_merged
@@ -96,17 +100,34 @@ class Node:
         self.snapshots = SavedStateStore(ctx)
         surveyor = Surveyor(ctx, self.snapshots, scatter, self.progress.heard_of)
         self.restart = Restart(
-            ctx, self.snapshots, surveyor, self.detector, self.register, self.recovery, self.state, ports.evaluator
+            ctx,
+            self.snapshots,
+            surveyor,
+            self.detector,
+            self.register,
+            self.recovery,
+            self.state,
+            ports.evaluator,
+            self.transfer,
         )
-        self.replicator = Replicator(ctx, self.snapshots, self.state.snapshot, self.restart.take_from)
-        self.replica = SavedStateReplica(ctx, self.snapshots, self.replicator, self._adopt, self.restart.is_fetching)
+        self.history = HistoryCopies(ctx, lambda: self.state.evaluations, self.offers, self.transfer)
+        self.replicator = Replicator(
+            ctx,
+            self.snapshots,
+            self.state.snapshot,
+            self.restart.take_from,
+            self.offers,
+            self.history.is_falling_behind,
+        )
+        self.replica = SavedStateReplica(
+            ctx, self.snapshots, self.replicator, self._adopt, self.restart.is_fetching, self.offers, self.transfer
+        )
 
         self.claims = Claims(ctx, self.progress.settled_claims)
         self.recent = RecentResults(ctx, self.state, self.replicator)
         self._wire_the_search(scatter, ports.evaluator)
         self.losses = LossCounter(ctx, self.archive, self.index, self.leader_poll, scatter, self._tally_of)
         self._wire_the_changes(seeds, ports)
-        self.history = HistoryCopies(ctx, lambda: self.state.evaluations)
         self._wire_the_reports(scatter)
         self.inventories = Inventories(ctx, self.register)
 
@@ -121,14 +142,14 @@ class Node:
         ctx = self.ctx
         self.archive = ArchiveStore(ctx, self.register)
         self.index = Index(ctx, self.register)
-        self.index_heirs = IndexHeirs(ctx, self.index)
+        self.index_heirs = IndexHeirs(ctx, self.index, self.offers)
         self.outbox = Outbox(ctx, self.register, self.index)
-        self.writer = Writer(ctx, self.archive, self.index, self.register)
-        self.repair = Repair(ctx, self.archive, self.register, self.writer)
+        self.writer = Writer(ctx, self.archive, self.index, self.register, self.transfer)
+        self.repair = Repair(ctx, self.archive, self.register, self.writer, self.offers, self.transfer)
         self.state = State(ctx, self.outbox)
         self.lineages = Lineages(ctx, self.state.islands, scatter)
         polls = SharedPolls(ctx, scatter)
-        self.lookup = Lookup(ctx, self.archive, self.register, polls, self.repair, self.lineages.kept)
+        self.lookup = Lookup(ctx, self.archive, self.register, polls, self.repair, self.lineages.kept, self.transfer)
         self.room = Room(ctx, self.archive, self.index, self.writer, scatter)
         self.earlier = EarlierResults(ctx, self.state, self.archive, self.index, polls)
         self.listing = Listing(ctx, self.archive, self.register, scatter)
@@ -189,7 +210,7 @@ class Node:
     def _wire_the_changes(self, seeds: Sequence[str], ports: Ports) -> None:
         ctx, register, reconfigurer = self.ctx, self.register, self.reconfigurer
         coordinator = self.coordinator = Coordinator(ctx, register, reconfigurer, self.progress.accounts)
-        self.joining = Joining(ctx, register, coordinator, self.repair.rescue, seeds, ports.seat, ports.unnamed_seat)
+        self.joining = Joining(ctx, register, coordinator, self.repair.intake, seeds, ports.seat, ports.unnamed_seat)
         self.generations = Generations(ctx, register, reconfigurer)
         self.wishes = Wishes(ctx, register, self.gossip, coordinator, self.repair, self._hand_over)
         self.standing_order = StandingOrder(ctx, register, self.gossip, self.detector, coordinator)
@@ -258,16 +279,17 @@ class Node:
         heirs = self._heirs()
         is_delivering = bool(self.outbox) and len(heirs) >= self.register.copies  # or else it goes with the islands
         is_working = is_delivering or (self.breeder.is_evaluating and now() < self.evaluates_until)
-        behind = [part.hurry for part in (self.replica, self.repair) if not part.has_handed_over(heirs)]
-        if not self.history.has_handed_over(self.evaluates_until):
-            behind.append(self.history.hurry)
-        if not self.replicator.has_handed_over(self.evaluates_until, heirs):
-            behind.append(self.replicator.hurry)
-            if self.replicator.has_unsaved_results and not is_working:
-                self.replicator.commit()
-        for hurry in behind:
-            hurry.set()
-        if is_complete := self.index_heirs.hand_over() and not is_working and not behind:
+        holdings: dict[str, hand_over.Holdings] = {
+            hand_over.OWN_ISLANDS: self.replicator,
+            hand_over.OTHERS_ISLANDS: self.replica,
+            hand_over.ENTRIES: self.repair,
+            hand_over.INDEX: self.index_heirs,
+            hand_over.HISTORY: self.history,
+        }
+        behind = hand_over.hand_over(holdings, heirs, self.evaluates_until)
+        if hand_over.OWN_ISLANDS in behind and self.replicator.has_unsaved_results and not is_working:
+            self.replicator.commit()
+        if is_complete := not is_working and not behind:
             self.token.tell_everyone()
             if len(heirs) < self.register.copies:
                 self.ctx.log("few_copies", holders=len(heirs))

@@ -160,9 +160,10 @@ def skipping_the_sync(patch):
         shelf._ctx.spawn(write_back(shelf, records, retentions))
         return True
 
-    async def get_from_cache(shelf, ids):
+    async def get_from_cache(shelf, ids, *room):
         cache = vars(shelf).get("cache", {})
-        return [cache[id] for id in ids if id in cache] + await get(shelf, [id for id in ids if id not in cache])
+        found = {each.id: each for each in await get(shelf, [id for id in ids if id not in cache])} | cache
+        return [found[id] for id in ids if id in found]
 
     patch(ArchiveStore, "put", put_in_cache)
     patch(ArchiveStore, "get", get_from_cache)

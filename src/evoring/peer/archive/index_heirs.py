@@ -3,46 +3,44 @@
 The index is safe while a majority has it. Leavers may be that majority, and be gone before the next poll.
 """
 
-import itertools
+from collections.abc import Collection
 
 from evoring.peer.archive.index import Index
 from evoring.peer.context import Context
+from evoring.peer.copies.keeper import Keeper, Rule
+from evoring.peer.copies.offers import Answer, Offers, Stored
+from evoring.peer.membership.peerset import PeerSet
 from evoring.peer.rpc.calls import Request
 
 HEIRS = 3
-TAKE_S = 2.0
 
 
-class TakeIndex(Request[bool], frozen=True):
-    """Answered with whether the receiver now has all of the sender's."""
+class TakeIndex(Request[Answer], frozen=True):
+    pass
 
 
-class IndexHeirs:
-    def __init__(self, ctx: Context, index: Index) -> None:
-        self._ctx = ctx
+class IndexHeirs(Keeper[int, None]):
+    def __init__(self, ctx: Context, index: Index, offers: Offers) -> None:
+        super().__init__(ctx, offers)
         self._index = index
-        self._confirmed: dict[int, int] = {}  # by peer: its incarnation
-        self._asking: set[int] = set()
-        ctx.rpc.serve(TakeIndex, self._on_take)
+        ctx.rpc.serve(TakeIndex, lambda _, sender: offers.take(lambda: self._take(sender)))
 
-    def hand_over(self) -> bool:
-        """Asks the next peers that stay. Whether all have confirmed."""
-        members = self._ctx.members
-        heirs = itertools.islice(members.successors(self._ctx.me), HEIRS)
-        behind = [peer for peer in heirs if self._confirmed.get(peer) != members.incarnation_of(peer)]
-        for peer in behind:
-            if peer not in self._asking:
-                self._asking.add(peer)
-                self._ctx.spawn(self._ask(peer))
-        return not behind
+    def _sets(self) -> Collection[int]:
+        return () if self._ctx.members.stays(self._ctx.me) else (self._ctx.me,)
 
-    async def _ask(self, peer: int) -> None:
-        incarnation = self._ctx.members.incarnation_of(peer)
-        if await self._ctx.rpc.call(peer, TakeIndex(), TAKE_S, self._ctx.health.tries(2)):
-            self._confirmed[peer] = incarnation
-        self._asking.discard(peer)
+    def _rule(self, key: int) -> Rule:
+        return Rule(self._ctx.members.positions[key], HEIRS)
 
-    async def _on_take(self, request: TakeIndex, sender: int) -> bool:
+    def _version(self, key: int) -> None:
+        """Whatever enters the index later comes from a poll, which a majority of the ring has answered."""
+
+    def _offer(self, key: int, version: None, peer: int) -> TakeIndex:
+        return TakeIndex()
+
+    def _enough(self, key: int, heirs: PeerSet) -> int:
+        return len(self.holders(key, unable=()))
+
+    async def _take(self, sender: int) -> Stored:
         has_all = await self._index.pull(sender) is not None
         self._index.save_soon()
-        return has_all
+        return Stored.YES if has_all else Stored.CANNOT

@@ -18,6 +18,9 @@ from evoring.model.record import Record
 from evoring.peer.archive.repair import Repair
 from evoring.peer.archive.store import ArchiveStore, Label, Rank
 from evoring.peer.context import Context
+from evoring.peer.copies.credit import Priority
+from evoring.peer.copies.records import as_blob, pull_one
+from evoring.peer.copies.transfer import Blob, Transfer, Wanted
 from evoring.peer.membership import peerset
 from evoring.peer.quorum.register import BRING_BACK, Register
 from evoring.peer.rpc.calls import Message, Request, transfer_timeout_s
@@ -32,8 +35,7 @@ STRAGGLERS_S = 0.08
 ASK_S = 0.12
 FETCH_HEDGE_S = 0.3
 REFETCH_S = 2.0
-USUAL_BYTES = 2_000_000
-LARGE_READS = 4  # at a time, of larger records: every peer may be asking for one
+FOUND = "found"  # the kind of set: whatever a client may fetch from this peer
 POLL_EVERY = 5
 REMEMBER_S = 30.0
 CACHED_SUMMARIES = 1000
@@ -77,11 +79,6 @@ class DescribeBatch(Request[list[Summary]], frozen=True):
     ranks: list[Rank]
 
 
-class Fetch(Request[list[Record]], frozen=True):
-    traffic = "archive"
-    id: bytes
-
-
 class Sightings(Message, frozen=True):
     holders: bytes
     caught_up: bytes
@@ -110,6 +107,7 @@ class Lookup:
         polls: SharedPolls,
         repair: Repair,
         lineage_best: Callable[[bytes], list[Record]],
+        transfer: Transfer,
     ) -> None:
         self.best_record: Record | None = None  # every peer keeps the best, beside its store
         self._ctx = ctx
@@ -120,10 +118,10 @@ class Lookup:
         self._lineage_best = lineage_best
         self._summaries: dict[bytes, Summary] = {}  # least recently read first
         self._found: dict[bytes, tuple[Found, object, float]] = {}  # with what it depends on, and when
-        self._large_reads = asyncio.Semaphore(LARGE_READS)
+        self._transfer = transfer
         ctx.rpc.serve(Describe, self._on_describe)
         ctx.rpc.serve(DescribeBatch, self._on_describe_batch)
-        ctx.rpc.serve(Fetch, self._on_fetch)
+        transfer.serve(FOUND, self._read, lambda _: Priority.LEADERS)
         polls.serve(WhoHolds, self._on_who_holds)
 
     async def mend(self) -> None:
@@ -195,17 +193,31 @@ class Lookup:
             size_bytes += sum(summary.size_bytes for summary in batch if summary)
         return found
 
-    async def fetch(self, id: bytes, holders: list[int], size_bytes: int = USUAL_BYTES) -> Record | None:
+    async def fetch(self, id: bytes, holders: list[int]) -> Record | None:
+        """The next holder is asked too whenever nothing has arrived for a while."""
+        began = moved_at = now()
+        records: list[Record] = []
+
+        def goes_on() -> bool:
+            nonlocal moved_at
+            moved_at = now()
+            return not records
+
         async def fetch_from(peer: int) -> Record | None:
-            records = await self._ctx.rpc.call(peer, Fetch(id), transfer_timeout_s(max(size_bytes, USUAL_BYTES)))
-            return records[0] if records and records[0].is_intact() else None
+            if peer != self._ctx.me:
+                return await pull_one(self._transfer, peer, FOUND, id, goes_on)
+            with contextlib.suppress(Unsure):
+                return next(iter(await self._fetchable(id)), None)
+            return None
 
         attempts = (self._ctx.spawn(fetch_from(peer)) for peer in holders)
-        records = await first_successes(attempts, 1, FETCH_HEDGE_S + self._ctx.health.slack_s)
+        records += await first_successes(
+            attempts, 1, FETCH_HEDGE_S, lambda: moved_at - began + self._ctx.health.slack_s
+        )
         return records[0] if records else None
 
     async def fetch_found(self, id: bytes, found: Found) -> Record:
-        if record := await self.fetch(id, found.holders, found.summary.record_bytes):
+        if record := await self.fetch(id, found.holders):
             return record
         raise Unsure(f"the peers that hold {id.hex()} stopped answering")
 
@@ -255,12 +267,13 @@ class Lookup:
         best = self.best_record
         if best is not None and best.id == id and self._archive.lacks(best.fitness * self._ctx.sign, id):
             return [best]
-        is_large = (label := self._archive.label(id)) is not None and label.size_bytes > USUAL_BYTES
-        async with self._large_reads if is_large else contextlib.nullcontext():
-            return await self._archive.get([id])
+        return await self._archive.get([id])
 
-    async def _on_fetch(self, request: Fetch, sender: int) -> list[Record]:
-        return await self._here(request.id) or self._lineage_best(request.id)
+    async def _read(self, wanted: Wanted, room_bytes: int) -> list[Blob]:
+        return [as_blob(record.id, record) for record in await self._fetchable(wanted.names[0])]
+
+    async def _fetchable(self, id: bytes) -> list[Record]:
+        return await self._here(id) or self._lineage_best(id)[:1]
 
     def _is_archived(self, id: bytes) -> bool:
         label = self._archive.label(id)
@@ -300,7 +313,7 @@ class Lookup:
             if found is None and attempt % POLL_EVERY == 1:  # a spare copy may be the last
                 with contextlib.suppress(NotFound, Unsure):
                     found = await self.find(id)
-            record = await self.fetch(id, found.holders, found.summary.record_bytes) if found else None
+            record = await self.fetch(id, found.holders) if found else None
             if record and await self._archive.put([record], {id: label.retention}):
                 return
             await asyncio.sleep(REFETCH_S)

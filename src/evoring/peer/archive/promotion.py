@@ -67,7 +67,7 @@ class Promoter:
 
     def _holds_unarchived(self) -> bool:
         held = (span for span, segment in self._archive.segments.items() if segment.unarchived)
-        return any(self._ctx.me in self._repair.targets(each) for each in held)
+        return any(self._ctx.me in self._repair.holders(each) for each in held)
 
     async def run(self) -> None:
         while True:
@@ -94,7 +94,7 @@ class Promoter:
 
     def _due(self, span: Span) -> list[Label]:
         segment = self._archive.segments[span]
-        if not segment.unarchived or self._ctx.me not in (targets := self._repair.targets(span)):
+        if not segment.unarchived or self._ctx.me not in (targets := self._repair.holders(span)):
             return []
         turn = targets.index(self._ctx.me)
         if now() - self._ending_since >= turn * STEP_IN_S:
@@ -118,11 +118,11 @@ class Promoter:
 
     async def _promote(self, span: Span, labels: list[Label]) -> bool:
         """Enough pins are the acknowledgement. The run may finish once one holder has been told of them."""
-        peers = self._repair.targets(span)
-        holders = await self._writer.raise_retention([label.id for label in labels], peers, Retention.PINNED)
+        peers = self._repair.holders(span)
+        holders = await self._writer.raise_retention([label[:2] for label in labels], peers, Retention.PINNED)
         archived = [label for label in labels if len(holders.get(label.id, ())) >= self._register.copies]
         for score, id, *_ in archived:
             self._ctx.log("archived", id=id.hex(), fitness=score * self._ctx.sign + 0.0, holders=holders[id])
         if archived:
-            await self._writer.raise_retention([label.id for label in archived], peers, Retention.ARCHIVED)
+            await self._writer.raise_retention([label[:2] for label in archived], peers, Retention.ARCHIVED)
         return bool(archived)

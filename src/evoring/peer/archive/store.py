@@ -8,6 +8,7 @@ import asyncio
 import bisect
 import contextlib
 import functools
+import math
 import sqlite3
 import struct
 from collections import Counter
@@ -27,6 +28,8 @@ from evoring.peer.storage.store import until_readable
 from evoring.peer.waiting import AutoResetEvent, now
 
 BUCKETS = 16
+LEAVES = 256  # an id's last byte is its leaf
+INSERTED_SINGLY = 64
 SETTLE_S = 1.0
 SCRUB_AFTER_S = 3.0  # the restart comes first
 SCRUB_BATCH = 32
@@ -75,27 +78,71 @@ class Segment:
 
     def _count(self, label: Label, change: int) -> None:
         odd = int.from_bytes(struct.pack("<Bd", label.retention, label.score)) * 2 + 1
-        self.digests[bucket_of(label.id)] ^= int.from_bytes(label.id[7:15]) * odd % (2**61 - 1)
+        self._toggle(label, int.from_bytes(label.id[7:15]) * odd % (2**61 - 1))
         self.pinned_bytes += change * label.size_bytes * (label.retention > Retention.LEADER)
+
+    def _toggle(self, label: Label, digest: int) -> None:
+        self.digests[bucket_of(label.id)] ^= digest
+
+
+class HeldSegment(Segment):
+    """A segment on this disk. Its buckets are divided into leaves, so that repair lists little beyond what differs."""
+
+    def __init__(self) -> None:
+        super().__init__()
+        self.leaves: dict[int, dict[bytes, Label]] = {}
+        self.leaf_digests: dict[int, int] = {}
+        self._best: Label | None = None  # None until it is asked for
+
+    @property
+    def best(self) -> Label:
+        self._best = self._best or max(self.entries.values())
+        return self._best
+
+    def _toggle(self, label: Label, digest: int) -> None:
+        number = label.id[-1]
+        self.digests[number % BUCKETS] ^= digest
+        self.leaf_digests[number] = self.leaf_digests.get(number, 0) ^ digest
+        leaf = self.leaves.setdefault(number, {})
+        if leaf.pop(label.id, None) is None:
+            leaf[label.id] = label
+            self._best = self._best and max(self._best, label)
+        elif label == self._best:
+            self._best = None
+        if not leaf:
+            del self.leaves[number], self.leaf_digests[number]
 
 
 class ArchiveStore:
     def __init__(self, ctx: Context, register: Register) -> None:
-        self.segments: dict[Span, Segment] = {}
-        self.ranking: list[Label] = []  # of all segments, worst first
+        self.segments: dict[Span, HeldSegment] = {}
         self.size_bytes = 0  # with the displaced, and those being written
-        self.arriving: Counter[bytes] = Counter()  # being fetched or written, so neither asked for again nor dropped
+        self.arriving: Counter[bytes] = Counter()  # being written, so neither asked for again nor dropped
         self.damaged: list[Label] = []  # for `Lookup` to fetch again
         self.found_damage = AutoResetEvent()
         self.listeners: list[Callable[[bytes], None]] = []  # told the id of each entry that comes, changes or goes
         self._ctx = ctx
         self._register = register
         self._labels: dict[bytes, Label] = {}
+        self._ranking: list[Label] = []
+        self._unranked: list[Label] = []
         self._displaced: dict[bytes, Label] = {}  # the longest displaced first
         self._arrived: dict[bytes, float] = {}  # when, for the latest
         self._floor = Floor().rank
         self._config = ctx.config
         register.listeners += [self._follow_the_config, self._follow_the_floor]
+
+    @property
+    def ranking(self) -> list[Label]:
+        """The entries of all segments, worst first. Inserting each as it comes would make a large repair quadratic."""
+        if len(self._unranked) > max(INSERTED_SINGLY, len(self._ranking) // INSERTED_SINGLY):
+            self._ranking += self._unranked
+            self._ranking.sort()
+        else:
+            for label in self._unranked:
+                bisect.insort(self._ranking, label)
+        self._unranked.clear()
+        return self._ranking
 
     def label(self, id: bytes) -> Label | None:
         return self._labels.get(id)
@@ -140,7 +187,9 @@ class ArchiveStore:
         try:
             yield
         finally:
-            self.arriving -= Counter(ids)
+            for id in ids:
+                if count := self.arriving.pop(id) - 1:
+                    self.arriving[id] = count
 
     async def load(self) -> None:
         for label in sorted(map(self._from_disk, await self._ctx.store.read(archive.labels) or [])):
@@ -149,12 +198,10 @@ class ArchiveStore:
     async def put(
         self, records: Sequence[Record], retentions: Mapping[bytes, Retention], commit_delay_s: float = 0.0
     ) -> bool:
-        """Whether each, or a better evaluation of it, is now synced here."""
-        if not all(record.is_intact() for record in records):
-            return False
+        """Whether each, or a better evaluation of it, is now synced here. The caller has checked them."""
 
         def work(connection: sqlite3.Connection) -> list[archive.LabelRow]:
-            return [archive.put(connection, each, self._ctx.sign, retentions[each.id]) for each in records]
+            return archive.put_all(connection, records, self._ctx.sign, retentions)
 
         with self.expecting([record.id for record in records]):
             size_bytes = sum(charge(len(record.body)) for record in records)
@@ -179,20 +226,20 @@ class ArchiveStore:
                         self._raise(label, Label(label.score, label.id, label.size_bytes, retention))
         return [id for id in ids if id in self._labels and self._labels[id].retention >= retention]
 
-    async def follow_retentions(self, labels: Sequence[Label]) -> int:
-        """Promotes entries as far as another holder has. Gives how many are not here, or could not be."""
+    async def follow_retentions(self, labels: Sequence[Label]) -> bool:
+        """Promotes entries as far as another holder has. False if any is not here, or could not be."""
         lower = 0
         for retention in (Retention.ARCHIVED, Retention.PINNED):
             ids = [label.id for label in labels if label.retention == retention]
             lower += len(ids) - len(await self.promote(ids, retention))
-        return lower
+        return not lower
 
-    async def get(self, ids: Sequence[bytes]) -> list[Record]:
-        """Those that are here and intact. A damaged one is forgotten, so that it is fetched again."""
+    async def get(self, ids: Sequence[bytes], room_bytes: float = math.inf) -> list[Record]:
+        """Those that are here and intact, until they fill the room. A damaged one is forgotten, and fetched again."""
         held = [self._labels[id] for id in ids if id in self._labels]
 
         def work(connection: sqlite3.Connection) -> list[Record | None]:
-            return [archive.get(connection, label.id) for label in held]
+            return archive.get_all(connection, [label.id for label in held], room_bytes)
 
         records = await self._ctx.store.read(work) if held else []
         for label, record in zip(held, records or (), strict=False):
@@ -262,7 +309,7 @@ class ArchiveStore:
 
     def _segment_for(self, id: bytes) -> Segment:
         span = self._config.span_of(id)
-        return self.segments.get(span) or self.segments.setdefault(span, Segment())
+        return self.segments.get(span) or self.segments.setdefault(span, HeldSegment())
 
     def _follow_the_floor(self) -> None:
         before, self._floor = self._floor, self._register.run_state.floor.rank
@@ -292,7 +339,7 @@ class ArchiveStore:
             self._displaced[label.id] = label
         else:
             self._segment_for(label.id).add(label)
-            bisect.insort(self.ranking, label)
+            self._unranked.append(label)
 
     def _raise(self, label: Label, raised: Label) -> None:
         """It keeps its place in the ranking. The finish raises every leader twice."""

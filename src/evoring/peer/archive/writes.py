@@ -13,21 +13,31 @@ made the rest.
 """
 
 import asyncio
+import contextlib
 import itertools
+import math
 from collections.abc import Callable, Iterator, Sequence
+from typing import Any
+
+from msgspec.structs import replace
 
 from evoring.model.record import Record
 from evoring.peer.archive.index import Index
-from evoring.peer.archive.store import ArchiveStore
+from evoring.peer.archive.store import ArchiveStore, Rank
 from evoring.peer.context import Context
+from evoring.peer.copies.credit import UNASKED_BYTES, Priority
+from evoring.peer.copies.records import first_that_fit, pull_one
+from evoring.peer.copies.transfer import Blob, Transfer, Wanted
 from evoring.peer.membership.placement import FALLBACKS
 from evoring.peer.quorum.register import Register
 from evoring.peer.quorum.run_state import Best, RunState
 from evoring.peer.rpc.calls import Message, Request, transfer_timeout_s
 from evoring.peer.storage.archive import Retention
-from evoring.peer.storage.store import LONGEST_PATIENCE_S
+from evoring.peer.storage.store import LONGEST_PATIENCE_S, Unreadable
 from evoring.peer.waiting import first_successes, now, within
 
+NEW_ENTRIES = "new entries"  # the kind of set
+ASK_AGAIN_S = 3.0
 SPARE_HOLDERS = 12
 HEDGE_S = 0.5
 COMMIT_DELAY_S = 0.3  # long enough to share the sync of the holder's next batch of results
@@ -46,6 +56,10 @@ class Keep(Request[KeepReply], frozen=True):
     retention: Retention
     commit_delay_s: float
 
+    @property
+    def submitted(self) -> bool:
+        return self.retention > Retention.LEADER
+
 
 class Kept(Message, frozen=True):
     holders: list[int]
@@ -63,24 +77,30 @@ class Coordinate(Request[Kept], frozen=True):
 
 
 class Promote(Request[list[bytes]], frozen=True):
-    """Answered with the ids that the receiver has synced with this retention."""
+    """Answered with the ids that the receiver has synced with this retention. A worse evaluation does not count."""
 
     traffic = "archive"
-    ids: list[bytes]
+    ranks: list[Rank]
     retention: Retention
 
 
 class Writer:
-    def __init__(self, ctx: Context, archive: ArchiveStore, index: Index, register: Register) -> None:
+    def __init__(
+        self, ctx: Context, archive: ArchiveStore, index: Index, register: Register, transfer: Transfer
+    ) -> None:
         self.listeners: list[Callable[[Record], None]] = []  # told of each new entry that this peer owns
         self._ctx = ctx
         self._archive = archive
         self._index = index
         self._register = register
         self._patience_s = 0.0  # for holders whose disks are slower than this peer's
+        self._transfer = transfer
+        self._lent: list[Keep | Coordinate] = []  # calls under way, whose receivers pull the record
+        self._pulling: dict[bytes, asyncio.Task[Record | None]] = {}  # by ref
+        transfer.serve(NEW_ENTRIES, self._read, self._priority)
         ctx.rpc.serve(Keep, self._keep)
         ctx.rpc.serve(Coordinate, self._coordinate)
-        ctx.rpc.serve(Promote, lambda request, _: archive.promote(request.ids, request.retention))
+        ctx.rpc.serve(Promote, self._on_promote)
 
     def has_enough_peers(self) -> bool:
         return len(self._ctx.members.up & self._ctx.config.staying) >= self._register.copies
@@ -95,13 +115,13 @@ class Writer:
         request = Coordinate(record, submitted, 0.0 if submitted or others_wait else COMMIT_DELAY_S)
 
         async def through(peer: int) -> Kept | None:
-            kept = await self._ctx.rpc.call(peer, request, self._timeout_s(record))
+            kept = await self._call(peer, request)
             return kept if kept and self._suffices(kept) else None  # it may know a smaller ring
 
         owner = self._ctx.members.owner_of(record.id)
         coordinators = [self._ctx.me] if owner in (self._ctx.me, *self._ctx.members.suspects) else [owner, self._ctx.me]
         attempts = (self._ctx.spawn(through(peer)) for peer in coordinators)
-        for kept in await first_successes(attempts, 1, 1.5 * _hedge_s(request), lambda: 1.5 * self._slack_s()):
+        for kept in await first_successes(attempts, 1, 1.5 * _hedge_s(request), lambda: 1.5 * self._slack_s(request)):
             self._note_disks(kept.disk_s)
             self.offer(record)
             return kept
@@ -118,10 +138,10 @@ class Writer:
             self._register.merge(RunState(best=Best(score, record.id, record.open().structure)))
 
     async def raise_retention(
-        self, ids: list[bytes], peers: Sequence[int], retention: Retention, timeout_s: float = PROMOTE_S
+        self, ranks: list[Rank], peers: Sequence[int], retention: Retention, timeout_s: float = PROMOTE_S
     ) -> dict[bytes, list[int]]:
         """The holders that have synced each entry with it."""
-        calls = {peer: self._ctx.rpc.call(peer, Promote(ids, retention), timeout_s / 2, tries=2) for peer in peers}
+        calls = {peer: self._ctx.rpc.call(peer, Promote(ranks, retention), timeout_s / 2, tries=2) for peer in peers}
         if calls:
             await asyncio.wait(calls.values())
         holders: dict[bytes, list[int]] = {}
@@ -130,16 +150,53 @@ class Writer:
                 holders.setdefault(id, []).append(peer)
         return holders
 
+    async def _on_promote(self, request: Promote, sender: int) -> list[bytes]:
+        held = [id for score, id in request.ranks if not self._archive.lacks(score, id)]
+        return await self._archive.promote(held, request.retention)
+
+    def _call(self, peer: int, request: Keep | Coordinate) -> asyncio.Future[Any]:
+        """A large record goes without its body, which the receiver pulls within its credit."""
+        rpc, record, timeout_s = self._ctx.rpc, request.record, self._timeout_s(request.record)
+        if len(record.body) <= UNASKED_BYTES or peer == self._ctx.me:
+            return rpc.call(peer, request, timeout_s)
+        self._lent.append(request)
+        headed = replace(request, record=replace(record, body=b""))
+        call: asyncio.Future[Any] = rpc.call(peer, headed, ASK_AGAIN_S, math.ceil(timeout_s / ASK_AGAIN_S))
+        call.add_done_callback(lambda _: self._lent.remove(request))
+        return call
+
+    async def _whole(self, record: Record, sender: int) -> Record | None:
+        """Hedged and repeated writes bring the same record several times, and it crosses the link only once."""
+        if record.body:
+            return record if sender == self._ctx.me or record.is_intact() else None
+        ref, here = record.ref, [each.record for each in self._lent]
+        with contextlib.suppress(Unreadable):
+            here += await self._archive.get([record.id])
+        if found := next((each for each in here if each.ref == ref), None):
+            return found
+        if ref not in self._pulling:
+            self._pulling[ref] = self._ctx.spawn(pull_one(self._transfer, sender, NEW_ENTRIES, ref))
+            self._pulling[ref].add_done_callback(lambda _: self._pulling.pop(ref))
+        return await asyncio.shield(self._pulling[ref])
+
+    async def _read(self, wanted: Wanted, room_bytes: int) -> list[Blob]:
+        return first_that_fit(wanted.names, {each.record.ref: each.record for each in self._lent}, room_bytes)
+
+    def _priority(self, wanted: Wanted) -> Priority:
+        lent = (each for each in self._lent if each.record.ref == wanted.names[0])
+        return min(map(_priority_of, lent), default=Priority.LEADERS)
+
     async def _coordinate(self, request: Coordinate, sender: int) -> Kept:
         if not self._ctx.config.members:  # damage has taken the config, and it has not been fetched again
             return Kept([])
-        record = request.record
+        if (record := await self._whole(request.record, sender)) is None:
+            return Kept([])
         keep = Keep(record, Retention.PINNED if request.submitted else Retention.LEADER, request.commit_delay_s)
 
         answers: dict[int, KeepReply | None] = {}
 
         async def keep_on(peer: int) -> int | None:
-            call = self._ctx.rpc.call(peer, keep, timeout_s := self._timeout_s(record))
+            call, timeout_s = self._call(peer, keep), self._timeout_s(record)
             # A call to itself has no limit, and this peer's disk may have stalled.
             answers[peer] = await (within(timeout_s, asyncio.shield(call)) if peer == self._ctx.me else call)
             return peer if (answer := answers[peer]) and answer.is_kept else None
@@ -147,7 +204,7 @@ class Writer:
         copies = self._register.copies
         nearest = list(self.nearest(record.id, SPARE_HOLDERS))
         attempts = (self._ctx.spawn(keep_on(peer)) for peer in nearest)
-        holders = await first_successes(attempts, copies, _hedge_s(request), self._slack_s)
+        holders = await first_successes(attempts, copies, _hedge_s(request), lambda: self._slack_s(request))
         disk_s = max((answer.disk_s for peer in holders if (answer := answers[peer])), default=0.0)
         self._note_disks(disk_s)
         if len(holders) < copies:
@@ -156,16 +213,19 @@ class Writer:
         self.offer(record)
         if stand_ins := list(itertools.islice(self._ctx.members.stand_ins(nearest[:copies], holders), FALLBACKS)):
             elsewhere = first_successes((self._ctx.spawn(keep_on(peer)) for peer in stand_ins), 1, _hedge_s(request))
-            holders += await within(2 * _hedge_s(request) + self._slack_s(), elsewhere) or ()
+            holders += await within(2 * _hedge_s(request) + self._slack_s(request), elsewhere) or ()
         if request.submitted:
-            await self.raise_retention([record.id], holders, Retention.ARCHIVED, HEDGE_S)
+            await self.raise_retention(
+                [(record.fitness * self._ctx.sign, record.id)], holders, Retention.ARCHIVED, HEDGE_S
+            )
         return Kept(sorted(holders), disk_s=disk_s)
 
-    async def _keep(self, request: Keep, sender: int) -> KeepReply:
-        record, due = request.record, now() + request.commit_delay_s
-        is_new = self._archive.score(record.id) is None
+    async def _keep(self, request: Keep, sender: int) -> KeepReply | None:
         if not self._ctx.members.stays(self._ctx.me):
             return KeepReply(False)
+        if (record := await self._whole(request.record, sender)) is None:
+            return None
+        is_new, due = self._archive.score(record.id) is None, now() + request.commit_delay_s
         if not await self._archive.put([record], {record.id: request.retention}, request.commit_delay_s):
             return KeepReply(False)
         if is_new and self._register.finished and self._index.get(record.id) is None:
@@ -183,9 +243,15 @@ class Writer:
     def _timeout_s(self, record: Record) -> float:
         return transfer_timeout_s(len(record.body)) + max(self._ctx.store.patience_s, self._patience_s)
 
-    def _slack_s(self) -> float:
+    def _slack_s(self, request: Coordinate) -> float:
         """A hedge makes a spare copy, which a peer that is only as slow as all the others does not call for."""
-        return 4 * (self._ctx.health.slack_s + 2 * self._ctx.health.loss_s)
+        link_s = self._transfer.uplink.delay_s(len(request.record.body), _priority_of(request))
+        return link_s + 4 * (self._ctx.health.slack_s + 2 * self._ctx.health.loss_s)
+
+
+def _priority_of(request: Keep | Coordinate) -> Priority:
+    """A client waits for a submit. A leader waits in the outbox, which is copied with the islands."""
+    return Priority.ENTRIES if request.submitted else Priority.LEADERS
 
 
 def _hedge_s(request: Coordinate) -> float:

@@ -22,7 +22,7 @@ from msgspec.structs import replace
 
 from evoring.model import limits
 from evoring.model.errors import Unsure
-from evoring.peer.archive.rescue import Rescue
+from evoring.peer.archive.intake import Intake
 from evoring.peer.change.coordinator import Coordinator
 from evoring.peer.change.founding import ASK_S, UNCHECKED, Applicant, AskFounder, Election, Founding, KeepTicket
 from evoring.peer.change.next_config import Application
@@ -103,7 +103,7 @@ class Joining:
         ctx: Context,
         register: Register,
         coordinator: Coordinator,
-        rescue: Rescue,
+        intake: Intake,
         seeds: Sequence[str],
         seat: str,
         unnamed_seat: str,
@@ -111,7 +111,7 @@ class Joining:
         self._ctx = ctx
         self._register = register
         self._coordinator = coordinator
-        self._rescue = rescue
+        self._intake = intake
         address, host = ctx.members.mine.address, ctx.members.mine.host
         seat_hash = _hashed(seat or address)
         self._unnamed_seats = _seats_from(_hashed(unnamed_seat)) if unnamed_seat else range(0)
@@ -250,7 +250,7 @@ class Joining:
             if welcome.is_latest and _is_unknown(me, self._ctx.config):
                 raise PeerStopped(f"this ring has never had a peer {me.id}; leave out --id to join as a new one")
             if answer.lacks_holders and self.id is None and welcome.config.ring == self._ctx.config.ring:
-                self._rescue.shelter(address)
+                self._intake.shelter(address)
             if answer.mine or self._ctx.config is not config:
                 self._informants = [address]
             if self._ctx.config is not config:

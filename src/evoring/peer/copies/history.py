@@ -1,39 +1,49 @@
 """Keeps each file of the history on two machines: its writer's while that is a member, and the next after its name.
 
-Files only grow, so of two copies the larger has everything, and a peer sends only what the other lacks. Whoever has a
-file sees to its copies, and drops its own once two peers that come before it have confirmed theirs. A peer that is
-down keeps its place for a while, since it usually returns with its disk: the longer, the more there is to copy. New
-rows do not wait for it. One that has restarted is asked at once for all that it held.
+A file is a set whose version is its size. Files only grow, so of two copies the larger has everything, and the one blob
+that a holder lacks is the end of the file. A peer that is no holder drops its copy once both holders have confirmed
+theirs. It confirms nothing meanwhile, so two peers never drop a file on each other's word.
 
-A peer goes only once peers that stay have confirmed every file. It gives up none for a fault of theirs or of the
-network, and only such as its own disk will not yield. It takes no files meanwhile.
+A holder that is down or fails keeps its place for a while, since it usually returns with its disk: the longer, the more
+there is to copy. New rows do not wait for it.
+
+A peer that leaves gives up no file for a fault of its heirs or of the network, but only such as its own disk will not
+yield.
 """
 
 import asyncio
 import contextlib
 import hashlib
-import itertools
 import math
-from collections.abc import Callable, Iterator
-from typing import NamedTuple
+import zlib
+from collections.abc import Awaitable, Callable, Collection
+from typing import NamedTuple, TypeVar
 
 from evoring.model.errors import Unsure
 from evoring.model.history import ROTATED, order_of
 from evoring.peer.context import Context
-from evoring.peer.rpc.calls import Reply, Request, transfer_timeout_s
-from evoring.peer.waiting import AutoResetEvent, now
+from evoring.peer.copies.credit import Credit, Priority
+from evoring.peer.copies.keeper import RETRY_S, Confirmation, Keeper, Rule
+from evoring.peer.copies.offers import Answer, Offers, Stored
+from evoring.peer.copies.transfer import Blob, Transfer, Wanted
+from evoring.peer.membership.peerset import PeerSet
+from evoring.peer.rpc.calls import Reply, Request
+from evoring.peer.waiting import now
 
+T = TypeVar("T")
+
+HISTORY = "history"  # the kind of set
 COPIES = 2
 EVERY_S = 8.0
-ROUNDS_PER_AUDIT = 4
+LATE_S = 5.0  # rows that wait this long beyond EVERY_S are about to be 15 s old
+AUDIT_S = 30.0  # after a change of members, since a holder that lost its place has dropped its copy
 AWAITED_S = (15.0, 90.0)  # at least, and at most
 AWAITED_BYTES_PER_S = 1_000_000  # of all the files here
+FAILING_FOR_S = 3 * EVERY_S
+FILES_AT_ONCE = 8
 CALL_S = 4.0
-RETRY_S = 0.5
+FLUSH_LOOK_S = 0.02
 UNREADABLE_S = 20.0  # after which a leaver does without what its own disk will not yield
-INTAKE_BYTES_PER_S = 8_000_000  # before compression; all its partners refill a wiped peer at once
-REFUSED = -1
-DAMAGED = -2
 FOLDER = "history/"  # stands for all its files, if they cannot be listed
 
 
@@ -46,41 +56,44 @@ class FindHistory(Request[dict[str, bytes]], frozen=True):
     pattern: str
 
 
-class KeepHistory(Request[int], frozen=True):
-    """Answered with the size of the receiver's copy, REFUSED or DAMAGED. Without content it only asks for that."""
-
+class KeepHistory(Request[Answer], frozen=True):
     traffic = "repair"
     name: str
     size: int
-    offset: int
-    content: bytes
 
 
-class _Listed(NamedTuple):
-    sizes: dict[str, int]
-    rows: int  # that this peer had made by then
-    time: float
+class _Placed(NamedTuple):
+    size: int
+    holders: list[int]  # other than this peer
 
 
-class HistoryCopies:
-    def __init__(self, ctx: Context, rows: Callable[[], int]) -> None:
-        self.hurry = AutoResetEvent()
-        self._ctx = ctx
+class HistoryCopies(Keeper[str, int]):
+    look_every_s = EVERY_S
+
+    def __init__(self, ctx: Context, rows: Callable[[], int], offers: Offers, transfer: Transfer) -> None:
+        super().__init__(ctx, offers)
         self._rows = rows
-        self._to_hand_over: _Listed | None = None
-        self._unreadable_since: dict[str, float] = {}
-        self._confirmed: dict[str, dict[int, int]] = {}  # by file and peer: the size of its copy
-        self._placed: dict[str, int] = {}  # the size with which each file last had its copies
-        self._failing_since: dict[int, float] = ctx.members.by_peer()
-        self._intake_free_at = 0.0
+        self._transfer = transfer
+        self._sizes: dict[str, int] = {}  # the latest file first
+        self._listed_to_leave: tuple[int, float] | None = None  # this peer's count of rows at that time, and the time
+        self._placed: dict[str, _Placed] = {}  # how each file stood when it last had all its copies
+        self._holders: dict[str, list[int]] = {}  # the other ones, at the last look
+        self._files_of: dict[int, list[str]] = {}  # the same, by holder
         self._doubted: set[str] = set()  # files of which a holder has gone or restarted since they were placed
-        self._awaiting: set[str] = set()  # files of which a holder is down, and keeps its place
+        self._dropping: set[str] = set()
+        self._away_since: dict[int, float] = ctx.members.by_peer()
+        self._failed_at: dict[int, float] = ctx.members.by_peer()
+        self._unreadable_since: dict[str, float] = {}
+        self._reading_since: list[float] = []
+        self._new_rows_since: dict[tuple[str, int], float] = {}  # by file and holder, while they are being offered
+        self._turns = Credit(FILES_AT_ONCE)
+        self._began = self._audited_at = -math.inf
+        self._audited = ctx.config
         self._awaited_s = AWAITED_S[0]
-        self._is_back = AutoResetEvent()
-        ctx.members.listeners.append(self._on_change)
+        transfer.serve(HISTORY, self._read, lambda _: Priority.HISTORY)
         ctx.rpc.serve(ListHistory, lambda request, _: ctx.history.sizes())
         ctx.rpc.serve(FindHistory, lambda request, _: ctx.history.find(request.pattern))
-        ctx.rpc.serve(KeepHistory, self._on_keep)
+        ctx.rpc.serve(KeepHistory, lambda offer, sender: offers.take(lambda: self._take(offer, sender)))
 
     async def ask(self, peer: int, request: Request[Reply]) -> Reply:
         found = await self._ctx.rpc.call(peer, request, CALL_S, tries=2) if self._ctx.members.is_alive(peer) else None
@@ -88,205 +101,217 @@ class HistoryCopies:
             raise Unsure(f"peer {peer} is down, is no member, or cannot read its history")
         return found
 
-    async def run(self) -> None:
-        self._ctx.spawn(self._hand_over_when_asked())
-        with contextlib.suppress(Unsure):
-            self._placed = await self._ctx.history.sizes()
-        if self._placed:
-            self._doubted.update(self._placed)
-            self._is_back.set()
-        due: set[str] = set()
-        audited = self._ctx.config
-        for turn in itertools.count():
-            if await self._is_back.wait(self._ctx.tick_in(EVERY_S)):
-                await asyncio.sleep(RETRY_S)  # peers return in bursts
-            if not self._ctx.members.stays(self._ctx.me) and self._to_hand_over:
-                continue
-            with contextlib.suppress(Unsure):
-                sizes, ends, failed = await self._ctx.history.sizes(), now() + EVERY_S, set[int]()
-                for name in list(filter(self._is_of_no_use, sizes)):
-                    await self._ctx.history.discard(name, sizes.pop(name))
-                is_audit = turn % ROUNDS_PER_AUDIT == 0 or not self._ctx.members.stays(self._ctx.me)
-                if is_audit and audited is not self._ctx.config:  # a holder that lost its place has dropped its copy
-                    self._confirmed, audited = {}, self._ctx.config
-                self._doubted.intersection_update(sizes)
-                self._awaiting.intersection_update(sizes)
-                self._awaited_s = min(max(AWAITED_S[0], sum(sizes.values()) / AWAITED_BYTES_PER_S), AWAITED_S[1])
-                due |= self._doubted | self._awaiting
-                due = {name for name in sizes if is_audit or name in due or sizes[name] != self._placed.get(name)}
-                self._confirmed = {name: peers for name, peers in self._confirmed.items() if name in sizes}
-                self._unreadable_since = {n: t for n, t in self._unreadable_since.items() if n in sizes or n == FOLDER}
-                self._placed = {name: size for name, size in self._placed.items() if name in sizes}
-                for name in sorted(due, key=lambda name: (sizes[name] != self._placed.get(name), order_of(name)))[::-1]:
-                    if now() < ends and await self._place(name, sizes[name], failed):
-                        due.remove(name)
-
     async def flush(self) -> None:
         """For a peer that exits and stays a member. Its disk may not come back with it."""
         with contextlib.suppress(Unsure):
             await self._ctx.history.set_aside()
-            sizes, failed = await self._ctx.history.sizes(), set[int]()
-            for name in sorted(sizes, key=order_of, reverse=True):
-                if sizes[name] != self._placed.get(name):
-                    await self._place(name, sizes[name], failed)
+        for _ in range(2):  # the first look skips holders that are still busy with an earlier offer
+            await self._look()
+            while self._offering:
+                await asyncio.sleep(FLUSH_LOOK_S)
 
     @property
     def missing_copies(self) -> int:
         """Of the files here. A holder that is down, and may yet return, is not missed."""
         return len(self._doubted)
 
+    def is_falling_behind(self) -> bool:
+        """Whether this peer's latest rows are about to be 15 s late at a healthy holder."""
+        return any(now() - t > LATE_S and peer not in self._failed_at for (_, peer), t in self._new_rows_since.items())
+
     @property
     def left_behind(self) -> list[str]:
         """The files that lack copies, and that this disk has not yielded for long."""
-        sizes = self._to_hand_over.sizes if self._to_hand_over else {}
-        return list(
-            filter(self._is_given_up, [FOLDER, *(name for name in sizes if not self._copies(name, sizes[name]))])
-        )
+        given_up = filter(self._is_given_up, [FOLDER, *self._sizes])
+        return [name for name in given_up if name == FOLDER or not self._current_copies(name)]
 
-    @property
-    def lacking(self) -> int:
-        """How many copies are still to be made in a hand-over."""
-        sizes = self._to_hand_over.sizes if self._to_hand_over else {}
-        return sum(max(0, COPIES - self._copies(name, size)) for name, size in sizes.items())
-
-    def has_handed_over(self, until: float = math.inf) -> bool:
-        """Whether enough peers that stay have every row. After that time one will do, with those made by then."""
-        listed = self._to_hand_over
+    def has_handed_over(self, heirs: PeerSet, until: float = math.inf) -> bool:
+        """After `until`, one copy of each file will do."""
         if self._is_given_up(FOLDER):
             return True
-        if listed is None or (listed.rows != self._rows() and listed.time <= until):
+        if (listed := self._listed_to_leave) is None or (listed[0] != self._rows() and listed[1] <= until):
             return False
-        enough = 1 if now() > until else min(COPIES, len(self._ctx.config.staying))
-        return all(self._copies(name, size) >= enough or self._is_given_up(name) for name, size in listed.sizes.items())
+        enough = 1 if now() > until else min(COPIES, len(heirs))
+        return all(self._current_copies(name) >= enough or self._is_given_up(name) for name in reversed(self._sizes))
 
-    def _is_of_no_use(self, name: str) -> bool:
-        """Readers say why rows are missing only of members."""
-        return name.endswith(ROTATED) and self._ctx.config.is_former(order_of(name)[1])
+    def _sets(self) -> Collection[str]:
+        return self._sizes
 
-    def _is_given_up(self, name: str) -> bool:
-        return now() - self._unreadable_since.get(name, math.inf) >= UNREADABLE_S
-
-    def _copies(self, name: str, size: int) -> int:
-        holders = (peer for peer, held in self._confirmed.get(name, {}).items() if held >= size)
-        return sum(map(self._ctx.members.stays, holders)) if size else COPIES
-
-    async def _hand_over_when_asked(self) -> None:
-        """In case time runs out, every file gets one copy before any gets a second, and the latest go first."""
-        ctx = self._ctx
-        while True:
-            if not await self.hurry.wait(3600):
-                continue
-            rows, began, failed = self._rows(), now(), set[int]()
-            if self._to_hand_over is None:
-                self._confirmed = {}  # as above
-            self._unreadable_since.setdefault(FOLDER, began)
-            with contextlib.suppress(Unsure):
-                await ctx.history.set_aside()
-                sizes = await ctx.history.sizes()
-                self._to_hand_over = _Listed(sizes, rows, began)
-                self._unreadable_since = {n: since for n, since in self._unreadable_since.items() if n in sizes}
-                for copies, name in itertools.product((1, COPIES), sorted(sizes, key=order_of, reverse=True)):
-                    if self._copies(name, sizes[name]) < copies and (copies == 1 or rows == self._rows()):
-                        await self._place(name, sizes[name], failed, copies)
-            if failed or self._unreadable_since:
-                await asyncio.sleep(RETRY_S)
-
-    async def _place(self, name: str, size: int, failed: set[int], copies: int = COPIES) -> bool:
-        """Whether the file has as many copies as the live members can keep. Peers in `failed` are not asked again."""
-        ctx, members, writer = self._ctx, self._ctx.members, order_of(name)[1]
-        can_wait = size == self._placed.get(name) and members.stays(ctx.me)
-        holders: list[int] = []
-        awaited = 0
-        for peer in self._candidates(name, writer, holders):
-            held = size if peer == ctx.me else REFUSED if peer in failed else await self._supply(peer, name, size)
-            if held == DAMAGED:  # no fault of that peer's
-                self._unreadable_since.setdefault(name, now())
-                return False
-            if held >= size:
-                holders.append(peer)
-                self._failing_since.pop(peer, None)
-            else:
-                failed.add(peer)
-                awaited += now() - self._failing_since.setdefault(peer, now()) < self._awaited_s and can_wait
-            if len(holders) + awaited == copies:
-                break
-        self._confirmed[name] = dict.fromkeys(holders, size)
-        if len(holders) == COPIES and ctx.me not in holders and members.stays(ctx.me):
-            await self._discard(name, size, holders)
-        if len(holders) + awaited < copies and any(map(members.is_alive, failed)):
-            return False
-        self._placed[name] = size
-        is_back = any(map(members.is_alive, failed)) and len(holders) < copies
-        (self._doubted.add if is_back else self._doubted.discard)(name)
-        (self._awaiting.add if awaited else self._awaiting.discard)(name)
-        return True
-
-    async def _discard(self, name: str, size: int, holders: list[int]) -> None:
-        """Only on the holders' word of now, and in this config. In another they may count on this peer."""
-        ctx, config = self._ctx, self._ctx.config
-        del self._confirmed[name]
-        held = [await self._supply(peer, name, size) for peer in holders]
-        if min(held) >= size and config is ctx.config and not ctx.rpc.is_behind:
-            await ctx.history.discard(name, size)
-
-    def _candidates(self, name: str, writer: int, holders: list[int]) -> Iterator[int]:
-        """Those on a holder's machine come last, with those whose disks fail."""
-        members, near = self._ctx.members, []
-        order = members.order
-        first = members.position_of(hashlib.blake2b(name.encode()).digest())
-        ring = (peer for step in range(len(order)) if (peer := order[(first + step) % len(order)]) != writer)
-        for peer in filter(members.stays, itertools.chain([writer], ring)):
-            hosts = [row.host for each in (peer, *holders) if (row := members.rows.get(each))]
-            if len(set(hosts)) < len(hosts) or peer in members.failing_disks:
-                near.append(peer)
-            else:
-                yield peer
-        yield from sorted(near, key=lambda peer: peer in members.failing_disks)
-
-    async def _supply(self, peer: int, name: str, size: int) -> int:
-        """As the answer to `KeepHistory`."""
-        held = self._confirmed.get(name, {}).get(peer)
-        for _ in range(3):  # to ask, to send, and to send again from where the copy really ends
-            if not 0 <= (held or 0) < size or not self._ctx.members.is_alive(peer):
-                break
-            if (content := b"" if held is None else await self._read(name, held)) is None:
-                return DAMAGED
-            timeout_s, tries = (transfer_timeout_s(len(content)), 1) if content else (0.5, 4)
-            held = await self._ctx.rpc.call(peer, KeepHistory(name, size, held or 0, content), timeout_s, tries)
-            if content and held != DAMAGED:
-                self._unreadable_since.pop(name, None)
-            if held is None:
-                return REFUSED
-        return held or 0
-
-    async def _read(self, name: str, offset: int) -> bytes | None:
-        self._unreadable_since.setdefault(FOLDER, now())  # in case it hangs
-        try:
-            return (await self._ctx.history.find(name, offset)).get(name)
-        except Unsure:
+    def _rule(self, key: str) -> Rule | None:
+        if not self._ctx.config.spans:
             return None
-        finally:
-            self._unreadable_since.pop(FOLDER, None)
+        return Rule(self._ctx.members.position_of(hashlib.blake2b(key.encode()).digest()), COPIES, order_of(key)[1])
 
-    async def _on_keep(self, request: KeepHistory, sender: int) -> int:
-        if not self._ctx.members.stays(self._ctx.me):
-            return REFUSED
-        self._to_hand_over = None  # a drain may have been called off
-        self._confirmed.setdefault(request.name, {})[sender] = request.size
-        with contextlib.suppress(Unsure):
-            held = await self._ctx.history.keep(request.name, request.offset, request.content)
-            if held >= request.size:
-                return held
-            if request.content and held >= request.offset:
-                return DAMAGED
-            if self._intake_free_at < now() + 1:
-                self._intake_free_at = max(self._intake_free_at, now()) + (request.size - held) / INTAKE_BYTES_PER_S
-                return held
-        return REFUSED
+    def _version(self, key: str) -> int:
+        return self._sizes[key]
+
+    def _offer(self, key: str, version: int, peer: int) -> KeepHistory:
+        return KeepHistory(key, version)
+
+    def _others(self, key: str) -> list[int]:
+        return self._holders.get(key, [])
+
+    def _unable(self, key: str) -> set[int]:
+        return {*self._failed_at, *self._ctx.members.failing_disks}
+
+    def _note_refusal(self, key: str, peer: int) -> None:
+        """A peer that fails to take one file would fail to take the others."""
+        self._failed_at[peer] = now()
+        self._away_since.setdefault(peer, now())
+
+    def _is_current(self, key: str, peer: int) -> bool:
+        confirmed = self._confirmation(key, peer)
+        return confirmed is not None and confirmed.version >= self._sizes[key] and self._ctx.members.stays(peer)
+
+    def _is_due(self, key: str, peer: int) -> bool:
+        if self._is_current(key, peer):
+            return self._confirmed[key, peer].time < self._audited_at
+        rest_s = EVERY_S / 2 if self._ctx.members.stays(self._ctx.me) else RETRY_S
+        return now() - self._failed_at.get(peer, -math.inf) >= rest_s and not self._can_wait(key, peer)
+
+    def _can_wait(self, name: str, peer: int) -> bool:
+        """Whether the peer would only stand in, with old rows, for a holder that may yet return."""
+        members, placed = self._ctx.members, self._placed.get(name)
+        if not placed or placed.size != self._sizes[name] or peer in placed.holders or not members.stays(members.me):
+            return False
+        if not placed.holders:  # an earlier process placed it, and perhaps the whole ring is starting
+            return now() - self._began < AWAITED_S[0] and len(members.alive()) < members.size
+        away_s = (now() - self._away_since.get(each, -math.inf) for each in placed.holders if members.stays(each))
+        return min(away_s, default=math.inf) < self._awaited_s
+
+    def _pause_s(self) -> float:
+        """A look visits every file, and members come and go all the time in a large ring."""
+        return 1.0 if self._ctx.members.stays(self._ctx.me) else 0.0
 
     def _on_change(self, peer: int) -> None:
-        held = [name for name, peers in self._confirmed.items() if peers.pop(peer, None) is not None]
-        if peer != self._ctx.me:
-            self._doubted.update(held, self._awaiting)
-            if self._doubted and self._ctx.members.is_alive(peer):
-                self._is_back.set()
+        self._failed_at.pop(peer, None)
+        if self._ctx.members.is_alive(peer):
+            self._away_since.pop(peer, None)
+        elif peer in self._files_of and peer in self._ctx.members.positions:
+            self._away_since.setdefault(peer, now())
+        self._doubted.update(self._files_of.pop(peer, ()))
+        self.hurry.set()
+
+    async def _look(self) -> None:
+        ctx = self._ctx
+        try:
+            await self._timed(self._list())
+        except Unsure:
+            self._unreadable_since.setdefault(FOLDER, now())
+            return
+        sizes = self._sizes
+        if self._began == -math.inf:
+            self._began, self._placed = now(), {name: _Placed(size, []) for name, size in sizes.items()}
+        if self._audited is not ctx.config and now() - self._audited_at > AUDIT_S:
+            self._audited, self._audited_at = ctx.config, now()
+        for peer in [peer for peer, time in self._failed_at.items() if now() - time > FAILING_FOR_S]:
+            del self._failed_at[peer]
+        self._awaited_s = min(max(AWAITED_S[0], sum(sizes.values()) / AWAITED_BYTES_PER_S), AWAITED_S[1])
+        self._placed = {name: placed for name, placed in self._placed.items() if name in sizes}
+        self._unreadable_since = {name: since for name, since in self._unreadable_since.items() if name in sizes}
+        self._holders, self._files_of, self._doubted = {}, {}, set()
+        for name in sizes:
+            self._holders[name] = super()._others(name)
+            for peer in self._holders[name]:
+                self._files_of.setdefault(peer, []).append(name)
+            self._review(name)
+        await super()._look()
+
+    async def _list(self) -> None:
+        ctx, listed, is_leaving = self._ctx, (self._rows(), now()), not self._ctx.members.stays(self._ctx.me)
+        if is_leaving:
+            await ctx.history.set_aside()
+        sizes = await ctx.history.sizes()
+        for name in [name for name in sizes if name.endswith(ROTATED) and ctx.config.is_former(order_of(name)[1])]:
+            await ctx.history.discard(name, sizes.pop(name))  # readers say why rows are missing only of members
+        if is_leaving and self._listed_to_leave is None:
+            self._confirmed = {}  # a leaver cannot wait for the audit
+        self._listed_to_leave = listed if is_leaving else None
+        self._sizes = {name: sizes[name] for name in sorted(sizes, key=order_of, reverse=True) if sizes[name]}
+
+    def _review(self, name: str) -> None:
+        members, holders = self._ctx.members, self._others(name)
+        self._doubted.discard(name)
+        is_holder = members.me in self.holders(name)
+        current = [peer for peer in holders if self._is_current(name, peer) and peer not in members.failing_disks]
+        if len(current) + is_holder >= min(COPIES, len(members.config.staying)):
+            self._placed[name] = _Placed(self._sizes[name], current)
+            if members.stays(members.me) and not is_holder and name not in self._dropping:
+                self._dropping.add(name)
+                self._ctx.spawn(self._drop(name, self._placed[name]))
+        elif name in self._placed and not all(self._confirmation(name, p) or self._can_wait(name, p) for p in holders):
+            self._doubted.add(name)
+
+    async def _on_supplied(self, key: str, peer: int, is_new_holder: bool) -> None:
+        if key in self._sizes:
+            self._review(key)
+
+    async def _drop(self, name: str, placed: _Placed) -> None:
+        """Only on the holders' word of now, and in this config. In another they may count on this peer."""
+        ctx, config = self._ctx, self._ctx.config
+        confirmed = [await self._supply(name, placed.size, peer) for peer in placed.holders]
+        if confirmed.count(Stored.YES) >= COPIES and config is ctx.config and not ctx.rpc.is_behind:
+            with contextlib.suppress(Unsure):
+                await ctx.history.discard(name, placed.size)
+        self._dropping.remove(name)
+
+    async def _supply(self, key: str, version: int, peer: int) -> Stored | None:
+        began, placed = now(), self._placed.get(key)
+        if order_of(key)[1] == self._ctx.me and (placed is None or placed.size < version):
+            self._new_rows_since[key, peer] = began
+        async with contextlib.AsyncExitStack() as turn:
+            if (key, peer) not in self._new_rows_since:  # those must not queue behind old files
+                await turn.enter_async_context(self._turns.slot(peer))
+            is_in_vain = self._failed_at.get(peer, -math.inf) > began or not self._ctx.members.is_alive(peer)
+            stored = None if is_in_vain else await super()._supply(key, version, peer)
+        self._new_rows_since.pop((key, peer), None)
+        if stored == Stored.UNREADABLE and key in self._sizes:
+            self._unreadable_since.setdefault(key, now())
+        elif stored == Stored.YES:
+            self._unreadable_since.pop(key, None)
+            self._away_since.pop(peer, None)
+            if self._failed_at.get(peer, math.inf) < began:
+                del self._failed_at[peer]
+        return stored
+
+    def _is_given_up(self, name: str) -> bool:
+        since = [self._unreadable_since.get(name, math.inf), *(self._reading_since if name == FOLDER else ())]
+        return now() - min(since) >= UNREADABLE_S
+
+    async def _timed(self, read: Awaitable[T]) -> T:
+        """The read may hang."""
+        self._reading_since.append(began := now())
+        try:
+            return await read
+        finally:
+            self._reading_since.remove(began)
+
+    async def _read(self, wanted: Wanted, room_bytes: int) -> list[Blob]:
+        """The set's key is the offset from which the file is wanted."""
+        with contextlib.suppress(Unsure):
+            found = await self._timed(self._ctx.history.find(wanted.names[0].decode(), wanted.key))
+            return [Blob(name.encode(), _head_of(content), content) for name, content in found.items()]
+        return []
+
+    async def _take(self, offer: KeepHistory, sender: int) -> Stored:
+        ctx, name = self._ctx, offer.name
+        held = await ctx.history.keep(name, 0, b"")
+
+        async def keep(blobs: list[Blob]) -> bool:
+            nonlocal held
+            for blob in blobs:
+                held = await ctx.history.keep(name, held, blob.content) if blob.head == _head_of(blob.content) else held
+            return True
+
+        is_wanted = held < offer.size and ctx.members.stays(ctx.me)
+        if is_wanted and not await self._transfer.pull(sender, (HISTORY, held), [name.encode()], keep):
+            return Stored.CANNOT
+        if name in self._dropping or not ctx.members.stays(ctx.me):
+            return Stored.NOT_YET
+        self._listed_to_leave = None  # a drain may have been called off
+        self._confirmed[name, sender] = Confirmation(ctx.members.incarnation_of(sender), offer.size, now())
+        return Stored.YES if held >= offer.size else Stored.UNREADABLE
+
+
+def _head_of(content: bytes) -> bytes:
+    return zlib.crc32(content).to_bytes(4)

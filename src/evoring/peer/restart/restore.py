@@ -15,6 +15,8 @@ from typing import Literal
 from evoring.model.candidate import ID_BYTES
 from evoring.model.record import Record
 from evoring.peer.context import Context
+from evoring.peer.copies.records import intact_records
+from evoring.peer.copies.transfer import Blob, Transfer
 from evoring.peer.membership.failure_detector import FailureDetector
 from evoring.peer.ports import DiskError, Evaluator
 from evoring.peer.quorum.recovery import Recovery
@@ -23,8 +25,8 @@ from evoring.peer.restart.report import Evidence, Reporter
 from evoring.peer.restart.survey import Surveyor
 from evoring.peer.saved import witness
 from evoring.peer.saved.manifest import Manifest, SavedState, Session
+from evoring.peer.saved.messages import ISLANDS, GetManifest
 from evoring.peer.saved.store import SavedStateStore
-from evoring.peer.saved.transfer import GetManifest, pull_records
 from evoring.peer.search.state import State
 from evoring.peer.storage.store import Unreadable, until_readable
 from evoring.peer.waiting import now
@@ -52,6 +54,7 @@ class Restart:
         recovery: Recovery,
         state: State,
         evaluator: Evaluator,
+        transfer: Transfer,
     ) -> None:
         self.evidence = Evidence(ctx)
         self.reporter = Reporter(ctx, state, self.evidence)
@@ -63,6 +66,7 @@ class Restart:
         self._recovery = recovery
         self._state = state
         self._evaluator = evaluator
+        self._transfer = transfer
         self._noted: bytes | None = None
         self._merging = asyncio.Lock()
         self._answered: set[int] = set()  # likely holders
@@ -238,14 +242,14 @@ class Restart:
     async def _complete(self, snapshot: SavedState, holders: list[int]) -> list[int]:
         """Fetch the candidates that the snapshot lacks. Gives the holders that did not break off."""
 
-        async def keep(records: list[Record]) -> bool:
-            snapshot.records.update((record.ref, record) for record in records)
+        async def keep(blobs: list[Blob]) -> bool:
+            snapshot.records.update((record.ref, record) for record in intact_records(blobs))
             return True
 
         refs, answered = snapshot.manifest.refs(), []
         for holder in holders:
             lacking = sorted(refs - snapshot.records.keys())
-            if await pull_records(self._ctx, holder, self._ctx.me, lacking, keep) is not None:
+            if await self._transfer.pull(holder, (ISLANDS, self._ctx.me), lacking, keep):
                 answered.append(holder)
         return answered if refs - snapshot.records.keys() else holders
 

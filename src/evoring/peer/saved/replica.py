@@ -10,41 +10,34 @@ will not yield its copy leaves that to the other holders.
 
 import asyncio
 import contextlib
-import itertools
-from collections import Counter
+import math
 from collections.abc import Awaitable, Callable, Container
 
 from evoring.model.record import Record
 from evoring.peer.context import Context
-from evoring.peer.membership import peerset
+from evoring.peer.copies.credit import Priority
+from evoring.peer.copies.offers import UNSYNCED_BYTES, Answer, Offers, Stored
+from evoring.peer.copies.records import intact_records
+from evoring.peer.copies.transfer import Blob, Transfer, Wanted
+from evoring.peer.membership.members import TIE_BREAK_BITS
 from evoring.peer.membership.peerset import PeerSet
-from evoring.peer.rpc.calls import transfer_timeout_s
-from evoring.peer.saved.manifest import Manifest, SavedState, Session
-from evoring.peer.saved.replicator import COPIES, DELTA_BYTES, Replicator, needs_a_stand_in
+from evoring.peer.saved.manifest import SESSIONS_KEPT, Manifest, SavedState, Session
+from evoring.peer.saved.messages import ISLANDS, Delta, GetManifest, Holding, Whole
+from evoring.peer.saved.passing import Copy, PassedOn
+from evoring.peer.saved.replicator import COPIES, Replicator
 from evoring.peer.saved.store import SavedStateStore
-from evoring.peer.saved.transfer import (
-    PULL_BYTES,
-    Delta,
-    GetManifest,
-    GetRecords,
-    Holding,
-    Stored,
-    Whole,
-    first_that_fit,
-    pull_records,
-    serve_records,
-)
 from evoring.peer.storage.store import Unreadable
-from evoring.peer.waiting import AutoResetEvent, now
+from evoring.peer.waiting import now
 
 LOOK_EVERY_S = 1.0
 STALE_S = 5.0
 UNFINISHED_S = 600.0
 UNREADABLE_S = 20.0
 CACHED_OWNERS = 5
+CACHED_INCARNATIONS = SESSIONS_KEPT // 2 << TIE_BREAK_BITS
 
 
-class SavedStateReplica:
+class SavedStateReplica(PassedOn):
     def __init__(
         self,
         ctx: Context,
@@ -52,8 +45,11 @@ class SavedStateReplica:
         replicator: Replicator,
         adopt: Callable[[int, SavedState], None],
         is_restoring: Callable[[], bool],
+        offers: Offers,
+        transfer: Transfer,
     ) -> None:
-        self.hurry = AutoResetEvent()
+        super().__init__(ctx, offers, self._to_pass_on)
+        self._transfer = transfer
         self._adopt = adopt
         self._is_restoring = is_restoring
         self._adopted: set[tuple[int, Session]] = set()
@@ -65,13 +61,10 @@ class SavedStateReplica:
         self._reading_since: dict[int, float] = {}  # by former member, until its state is adopted
         self._updated: dict[int, float] = ctx.members.by_peer()  # when each owner's copy last changed
         self._merged: dict[tuple[int, Session], int] = {}  # by which incarnation of the owner
-        # By owner: a holder, its incarnation, and the version.
-        self._passed_on: dict[int, set[tuple[int, int, Session]]] = ctx.members.by_peer()
-        self._refusing: dict[int, None] = ctx.members.by_peer()
         ctx.rpc.serve(Delta, self._on_delta)
-        ctx.rpc.serve(Whole, lambda request, sender: self._store(request.owner, request.manifest, [], sender))
+        ctx.rpc.serve(Whole, lambda request, sender: self._on_offer(request.owner, request.manifest, [], sender))
         ctx.rpc.serve(GetManifest, self._on_get_manifest)
-        serve_records(ctx, self._on_get_records)
+        transfer.serve(ISLANDS, self._read, self._priority)
 
     @property
     def has_orphans(self) -> bool:
@@ -85,20 +78,29 @@ class SavedStateReplica:
         late = [owner for owner, since in self._reading_since.items() if now() - since > UNREADABLE_S]
         return late if self._ctx.store.keeps_failing else []
 
-    def has_handed_over(self, heirs: PeerSet) -> bool:
-        """Whether each copy here is also on enough of the heirs."""
+    def has_handed_over(self, heirs: PeerSet, until: float = math.inf) -> bool:
+        is_writing = self._changing and not self._ctx.store.has_just_failed  # a write may hang
+        return not is_writing and not self.has_orphans and super().has_handed_over(heirs)
+
+    def _enough(self, key: Copy, heirs: PeerSet) -> int:
+        keeps_its_own = self._ctx.members.is_alive(key[0]) and self._ctx.members.stays(key[0])
+        return min(COPIES - keeps_its_own, len(heirs) - (key[0] in heirs))
+
+    def _to_pass_on(self) -> dict[Copy, Manifest]:
         members = self._ctx.members
-        for owner in self._snapshots.manifests.keys() & self._ctx.config.by_id.keys() - {self._ctx.me}:
-            keeps_its_own = members.is_alive(owner) and members.stays(owner)
-            enough = min(COPIES - keeps_its_own, len(heirs - peerset.of([owner])))
-            passed = Counter(
-                version
-                for peer, incarnation, version in self._passed_on.get(owner, ())
-                if members.is_alive(peer) and members.stays(peer) and incarnation == members.incarnation_of(peer)
-            )
-            if any(passed[each.version] < enough for each in self._needed(owner)):
-                return False
-        return not self.has_orphans and (not self._changing or self._ctx.store.has_just_failed)  # a write may hang
+        others = (owner for owner in self._snapshots.manifests if owner != members.me and owner in members.config.by_id)
+        if members.stays(members.me):
+            others = (owner for owner in others if not members.is_alive(owner))
+        return {(owner, each.version): each for owner in others for each in self._needed(owner)}
+
+    def _is_due(self, key: Copy, peer: int) -> bool:
+        """An owner that only seems to be down is still sending its changes itself."""
+        can_wait = self._is_live_copy(key[0]) and self._ctx.members.stays(self._ctx.me)
+        return not can_wait and super()._is_due(key, peer)
+
+    def _is_live_copy(self, owner: int) -> bool:
+        is_fresh = len(self._snapshots.of(owner)) == 1 and now() - self._updated.get(owner, -STALE_S) < STALE_S
+        return is_fresh and owner in self._ctx.config.by_id
 
     def _needed(self, owner: int) -> list[Manifest]:
         """A version that its owner has merged is spare only while that very process is up."""
@@ -109,14 +111,15 @@ class SavedStateReplica:
     async def run(self) -> None:
         self._ctx.spawn(self._clear_unfinished())
         self._ctx.spawn(self._snapshots.scrub())
-        while True:
-            await self.hurry.wait(self._ctx.tick_in(LOOK_EVERY_S))
-            for owner, manifests in self._snapshots.manifests.items():
-                is_live_copy = len(manifests) == 1 and now() - self._updated.get(owner, -STALE_S) < STALE_S
-                is_live_copy &= owner in self._ctx.config.by_id and self._ctx.members.stays(self._ctx.me)
-                if owner != self._ctx.me and owner not in self._tending and not is_live_copy:
-                    self._tending.add(owner)
-                    self._ctx.spawn(self._tend(owner))
+        await super().run()
+
+    async def _look(self) -> None:
+        await super()._look()
+        abandoned = filter(self._ctx.config.is_former, self._snapshots.unfinished())
+        for owner in (*self._snapshots.manifests, *abandoned):
+            if owner != self._ctx.me and owner not in self._tending and not self._is_live_copy(owner):
+                self._tending.add(owner)
+                self._ctx.spawn(self._tend(owner))
 
     async def _clear_unfinished(self) -> None:
         while True:
@@ -137,10 +140,7 @@ class SavedStateReplica:
         if members.config.is_former(owner):
             await self._take_over(owner)
         elif members.is_alive(owner) and members.stays(self._ctx.me):
-            self._passed_on.pop(owner, None)
             await self._show(owner)
-        elif owner in members.config.by_id:
-            await self._pass_on(owner)
         self._tending.discard(owner)
 
     async def _take_over(self, owner: int) -> None:
@@ -160,20 +160,6 @@ class SavedStateReplica:
                 held = {(owner, each.version) for each in self._snapshots.of(owner)}
                 self._adopted = {key for key in self._adopted if key[0] != owner or key in held}
 
-    async def _pass_on(self, owner: int) -> None:
-        members = self._ctx.members
-        holders = members.with_fallbacks(members.successors(owner), COPIES, {*self._refusing, *members.failing_disks})
-        passed = self._passed_on.setdefault(owner, set())
-        for peer, manifest in itertools.product(holders, self._needed(owner)):
-            mark = (peer, members.incarnation_of(peer), manifest.version)
-            if peer != self._ctx.me and mark not in passed:
-                stored = await self._ctx.rpc.call(peer, Whole(owner, manifest), transfer_timeout_s(PULL_BYTES) / 6, 6)
-                if stored == Stored.YES:
-                    passed.add(mark)
-                    self._refusing.pop(peer, None)
-                elif needs_a_stand_in(self._ctx, peer, stored):
-                    self._refusing[peer] = None
-
     async def _show(self, owner: int) -> None:
         incarnation = self._ctx.members.incarnation_of(owner)
         for manifest in self._snapshots.of(owner):
@@ -185,8 +171,10 @@ class SavedStateReplica:
         held = {(other, each.version) for other in self._snapshots.manifests for each in self._snapshots.of(other)}
         self._merged = {key: by for key, by in self._merged.items() if key in held}
         stamps = [each.head.stamp for each in self._snapshots.of(owner)]
+        # The owner would merge a copy again once it has forgotten that session, so a cache goes well before then.
+        recent = [each for each in stamps if incarnation - each.vector.current.incarnation < CACHED_INCARNATIONS]
         cached = (
-            [] if self._is_least_useful_cache(owner) else sorted(stamps, key=lambda each: each.vector.evaluations)[-1:]
+            [] if self._is_least_useful_cache(owner) else sorted(recent, key=lambda each: each.vector.evaluations)[-1:]
         )
         versions = (stamp.vector.current for stamp in stamps if stamp not in cached)
         spent = [version for version in versions if self._merged.get((owner, version)) == incarnation]
@@ -203,62 +191,73 @@ class SavedStateReplica:
             default=None,
         )
 
-    def _on_delta(self, delta: Delta, owner: int) -> Stored | Awaitable[Stored]:
+    def _on_delta(self, delta: Delta, owner: int) -> Answer | Awaitable[Answer]:
         version = delta.head.stamp.vector.current
         base = self._snapshots.manifests.get(owner, {}).get(version.session)
         if base is not None and base.version.step >= version.step and self._ctx.members.stays(self._ctx.me):
-            return Stored.YES
+            return Answer(Stored.YES)
         if base is None or base.version.step != delta.base:
-            return Stored.SEND_WHOLE
-        return self._store(owner, base.changed(delta.head, delta.slots), delta.records, owner)
+            return Answer(Stored.LACKS_THE_BASE)
+        return self._on_offer(owner, base.changed(delta.head, delta.slots), delta.records, owner)
 
-    async def _store(self, owner: int, manifest: Manifest, records: list[Record], source: int) -> Stored:
+    def _on_offer(
+        self, owner: int, manifest: Manifest, records: list[Record], sender: int
+    ) -> Answer | Awaitable[Answer]:
         if owner == self._ctx.me or not self._ctx.members.stays(self._ctx.me):
-            return Stored.NOT_YET
+            return Answer(Stored.NOT_YET)
         is_changing = owner in self._changing
         if not is_changing and any(held.dominates(manifest.version) for held in self._snapshots.of(owner)):
-            return Stored.YES
+            return Answer(Stored.YES)
         if self._ctx.store.has_just_failed:
-            return Stored.CANNOT
+            return Answer(Stored.CANNOT)
         if is_changing or (self._is_restoring() and not records):
-            return Stored.NOT_YET
+            return Answer(Stored.NOT_YET)
         self._changing.add(owner)
-        records = [record for record in records if record.is_intact()]
-        plan = self._snapshots.plan(owner, manifest)
-        lacking = plan.lacking.difference(record.ref for record in records)
+        return self._offers.take(lambda: self._store(owner, manifest, records, sender))
 
-        pulled: list[Record] = []
+    async def _store(self, owner: int, manifest: Manifest, records: list[Record], sender: int) -> Stored:
+        plan, unwritten = self._snapshots.plan(owner, manifest), [record for record in records if record.is_intact()]
+        lacking = plan.lacking.difference(record.ref for record in unwritten)
+        writes: list[asyncio.Task[bool]] = []
+        batches = 0
 
-        async def stage() -> bool:
+        async def stage(least_bytes: int) -> None:
             """What is staged is not fetched again."""
-            batch, pulled[:] = list(pulled), ()
-            return not batch or await self._snapshots.stage(owner, batch)
+            if (size_bytes := sum(len(record.body) for record in unwritten)) > least_bytes:
+                batch, unwritten[:] = list(unwritten), ()
+                writes.append(await self._offers.write_behind(self._snapshots.stage(owner, batch), size_bytes))
 
-        async def keep(batch: list[Record]) -> bool:
-            """A slow disk cannot sync each batch. On a slow link, this peer's own state comes first."""
-            pulled.extend(batch)
-            has_room = sum(len(record.body) for record in pulled) < DELTA_BYTES
-            return (has_room or await stage()) and not self._is_restoring()
+        async def keep(blobs: list[Blob]) -> bool:
+            nonlocal batches
+            batches += 1
+            unwritten.extend(pulled := intact_records(blobs))
+            lacking.difference_update(record.ref for record in pulled)
+            await stage(UNSYNCED_BYTES)
+            return not self._ctx.store.has_just_failed and not self._is_restoring()  # this peer's own state comes first
 
-        absent = await pull_records(self._ctx, source, owner, sorted(lacking), keep)
+        is_served = await self._transfer.pull(sender, (ISLANDS, owner), sorted(lacking), keep)
         # Another holder's copy may be damaged and yet be the only one; the owner's is whole, or it has moved on.
-        complete = absent is not None and (not absent or (source != owner and not self._snapshots.of(owner)))
-        saved = complete and await self._snapshots.save(plan, records + pulled)
-        if not complete:
-            await stage()
+        is_complete = is_served and (not lacking or (sender != owner and not self._snapshots.of(owner)))
+        if not is_complete:
+            await stage(0)
+        saved = all([await write for write in writes]) and is_complete and await self._snapshots.save(plan, unwritten)
         self._changing.discard(owner)
         if saved:
             self._updated[owner] = now()
             return Stored.YES if self._ctx.members.stays(self._ctx.me) else Stored.NOT_YET
-        return Stored.CANNOT if self._ctx.store.trouble else Stored.NOT_YET
+        return Stored.CANNOT if self._ctx.store.trouble or not (is_served or batches) else Stored.NOT_YET
 
     def _on_get_manifest(self, request: GetManifest, sender: int) -> list[Manifest]:
         return [
             manifest for manifest in self._snapshots.of(request.owner) if manifest.version.session == request.session
         ]
 
-    async def _on_get_records(self, request: GetRecords, sender: int) -> list[Record]:
-        if request.owner != self._ctx.me:
-            return await self._snapshots.read(request.owner, request.refs, PULL_BYTES)
-        self._replicator.note_pull(sender, request.refs)
-        return first_that_fit(request.refs, self._replicator.records_for(sender))
+    async def _read(self, wanted: Wanted, room_bytes: int) -> list[Blob]:
+        if wanted.key == self._ctx.me:
+            return self._replicator.read_blobs(wanted, room_bytes)
+        return await self._snapshots.read_blobs(wanted, room_bytes)
+
+    def _priority(self, wanted: Wanted) -> Priority:
+        if wanted.key == self._ctx.me:
+            return self._replicator.priority_of(wanted.receiver)
+        return Priority.FIRST_COPY if wanted.receiver == wanted.key else Priority.FURTHER_COPIES

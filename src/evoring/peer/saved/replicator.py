@@ -13,8 +13,11 @@ A holder that a newcomer displaces is kept for a random part of that wait, so a 
 It is then kept current until the new one has its copy.
 
 A version is *saved* once any one disk has synced it. Work that nothing saves would be lost by a crash, and nobody could
-say so afterwards, so the peer evaluates only while saving keeps up. It also breeds nothing while its copies are large
-and the newest is late. It goes on if no holder is up with a disk that works, since waiting would gain nothing (P7).
+say so afterwards, so the peer evaluates only while saving keeps up.
+
+It also breeds nothing while a change is late for its first copy, or while any copy or the history is about to be 15 s
+behind. That lasts for as long as the holder is healthy: up, answering, and with a disk that is neither failing nor very
+slow. A side without a majority waits only for the first copy, and a peer that is cut off for none (P7).
 """
 
 import asyncio
@@ -22,14 +25,19 @@ import itertools
 from collections.abc import Awaitable, Callable
 from typing import NamedTuple
 
-from evoring.model.record import Record
+from msgspec.structs import replace
+
 from evoring.peer.context import Context
+from evoring.peer.copies.credit import UNASKED_BYTES, Priority
+from evoring.peer.copies.offers import Offers, Stored
+from evoring.peer.copies.records import first_that_fit
+from evoring.peer.copies.transfer import Blob, Wanted
 from evoring.peer.membership.peerset import PeerSet
 from evoring.peer.rpc.calls import transfer_timeout_s
 from evoring.peer.saved import witness
 from evoring.peer.saved.manifest import Manifest, SavedState, Session
+from evoring.peer.saved.messages import Delta, Holding, Whole
 from evoring.peer.saved.store import SavedStateStore
-from evoring.peer.saved.transfer import Delta, Holding, Stored, Whole
 from evoring.peer.waiting import AutoResetEvent, now, resolve
 
 COPIES = 3
@@ -43,13 +51,12 @@ REPLY_S = 0.5
 AFTER_RESULTS_S = 0.002
 COMMIT_EVERY_S = 1.0
 COMMIT_WAIT_S = 0.5
-DELTA_BYTES = 8_000_000  # more than this is pulled in batches
-WHOLE_TRIES = 4  # a holder that is still starting drops what it is sent
 LAGGING_S = 6.0
 UNSAVED_S = 10.0
 OUTRUN_S = 1.5
 OUTRUN_BYTES = 1_000_000
-MOVING_S = 15.0
+FALLING_BEHIND_S = 10.0
+OUTDATED_S = 5.0
 
 
 class _Taken(NamedTuple):
@@ -72,6 +79,8 @@ class Replicator:
         snapshots: SavedStateStore,
         take_snapshot: Callable[[tuple[int, ...]], SavedState],
         take_from: Callable[[int, Session | None], Awaitable[bool]],
+        offers: Offers,
+        is_history_behind: Callable[[], bool],
     ) -> None:
         """`take_from(holder, version)` merges what a holder has before its copy is replaced."""
         self.is_running = False
@@ -81,6 +90,8 @@ class Replicator:
         self._snapshots = snapshots
         self._take_snapshot = take_snapshot
         self._take_from = take_from
+        self._offers = offers
+        self._is_history_behind = is_history_behind
         self._committed: _Taken | None = None
         self._tried: _Taken | None = None  # the last version whose commit has ended, one way or the other
         self._batches = self._saved_batches = self._copied_batches = 0
@@ -90,15 +101,15 @@ class Replicator:
         self._dirty = AutoResetEvent()
         self._commit_waiters: list[asyncio.Future[bool]] = []
         self._confirmed: dict[int, _Confirmed] = {}
-        self._sending: dict[int, tuple[SavedState, asyncio.Task[None]]] = {}
+        self._sending: dict[int, tuple[_Taken, asyncio.Task[None]]] = {}
         self._refusing: dict[int, None] = ctx.members.by_peer()
         self._overdue: dict[int, None] = ctx.members.by_peer()  # a delta may be on its way, so they pull what they lack
         self._away: dict[int, float] = {}  # holders that are down, and since when
         self._wait_s = 0.0
         self._copied_at = float("-inf")  # when the newest confirmed copy was taken
         self._has_sent_much = False  # since a copy was last confirmed in good time, or with every result
-        self._pulled_from: dict[int, list[bytes]] = ctx.members.by_peer()  # by holder: the first ref that it asked for
-        self._pulled_at: dict[int, float] = ctx.members.by_peer()  # when that last changed
+        self._ailing: dict[int, Stored | None] = ctx.members.by_peer()  # holders that are silent or slow, or refuse
+        self._redirected: dict[int, None] = ctx.members.by_peer()  # to a newer version, since they last confirmed one
         self._keeps_holders_until = float("-inf")
         ctx.members.listeners.append(self._on_change)
         ctx.rpc.serve(Holding, self._on_holding)
@@ -119,10 +130,21 @@ class Replicator:
     @property
     def is_outrun(self) -> bool:
         """Whether results come faster than the link carries their copies. Migrants come whatever this peer does."""
-        if self._copied_batches == self._batches:
+        awaits_the_first = self._copied_batches < self._batches and self._has_sent_much and self._is_late
+        if awaits_the_first and any(map(self._is_healthy, (*self._confirmed, *self._sending))):
+            return True
+        is_behind = any(map(self._is_falling_behind, self._sending)) or self._is_history_behind()
+        return is_behind and self._ctx.members.margin >= 0
+
+    def _is_healthy(self, holder: int) -> bool:
+        return self._ctx.members.is_alive(holder) and holder not in self._ailing
+
+    def _is_falling_behind(self, holder: int) -> bool:
+        confirmed = self._confirmed.get(holder)
+        if confirmed and confirmed.batches == self._batches:
             return False
-        willing = (peer for peer in (*self._confirmed, *self._sending) if peer not in self._refusing)
-        return self._has_sent_much and self._is_late and any(map(self._ctx.members.is_alive, willing))
+        since = confirmed.taken_at if confirmed else self._sending[holder][0].time
+        return now() - since > FALLING_BEHIND_S and self._is_healthy(holder)
 
     @property
     def _is_late(self) -> bool:
@@ -149,22 +171,34 @@ class Replicator:
     def fresh_copies(self) -> int:
         return sum(now() - each.sent_at < LAGGING_S for each in self._confirmed.values())
 
-    def has_handed_over(self, until: float, heirs: PeerSet) -> bool:
+    def has_handed_over(self, heirs: PeerSet, until: float) -> bool:
         """Whether enough of the heirs have every result, or all that had come by then."""
         holders = [
             peer for peer, each in self._confirmed.items() if each.batches == self._batches or each.taken_at > until
         ]
         return sum(map(self._ctx.members.stays, holders)) >= min(COPIES, len(heirs))
 
-    def note_pull(self, holder: int, refs: list[bytes]) -> None:
-        if self._pulled_from.get(holder, refs[:1]) != refs[:1]:
-            self._pulled_at[holder] = now()
-        self._pulled_from[holder] = refs[:1]
+    def read_blobs(self, wanted: Wanted, room_bytes: int) -> list[Blob]:
+        """Serves the version that this holder is being offered, but no members that have died long since.
 
-    def records_for(self, holder: int) -> dict[bytes, Record]:
-        """The candidates of the version that this holder is being sent."""
-        snapshot = self._sending[holder][0] if holder in self._sending else self.committed
-        return snapshot.records if snapshot else {}
+        A holder that is refused those keeps the rest, and is offered the present version. That is served whole, or a
+        slow copy could chase newer versions for ever.
+        """
+        alive = self.committed.records if self.committed else {}
+        if wanted.receiver not in self._sending:
+            return first_that_fit(wanted.names, alive, room_bytes)
+        offered = self._sending[wanted.receiver][0]
+        is_outdated = self._committed is not None and self._committed.time - offered.time > OUTDATED_S
+        may_move_on = is_outdated and wanted.receiver not in self._redirected
+        return first_that_fit(wanted.names, alive if may_move_on else offered.snapshot.records, room_bytes)
+
+    def priority_of(self, holder: int) -> Priority:
+        """The first copy of a change goes to the healthy holder that lacks the least."""
+        taken_at = {peer: each.taken_at for peer, each in self._confirmed.items()}
+        uncopied = (peer for peer, (taken, _) in self._sending.items() if taken.batches > self._copied_batches)
+        healthy = filter(self._is_healthy, uncopied)
+        first = max(healthy, key=lambda peer: taken_at.get(peer, float("-inf")), default=None)
+        return Priority.FIRST_COPY if holder == first else Priority.FURTHER_COPIES
 
     async def run(self) -> None:
         self.is_running = True
@@ -247,6 +281,7 @@ class Replicator:
 
     def _on_change(self, peer: int) -> None:
         members = self._ctx.members
+        self._ailing.pop(peer, None)
         if members.is_alive(peer) or not members.stays(peer):
             self._away.pop(peer, None)
         elif peer in self._confirmed:
@@ -288,27 +323,27 @@ class Replicator:
         for place, peer in enumerate(holders):
             is_late = peer not in self._confirmed or now() - self._confirmed[peer].sent_at > (turns + 0.5) * DELTA_S
             if peer not in self._sending and (turn is None or is_late or (turn - place) % turns == 0):
-                self._sending[peer] = (taken.snapshot, self._ctx.spawn(self._send(peer, taken)))
+                self._sending[peer] = (taken, self._ctx.spawn(self._send(peer, taken)))
 
     async def _send(self, holder: int, taken: _Taken) -> None:
-        rpc, snapshot, began = self._ctx.rpc, taken.snapshot, now()
-        stored: Stored | None = Stored.SEND_WHOLE
-        if holder not in self._confirmed:
+        members, snapshot, began, heard = self._ctx.members, taken.snapshot, now(), set[Stored | None]()
+
+        def note(news: Stored | None) -> None:
+            heard.add(news)
+            if news in (Stored.CANNOT, Stored.SLOW, None):
+                self._ailing[holder] = news
+            elif self._ailing.get(holder) is None or (news == Stored.YES and Stored.SLOW not in heard):
+                self._ailing.pop(holder, None)
+
+        stored: Stored | None = Stored.LACKS_THE_BASE
+        if holder in self._confirmed:
+            stored = await self._offer_delta(holder, _delta(self._confirmed[holder].manifest, snapshot), note)
+        else:
             await self._take_from(holder, None)
-        elif holder not in self._overdue:
-            delta = _delta(self._confirmed[holder].manifest, snapshot)
-            if (size := sum(len(record.body) for record in delta.records)) <= DELTA_BYTES:
-                self._has_sent_much |= size > OUTRUN_BYTES
-                is_hasty = not size or self._ctx.health.loss_s  # where packets are lost, a pull gets further
-                timeout_s = transfer_timeout_s(size) / (3 if is_hasty else 1) + self._ctx.store.patience_s
-                call = rpc.call(holder, delta, timeout_s, tries=1 if size else 3)
-                if not (await asyncio.wait([call], timeout=REPLY_S + self._ctx.health.slack_s))[0]:
-                    self._ctx.rpc.doubt(holder)
-                stored = await call
-                if stored is None and size:
-                    self._overdue[holder] = None
-        if stored == Stored.SEND_WHOLE:
-            stored = await self._send_whole(holder, snapshot)
+        if stored == Stored.LACKS_THE_BASE:
+            self._has_sent_much |= sum(len(record.body) for record in snapshot.records.values()) > OUTRUN_BYTES
+            stored = await self._offers.make(holder, Whole(self._ctx.me, snapshot.manifest), note)
+        note(stored)
         if stored == Stored.YES:
             self._confirmed[holder] = _Confirmed(snapshot.manifest, taken.time, began, taken.batches)
             self._note_saved(taken)
@@ -316,33 +351,36 @@ class Replicator:
             self.settled_claims = max(self.settled_claims, snapshot.settled_claims)
             self._refusing.pop(holder, None)
             self._overdue.pop(holder, None)
-        elif needs_a_stand_in(self._ctx, holder, stored):
-            self._refusing[holder] = None
+            self._redirected.pop(holder, None)
+        elif stored == Stored.NOT_YET:
+            self._redirected[holder] = None
+        elif stored == Stored.CANNOT or (members.is_alive(holder) and not members.stays(members.me)):
+            self._refusing[holder] = None  # a leaver waits for all its copies, so it also replaces a silent holder
         del self._sending[holder]
 
-    async def _send_whole(self, holder: int, snapshot: SavedState) -> Stored | None:
-        """It stays with this version while the holder pulls it, or a slow copy would chase newer ones for ever."""
-        ctx, size = self._ctx, sum(len(record.body) for record in snapshot.records.values())
-        self._has_sent_much |= size > OUTRUN_BYTES
-        whole, timeout_s = Whole(ctx.me, snapshot.manifest), transfer_timeout_s(size // 20) / WHOLE_TRIES
-        self._pulled_at.pop(holder, None)
-        while True:
-            stored = await ctx.rpc.call(holder, whole, timeout_s + ctx.store.patience_s, WHOLE_TRIES)
-            is_pulling = now() - self._pulled_at.get(holder, float("-inf")) < MOVING_S
-            if stored not in (None, Stored.NOT_YET) or not (is_pulling and ctx.members.is_alive(holder)):
-                return stored
-            await asyncio.sleep(DELTA_S)
+    async def _offer_delta(self, holder: int, delta: Delta, note: Callable[[Stored], None]) -> Stored | None:
+        ctx, size_bytes, once_within_s = self._ctx, sum(len(record.body) for record in delta.records), 0.0
+        self._has_sent_much |= size_bytes > OUTRUN_BYTES
+        if size_bytes > UNASKED_BYTES or holder in self._overdue or ctx.health.loss_s:
+            delta = replace(delta, records=[])
+        elif size_bytes:
+            once_within_s = transfer_timeout_s(size_bytes)
+        doubt = asyncio.get_running_loop().call_later(REPLY_S + ctx.health.slack_s, ctx.rpc.doubt, holder)
+
+        def on_news(news: Stored) -> None:
+            doubt.cancel()
+            note(news)
+
+        stored = await self._offers.make(holder, delta, on_news, once_within_s)
+        doubt.cancel()
+        if stored is None and size_bytes:
+            self._overdue[holder] = None
+        return stored
 
     def _note_copied(self, taken: _Taken) -> None:
         self._copied_at = max(self._copied_at, taken.time)
         self._copied_batches = max(self._copied_batches, taken.batches)
         self._has_sent_much &= self._is_late and self._copied_batches < self._batches
-
-
-def needs_a_stand_in(ctx: Context, holder: int, stored: Stored | None) -> bool:
-    """A peer that leaves waits for all its copies, so it also does without a holder that is up and does not answer."""
-    is_silent = stored is None and ctx.members.is_alive(holder)
-    return stored == Stored.CANNOT or (is_silent and not ctx.members.stays(ctx.me))
 
 
 def _delta(base: Manifest, snapshot: SavedState) -> Delta:

@@ -14,6 +14,8 @@ from typing import NamedTuple
 from evoring.model.record import Record
 from evoring.peer.archive.store import SCRUB_AFTER_S, SCRUB_BATCH, SCRUB_EVERY_S, SCRUB_PAUSE_S
 from evoring.peer.context import Context
+from evoring.peer.copies.records import as_blob
+from evoring.peer.copies.transfer import Blob, Wanted
 from evoring.peer.saved.manifest import Head, Manifest, Session
 from evoring.peer.storage import blobs, meta
 from evoring.peer.storage.store import until_readable
@@ -71,6 +73,9 @@ class SavedStateStore:
             self._without_extras.discard(owner)
             self._damage_seen += 1
         return records
+
+    async def read_blobs(self, wanted: Wanted, room_bytes: int) -> list[Blob]:
+        return [as_blob(record.ref, record) for record in await self.read(wanted.key, wanted.names, room_bytes)]
 
     async def scrub(self) -> None:
         """Reads the copies of others' states. What is damaged then comes again with the owner's next change."""

@@ -3,7 +3,7 @@
 import enum
 import sqlite3
 import zlib
-from collections.abc import Iterable, Iterator
+from collections.abc import Iterable, Iterator, Mapping, Sequence
 
 import msgspec
 
@@ -21,6 +21,8 @@ class Retention(enum.IntEnum):
 
 LabelRow = tuple[bytes, float, int, Retention]  # id, fitness, size in bytes
 
+ROWS_AT_ONCE = 500
+
 _RETENTIONS = {each.value: each for each in Retention}
 
 
@@ -29,12 +31,35 @@ def put(connection: sqlite3.Connection, record: Record, sign: float, retention: 
     kept = get(connection, record.id)
     retention = max(retention, retention_of(connection, record.id) or retention)
     if kept is None or record.fitness * sign > kept.fitness * sign:
-        kept, label = record, (record.id, record.fitness, len(record.body))
-        row = (*label, _checksum(label), record.checksum, record.body, retention, record.digest)
-        connection.execute("REPLACE INTO archive VALUES (?, ?, ?, ?, ?, ?, ?, ?)", row)
+        kept = record
+        _replace(connection, [record], {record.id: retention})
     else:
         promote(connection, [record.id], retention)
     return kept.id, kept.fitness, len(kept.body), retention
+
+
+def put_all(
+    connection: sqlite3.Connection, records: Sequence[Record], sign: float, retentions: Mapping[bytes, Retention]
+) -> list[LabelRow]:
+    """As `put`, for records with distinct ids. Each statement waits for the interpreter's lock, so they are few."""
+    stored = []
+    for start in range(0, len(records), ROWS_AT_ONCE):
+        some = records[start : start + ROWS_AT_ONCE]
+        query = f"SELECT id FROM archive WHERE id IN ({','.join('?' * len(some))})"
+        held = {id for (id,) in connection.execute(query, [each.id for each in some])}
+        if new := [each for each in some if each.id not in held]:
+            _replace(connection, new, retentions)
+        stored += [(each.id, each.fitness, len(each.body), retentions[each.id]) for each in new]
+        stored += [put(connection, each, sign, retentions[each.id]) for each in some if each.id in held]
+    return stored
+
+
+def _replace(connection: sqlite3.Connection, records: Sequence[Record], retentions: Mapping[bytes, Retention]) -> None:
+    values: list[object] = []
+    for record in records:
+        label = record.id, record.fitness, len(record.body)
+        values += *label, _checksum(label), record.checksum, record.body, int(retentions[record.id]), record.digest
+    connection.execute("REPLACE INTO archive VALUES " + ",".join(["(?, ?, ?, ?, ?, ?, ?, ?)"] * len(records)), values)
 
 
 def promote(connection: sqlite3.Connection, ids: Iterable[bytes], retention: Retention) -> list[bytes]:
@@ -48,6 +73,17 @@ def promote(connection: sqlite3.Connection, ids: Iterable[bytes], retention: Ret
 def get(connection: sqlite3.Connection, id: bytes) -> Record | None:
     row = connection.execute("SELECT fitness, checksum, body, digest FROM archive WHERE id = ?", (id,)).fetchone()
     return intact_record(id, *row) if row else None
+
+
+def get_all(connection: sqlite3.Connection, ids: Sequence[bytes], room_bytes: float) -> list[Record | None]:
+    """As `get`, for the first entries, until they fill the room."""
+    records: list[Record | None] = []
+    for id in ids:
+        if room_bytes <= 0:
+            break
+        records.append(record := get(connection, id))
+        room_bytes -= len(record.body) if record else 0
+    return records
 
 
 def retention_of(connection: sqlite3.Connection, id: bytes) -> Retention | None:

@@ -19,8 +19,6 @@ T = TypeVar("T")
 RETRY_S = 2.0
 READ_RETRY_S = 0.5
 LONGEST_PATIENCE_S = 20.0
-QUICK_S = 0.1  # a transfer can afford to wait so long for each batch
-QUICK_PATIENCE_S = 2 * QUICK_S
 SLOW_S = 4.0
 
 
@@ -34,7 +32,6 @@ class Store:
         self.damaged = asyncio.Event()  # ends the incarnation, so that the database can be rebuilt
         self.write_s = 0.0  # how long the last write took, beyond its patience
         self.patience_s = 0.0  # what a wait for a write allows beyond the usual. This disk stands for the others'
-        self.behind_bytes = 0  # fetched and not yet synced (`archive/write_behind.py`)
         self._disk = disk
         self._log = log
         self._has_tables = False
@@ -55,12 +52,6 @@ class Store:
     def is_slow(self) -> bool:
         """A write is taking seconds, or one has just done so."""
         return now() < self._slow_until or any(now() - due > SLOW_S for due in self._writes_due)
-
-    @property
-    def present_patience_s(self) -> float:
-        """Counts the writes under way too, as the disk may only just have become slow."""
-        waited_s = now() - min(self._writes_due, default=now())
-        return min(max(self.patience_s, 2 * waited_s), LONGEST_PATIENCE_S)
 
     @property
     def is_blank(self) -> bool:

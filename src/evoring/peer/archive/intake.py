@@ -1,0 +1,225 @@
+"""Takes the entries of a segment that another peer offers and this one lacks (P1).
+
+The two peers compare digests, first of 16 buckets and then of 256 leaves, and the sender lists only the leaves that
+differ. The receiver walks through that list once: acknowledged entries first, and then leaders, best first.
+
+Several senders share the work, since each walk skips what another has asked for. It comes back to those at its end,
+and takes them over if the other sender has stalled. Two new holders begin at opposite ends, so that the last holder of
+a segment spends its link on a second copy of every entry before a third.
+"""
+
+import asyncio
+import functools
+import math
+from collections.abc import Awaitable, Iterator
+from dataclasses import dataclass, field
+
+from evoring.peer.archive.store import BUCKETS, LEAVES, SCRUB_BATCH, ArchiveStore, HeldSegment, Label
+from evoring.peer.context import Context
+from evoring.peer.copies.offers import ASK_S, TRIES, Answer, Offers, Stored
+from evoring.peer.copies.records import intact_records
+from evoring.peer.copies.transfer import Blob, Transfer
+from evoring.peer.membership.config import Span
+from evoring.peer.rpc.calls import Message, Request, Stranger
+from evoring.peer.storage.archive import Retention
+from evoring.peer.waiting import now
+
+ENTRIES = "entries"  # the kind of set
+PAGE_LABELS = 2000
+STALLED_S = 5.0  # then another sender is asked for the same entries
+LOOK_AGAIN_S = 0.1
+OVERHEAD_BYTES = 500  # of an entry in memory
+READ_BACK_HOLDS_S = 30.0
+SHELTER_EVERY_S = 10.0
+
+
+class Offer(Request[Answer], frozen=True):
+    traffic = "repair"
+    segment: Span
+    digests: list[int]
+    read_back: bool = False  # the receiver is to read its copies first, since a label does not show damage
+    from_the_end: bool = False
+    is_optional: bool = False  # a receiver whose disk is slow declines it
+
+
+class Page(Message, frozen=True):
+    labels: list[Label]
+    next_leaf: int
+
+
+class ListSegment(Request[Page], frozen=True):
+    """Asks for the labels of those leaves, in these buckets, whose digests differ from the asker's."""
+
+    traffic = "repair"
+    segment: Span
+    buckets: list[int]
+    first_leaf: int
+    digests: dict[int, int]
+
+
+@dataclass(eq=False)
+class _Walk:
+    wanted: dict[bytes, Label] = field(default_factory=dict)
+    writes: list[asyncio.Task[bool]] = field(default_factory=list)
+    skipped: list[Label] = field(default_factory=list)
+    moved_at: float = math.inf  # when its last batch came. It cannot stall while it waits for this peer's disk
+    has_received: bool = False
+
+
+class Intake:
+    def __init__(self, ctx: Context, archive: ArchiveStore, offers: Offers, transfer: Transfer) -> None:
+        self.behind_at: dict[Span, float] = {}  # when each segment was last known to lack something that was offered
+        self._ctx = ctx
+        self._archive = archive
+        self._offers = offers
+        self._transfer = transfer
+        self._taking: set[tuple[Span, int]] = set()  # with the sender
+        self._asked: dict[bytes, _Walk] = {}  # by id
+        self._read_back: set[bytes] = set()
+        self._read_back_at = -math.inf
+        self._shelters_at: dict[str, float] = {}  # by address: when to copy from it again
+        ctx.rpc.serve(Offer, self._on_offer)
+        ctx.rpc.serve(ListSegment, self._on_list)
+
+    def is_taking(self, span: Span) -> bool:
+        return any(span == taken for taken, _ in self._taking)
+
+    def shelter(self, address: str) -> None:
+        """An applicant copies the acknowledged entries of a member that has too few peers in reach.
+
+        Without a majority it gets no id, but it can still outlive that member.
+        """
+        if self._ctx.is_applicant and now() >= self._shelters_at.get(address, 0.0):
+            self._shelters_at[address] = math.inf
+            self._ctx.spawn(self._shelter(address))
+
+    async def _shelter(self, address: str) -> None:
+        for span in self._ctx.config.spans:
+            await self._copy(Offer(span, []), list(range(BUCKETS)), Stranger(address))
+        self._shelters_at[address] = now() + SHELTER_EVERY_S
+
+    def _on_offer(self, offer: Offer, sender: int) -> Answer | Awaitable[Answer]:
+        ctx = self._ctx
+        if offer.segment not in ctx.config.spans or not ctx.members.stays(ctx.me):
+            return Answer(Stored.NOT_YET)
+        if not self._differing(offer):
+            if not offer.read_back:
+                return Answer(Stored.YES)
+        elif ctx.store.has_just_failed or (offer.is_optional and ctx.store.is_slow):
+            return Answer(Stored.CANNOT)
+        if (offer.segment, sender) in self._taking:
+            return Answer(Stored.NOT_YET)
+        self._taking.add((offer.segment, sender))
+        return self._offers.take(functools.partial(self._take, offer, sender))
+
+    def _differing(self, offer: Offer) -> list[int]:
+        mine = self._segment(offer.segment).digests
+        buckets = [bucket for bucket in range(BUCKETS) if mine[bucket] != offer.digests[bucket]]
+        self._note_behind(offer.segment, bool(buckets))
+        return buckets
+
+    def _note_behind(self, span: Span, is_behind: bool) -> None:
+        spans = self._ctx.config.spans
+        self.behind_at = {each: time for each, time in self.behind_at.items() if each != span and each in spans}
+        if is_behind:
+            self.behind_at[span] = now()
+
+    async def _take(self, offer: Offer, sender: int) -> Stored:
+        try:
+            if offer.read_back:
+                await self._read_all(offer.segment)
+            stored = await self._copy(offer, self._differing(offer), sender)
+        finally:
+            self._taking.remove((offer.segment, sender))
+        self._note_behind(offer.segment, stored != Stored.YES)
+        return stored if self._ctx.members.stays(self._ctx.me) else Stored.NOT_YET
+
+    async def _read_all(self, span: Span) -> None:
+        """What is damaged is afterwards no longer in the segment."""
+        if now() - self._read_back_at > READ_BACK_HOLDS_S:
+            self._read_back = set()
+        unread = [id for id in self._segment(span).entries if id not in self._read_back]
+        for start in range(0, len(unread), SCRUB_BATCH):
+            self._read_back_at = now()
+            await self._archive.get(batch := unread[start : start + SCRUB_BATCH])
+            self._read_back.update(batch)
+
+    async def _copy(self, offer: Offer, buckets: list[int], sender: int) -> Stored:
+        walk = _Walk()
+        is_served = await self._list(offer.segment, buckets, sender, walk)
+        queue = _in_order(list(walk.wanted.values()), offer.from_the_end)
+        while queue and is_served:
+            walk.moved_at, keep = now(), functools.partial(self._keep, walk)
+            is_served = await self._transfer.pull(sender, (ENTRIES, 0), self._claim(walk, queue), keep)
+            self._asked = {id: by for id, by in self._asked.items() if by is not walk}
+            queue, walk.skipped = walk.skipped, []
+            if queue:
+                await asyncio.sleep(LOOK_AGAIN_S * (1 + len(queue) / PAGE_LABELS))
+        if not all([await write for write in walk.writes]) or not (is_served or walk.has_received):
+            return Stored.CANNOT
+        rest = list(walk.wanted.values())  # these came from another sender, or not at all
+        if not is_served or any(map(self._is_wanted, rest)):
+            return Stored.NOT_YET
+        return Stored.YES if await self._archive.follow_retentions(rest) else Stored.CANNOT
+
+    async def _list(self, span: Span, buckets: list[int], sender: int, walk: _Walk) -> bool:
+        """Notes what is wanted, and begins to promote what is here. False if the sender falls silent."""
+        ctx, leaf = self._ctx, 0
+        while buckets and leaf < LEAVES:
+            leaves = self._segment(span).leaf_digests.items()
+            request = ListSegment(
+                span, buckets, leaf, {n: d for n, d in leaves if n >= leaf and n % BUCKETS in buckets}
+            )
+            if (page := await ctx.rpc.call(sender, request, 2 * ASK_S, ctx.health.tries(TRIES))) is None:
+                return False
+            labels = [each for each in page.labels if each.retention > Retention.LEADER or not ctx.is_applicant]
+            walk.wanted.update((each.id, each) for each in labels if self._is_wanted(each))
+            here = [each for each in labels if each.id not in walk.wanted]
+            walk.writes.append(ctx.spawn(self._archive.follow_retentions(here)))  # or a leader could be evicted
+            leaf = page.next_leaf
+        return True
+
+    def _claim(self, walk: _Walk, queue: list[Label]) -> Iterator[bytes]:
+        for label in filter(self._is_wanted, queue):
+            other = self._asked.get(label.id)
+            if label.id in self._archive.arriving or (other and now() - other.moved_at < STALLED_S):
+                walk.skipped.append(label)
+            else:
+                self._asked[label.id] = walk
+                yield label.id
+
+    async def _keep(self, walk: _Walk, blobs: list[Blob]) -> bool:
+        ctx = self._ctx
+        walk.moved_at, walk.has_received = math.inf, True
+        if not (ctx.is_applicant or ctx.members.stays(ctx.me)):
+            return False
+        if records := [each for each in intact_records(blobs) if each.fitness * ctx.sign >= walk.wanted[each.id].score]:
+            retentions = {record.id: walk.wanted.pop(record.id).retention for record in records}
+            size_bytes = sum(len(record.body) + OVERHEAD_BYTES for record in records)
+            walk.writes.append(await self._offers.write_behind(self._archive.put(records, retentions), size_bytes))
+        walk.moved_at = now()
+        return not (ctx.store.trouble and any(write.done() and not write.result() for write in walk.writes))
+
+    def _is_wanted(self, label: Label) -> bool:
+        return self._archive.lacks(label.score, label.id) and not self._archive.is_displaced(label)
+
+    def _segment(self, span: Span) -> HeldSegment:
+        return self._archive.segments.get(span) or HeldSegment()
+
+    def _on_list(self, request: ListSegment, sender: int) -> Page | None:
+        if request.segment not in self._ctx.config.spans:
+            return None
+        segment, labels = self._segment(request.segment), list[Label]()
+        for leaf in sorted(segment.leaves):
+            if len(labels) >= PAGE_LABELS:
+                return Page(labels, leaf)
+            is_asked = leaf >= request.first_leaf and leaf % BUCKETS in request.buckets
+            if is_asked and segment.leaf_digests[leaf] != request.digests.get(leaf):
+                labels += segment.leaves[leaf].values()
+        return Page(labels, LEAVES)
+
+
+def _in_order(labels: list[Label], from_the_end: bool) -> list[Label]:
+    leaders = sorted((each for each in labels if each.retention == Retention.LEADER), reverse=True)
+    pinned = [each for each in labels if each.retention > Retention.LEADER][:: -1 if from_the_end else 1]
+    return sorted(pinned, key=lambda each: each.retention, reverse=True) + leaders

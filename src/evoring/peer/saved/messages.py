@@ -1,0 +1,38 @@
+"""The messages about island state. Its candidates travel as blobs, which their refs name."""
+
+from evoring.model.record import Record
+from evoring.peer.copies.offers import Answer
+from evoring.peer.rpc.calls import Request
+from evoring.peer.saved.manifest import Head, Manifest, Session
+
+ISLANDS = "islands"  # the kind of set, whose key is the owner
+
+
+class Delta(Request[Answer], frozen=True):
+    """From a peer to a holder: what has changed since step `base` of the same session."""
+
+    traffic = "deltas"
+    head: Head
+    base: int
+    slots: dict[int, bytes]
+    records: list[Record]  # the new candidates, if they are small. Otherwise the holder pulls them
+
+
+class Whole(Request[Answer], frozen=True):
+    """From any peer that has the state. The receiver pulls the candidates that it lacks."""
+
+    traffic = "repair"
+    owner: int
+    manifest: Manifest
+
+
+class GetManifest(Request[list[Manifest]], frozen=True):
+    traffic = "repair"
+    owner: int
+    session: int
+
+
+class Holding(Request[bool], frozen=True):
+    """From a holder to the peer whose state it is. Answered once the peer's saved state covers it."""
+
+    version: Session
