@@ -27,6 +27,7 @@ LONGEST_LAG_S = 0.12  # that counts in their mean, so that one pause is no load
 POOR_LINK_S = 0.25
 QUICKEST_LASTS_S = 5.0
 LOSS_WEIGHT = 1 / 32
+LOSS_LASTS_S = 3
 TOLERATED_LOSS = 0.16  # of calls
 MAX_TRIES_FACTOR = 4
 TRY_S = 0.1
@@ -43,6 +44,8 @@ class Health:
         self._timeouts: dict[int, int] = {}  # by peer, since its last answer
         self._answered_at: dict[int, float] = {}
         self._loss = 0.0
+        self._earlier_losses = (0.0,) * LOSS_LASTS_S  # a second apart, since answers come long before timeouts
+        self._loss_kept_at = -math.inf
 
     @property
     def slack_s(self) -> float:
@@ -78,7 +81,7 @@ class Health:
 
     def tries(self, usual: int) -> int:
         """As many as it takes for all to be lost as rarely as `usual` tries are on a fair network."""
-        factor = math.log(TOLERATED_LOSS) / math.log(max(self._loss, TOLERATED_LOSS))
+        factor = math.log(TOLERATED_LOSS) / math.log(max(self._loss, *self._earlier_losses, TOLERATED_LOSS))
         return round(usual * min(factor, MAX_TRIES_FACTOR))
 
     @property
@@ -126,3 +129,5 @@ class Health:
             del self._round_trips[next(iter(self._round_trips))]
         lost = min(self._timeouts.pop(peer, 0), 0 if self.is_crowded else TIMEOUTS_COUNTED)
         self._loss = (1 - (1 - self._loss) * (1 - LOSS_WEIGHT) ** lost) * (1 - LOSS_WEIGHT)
+        if now() >= self._loss_kept_at + 1:
+            self._earlier_losses, self._loss_kept_at = (*self._earlier_losses[1:], self._loss), now()
