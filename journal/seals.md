@@ -60,4 +60,4 @@ Three guesses were wrong. One of 160 random simulated forks called too few ranks
 - Each peer scores an equal share of the ids, so the narrowest machine sets the pace of a fork.
 - A peer that is paused as a backup begins holds it up for 30 s.
 - A restored run's plot of progress begins at the restore.
-- The simulator runs forks from folders. Backups and restores are tested only on real processes.
+- The simulator runs the importer, for forks and restores. Taking a backup is tested only on real processes.

@@ -1,0 +1,58 @@
+"""One machine that has the seal of a whole run supplies all the others, though peers crash and lose their disks."""
+
+from contextlib import ExitStack, closing, contextmanager
+from types import SimpleNamespace
+
+import pytest
+from msgspec.structs import replace
+
+from evoring.model.search import Restored
+from evoring.peer import inventory
+from evoring.proving.faults import Kill
+from evoring.proving.history import Evaluation
+from evoring.proving.sim import stage
+from evoring.proving.sim.disk import Medium
+from evoring.proving.sim.old_run import OldFolders, fork_of
+from evoring.results.fork.folders import run_before
+from evoring.results.fork.part import Part
+from evoring.results.seal.merge import Merge
+from tests.peer.test_imports import draw_out, fork, read_before_the_finish
+from tests.peer.watched import watch
+
+FAULTS = Kill(at_s=2, for_s=2, victims=(0,)), Kill(at_s=8, for_s=2, victims=(2,), disk="empty")
+
+
+@pytest.fixture(autouse=True)
+def only_place_0_has_a_backup(monkeypatch):
+    def look(source):
+        return {id: str(id) for id in range(len(source._old.images)) if source._place == 0}, []
+
+    @contextmanager
+    def open(source, id):
+        with ExitStack() as held:
+            disks = [held.enter_context(closing(Medium(image).connection)) for image in source._old.images]
+            merge = Merge(run_before(source._run))
+            for peer, disk in enumerate(disks):
+                merge.add(str(peer), inventory.take(disk, peer))
+
+            def records(refs):
+                return (record for disk in disks for record in inventory.read_records(disk, refs))
+
+            yield Part(SimpleNamespace(seal=merge.seal(), records=records), source._run.fork, id)
+
+    monkeypatch.setattr(OldFolders, "look", look)
+    monkeypatch.setattr(OldFolders, "open", open)
+    draw_out(monkeypatch)
+
+
+def test_every_peer_of_a_fork_helps_to_score_it_again():
+    run = watch(fork(4, 6, *FAULTS, fitness="declared"))
+    assert read_before_the_finish(run) == set(range(6))  # and the checker demands each entry
+    assert {each.peer for each in run.history.all(Evaluation)} == set(range(4))
+
+
+def test_a_restore_scores_nothing_again(monkeypatch):
+    monkeypatch.setattr(stage, "fork_of", lambda new: replace(fork_of(new), restores=Restored((), 0.0, 0)))
+    run = watch(fork(4, 6, *FAULTS))
+    assert read_before_the_finish(run) == set(range(6))
+    assert len(run.history.all(Evaluation)) == 1, "the search's own budget"
